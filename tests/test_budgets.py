@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import zarr
 
 from archives import chunk_path, synthetic, weather, write
 from oracle import Request, open_zarr
@@ -184,6 +185,18 @@ def test_a_plan_too_large_for_the_coordinator_is_refused_with_a_budget(tmp_path,
 
     enough = re.search(r"cannot spare\n.*--memory (\d+MiB)", error)
     new_cluster(1, f"--memory={enough[1]}").run(*run)
+
+
+def test_planning_takes_no_more_than_the_node_has(tmp_path, new_cluster):
+    source = write(weather(steps=2, grid=(1, 2)), tmp_path / "in", {"time": 1})
+    # Its two labels lie in a chunk of 64 MB.
+    labels = {"dtype": "f8", "dimension_names": ["lon"], "overwrite": True}
+    zarr.create_array(source / "lon", shape=(2,), chunks=(8_000_000,), **labels)[:] = [1, 2]
+    run = (source, tmp_path / "out", "--reduce=max")
+
+    assert "--memory" in new_cluster(1, "--memory=48MiB").run(*run, status=2)["error"]
+    assert not (tmp_path / "out").exists()
+    new_cluster(1, "--memory=512MiB").run(*run)
 
 
 @pytest.mark.parametrize("command", ["node", "up"])

@@ -89,9 +89,9 @@ enum Command {
     Token(access::Token),
     /// Say which folders the holders of tokens may read and write
     Allow(access::Allow),
-    /// Plan a job on the coordinator's behalf
-    #[command(name = gridshift_cluster::DRAFT, hide = true)]
-    Draft,
+    /// Read a source's metadata on a node's behalf
+    #[command(name = gridshift_cluster::ERRAND, hide = true)]
+    Errand,
 }
 
 #[derive(Clone, Copy, Default, ValueEnum)]
@@ -114,7 +114,7 @@ fn main() -> ExitCode {
 fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
     let threads = match &command {
         Command::Node(node) => node.prepare_process(),
-        Command::Draft => return Ok(gridshift_cluster::draft().map(|()| Outcome::Done)?),
+        Command::Errand => return Ok(gridshift_cluster::run_errand().map(|()| Outcome::Done)?),
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
     // These threads only move bytes between sockets and queues: the work is on blocking threads.
@@ -139,7 +139,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
             Command::Cancel(cancel) => cancel.execute(output).await,
             Command::Token(token) => token.execute(output).await,
             Command::Allow(allow) => allow.execute(output).await,
-            Command::Draft => unreachable!("it makes a runtime of its own"),
+            Command::Errand => unreachable!("it makes a runtime of its own"),
         }
     });
     // A read that hangs on a dead store must not keep the process alive.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{Plan, Request, SubShuffle};
+use gridshift_grid::{Plan, Request, SubShuffle, VariablePlan};
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
 use gridshift_store::{Archive, Location, ResultEncoder, Source, SourceArray};
 use serde::Serialize;
@@ -34,7 +34,8 @@ pub(crate) struct Blueprint {
 impl Blueprint {
     pub fn new(archive: &Archive, request: &Request) -> Result<Self, Error> {
         let plan = Plan::new(archive.dataset(), request).map_err(gridshift_store::Error::from)?;
-        let arrays = plan.variables().iter().map(|it| archive.array(&it.name)).collect();
+        let array = |it: &VariablePlan| archive.array(&it.name).within(&it.selection);
+        let arrays = plan.variables().iter().map(array).collect();
         Self::open(plan, arrays)
     }
 
@@ -66,7 +67,7 @@ impl Blueprint {
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
         let request = self.plan.request();
         Task {
-            source: self.arrays[sub_shuffle.variable].0.clone(),
+            source: self.arrays[sub_shuffle.variable].0.clone().within(&sub_shuffle.region()),
             absent_chunks: request.absent_chunks,
             encoding: self.plan.variables()[sub_shuffle.variable].encoding.clone(),
             reduce: request.reduce.clone(),

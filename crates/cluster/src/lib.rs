@@ -12,6 +12,7 @@
 
 mod access;
 mod blueprint;
+mod child;
 mod client;
 mod coordinator;
 mod drafting;
@@ -36,8 +37,8 @@ mod width;
 
 pub use access::{Caller, Permitted, Policy, Token, Tokens};
 pub use blueprint::{Estimate, estimate};
+pub use child::{ERRAND, run_errand};
 pub use client::Client;
-pub use drafting::{DRAFT, draft};
 pub use error::Error;
 pub use gridshift_shuffle::NodeId;
 pub use machine::Machine;

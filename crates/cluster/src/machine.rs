@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_grid::AbsentChunks;
-use gridshift_shuffle::{Host, SpillFile, Stream};
+use gridshift_shuffle::{Bounds, Host, SpillFile, Stream};
 use gridshift_store::{Error as StoreError, Location, Source, SourceArray};
 use object_store::ObjectStore;
 use tokio::{net::TcpStream, runtime::Handle};
@@ -87,8 +87,8 @@ impl Host for Machine {
         TcpStream::connect(address).await.map(drop)
     }
 
-    async fn ask_child(&self, question: Bytes) -> io::Result<Bytes> {
-        crate::drafting::ask_child(question).await
+    async fn ask_child(&self, question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
+        crate::child::ask(question, bounds).await
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {

@@ -228,6 +228,7 @@ impl Node {
                     self.silence,
                     self.sharing,
                     self.quota,
+                    self.crew.errands(),
                 ));
             }
         }

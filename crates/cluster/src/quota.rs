@@ -14,15 +14,11 @@ const JOBS_ONE_IN: u64 = 32;
 const LEAST_JOBS_BYTES: u64 = 4 * MIB;
 /// One user may take one part in this many of that, so that the others always have some.
 const USER_ONE_IN: u64 = 2;
-/// What a process takes to plan from the hours of 45 years.
-const USUAL_DRAFT_BYTES: u64 = 10 * MIB;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Quota {
     /// For all open jobs together.
     pub jobs_bytes: u64,
-    /// How many jobs are planned at once. Never just one, whose source may hang.
-    pub drafts: usize,
     /// The part of the node's memory that `jobs_bytes` grows with.
     one_in: u64,
 }
@@ -31,7 +27,6 @@ impl Quota {
     pub fn of(node: Capacity) -> Self {
         Self {
             jobs_bytes: (node.memory_bytes / JOBS_ONE_IN).max(LEAST_JOBS_BYTES),
-            drafts: (node.slack_bytes() / 2 / USUAL_DRAFT_BYTES).clamp(2, 8) as usize,
             one_in: JOBS_ONE_IN,
         }
     }
@@ -39,7 +34,7 @@ impl Quota {
     /// The part of it that the jobs of `caller` may take.
     pub fn share_of(self, caller: &Caller) -> Self {
         let parts = if *caller == Caller::Operator { 1 } else { USER_ONE_IN };
-        Self { jobs_bytes: self.jobs_bytes / parts, one_in: self.one_in * parts, ..self }
+        Self { jobs_bytes: self.jobs_bytes / parts, one_in: self.one_in * parts }
     }
 
     /// Refuses a job of `bytes` that would not fit even if it were the only one.

@@ -15,7 +15,8 @@ use tokio::sync::Notify;
 use tokio_util::sync::DropGuard;
 
 use crate::{
-    Assignment, Attempt, AttemptId, Capacity, Leadership, NodeId, Peer, Question, Scope, Stream,
+    Assignment, Attempt, AttemptId, Capacity, Errands, Leadership, NodeId, Peer, Question, Scope,
+    Stream,
     leader::Term,
     link::{self, Body, Cutoffs, Receiver},
     member::Member,
@@ -133,6 +134,11 @@ impl Crew {
     /// its `resident_bytes` above an idle node's.
     pub fn weigh_in(&self, resident_bytes: u64) {
         self.site.budgets.weigh_in(resident_bytes);
+    }
+
+    /// For running child processes within the node's budget.
+    pub fn errands(&self) -> Errands {
+        Errands(self.site.clone())
     }
 
     /// The attempt with this id, if the node takes part in it.

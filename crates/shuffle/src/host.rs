@@ -13,6 +13,8 @@ use gridshift_store::{Error as StoreError, Location, Source, SourceArray};
 use object_store::ObjectStore;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+use crate::Bounds;
+
 /// An ordered, two-way stream of bytes. What is written may stay in a buffer until it is flushed.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -42,8 +44,9 @@ pub trait Host: Send + Sync + 'static {
     async fn hail(&self, address: &str) -> io::Result<()>;
 
     /// Puts a question to a child process, whose death harms nobody. Fails with
-    /// [`io::ErrorKind::QuotaExceeded`] if it dies, and by default is not supported.
-    async fn ask_child(&self, _question: Bytes) -> io::Result<Bytes> {
+    /// [`io::ErrorKind::OutOfMemory`] or, for the processor, [`io::ErrorKind::QuotaExceeded`] if it
+    /// passes its bounds. By default it is not supported.
+    async fn ask_child(&self, _question: Bytes, _bounds: Bounds) -> io::Result<Bytes> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

@@ -38,6 +38,7 @@
 //! |---|---|
 //! | room | Reserved bytes of memory or scratch, given back when dropped. |
 //! | floors | The memory that a member reserves before it starts: the least that it can work in. |
+//! | errand | Work for a child process, whose memory the kernel limits. |
 //! | turn | The right to keep one of the node's cores busy. |
 //! | rank | An attempt's place in line for turns. |
 //! | silence | The time for which a peer may say nothing. Most other times are fractions of it. |
@@ -54,6 +55,7 @@ mod call;
 mod crew;
 mod desk;
 mod drag;
+mod errand;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -77,8 +79,9 @@ pub use batches::Batching;
 pub use budget::{Capacity, Space};
 pub use call::{Bells, Probe, Question};
 pub use crew::{Crew, Enlistment, Standing};
+pub use errand::{Bounds, Errand, Errands, Undone};
 pub use host::{Host, SpillFile, Stream};
-pub use leader::{Leadership, Outcome, Progress};
+pub use leader::{Leadership, Outcome, Progress, Rereading};
 pub use protocol::Wait;
 pub use scope::Scope;
 pub use sizing::{Gang, Sizing};

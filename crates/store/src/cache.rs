@@ -16,7 +16,6 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{Counts, Manifest, Version, commit::record, files::Expendable};
 
@@ -56,16 +55,8 @@ pub struct CacheEntry {
 impl CacheEntry {
     /// Whether it was made from inputs in just these versions.
     pub fn is_from(&self, versions: &[Version]) -> bool {
-        self.versions == digest(versions)
+        self.versions == Version::digest(versions)
     }
-}
-
-fn digest(versions: &[Version]) -> u128 {
-    let mut hash = Xxh3Default::new();
-    for version in versions {
-        hash.update(&version.0.to_le_bytes());
-    }
-    hash.digest128()
 }
 
 /// The cache of one cluster. On a file system, only the user that the nodes run as can enter it.
@@ -91,7 +82,7 @@ impl Cache {
         let file_bytes: u64 = files.iter().map(|(len, _)| len).sum();
         let entry = CacheEntry {
             key,
-            versions: digest(versions),
+            versions: Version::digest(versions),
             job: *job,
             counts: *counts,
             valid_by_period: valid_by_period.clone(),

@@ -1,6 +1,7 @@
 //! Telling whether an input chunk is still the one that was read.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 /// One state of an input chunk: a hash of its `ETag`, or of its size and change time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -12,6 +13,15 @@ impl Version {
 
     /// The version of a chunk that the store describes by `identity`. Never [`Self::ABSENT`].
     pub fn of(identity: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(identity).max(1))
+        Self(xxh3_64(identity).max(1))
+    }
+
+    /// A hash of many, in their order.
+    pub(crate) fn digest(versions: &[Self]) -> u128 {
+        let mut hash = Xxh3Default::new();
+        for version in versions {
+            hash.update(&version.0.to_le_bytes());
+        }
+        hash.digest128()
     }
 }

@@ -50,7 +50,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::{Bells, NodeId, Peer, Probe, Question, Scope};
+use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
 use gridshift_store::{Destination, Location};
 use parking_lot::Mutex;
 use tokio::{
@@ -103,6 +103,7 @@ impl Coordinator {
         silence: Duration,
         sharing: Sharing,
         quota: Quota,
+        errands: Errands,
     ) -> Arc<Self> {
         tracing::info!(term = lease.term, "this node coordinates");
         let (scope, office) = node.child();
@@ -118,7 +119,7 @@ impl Coordinator {
             retiring: CancellationToken::new(),
             cut_off: Mutex::default(),
             bells: Bells::default(),
-            intake: Intake::new(quota),
+            intake: Intake::new(quota, errands),
             ended: Mutex::default(),
             job_ended: Notify::new(),
             atlas: atlas::Atlas::default(),

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_shuffle::Errands;
 use gridshift_store::{Claim, Location};
 use parking_lot::Mutex;
 use tokio::{
@@ -42,18 +43,18 @@ pub(super) struct Intake {
     /// So do those of one user, who could otherwise take up all the planning.
     users: Doors<String>,
     taking_in: Semaphore,
-    drafting: Semaphore,
+    errands: Errands,
     quota: Quota,
 }
 
 impl Intake {
-    pub fn new(quota: Quota) -> Self {
+    pub fn new(quota: Quota, errands: Errands) -> Self {
         Self {
             verdicts: Mutex::default(),
             doors: Doors(Mutex::default()),
             users: Doors(Mutex::default()),
             taking_in: Semaphore::new(TAKEN_IN_AT_ONCE),
-            drafting: Semaphore::new(quota.drafts),
+            errands,
             quota,
         }
     }
@@ -265,10 +266,9 @@ impl Coordinator {
     }
 
     async fn draft(&self, caller: &Caller, submission: &Submission) -> Result<Draft, Error> {
-        let _turn = self.intake.drafting.acquire().await;
         let (source, request) = (submission.source.clone(), submission.request.clone());
         let quota = self.intake.quota.share_of(caller);
-        Commission { source, request, quota }.place(self.scope.host()).await
+        Commission { source, request, quota }.place(&self.intake.errands, self.scope.host()).await
     }
 
     /// Whether there are too many jobs, or too large ones, for this one to be added.

@@ -1,7 +1,7 @@
 //! What a node may use, over all its jobs. No byte is used before it is reserved.
 //!
 //! ```text
-//!   memory ┬ slack      sockets, TLS, stacks, the allocator, coordinating: never handed out
+//!   memory ┬ slack      sockets, TLS, stacks, the allocator, coordinating, child processes
 //!          ├ floors     for each member: one batch, one frame each way, one shard to finish
 //!          └ the rest   borrowed, when free, for more of each and for holding parcels
 //!   scratch  one reservation for each tenure: all that its tiles can ever need
@@ -14,6 +14,7 @@
 //! slack, as much is withheld from borrowers.
 
 mod buffer;
+mod lodging;
 mod pool;
 mod precedence;
 mod turns;
@@ -26,6 +27,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
     buffer::{Buffer, Recycler, footprint},
+    lodging::CHILD_BYTES,
     pool::{Allowance, Pool, Room},
     precedence::Precedence,
     turns::{Rank, Turns},
@@ -100,7 +102,21 @@ pub(crate) struct Budgets {
     pub precedence: Precedence,
     /// Frames that are packed and not yet acknowledged. This is what slows a fast reader.
     pub window: Arc<Semaphore>,
+    berths: Pool,
+    others: Mutex<Others>,
     scratch_fault: Mutex<Option<(Instant, String)>>,
+}
+
+/// The memory that is not in buffers.
+#[derive(Default)]
+#[expect(clippy::struct_field_names, reason = "units end a name")]
+struct Others {
+    /// This process's, as it was last weighed.
+    unreserved_bytes: u64,
+    /// Its children's, from the slack.
+    berth_bytes: u64,
+    /// Its children's, from the pool.
+    pooled_bytes: u64,
 }
 
 impl Budgets {
@@ -113,6 +129,8 @@ impl Budgets {
             turns: Turns::new(capacity.turns()),
             precedence: Precedence::default(),
             window: Arc::new(Semaphore::new(capacity.window_frames())),
+            berths: Pool::new(lodging::berths_bytes(capacity)),
+            others: Mutex::default(),
             scratch_fault: Mutex::default(),
         }
     }
@@ -131,10 +149,17 @@ impl Budgets {
     /// The process has been found to take so much more than when it was idle.
     pub fn weigh_in(&self, resident_bytes: u64) {
         let unreserved_bytes = resident_bytes.saturating_sub(self.recycler.resident_bytes());
+        self.rebalance(|others| others.unreserved_bytes = unreserved_bytes);
+    }
+
+    fn rebalance(&self, change: impl FnOnce(&mut Others)) {
+        let mut others = self.others.lock();
+        change(&mut others);
         // The last third of the slack is for what comes between two weighings.
-        let excess_bytes = unreserved_bytes.saturating_sub(self.capacity.slack_bytes() / 3 * 2);
+        let excess_bytes = (others.unreserved_bytes + others.berth_bytes)
+            .saturating_sub(self.capacity.slack_bytes() / 3 * 2);
         self.memory.withhold(excess_bytes);
-        self.recycler.withhold(excess_bytes);
+        self.recycler.withhold(excess_bytes + others.pooled_bytes);
     }
 
     /// Takes the scratch disk out of use for a while. The node goes on without it.

@@ -14,6 +14,7 @@ mod copy;
 mod deal;
 mod inputs;
 mod outcome;
+mod premises;
 mod reads;
 mod roster;
 mod tenures;
@@ -28,9 +29,12 @@ use std::{
 use gridshift_store::Costs;
 use tokio::time::Instant;
 
-pub use self::outcome::{Leadership, Outcome, Progress};
 pub(crate) use self::term::Term;
 use self::{deal::Weight, roster::Roster, tenures::Pass};
+pub use self::{
+    outcome::{Leadership, Outcome, Progress},
+    premises::Rereading,
+};
 use crate::{
     NodeId, Peer, Wait,
     protocol::{Lack, Orders, Report, Routes, Tenure},

@@ -10,7 +10,9 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Action, Leader, Leadership, Outcome, Progress, Weight, copy::Copyist, inputs::Inputs};
+use super::{
+    Action, Leader, Leadership, Outcome, Progress, Weight, copy::Copyist, inputs::Inputs, premises,
+};
 use crate::{
     Assignment, Attempt, Bells, NodeId, Peer, Reuse, Scope, Sizing, Wait,
     batches::Batches,
@@ -141,6 +143,8 @@ impl Term {
                 let copyist =
                     Copyist { site: &self.site, scope: &self.scope, attempt, dest: &dest };
                 let manifest = copyist.stage(key, inputs.versions()).await?;
+                // The cache knows chunks by their indices, which may have other labels by now.
+                self.check_premises(&inputs).await?;
                 (dest.commit(attempt.claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
@@ -195,10 +199,14 @@ impl Term {
         };
         let advice = "Run the same command again once the source is at rest.";
         let unchanged = inputs.check(&versions, "the job began", advice);
-        // The plan may be days old, and the source rewritten since.
-        let understood = inputs.source.check_premises().err_into();
+        let understood = self.check_premises(inputs);
         let ((), (), receipts) = futures::try_join!(unchanged, understood, staged)?;
         Ok((receipts, versions))
+    }
+
+    async fn check_premises(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
+        let array = &self.attempt.task.source;
+        premises::check(&self.site, self.scope.host(), array, &*inputs.source).await
     }
 
     /// The next thing that the state machine decides: `None` when reading has ended, and the

@@ -15,10 +15,10 @@ use zarrs::{
 use zarrs_object_store::AsyncObjectStore;
 
 use super::{
-    Attributes, SourceArray, SourceError, Synthetic, conventions, key_in, labels,
+    Attributes, SourceArray, SourceError, Synthetic, conventions, labels,
     metadata::{self, Description},
-    premise::Premise,
-    zarr::{Chunking, Objects, numeric_type, with_retries},
+    premise::{Premise, Premises},
+    zarr::{Chunking, Objects, numeric_type},
 };
 use crate::{Location, Result};
 
@@ -48,7 +48,7 @@ pub struct Coordinate {
 
 /// What a listed array turns out to be.
 enum Member {
-    Data(Box<Variable>, SourceArray, Attributes),
+    Data(Box<Variable>, Box<SourceArray>, Attributes),
     Coordinate(Box<Coordinate>),
     /// Of a type that cannot be processed, and why.
     Foreign(String),
@@ -116,7 +116,7 @@ impl Archive {
         match it {
             Member::Data(variable, array, attributes) => {
                 self.dataset.variables.insert(name.clone(), *variable);
-                self.variables.insert(name, (array, attributes));
+                self.variables.insert(name, (*array, attributes));
             }
             Member::Coordinate(_) if named => {
                 let advice = "name a data variable, and its coordinates are carried over with it";
@@ -158,10 +158,8 @@ impl Archive {
             let problem = format!("it has {labelled} labels, but a variable has {len} along it");
             return Err(SourceError::malformed(&address, problem));
         }
-        // Before the labels are read, so that a change in between breaks the premise.
-        let first_chunk = key_in(&dim, coordinate.array.chunk_key_encoding().encode(&[0]).as_str());
-        coordinate.premise.note_first_labels(objects, first_chunk).await?;
-        let labels = with_retries(|| labels::read(coordinate, address.clone(), request)).await?;
+        let (stretches, labels) = labels::read(coordinate, objects, &dim, request).await?;
+        coordinate.premise.labels = stretches;
         self.dataset.labels.extend(labels.map(|labels| (dim, labels)));
         Ok(())
     }
@@ -196,9 +194,9 @@ impl Archive {
     /// How to read `name`, which must be a variable of [`Self::dataset`].
     pub fn array(&self, name: &str) -> SourceArray {
         let mut array = self.variables[name].0.clone();
-        let dims = self.dataset.variables[name].dims.iter();
-        let coordinates = dims.filter_map(|dim| self.coordinates.get(dim));
-        array.premises.extend(coordinates.map(|coordinate| coordinate.premise.clone()));
+        let dims = self.dataset.variables[name].dims.iter().enumerate();
+        let premise = |(axis, dim)| Some((axis, self.coordinates.get(dim)?.premise.clone()));
+        array.premises.coordinates = dims.filter_map(premise).collect();
         array
     }
 
@@ -266,8 +264,8 @@ impl Member {
         let chunks = Chunking::of(&array).map_err(unsupported)?.cuts();
         let variable = Variable { dims, shape: array.shape().to_vec(), chunks, encoding };
         let metadata = array.metadata().to_string();
-        let premises = vec![premise];
+        let premises = Premises { variable: Some(premise), coordinates: Vec::new() };
         let array = SourceArray { location: location.clone(), folder, metadata, premises };
-        Ok(Self::Data(Box::new(variable), array, attributes))
+        Ok(Self::Data(Box::new(variable), Box::new(array), attributes))
     }
 }

@@ -2,47 +2,63 @@
 
 use gridshift_grid::{ChunkSize, Dtype, Encoding, Labels, RawTimes, Refusal, Request, Times};
 use serde_json::Value;
-use zarrs::{array::ArrayBytes, plugin::ExtensionName};
+use zarrs::{
+    array::{Array, ArrayBytes, ElementOwned},
+    plugin::ExtensionName,
+    storage::AsyncReadableStorageTraits,
+};
 
 use super::{
     Coordinate, SourceError,
     conventions::{bits_of, decode},
     number::Number,
     retype::byte_string_len,
+    stretch::Stretches,
+    zarr::{Objects, with_retries},
 };
-use crate::{Location, Result};
+use crate::Result;
 
 /// Coordinates are read whole, so a shape that claims more than this is not believed.
 const MOST_LABELS: u64 = 1 << 27;
 
-/// The labels of `coordinate`, which lies at `address`. None if its type has no labels, or if they
-/// are times that cannot be decoded and that `request` can do without.
+/// A coordinate's values, read through zarrs.
+pub(super) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
+
+/// Reads `coordinate`, which lies in `folder`, for its premise and for its labels. It has none if
+/// its type has none, or if they are times that cannot be decoded and that `request` can do without.
 pub(super) async fn read(
     coordinate: &Coordinate,
-    address: Location,
+    objects: &Objects,
+    folder: &str,
     request: &Request,
-) -> Result<Option<Labels>> {
-    let array = &coordinate.array;
+) -> Result<(Stretches, Option<Labels>)> {
+    let (array, address) = (&coordinate.array, objects.address(folder));
     let chunk = array.chunk_shape(&[0]).map_or(0, |shape| shape[0].get());
     if array.shape()[0].max(chunk) > MOST_LABELS {
         return Err(SourceError::unsupported(address, "it is too long for a coordinate"));
     }
-    let failed = |error| SourceError::reading(&address, error);
-    let all = array.subset_all();
-    let type_name = array.data_type().name_v3().unwrap_or_default();
-    if type_name == "string" {
-        return Ok(Some(Labels::Text(
-            array.async_retrieve_array_subset(&all).await.map_err(failed)?,
-        )));
-    }
-    let Some(width) = array.data_type().fixed_size().filter(|&width| width > 0) else {
-        return Ok(None);
+    let (stretches, bytes) = with_retries(|| Stretches::read(array, objects, folder)).await?;
+    let labels = if array.data_type().name_v3().as_deref() == Some("string") {
+        let texts = String::from_array_bytes(array.data_type(), bytes);
+        Some(Labels::Text(texts.map_err(|error| SourceError::corrupt(&address, error))?))
+    } else if let ArrayBytes::Fixed(bytes) = bytes {
+        of_fixed_width(coordinate, &bytes, request)?
+    } else {
+        None
     };
-    let bytes: ArrayBytes = array.async_retrieve_array_subset(&all).await.map_err(failed)?;
-    let bytes = bytes.into_fixed().map_err(|error| SourceError::corrupt(&address, error))?;
+    Ok((stretches, labels))
+}
+
+fn of_fixed_width(
+    coordinate: &Coordinate,
+    bytes: &[u8],
+    request: &Request,
+) -> Result<Option<Labels>> {
+    let data_type = coordinate.array.data_type();
+    let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };
     let elements = bytes.chunks_exact(width);
     let Some(encoding) = &coordinate.encoding else {
-        let text = match type_name.as_ref() {
+        let text = match data_type.name_v3().unwrap_or_default().as_ref() {
             "fixed_length_utf32" => utf32,
             name if byte_string_len(name).is_some() => utf8,
             _ => return Ok(None),
@@ -59,7 +75,7 @@ pub(super) async fn read(
 fn numeric(
     coordinate: &Coordinate,
     encoding: &Encoding,
-    numbers: &(impl Iterator<Item = Number> + Clone),
+    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
 ) -> Result<Labels, Refusal> {
     let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
     let floats = || numbers.clone().map(Number::float).collect();
@@ -71,8 +87,11 @@ fn numeric(
         Number::Integer(value) => i64::try_from(value).ok(),
         Number::Float(_) => None,
     });
-    let integers: Option<Vec<i64>> = integers.collect();
-    let raw = integers.map_or_else(|| RawTimes::Floats(floats()), RawTimes::Ints);
+    // A list that grew as it was filled would take up to twice the memory.
+    let mut list = Vec::with_capacity(numbers.len());
+    list.extend(integers.map_while(|integer| integer));
+    let ints = Some(list).filter(|list| list.len() == numbers.len());
+    let raw = ints.map_or_else(|| RawTimes::Floats(floats()), RawTimes::Ints);
     Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)
 }
 

@@ -58,21 +58,20 @@ impl Description {
     }
 }
 
-/// Reads the metadata of the array in `folder`, from documents of at most `largest_bytes`.
+/// Reads the metadata of the array in `folder`.
 pub(super) async fn describe(
     objects: &Objects,
     format: Format,
     folder: &str,
-    largest_bytes: u64,
 ) -> Result<Option<Description>> {
     let location = &objects.address("");
-    Documents { location, objects: objects.clone(), largest_bytes }.array(format, folder).await
+    Documents { location, objects: objects.clone() }.array(format, folder).await
 }
 
 /// Reads the metadata of the group or the lone array at the root of `store`.
 pub(super) async fn list(objects: &Objects, store: &Arc<dyn ObjectStore>) -> Result<Listing> {
     let (location, objects) = (&objects.address(""), objects.clone());
-    let documents = Documents { location, objects, largest_bytes: LARGEST_DOCUMENT_BYTES };
+    let documents = Documents { location, objects };
     for format in [Format::V3, Format::V2] {
         if let Some(array) = documents.array(format, "").await? {
             let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
@@ -95,7 +94,6 @@ fn lone_name(location: &Location) -> String {
 struct Documents<'a> {
     location: &'a Location,
     objects: Objects,
-    largest_bytes: u64,
 }
 
 impl Documents<'_> {
@@ -185,7 +183,7 @@ impl Documents<'_> {
         let object = self.location.join(key);
         let text = with_retries(|| async {
             match self.objects.get(key, Span::Whole).await? {
-                Some(body) if body.len > self.largest_bytes => {
+                Some(body) if body.len > LARGEST_DOCUMENT_BYTES => {
                     Err(SourceError::malformed(&object, format!("it has {} bytes", body.len)))
                 }
                 Some(body) => {

@@ -19,6 +19,7 @@ mod number;
 mod numcodecs;
 mod premise;
 pub(crate) mod retype;
+mod stretch;
 mod synthetic;
 mod zarr;
 
@@ -57,9 +58,10 @@ pub trait Source: Send + Sync {
     /// The version that each chunk has now. Reads no data.
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>>;
 
-    /// Fails unless the chunks still have the meaning, and the labels, that they were planned with.
-    async fn check_premises(&self) -> Result<()> {
-        Ok(())
+    /// Whether the metadata and the labels that it was planned with have kept their versions. If
+    /// not, ask [`SourceArray::check_premises`].
+    async fn premises_are_untouched(&self) -> Result<bool> {
+        Ok(true)
     }
 
     /// The chunk's key, for errors.
@@ -74,15 +76,19 @@ pub struct SourceArray {
     folder: String,
     /// Its Zarr metadata as JSON, without attributes.
     metadata: String,
-    /// Its own and its coordinates'. None, unless the metadata was read from the store.
-    premises: Vec<premise::Premise>,
+    premises: premise::Premises,
 }
 
 impl SourceArray {
     /// The array in `folder` under `location`, taken to have this `metadata`.
     pub(crate) fn new(location: &Location, folder: String, metadata: &impl ToString) -> Self {
         let metadata = metadata.to_string();
-        Self { location: location.clone(), folder, metadata, premises: Vec::new() }
+        Self {
+            location: location.clone(),
+            folder,
+            metadata,
+            premises: premise::Premises::default(),
+        }
     }
 
     /// A reader of the variable. Does no I/O, and must be called inside a tokio runtime.
@@ -94,11 +100,23 @@ impl SourceArray {
         Ok(Arc::new(zarr::ZarrSource::new(self, objects, absent)?))
     }
 
+    /// The same array, for one who reads only `region` and so depends on no other labels.
+    #[must_use]
+    pub fn within(mut self, region: &Region) -> Self {
+        self.premises.narrow(&region.0);
+        self
+    }
+
+    /// Fails unless the chunks still have the meaning, and the labels, that they were planned with.
+    /// Like planning, this takes as much memory as the store's contents ask for.
+    pub async fn check_premises(&self) -> Result<()> {
+        self.premises.check(&self.location).await
+    }
+
     /// Equal for two arrays only if the same chunks would be read from them in the same way.
     pub fn identity(&self) -> impl Serialize {
-        let Self { location, folder, metadata, premises } = self;
-        let premises: Vec<_> = premises.iter().map(premise::Premise::substance).collect();
-        (location, folder, metadata, premises)
+        let Self { location, folder, metadata, premises: _ } = self;
+        (location, folder, metadata)
     }
 
     /// The source that holds the variable.

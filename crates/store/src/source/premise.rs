@@ -2,29 +2,33 @@
 //!
 //! A job is planned once, and may run days later. Its chunks' versions are watched from the moment
 //! that they are read, which does not notice a source that was packed anew, cut short or given
-//! earlier years in between. So a leader checks these premises before it commits.
+//! earlier years in between. So a leader checks these premises before it commits:
 //!
-//! An archive may grow at its far end, which rewrites its metadata and breaks no premise.
+//! ```text
+//!   have the documents and the labels' chunks kept their versions? ── yes ──► they hold
+//!     │ no: perhaps an append
+//!     ▼
+//!   read again, do they say the same? ─────────────────────────────── yes ──► they hold
+//! ```
 
-use std::time::Duration;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
+use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     SourceError, conventions,
+    labels::LabelArray,
     metadata::{self, Description, Format},
-    zarr::{Objects, Span, with_retries},
+    stretch::Stretches,
+    zarr::{Objects, with_retries},
 };
-use crate::{Error, Result, Version};
+use crate::{Error, Location, Result, Version};
 
-/// A node has reserved nothing for parsing a document, which can take 32 times its length.
-const LARGEST_REREAD_BYTES: u64 = 64 << 10;
-/// So much of a coordinate's first chunk tells whether it still begins with the same labels.
-const HEAD_BYTES: u64 = 4 << 10;
-/// Whoever appends to an archive may have left a document half written.
+/// Whoever appends to an archive may have left a document or a chunk half written.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(500);
 
 /// One array as it was planned with: a variable, or the coordinate of one of its dimensions.
@@ -32,12 +36,54 @@ const SECOND_LOOK_AFTER: Duration = Duration::from_millis(500);
 pub(super) struct Premise {
     folder: String,
     format: Format,
-    /// While these keep their versions, there is no need to read them.
     documents: Vec<(String, Version)>,
     meaning: u64,
     least_shape: Vec<u64>,
-    /// Of a coordinate: its first chunk's key, and a hash of that chunk's head if it is stored.
-    first_labels: Option<(String, Option<u64>)>,
+    /// Of a variable, none.
+    pub labels: Stretches,
+}
+
+/// Those of a variable and of its coordinates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Premises {
+    /// None, unless its metadata was read from the store.
+    pub variable: Option<Premise>,
+    /// Each with its axis.
+    pub coordinates: Vec<(usize, Premise)>,
+}
+
+impl Premises {
+    /// Keeps only the labels along these ranges, of which there is one for each axis.
+    pub fn narrow(&mut self, axes: &[Range<u64>]) {
+        for (axis, coordinate) in &mut self.coordinates {
+            coordinate.labels.narrow(&axes[*axis]);
+        }
+    }
+
+    /// Whether nothing that they were read from has been written to. Reads nothing.
+    pub async fn are_untouched(&self, objects: &Objects) -> Result<bool> {
+        let each = try_join_all(self.all().map(|premise| premise.is_untouched(objects))).await?;
+        Ok(!each.contains(&false))
+    }
+
+    /// Fails, naming an array, unless all hold.
+    pub async fn check(&self, location: &Location) -> Result<()> {
+        let objects = &Objects::at(location)?;
+        for premise in self.all() {
+            if premise.is_untouched(objects).await? || premise.holds(objects).await? {
+                continue;
+            }
+            tokio::time::sleep(SECOND_LOOK_AFTER).await;
+            if !premise.holds(objects).await? {
+                return Err(SourceError::Redefined(objects.address(&premise.folder)).into());
+            }
+        }
+        Ok(())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Premise> {
+        self.variable.iter().chain(self.coordinates.iter().map(|(_, premise)| premise))
+    }
 }
 
 impl Premise {
@@ -48,62 +94,40 @@ impl Premise {
             documents: array.documents.clone(),
             meaning: meaning(array),
             least_shape: array.shape().to_vec(),
-            first_labels: None,
+            labels: Stretches::default(),
         }
     }
 
-    /// Adds that the labels begin as they now do, in the chunk at `key`.
-    pub async fn note_first_labels(&mut self, objects: &Objects, key: String) -> Result<()> {
-        let head = head(objects, &key).await?;
-        self.first_labels = Some((key, head));
-        Ok(())
-    }
-
-    /// What it says, without what merely saves work in checking it.
-    pub fn substance(&self) -> impl Serialize {
-        (&self.folder, self.meaning, &self.first_labels)
-    }
-
-    /// Fails, naming an array, unless all `premises` hold.
-    pub async fn check_all(premises: &[Self], objects: &Objects) -> Result<()> {
-        try_join_all(premises.iter().map(|premise| premise.check(objects))).await.map(drop)
-    }
-
-    async fn check(&self, objects: &Objects) -> Result<()> {
-        if self.holds(objects).await? {
-            return Ok(());
-        }
-        tokio::time::sleep(SECOND_LOOK_AFTER).await;
-        let broken = || SourceError::Redefined(objects.address(&self.folder)).into();
-        self.holds(objects).await?.then_some(()).ok_or_else(broken)
+    async fn is_untouched(&self, objects: &Objects) -> Result<bool> {
+        let (keys, planned): (_, Vec<Version>) = self.documents.iter().cloned().unzip();
+        let (documents, labels) = (objects.versions(keys), self.labels.are_untouched(objects));
+        let (versions, labels_are_untouched) = try_join(documents, labels).await?;
+        Ok(versions == planned && labels_are_untouched)
     }
 
     async fn holds(&self, objects: &Objects) -> Result<bool> {
-        let begins_alike = async {
-            let Some((key, planned)) = &self.first_labels else { return Ok(true) };
-            Ok(head(objects, key).await? == *planned)
-        };
-        let (begins_alike, means_alike) = try_join(begins_alike, self.means(objects)).await?;
-        Ok(begins_alike && means_alike)
+        match with_retries(|| self.reads_alike(objects)).await {
+            // What is malformed or corrupt may mean anything.
+            Err(Error::Source(_)) => Ok(false),
+            verdict => verdict,
+        }
     }
 
-    /// Whether the metadata still says the same of every chunk that was planned with.
-    async fn means(&self, objects: &Objects) -> Result<bool> {
-        let are_untouched = self.documents.iter().map(|(key, planned)| async move {
-            Ok::<_, Error>(with_retries(|| objects.version(key)).await? == *planned)
-        });
-        if !try_join_all(are_untouched).await?.contains(&false) {
-            return Ok(true);
-        }
-        match metadata::describe(objects, self.format, &self.folder, LARGEST_REREAD_BYTES).await {
-            Ok(Some(array)) => {
-                let mut lengths = array.shape().iter().zip(&self.least_shape);
-                Ok(meaning(&array) == self.meaning && lengths.all(|(now, least)| now >= least))
-            }
-            // What is gone, malformed or too long to read may mean anything.
-            Ok(None) | Err(Error::Source(_)) => Ok(false),
-            Err(error) => Err(error),
-        }
+    /// Whether the store still says the same of every chunk that was planned with.
+    async fn reads_alike(&self, objects: &Objects) -> Result<bool> {
+        let array = metadata::describe(objects, self.format, &self.folder).await?;
+        let Some(array) = array.filter(|array| self.describes(array)) else { return Ok(false) };
+        let storage = Arc::new(AsyncObjectStore::new(objects.address("").open()?));
+        let path = format!("/{}", self.folder);
+        let labels = LabelArray::new_with_metadata(storage, &path, array.metadata)
+            .map_err(|error| SourceError::malformed(&array.object, error))?;
+        let alike = self.labels.are_in(&labels).await;
+        alike.map_err(|error| SourceError::reading(&objects.address(&self.folder), error))
+    }
+
+    fn describes(&self, array: &Description) -> bool {
+        let mut lengths = array.shape().iter().zip(&self.least_shape);
+        meaning(array) == self.meaning && lengths.all(|(now, least)| now >= least)
     }
 }
 
@@ -113,14 +137,4 @@ fn meaning(array: &Description) -> u64 {
     metadata["shape"].take();
     let attributes = conventions::DECODING.map(|key| array.attributes.get(key));
     xxh3_64(json!([metadata, array.dims, attributes]).to_string().as_bytes())
-}
-
-async fn head(objects: &Objects, key: &str) -> Result<Option<u64>> {
-    with_retries(|| async {
-        match objects.get(key, Span::Range(0..HEAD_BYTES)).await? {
-            Some(body) => Ok(Some(xxh3_64(&body.read().await?))),
-            None => Ok(None),
-        }
-    })
-    .await
 }

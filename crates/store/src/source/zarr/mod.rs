@@ -26,7 +26,7 @@ pub(super) use self::{
     objects::{Objects, Span, with_retries},
 };
 use self::{objects::Body, shards::Shards};
-use super::{Source, SourceArray, SourceError, key_in, premise::Premise};
+use super::{Source, SourceArray, SourceError, key_in, premise::Premises};
 use crate::{Location, Result, Version};
 
 /// Bytes in flight beyond which more requests at once would cost memory and gain no speed.
@@ -36,7 +36,7 @@ pub(super) struct ZarrSource {
     objects: Objects,
     location: Location,
     folder: String,
-    premises: Arc<[Premise]>,
+    premises: Premises,
     keys: ChunkKeyEncoding,
     chunking: Chunking,
     /// What an absent chunk is filled with, unless it is an error.
@@ -59,7 +59,7 @@ impl ZarrSource {
             objects,
             location: source.location.clone(),
             folder: source.folder.clone(),
-            premises: source.premises.as_slice().into(),
+            premises: source.premises.clone(),
             keys: array.chunk_key_encoding().clone(),
             chunking: Chunking::of(&array).map_err(|it| SourceError::unsupported(address, it))?,
             fill: (absent == AbsentChunks::Fill).then(|| array.fill_value().clone()),
@@ -185,10 +185,8 @@ impl Source for ZarrSource {
         Ok(keys.iter().map(|key| versions[key]).collect())
     }
 
-    async fn check_premises(&self) -> Result<()> {
-        let premises = self.premises.clone();
-        let check = |objects| async move { Premise::check_all(&premises, &objects).await };
-        self.objects.without_blocking(check).await
+    async fn premises_are_untouched(&self) -> Result<bool> {
+        self.premises.are_untouched(&self.objects).await
     }
 
     fn name(&self, input: &Input) -> String {

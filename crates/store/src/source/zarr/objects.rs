@@ -129,7 +129,7 @@ impl Objects {
         }))
     }
 
-    pub(crate) async fn version(&self, key: &str) -> Result<Version> {
+    pub(super) async fn version(&self, key: &str) -> Result<Version> {
         let version = match &self.backend {
             Backend::Files(files) => files.metadata(key).map(|it| of_file(&it)).map_err(from_io),
             Backend::Store(store) => {
@@ -140,40 +140,24 @@ impl Objects {
     }
 
     /// The version of each of `keys`, without blocking the runtime.
-    pub(super) async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
-        let width = if let Backend::Store(_) = self.backend { CONCURRENT_HEADS } else { 1 };
-        let all = |objects: Self| async move {
-            let (objects, sighted) = (&objects, objects.sight(&keys).await);
-            let each = |(key, sighted): (String, Option<Version>)| async move {
-                match sighted {
-                    Some(version) => Ok(version),
-                    None => with_retries(|| objects.version(&key)).await,
-                }
-            };
-            stream::iter(keys.into_iter().zip(sighted))
-                .map(each)
-                .buffered(width)
-                .try_collect()
-                .await
-        };
-        self.without_blocking(all).await
+    pub(crate) async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
+        if let Backend::Store(_) = self.backend {
+            return self.look_up(keys, CONCURRENT_HEADS).await;
+        }
+        let files = self.clone();
+        let look_up = move || futures::executor::block_on(files.look_up(keys, 1));
+        tokio::task::spawn_blocking(look_up).await.map_err(|error| self.failed("", error.into()))?
     }
 
-    /// Awaits `work`, on another thread if these are files, whose reads block.
-    pub(super) async fn without_blocking<T, Work>(
-        &self,
-        work: impl FnOnce(Self) -> Work,
-    ) -> Result<T>
-    where
-        T: Send + 'static,
-        Work: Future<Output = Result<T>> + Send + 'static,
-    {
-        let work = work(self.clone());
-        if let Backend::Store(_) = self.backend {
-            return work.await;
-        }
-        let done = tokio::task::spawn_blocking(|| futures::executor::block_on(work)).await;
-        done.map_err(|error| self.failed("", error.into()))?
+    async fn look_up(&self, keys: Vec<String>, at_once: usize) -> Result<Vec<Version>> {
+        let sighted = self.sight(&keys).await;
+        let each = |(key, sighted): (String, Option<Version>)| async move {
+            match sighted {
+                Some(version) => Ok(version),
+                None => with_retries(|| self.version(&key)).await,
+            }
+        };
+        stream::iter(keys.into_iter().zip(sighted)).map(each).buffered(at_once).try_collect().await
     }
 
     /// The versions of those `keys` that a few requests show.

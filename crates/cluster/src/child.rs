@@ -1,0 +1,84 @@
+//! Both ends of the pipe to a child process that runs an [`Errand`].
+
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    os::unix::process::ExitStatusExt,
+    process::Stdio,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridshift_shuffle::{Bounds, Errand, Question, Rereading};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
+
+use crate::drafting::Commission;
+
+const DEADLINE: Duration = Duration::from_mins(1);
+/// How Rust ends a process that panics and unwinds.
+const PANICKED: i32 = 101;
+
+/// The subcommand under which this program calls [`run_errand`].
+pub const ERRAND: &str = "errand";
+
+/// Runs this program again, with `bounds` and `question` on its stdin, and returns its stdout.
+pub(crate) async fn ask(question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
+    // On Linux, the very program that is running, even if an upgrade has replaced its file.
+    let program =
+        if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut child = tokio::process::Command::new(program)
+        .arg(ERRAND)
+        // Stacks count against its memory whether they are used or not, and so does what is freed
+        // and not given back.
+        .env("RAYON_NUM_THREADS", "1")
+        .env("RUST_MIN_STACK", (256 << 10).to_string())
+        .env("MALLOC_ARENA_MAX", "1")
+        .env("MALLOC_MMAP_THRESHOLD_", (256 << 10).to_string())
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()?;
+    let input = postcard::to_stdvec(&(bounds, question)).map_err(io::Error::other)?;
+    let output = tokio::time::timeout(DEADLINE, async {
+        child.stdin.take().expect("it was piped").write_all(&input).await?;
+        child.wait_with_output().await
+    });
+    let output = output.await??;
+    let signal = output.status.signal().and_then(Signal::from_named_raw);
+    match (output.status.code(), signal) {
+        (Some(0), _) => Ok(output.stdout.into()),
+        (_, Some(Signal::KILL | Signal::XCPU)) => Err(ErrorKind::QuotaExceeded.into()),
+        (None | Some(PANICKED), _) => Err(ErrorKind::OutOfMemory.into()),
+        _ => Err(io::Error::other(format!("its process ended with {}", output.status))),
+    }
+}
+
+/// The child's side. It limits the whole process, so it must be all that the process does.
+pub fn run_errand() -> io::Result<()> {
+    let mut input = Vec::new();
+    io::stdin().read_to_end(&mut input)?;
+    let (bounds, question) = postcard::from_bytes(&input).map_err(io::Error::other)?;
+    limit_this_process(bounds)?;
+    match Commission::recognise(question) {
+        Some(commission) => answer(&commission),
+        None => answer(&Rereading::recognise(question).ok_or(ErrorKind::InvalidData)?),
+    }
+}
+
+fn answer<E: Errand>(errand: &E) -> io::Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.max_blocking_threads(4).enable_all().build()?;
+    io::stdout().write_all(&E::reply(&runtime.block_on(errand.carry_out())))?;
+    io::stdout().flush()
+}
+
+fn limit_this_process(Bounds { memory_bytes, processor_s }: Bounds) -> io::Result<()> {
+    let processor = processor_s.map(|seconds| (Resource::Cpu, seconds));
+    let others = [(Resource::Data, memory_bytes), (Resource::Core, 0)];
+    for (resource, limit) in others.into_iter().chain(processor) {
+        let limit = getrlimit(resource).maximum.map_or(limit, |most| most.min(limit));
+        setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+    }
+    Ok(())
+}

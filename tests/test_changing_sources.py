@@ -1,0 +1,122 @@
+"""A job goes on if its source is appended to, and fails if labels that it depends on change."""
+
+import contextlib
+import itertools
+import shutil
+import warnings
+
+import numpy as np
+import pytest
+import zarr
+from zarr.codecs import GzipCodec
+
+from archives import chunk_path, weather, write
+from oracle import Request
+from rig import chunk_hashes, wait_until
+from rig.faults import Held
+
+DAYS = 4380  # 2019 to 2030, whose labels take 34 KiB.
+MEDIAN = Request(reduce=("median",), by="year")
+YEAR_2028 = "--sel=time=2028"
+MID_2028 = 3470
+
+
+def archive(path, data=None, **time_encoding):
+    data = weather(DAYS, (2, 3)) if data is None else data
+    data["time"].encoding = {"units": "hours since 2019-01-01", "compressors": None} | time_encoding
+    return write(data, path, {"time": 73})
+
+
+def relabel(source, day: int):
+    zarr.open_array(source / "time")[day] += 1
+
+
+@contextlib.contextmanager
+def stuck_in_2028(cluster, source, dest, *request):
+    with Held(chunk_path(source, MID_2028 // 73)) as held:
+        job = cluster.submit(source, dest, *MEDIAN, *request)
+        held.wait_for_reader()
+        yield job
+
+
+@pytest.mark.parametrize(
+    "stored",
+    [{"chunks": (DAYS,)}, {"chunks": (100,)}, {"chunks": (100,), "shards": (1000,)}],
+    ids=["whole", "chunked", "sharded"],
+)
+def test_a_label_that_changes_far_from_the_first(tmp_path, cluster, stored):
+    source, dest = archive(tmp_path / "in", **stored), tmp_path / "out"
+    with stuck_in_2028(cluster, source, dest, YEAR_2028) as job:
+        relabel(source, MID_2028)
+
+    assert f"the labels of {source}/time" in cluster.wait(job, status=1)["error"]
+    assert not chunk_hashes(dest)
+
+
+def test_a_job_does_not_answer_for_the_labels_of_other_years(tmp_path, cluster):
+    source = archive(tmp_path / "in", chunks=(DAYS,))
+    with stuck_in_2028(cluster, source, tmp_path / "out", YEAR_2028) as job:
+        relabel(source, 10)
+
+    assert cluster.wait(job)["state"] == "committed"
+
+
+@pytest.mark.parametrize("renamed", [False, True], ids=["stored anew", "renamed"])
+def test_labels_that_are_text(tmp_path, cluster, renamed):
+    names = np.array(["ab", "c"], dtype=object)
+    source = archive(tmp_path / "in", weather(DAYS, (2, 3)).assign_coords(lat=names))
+    with stuck_in_2028(cluster, source, tmp_path / "out", YEAR_2028) as job:
+        zarr.open_array(source / "lat")[:] = ["a", "bc"] if renamed else names
+
+    assert ("/lat " in str(cluster.wait(job, status=int(renamed)))) == renamed
+
+
+@pytest.mark.parametrize(
+    ("stored", "history"),
+    [
+        ({"chunks": (500,), "compressors": [GzipCodec()]}, ""),
+        ({"chunks": (500,)}, ""),
+        ({}, "regridded; " * 10_000),
+    ],
+    ids=["gzip", "partly filled", "long metadata"],
+)
+def test_an_append_fails_no_job(tmp_path, cluster, stored, history):
+    data, dest = weather(438, (2, 3)), tmp_path / "out"
+    data["t2m"].attrs["history"] = history
+    source = archive(tmp_path / "in", data.isel(time=slice(365)), **stored)
+    before = shutil.copytree(source, tmp_path / "before")
+    with Held(chunk_path(source, 4)), warnings.catch_warnings(action="ignore"):
+        job = cluster.submit(source, dest, *MEDIAN)
+        data.isel(time=slice(365, None)).to_zarr(source, append_dim="time", consolidated=False)
+
+    cluster.wait(job)
+    MEDIAN.check(before, dest)
+
+
+def test_a_copy_from_the_cache_checks_its_labels_too(tmp_path, new_cluster):
+    source, cluster = archive(tmp_path / "in"), new_cluster(2, "--cache=1GiB")
+    runs = (cluster.run(source, tmp_path / str(n), *MEDIAN, YEAR_2028) for n in itertools.count())
+    wait_until(lambda: next(runs)["sub_shuffles_reused"], "the cache to keep it")
+    (entry,) = cluster.location.glob("cache/*/entry")
+    with Held(entry), Held(chunk_path(source, MID_2028 // 73)):
+        job = cluster.submit(source, tmp_path / "out", *MEDIAN, YEAR_2028)
+        relabel(source, MID_2028)
+
+    assert f"the labels of {source}/time" in cluster.wait(job, status=1)["error"]
+    assert not chunk_hashes(tmp_path / "out")
+
+
+def test_what_was_computed_halfway_through_a_repacking_is_not_reused(tmp_path, new_cluster):
+    def packed(path, scale):
+        packing = {"dtype": "i2", "scale_factor": scale, "_FillValue": -1}
+        return write(weather(730), path, {"time": 73}, **packing)
+
+    source, anew = packed(tmp_path / "in", 0.1), packed(tmp_path / "anew", 0.02)
+    cluster = new_cluster(2, "--cache=1GiB")
+    shutil.copytree(anew / "t2m/c", source / "t2m/c", dirs_exist_ok=True)
+    cluster.run(source, tmp_path / "halfway", *MEDIAN)
+    shutil.copyfile(anew / "t2m/zarr.json", source / "t2m/zarr.json")
+
+    assert cluster.run(source, tmp_path / "out", *MEDIAN)["sub_shuffles_reused"] == 0
+    MEDIAN.check(anew, tmp_path / "out")
+    cluster.run(source, tmp_path / "halfway", *MEDIAN, status=2)
