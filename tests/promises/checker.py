@@ -209,7 +209,7 @@ def memory_stays_within_its_budget(record: Record) -> Cases:
 
 @promise
 def no_planner_outlives_the_jobs(record: Record) -> Cases:
-    """7. Child processes are outside the budget, so none may be left when the jobs are over."""
+    """7. The memory of children is not sampled, so none may be left when the jobs are over."""
     for node in record.all("node", last=True):
         yield not node["children"], str(node)
 
