@@ -20,7 +20,11 @@ TARGET = ROOT / "target/mutants"
 # For each: a file under crates/, some text that it holds exactly once, and what takes its place.
 MUTANTS = {
     "duplicates-kept": [
-        ("shuffle/src/owner/tile.rs", "if self.covered.contains(batch) || ", "if "),
+        (
+            "shuffle/src/owner/tile.rs",
+            "!self.lacking.contains(batch)",
+            "!self.owed.contains(batch)",
+        ),
     ],
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),

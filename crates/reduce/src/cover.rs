@@ -1,6 +1,6 @@
 //! Which batches a partial stands for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,17 @@ impl Cover {
     pub fn insert(&mut self, batch: u32) -> bool {
         let (index, bit) = word_of(batch);
         self.add_word(index, bit).is_ok()
+    }
+
+    /// Takes a batch out, if it is there.
+    pub fn remove(&mut self, batch: u32) {
+        let (index, bit) = word_of(batch);
+        if let Entry::Occupied(mut word) = self.words.entry(index) {
+            *word.get_mut() &= !bit;
+            if *word.get() == 0 {
+                word.remove();
+            }
+        }
     }
 
     /// Whether the batch is covered.

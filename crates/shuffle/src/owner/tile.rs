@@ -44,8 +44,8 @@ pub(super) struct HeldTile {
     index: u32,
     tile: Tile,
     owed: Arc<Cover>,
-    /// The batches in `pile`. The two, and `tally`, change together or not at all.
-    covered: Cover,
+    /// Those that are not in `pile`. The two, and `tally`, change together or not at all.
+    lacking: Cover,
     pile: Pile,
     pub tally: Tally,
     /// The numbers of elements at which cut-offs are due, last first.
@@ -67,8 +67,8 @@ impl HeldTile {
         Self {
             index,
             tile,
+            lacking: Cover::clone(&owed),
             owed,
-            covered: Cover::default(),
             pile,
             tally: Tally::default(),
             stages,
@@ -78,11 +78,11 @@ impl HeldTile {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.covered.len() == self.owed.len()
+        self.lacking.is_empty()
     }
 
     pub fn lacks(&self) -> Cover {
-        self.owed.iter().filter(|&batch| !self.covered.contains(batch)).collect()
+        self.lacking.clone()
     }
 
     /// Takes a parcel in. A merge that is due first uses up `room_to_merge`, if there is some.
@@ -110,14 +110,14 @@ impl HeldTile {
         tally: Tally,
         parcel: &[u8],
     ) -> Result<Intake, SpillError> {
-        if self.covered.contains(batch) || !self.owed.contains(batch) {
+        if !self.lacking.contains(batch) {
             return Ok(Intake::Dropped);
         }
         if desk.sizing().merge && self.should_merge_before(desk, parcel) {
             return Ok(Intake::Crowded);
         }
         self.pile.push(desk, parcel)?;
-        self.covered.insert(batch);
+        self.lacking.remove(batch);
         self.tally += tally;
 
         let stages = self.stages.len();
