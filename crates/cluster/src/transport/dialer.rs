@@ -28,6 +28,8 @@ use crate::{
 const CONNECT: Duration = Duration::from_secs(4);
 /// A channel unused for this long is closed, so that a node's connections follow its gangs.
 pub(super) const IDLE: Duration = Duration::from_secs(30);
+/// So much is encrypted for one system call. Each write wakes the peer, and stops its work.
+const WRITE_BYTES: usize = 256 << 10;
 
 pub(crate) struct Dialer {
     calls: TlsConnector,
@@ -115,7 +117,10 @@ async fn dial(
     socket.break_on_silence(protocol)?;
     let name = ServerName::try_from(Identity::NAME).map_err(io::Error::other)?;
     match timeout(HANDSHAKE, connector.connect(name, socket)).await? {
-        Ok(link) => Ok(Box::new(link)),
+        Ok(mut link) => {
+            link.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+            Ok(Box::new(link))
+        }
         // Something else has taken the port, so the node that was meant is as gone as can be.
         Err(error) if error.kind() == ErrorKind::InvalidData => Err(io::Error::new(
             ErrorKind::ConnectionRefused,
