@@ -7,7 +7,7 @@ use crate::{
     account::Account,
     cells::{Cells, Direction, Extent},
     parcel::{PieceEntry, RUN},
-    simd::prefetch,
+    simd::{LANES, prefetch},
     walk::{Step, gather},
 };
 
@@ -50,7 +50,7 @@ impl<'a> Run<'a> {
 /// Runs at equal distances: as much as a kernel can take in one loop.
 pub(crate) struct Sheet<'a> {
     bytes: &'a [u8],
-    /// The same sheet of the next chunk, if there is one.
+    /// The same sheet of the next chunk. After the last, a guess: that of the next tile.
     next: &'a [u8],
     width: usize,
     run: Step,
@@ -72,7 +72,9 @@ impl<'a> Sheet<'a> {
             for done in (0..run.len).step_by(RUN) {
                 let len = RUN.min(run.len - done);
                 if run.from == 1 && !later.is_empty() {
-                    prefetch(later, (later_row * rows.from + done) * width, len * width);
+                    // Kernels load whole vectors, and the last may reach into one more line.
+                    let start = (later_row * rows.from + done) * width;
+                    prefetch(later, start, len.next_multiple_of(LANES) * width);
                 }
                 let bytes = &self.bytes[(row * rows.from + done * run.from) * width..];
                 let cell = direction.advance(self.cell + row * rows.to, done);
@@ -143,7 +145,10 @@ impl<'a> Batch<'a> {
                 for (index, chunk) in chunks.iter().enumerate() {
                     walk.for_each_sheet(start, block.first_cell, |from, cell| {
                         let bytes = &chunk.bytes[from * width..];
-                        let next = chunks.get(index + 1).map(|next| &next.bytes[from * width..]);
+                        let next = match chunks.get(index + 1) {
+                            Some(next) => next.bytes.get(from * width..),
+                            None => chunks[0].bytes.get((from + run.len) * width..),
+                        };
                         let next = next.unwrap_or_default();
                         visit(Sheet { bytes, next, width, run, rows, cell, direction });
                     });

@@ -16,7 +16,7 @@ use crate::{
     key::{Key, Stored, key_of, mask, unaligned},
     parcel::{RANK_STEP, RUN},
     select::Cutoffs,
-    simd::{LANES, Lanes, Simd, WRITE_AHEAD_BYTES, prefetch, vectorised},
+    simd::{LANES, Lanes, Simd, WRITE_AHEAD_BYTES, prefetch_near, vectorised},
 };
 
 /// The space for a sieved parcel's sections.
@@ -106,7 +106,7 @@ impl<K: Key> Sieve<'_, K> {
             }
             is_kept |= simd.above(&[K::NO_FLOOR; LANES], &keys);
             kept_bits.set(vector, is_kept);
-            prefetch(out, WRITE_AHEAD_BYTES, 1);
+            prefetch_near(out, WRITE_AHEAD_BYTES);
             simd.compress(is_kept, &elements, out);
             out = &mut out[is_kept.count_ones() as usize * size_of::<T>()..];
         }

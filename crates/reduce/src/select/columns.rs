@@ -25,7 +25,7 @@ use crate::{
     cells::Direction,
     key::Key,
     ledger::Ledger,
-    simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch, vectorised},
+    simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch_near, vectorised},
 };
 
 /// Wider slabs push the columns out of the cache, and narrower ones read too little of each row.
@@ -286,7 +286,7 @@ impl<K: Key> Head<K> {
     #[inline(always)]
     fn append(&mut self, simd: impl Simd, keys: &Lanes<K>, all: &mut [K], end: &mut usize) {
         let kept = simd.above(keys, &[self.floor; LANES]);
-        prefetch(all, *end + 2 * LANES, 1);
+        prefetch_near(all, *end + 2 * LANES);
         if let Some(to) = all.get_mut(*end..*end + LANES) {
             simd.compress(kept, keys, cast_slice_mut(to));
         }
@@ -321,7 +321,7 @@ impl<K: Key> Sink<K> for Columns<K> {
             let end = ends[place as usize];
             ends[place as usize] = end + 1;
             // Only just ahead: two lines for every column would overflow the first-level cache.
-            prefetch(all, end + 3, 1);
+            prefetch_near(all, end + 3);
             if let Some(to) = all.get_mut(end) {
                 *to = key;
             }

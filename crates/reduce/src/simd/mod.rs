@@ -107,26 +107,36 @@ pub(crate) fn lanes_at<T: Pod>(elements: &[T], start: usize) -> Lanes<T> {
     bytemuck::pod_read_unaligned(bytemuck::cast_slice(&elements[start..start + LANES]))
 }
 
-/// Asks for `len` elements from `start` on to be brought into the cache. They need not exist.
+/// Asks for `len` elements from `start` on to be brought into the second-level cache, which can
+/// wait for more lines at once than the first. They need not exist.
+#[inline(always)]
+pub(crate) fn prefetch<T>(elements: &[T], start: usize, len: usize) {
+    let mut line = elements.as_ptr().wrapping_add(start).cast::<i8>();
+    let end = line.wrapping_add(len * size_of::<T>());
+    loop {
+        prefetch_line::<false>(line);
+        line = line.map_addr(|address| (address | 63).wrapping_add(1));
+        if len <= 1 || line >= end {
+            break;
+        }
+    }
+}
+
+/// Asks for one element that is about to be used, and so belongs in the first-level cache.
+#[inline(always)]
+pub(crate) fn prefetch_near<T>(elements: &[T], index: usize) {
+    prefetch_line::<true>(elements.as_ptr().wrapping_add(index).cast());
+}
+
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-pub(crate) fn prefetch<T>(elements: &[T], start: usize, len: usize) {
+fn prefetch_line<const IS_NEAR: bool>(line: *const i8) {
     #[cfg(target_arch = "x86_64")]
-    {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let mut line = elements.as_ptr().wrapping_add(start).cast::<i8>();
-        let end = line.wrapping_add(len * size_of::<T>());
-        loop {
-            // SAFETY: every x86-64 processor has the instruction, and no address makes it fault.
-            #[allow(unsafe_code)]
-            unsafe {
-                _mm_prefetch::<_MM_HINT_T0>(line);
-            }
-            line = line.map_addr(|address| (address | 63).wrapping_add(1));
-            if len <= 1 || line >= end {
-                break;
-            }
-        }
+    #[allow(unsafe_code)]
+    // SAFETY: every x86-64 processor has the instructions, and no address makes them fault.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+        if IS_NEAR { _mm_prefetch::<_MM_HINT_T0>(line) } else { _mm_prefetch::<_MM_HINT_T1>(line) }
     }
 }
 

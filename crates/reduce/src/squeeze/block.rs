@@ -3,7 +3,8 @@
 //! ```text
 //!   flat     0      │ key
 //!   dense    bits   │ shift │ least │ greatest │ base │ codes
-//!   sparse   SPARSE │ common key │ bitmap of the others │ the others, flat or dense
+//!   raw      RAW    │ keys
+//!   sparse   SPARSE │ common key │ bitmap of the others │ the others, in one of the ways above
 //! ```
 //!
 //! What marks a missing or a dry cell lies far from the values around it, at one end or the other.
@@ -11,7 +12,7 @@
 //! are spanned: `base + (code - 1 << shift)`. The shift drops low bits that all of them share, as
 //! they do in data that was rounded or once packed.
 
-use bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::word::{Word, pack, packed_bytes, unpack};
 use crate::parcel::append;
@@ -19,9 +20,10 @@ use crate::parcel::append;
 pub(super) const BLOCK: usize = 256;
 
 const FLAT: u8 = 0;
+const RAW: u8 = u8::MAX - 1;
 const SPARSE: u8 = u8::MAX;
 
-type Bitmap = [u32; BLOCK / 32];
+type Bitmap = [u64; BLOCK / 64];
 
 /// How the keys of a dense block become codes.
 struct Scale<W> {
@@ -72,6 +74,9 @@ impl<W: Word> Scale<W> {
         if bits == 0 {
             return append(out, &[FLAT]).and(append(out, bytes_of(&least))).map(drop);
         }
+        if bits == W::BITS {
+            return write_raw(&keys[..len], out);
+        }
         append(out, &[bits as u8, shift as u8])?;
         append(out, cast_slice(&[least, greatest, base]))?;
         let (codes, ones) = (&mut keys[..len.next_multiple_of(W::PER_ROW)], W::ones(bits));
@@ -97,9 +102,9 @@ pub(super) fn write<W: Word>(keys: &mut [W; BLOCK], len: usize, out: &mut &mut [
     let common = scale.ends[end];
     keys[len..].fill(common);
     let mut bitmap = Bitmap::default();
-    for (word, keys) in bitmap.iter_mut().zip(keys.as_chunks::<32>().0) {
+    for (word, keys) in bitmap.iter_mut().zip(keys.as_chunks::<64>().0) {
         for (bit, &key) in keys.iter().enumerate() {
-            *word |= u32::from(key != common) << bit;
+            *word |= u64::from(key != common) << bit;
         }
     }
     append(out, &[SPARSE])?;
@@ -107,7 +112,16 @@ pub(super) fn write<W: Word>(keys: &mut [W; BLOCK], len: usize, out: &mut &mut [
     append(out, bytes_of(&bitmap))?;
     for_each_set(&bitmap, |rank, place| keys[rank] = keys[place]);
     let others = len - counts[end];
+    // Bytes are mostly those of bitmaps, which no scale shortens.
+    if W::BITS == 8 {
+        return write_raw(&keys[..others], out);
+    }
     Scale::of(&keys[..others]).0.write(keys, others, out)
+}
+
+#[inline(always)]
+fn write_raw<W: Word>(keys: &[W], out: &mut &mut [u8]) -> Option<()> {
+    append(out, &[RAW]).and(append(out, cast_slice(keys))).map(drop)
 }
 
 /// Reads a block into the first `len` of `keys`. `None` if `bytes` do not begin with one.
@@ -127,6 +141,11 @@ fn read_dense<W: Word>(bytes: &mut &[u8], len: usize, keys: &mut [W; BLOCK]) -> 
     let bits = take::<u8>(bytes)?;
     if bits == FLAT {
         keys.fill(take(bytes)?);
+        return Some(());
+    }
+    if bits == RAW {
+        let keys: &mut [u8] = cast_slice_mut(&mut keys[..len]);
+        keys.copy_from_slice(bytes.split_off(..keys.len())?);
         return Some(());
     }
     let (bits, shift) = (usize::from(bits), usize::from(take::<u8>(bytes)?));
@@ -155,7 +174,7 @@ fn for_each_set(bitmap: &Bitmap, mut visit: impl FnMut(usize, usize)) {
     let mut rank = 0;
     for (index, mut word) in bitmap.iter().copied().enumerate() {
         while word != 0 {
-            visit(rank, 32 * index + word.trailing_zeros() as usize);
+            visit(rank, 64 * index + word.trailing_zeros() as usize);
             (rank, word) = (rank + 1, word & (word - 1));
         }
     }

@@ -21,7 +21,7 @@ use crate::{
     decode::Decoder,
     key::unaligned,
     parcel::{HEADER_BYTES, Header, Kind, append},
-    simd::{InstructionSet, vectorised},
+    simd::{InstructionSet, WRITE_AHEAD_BYTES, prefetch, vectorised},
 };
 
 /// Added to a parcel's kind.
@@ -138,6 +138,7 @@ fn write<W: Word>(
             if is_hopeless && index * size_of_val(&keys) == TRIAL_BYTES && size_of::<W>() > 1 {
                 return None;
             }
+            prefetch(out, WRITE_AHEAD_BYTES, elements.len() / 4 * 3);
             for (key, element) in keys.iter_mut().zip(unaligned(elements)) {
                 *key = order.key(element);
             }
@@ -156,6 +157,9 @@ fn read<W: Word>(
     vectorised!(isa, |_simd| {
         let (order, mut keys) = (Order::of(dtype), [W::zero(); BLOCK]);
         for elements in section.chunks_mut(size_of_val(&keys)) {
+            // Both reach into the next parcel, which mostly lies just behind this one.
+            prefetch(bytes, WRITE_AHEAD_BYTES, elements.len() / 4 * 3);
+            prefetch(elements, WRITE_AHEAD_BYTES, elements.len());
             block::read(bytes, elements.len() / size_of::<W>(), &mut keys)?;
             for (element, &key) in elements.chunks_exact_mut(size_of::<W>()).zip(&keys) {
                 element.copy_from_slice(bytes_of(&order.element(key)));
