@@ -1,8 +1,10 @@
 """SOURCE, DEST and CLUSTER on a real S3 server."""
 
 import re
+import threading
 
 import pytest
+import zarr
 
 from archives import chunk_path, weather, write
 from oracle import Request
@@ -75,6 +77,37 @@ def test_a_repeat_asks_after_its_inputs_in_bulk_and_sees_one_change(tmp_path, s3
         s3.upload(source, f"{bucket}/in")
         assert chunks_read("changed") == 366
     P90.check(source, tmp_path / "changed")
+
+
+def test_a_label_that_changes_fails_a_job_and_an_append_does_not(tmp_path, s3, new_cluster):
+    data, bucket = weather(730), s3.bucket()
+    data["time"].encoding = {"chunks": (1000,)}
+    source = write(data, tmp_path / "in", {"time": 5})
+    s3.upload(source, f"{bucket}/in")
+    may_read = threading.Event()
+
+    def hold_chunks(request: bytes):
+        if re.match(rb"GET /\w+/in/t2m/c/", request):
+            may_read.wait()
+
+    with Proxy(("127.0.0.1", 0), ("127.0.0.1", s3.port), hold_chunks) as proxy:
+        env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        cluster = new_cluster(2, env=env)
+
+        def run_beside_upload(dest, status):
+            may_read.clear()
+            job = cluster.submit(f"{bucket}/in", tmp_path / dest, *P90)
+            s3.upload(source / "time", f"{bucket}/in/time")
+            may_read.set()
+            return cluster.wait(job, status=status)
+
+        times = zarr.open_array(source / "time")
+        times.append(times[-5:] + 5)
+        run_beside_upload("grown", status=0)
+        times.resize((730,))
+        s3.upload(source / "time", f"{bucket}/in/time")
+        times[700] += 1
+        assert "/in/time have changed" in run_beside_upload("relabelled", status=1)["error"]
 
 
 def test_a_missing_object_is_named(tmp_path, s3):

@@ -4,9 +4,9 @@
 //! they do shows only in the listing, so it goes on for as long as it pays. It proves no absence:
 //! the caller asks for whatever was not sighted.
 
-use std::{future::ready, time::Duration};
+use std::{collections::VecDeque, future::ready, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream::FuturesUnordered};
 use object_store::{ObjectMeta, ObjectStore, path::Path};
 use tokio::time::sleep;
 
@@ -16,9 +16,21 @@ const PAGE_OBJECTS: usize = 1000;
 const RUN_KEYS: usize = PAGE_OBJECTS / 8 * 7;
 /// A page costs the store about as much as asking for this many objects.
 const WORTH_A_PAGE: usize = 32;
-const PAGES_IN_FLIGHT: usize = 12;
+/// A page takes about a megabyte, so those in flight grow with the keys, as the caller's memory does.
+const KEYS_FOR_A_PAGE: usize = 512;
+const MOST_PAGES_IN_FLIGHT: usize = 16;
 /// A store that lists more slowly, or refuses to, is asked object by object.
 const PAGE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Sorted keys, each with its place among the caller's.
+type Run<'a> = &'a [(&'a Path, usize)];
+
+/// What one page showed of a run.
+struct Page<'a, T> {
+    sighted: Vec<(usize, Option<T>)>,
+    /// The keys after the last that it showed.
+    beyond: Run<'a>,
+}
 
 /// For each of `keys` that listings show, what `note` makes of it.
 pub(crate) async fn sight<T: Clone>(
@@ -28,42 +40,43 @@ pub(crate) async fn sight<T: Clone>(
 ) -> Vec<Option<T>> {
     let mut sorted: Vec<_> = keys.iter().zip(0..).collect();
     sorted.sort_unstable();
-    let runs: Vec<_> = sorted.chunks(RUN_KEYS).map(|run| follow(store, run, note)).collect();
-    let (mut runs, mut notes) =
-        (stream::iter(runs).buffered(PAGES_IN_FLIGHT), vec![None; keys.len()]);
-    while let Some(sighted) = runs.next().await {
+    let at_once = keys.len().div_ceil(KEYS_FOR_A_PAGE).min(MOST_PAGES_IN_FLIGHT);
+    let mut runs: VecDeque<Run> = sorted.chunks(RUN_KEYS).collect();
+    let (mut pages, mut notes) = (FuturesUnordered::new(), vec![None; keys.len()]);
+    loop {
+        runs.retain(|run| run.len() >= WORTH_A_PAGE);
+        let more = runs.len().min(at_once - pages.len());
+        pages.extend(runs.drain(..more).map(|run| list_page(store, run, note)));
+        let Some(Page { sighted, beyond }) = pages.next().await else { return notes };
+        // The rest is likely to lie as thinly, so its pages need not wait for each other.
+        if sighted.len() >= WORTH_A_PAGE {
+            runs.extend(beyond.chunks(sighted.len()));
+        }
         for (place, noted) in sighted {
             notes[place] = noted;
         }
     }
-    notes
 }
 
-/// Lists page after page along `run`, which is sorted keys with their places, and skips the gaps.
-async fn follow<T>(
+async fn list_page<'a, T>(
     store: &dyn ObjectStore,
-    mut run: &[(&Path, usize)],
+    run: Run<'a>,
     note: fn(&ObjectMeta) -> Option<T>,
-) -> Vec<(usize, Option<T>)> {
-    let mut sighted = Vec::new();
-    while run.len() >= WORTH_A_PAGE {
-        let (first, last, before) = (run[0].0, run[run.len() - 1].0, sighted.len());
-        let mut page = store
-            .list_with_offset(Some(&common_folder(first, last)), &just_before(first))
-            .take(PAGE_OBJECTS)
-            .take_while(|object| ready(object.as_ref().is_ok_and(|it| it.location <= *last)))
-            .take_until(Box::pin(sleep(PAGE_PATIENCE)));
-        while let Some(Ok(object)) = page.next().await {
-            if let Ok(at) = run.binary_search_by_key(&&object.location, |&(key, _)| key) {
-                sighted.push((run[at].1, note(&object)));
-                run = &run[at + 1..];
-            }
-        }
-        if sighted.len() - before < WORTH_A_PAGE {
-            break;
+) -> Page<'a, T> {
+    let (first, last) = (run[0].0, run[run.len() - 1].0);
+    let mut objects = store
+        .list_with_offset(Some(&common_folder(first, last)), &just_before(first))
+        .take(PAGE_OBJECTS)
+        .take_while(|object| ready(object.as_ref().is_ok_and(|it| it.location <= *last)))
+        .take_until(Box::pin(sleep(PAGE_PATIENCE)));
+    let mut page = Page { sighted: Vec::new(), beyond: run };
+    while let Some(Ok(object)) = objects.next().await {
+        if let Ok(at) = page.beyond.binary_search_by_key(&&object.location, |&(key, _)| key) {
+            page.sighted.push((page.beyond[at].1, note(&object)));
+            page.beyond = &page.beyond[at + 1..];
         }
     }
-    sighted
+    page
 }
 
 fn common_folder(first: &Path, last: &Path) -> Path {
@@ -79,7 +92,12 @@ fn just_before(key: &Path) -> Path {
 
 #[cfg(test)]
 mod tests {
-    use object_store::{ObjectStoreExt, memory::InMemory};
+    use object_store::{
+        ObjectStoreExt,
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -98,6 +116,22 @@ mod tests {
         let hours = || (5000..5700).chain(9000..9100).rev();
         let expected: Vec<_> = hours().map(|hour| (hour != 5555).then_some(hour % 10)).collect();
         assert_eq!(sizes(hours()).await, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_year_that_lies_among_the_next_takes_three_rounds() {
+        let (store, key) = (InMemory::new(), |hour| Path::from(format!("t2m/c/{hour}/0/0")));
+        for hour in 0..17_544 {
+            store.put(&key(hour), Vec::new().into()).await.unwrap();
+        }
+        let round = Duration::from_secs(1);
+        let config = ThrottleConfig { wait_list_per_call: round, ..ThrottleConfig::default() };
+        let (store, start) = (ThrottledStore::new(store, config), Instant::now());
+
+        let sighted = sight(&store, &(0..8760).map(key).collect::<Vec<_>>(), |_| Some(())).await;
+
+        assert!(sighted.iter().flatten().count() > 8600);
+        assert!((round..=3 * round).contains(&start.elapsed()), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]

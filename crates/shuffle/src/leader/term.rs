@@ -124,7 +124,7 @@ impl Term {
         let sub_shuffle = &attempt.task.sub_shuffle;
         let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone());
         let source = host.source(&attempt.task.source, attempt.task.absent_chunks)?;
-        let inputs = Inputs { source, sub_shuffle };
+        let inputs = Inputs { source, sub_shuffle, memory: &self.site.budgets.memory };
 
         let (claim, index) = (attempt.claim, sub_shuffle.index);
         let open = |dest: Destination| async move { dest.open(claim, index).await };

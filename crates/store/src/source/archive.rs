@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Dataset, Encoding, Refusal, Request, Variable};
 use object_store::ObjectStore;
 use xxhash_rust::xxh3::Xxh3;
@@ -20,7 +21,9 @@ use super::{
     premise::{Premise, Premises},
     zarr::{Chunking, Objects, numeric_type},
 };
-use crate::{Location, Result};
+use crate::{Error, Location, Result};
+
+const CONCURRENT_COORDINATES: usize = 4;
 
 /// The metadata of a Zarr group, a lone Zarr array or a synthetic source.
 pub struct Archive {
@@ -95,12 +98,11 @@ impl Archive {
                 member => archive.admit(location, request, name, member?)?,
             }
         }
-        for (dim, len) in archive.requested_dims(request) {
-            if let Some(fault) = faults.remove(&dim) {
-                return Err(fault);
-            }
-            archive.read_labels(&objects, request, dim, len).await?;
+        let dims = archive.requested_dims(request);
+        if let Some(fault) = dims.iter().find_map(|(dim, _)| faults.remove(dim)) {
+            return Err(fault);
         }
+        archive.read_labels(&objects, request, dims).await?;
         archive.fingerprint = archive.hash_requested(request);
         Ok(archive)
     }
@@ -148,19 +150,30 @@ impl Archive {
         &mut self,
         objects: &Objects,
         request: &Request,
-        dim: String,
-        len: u64,
+        dims: BTreeSet<(String, u64)>,
     ) -> Result<()> {
-        let coordinate = self.coordinates.get_mut(&dim).filter(|it| it.dims == [dim.as_str()]);
-        let Some(coordinate) = coordinate else { return Ok(()) };
-        let (address, labelled) = (objects.address(&dim), coordinate.array.shape()[0]);
-        if labelled != len {
-            let problem = format!("it has {labelled} labels, but a variable has {len} along it");
-            return Err(SourceError::malformed(&address, problem));
+        let mut reads = Vec::new();
+        for (dim, coordinate) in &mut self.coordinates {
+            let mut lengths = dims.iter().filter(|it| it.0 == *dim).map(|it| it.1).peekable();
+            if coordinate.dims != [dim.as_str()] || lengths.peek().is_none() {
+                continue;
+            }
+            let labelled = coordinate.array.shape()[0];
+            if let Some(len) = lengths.find(|&len| len != labelled) {
+                let problem =
+                    format!("it has {labelled} labels, but a variable has {len} along it");
+                return Err(SourceError::malformed(&objects.address(dim), problem));
+            }
+            reads.push(async move {
+                let (stretches, labels) = labels::read(coordinate, objects, dim, request).await?;
+                coordinate.premise.labels = stretches;
+                Ok::<_, Error>(labels.map(|labels| (dim.clone(), labels)))
+            });
         }
-        let (stretches, labels) = labels::read(coordinate, objects, &dim, request).await?;
-        coordinate.premise.labels = stretches;
-        self.dataset.labels.extend(labels.map(|labels| (dim, labels)));
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_COORDINATES);
+        while let Some(labels) = reads.try_next().await? {
+            self.dataset.labels.extend(labels);
+        }
         Ok(())
     }
 

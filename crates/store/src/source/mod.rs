@@ -58,6 +58,11 @@ pub trait Source: Send + Sync {
     /// The version that each chunk has now. Reads no data.
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>>;
 
+    /// Whether [`Self::versions`] is faster for each chunk the more of them it is asked for.
+    fn lists_versions(&self) -> bool {
+        false
+    }
+
     /// Whether the metadata and the labels that it was planned with have kept their versions. If
     /// not, ask [`SourceArray::check_premises`].
     async fn premises_are_untouched(&self) -> Result<bool> {

@@ -185,6 +185,10 @@ impl Source for ZarrSource {
         Ok(keys.iter().map(|key| versions[key]).collect())
     }
 
+    fn lists_versions(&self) -> bool {
+        self.objects.are_remote()
+    }
+
     async fn premises_are_untouched(&self) -> Result<bool> {
         self.premises.are_untouched(&self.objects).await
     }

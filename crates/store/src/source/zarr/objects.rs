@@ -103,14 +103,18 @@ impl Objects {
         self.location.join(key)
     }
 
+    pub(super) fn are_remote(&self) -> bool {
+        matches!(self.backend, Backend::Store(_))
+    }
+
     /// How many reads it pays to have under way on one thread.
     pub(super) fn concurrent_reads(&self) -> usize {
-        if let Backend::Store(_) = self.backend { CONCURRENT_GETS } else { 1 }
+        if self.are_remote() { CONCURRENT_GETS } else { 1 }
     }
 
     /// The most that one read allocates beside its destination.
     pub(super) fn request_bytes(&self) -> u64 {
-        REQUEST_BYTES + if let Backend::Store(_) = self.backend { RESPONSE_BYTES } else { 0 }
+        REQUEST_BYTES + if self.are_remote() { RESPONSE_BYTES } else { 0 }
     }
 
     /// Opens `span` of the object `key`, if that exists.
@@ -141,7 +145,7 @@ impl Objects {
 
     /// The version of each of `keys`, without blocking the runtime.
     pub(crate) async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
-        if let Backend::Store(_) = self.backend {
+        if self.are_remote() {
             return self.look_up(keys, CONCURRENT_HEADS).await;
         }
         let files = self.clone();
