@@ -54,14 +54,23 @@ impl Destination {
 
     /// The manifests under `claim`, without `files` and `versions`. None, if DEST was wiped since.
     pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<Manifest>> {
-        let slots = self.committed_slots(claim.id).await?;
+        let slots = self.durable_slots(claim.id).await?;
         let summary = |&slot| self.read_slot(slot).map_ok(|it| it.committed().map(summary));
         Ok(each(&slots, IN_FLIGHT, summary).await?.into_iter().flatten().collect())
     }
 
-    /// The sub-shuffles that have a manifest, whatever it says. One listing, and no reads.
+    /// The sub-shuffles that have a durable manifest, whatever it says. None is read.
     pub async fn committed_sub_shuffles(&self, claim: Claim) -> Result<BTreeSet<u64>> {
-        Ok(self.committed_slots(claim.id).await?.iter().map(|slot| slot.sub_shuffle).collect())
+        Ok(self.durable_slots(claim.id).await?.iter().map(|slot| slot.sub_shuffle).collect())
+    }
+
+    /// The slots that may be reported as committed. A manifest is listed before its leader has
+    /// synced it, and that leader may never do so.
+    async fn durable_slots(&self, id: u64) -> Result<Vec<SlotId>> {
+        let slots = self.committed_slots(id).await?;
+        let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
+        self.objects.make_durable(&records, IN_FLIGHT).await?;
+        Ok(slots)
     }
 
     /// The slots that hold a manifest, in order.

@@ -1,7 +1,7 @@
 //! The requests that the protocol makes of a store: each with a deadline, retried while that may
 //! help, and failing with the object's name.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -104,12 +104,28 @@ impl Objects {
         self.head(key, options).await
     }
 
-    /// The durable lengths of those `keys` that a few requests show.
-    pub async fn sight(&self, keys: &[Path]) -> Vec<Option<u64>> {
-        if self.has_folders() {
-            return vec![None; keys.len()];
+    /// Makes sure that `keys`, which have all been seen, survive a power loss. A folder is synced
+    /// once for all its names.
+    pub async fn make_durable(&self, keys: &[Path], width: usize) -> Result<()> {
+        let keys = keys.iter().filter(|_| self.has_folders());
+        let by_folder: BTreeMap<_, _> = keys.map(|key| (key.parent(), key)).collect();
+        let one_of_each: Vec<_> = by_folder.into_values().collect();
+        let synced = each(&one_of_each, width, |key| async {
+            let len = self.durable_len(key).await?;
+            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+        });
+        synced.await.map(drop)
+    }
+
+    /// The durable lengths of those `keys` that are cheaply seen. It proves no absence.
+    pub async fn sight(&self, keys: &[Path], width: usize) -> Result<Vec<Option<u64>>> {
+        if !self.has_folders() {
+            return Ok(sight(&*self.store, keys, |object| Some(object.size)).await);
         }
-        sight(&*self.store, keys, |object| Some(object.size)).await
+        let lens = each(keys, width, |key| self.len(key)).await?;
+        let seen = keys.iter().zip(&lens).filter_map(|(key, len)| len.map(|_| key.clone()));
+        self.make_durable(&seen.collect::<Vec<_>>(), width).await?;
+        Ok(lens)
     }
 
     async fn head(&self, key: &Path, options: GetOptions) -> Result<Option<u64>> {

@@ -79,7 +79,8 @@ impl Destination {
         width: usize,
     ) -> Result<()> {
         let keys = files.iter().map(|file| self.zarr_key(&file.key)).collect::<Result<Vec<_>>>()?;
-        let mut doubtful: Vec<_> = files.into_iter().zip(self.objects.sight(&keys).await).collect();
+        let lens = self.objects.sight(&keys, width).await?;
+        let mut doubtful: Vec<_> = files.into_iter().zip(lens).collect();
         doubtful.retain(|(file, len)| *len != Some(file.len));
         each(&doubtful, width, |(file, _)| self.confirm(folder, file)).await.map(drop)
     }

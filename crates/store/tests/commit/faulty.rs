@@ -31,6 +31,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
     pub requests: usize,
+    /// Those that first sync the object's folder.
+    pub syncs: usize,
     pub most_in_flight: usize,
     in_flight: usize,
     pub struck: bool,
@@ -126,6 +128,7 @@ impl ObjectStore for Faulty {
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
+        self.tally.send_modify(|tally| tally.syncs += usize::from(!how.extensions.is_empty()));
         self.step(self.store.get_opts(key, how)).await
     }
 

@@ -74,6 +74,29 @@ async fn empty_folders_give_way_to_a_chunk_and_files_do_not() {
 }
 
 #[tokio::test]
+async fn a_manifest_that_is_only_listed_is_synced_before_it_counts() {
+    let ground = Ground::file_system();
+    let place = ground.place();
+    let claim = job::claim(&place.dest, 1).await;
+    place.dest.commit(claim, job::prepare(&place.dest, claim, 1, 10).await).await.unwrap();
+    let (successor, store) = place.with(Fault::Latency(Duration::ZERO));
+    assert_eq!(successor.committed_sub_shuffles(claim).await.unwrap(), [1].into());
+    assert_eq!(store.tally().syncs, 1);
+    assert_eq!(successor.manifests_of(claim).await.unwrap().len(), 1);
+    assert_eq!(store.tally().syncs, 2);
+}
+
+#[tokio::test]
+async fn closing_syncs_each_folder_of_chunks_once() {
+    let ground = Ground::file_system();
+    let place = ground.place();
+    job::run(place.dest.clone(), REQUEST, 1, 10).await.unwrap();
+    let (dest, store) = place.with(Fault::Latency(Duration::ZERO));
+    dest.close(job::claim(&place.dest, 2).await).await.unwrap();
+    assert_eq!(store.tally().syncs as u64, job::SUB_SHUFFLES);
+}
+
+#[tokio::test]
 async fn s3_is_reached_by_the_usual_environment_variables() {
     const IN_CHILD: &str = "GRIDSHIFT_TEST_CHILD";
     if env::var_os(IN_CHILD).is_some() {
