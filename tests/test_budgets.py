@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import numpy as np
 import pytest
@@ -163,9 +164,13 @@ def test_forty_users_and_a_takeover_under_the_least_budget(tmp_path, budgeted):
         cluster.nodes[0].send_signal(signal.SIGCONT)
 
 
-def test_a_job_waits_outside_until_the_coordinator_has_memory_for_its_plan(tmp_path, new_cluster):
+def source_whose_plan_fills_the_quota(path):
     hours = weather(steps=200_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
-    source = write(hours, tmp_path / "in", {"time": 200_000})
+    return write(hours, path, {"time": 200_000})
+
+
+def test_a_job_waits_outside_until_the_coordinator_has_memory_for_its_plan(tmp_path, new_cluster):
+    source = source_whose_plan_fills_the_quota(tmp_path / "in")
     cluster, request = new_cluster(1, "--memory=64MiB"), ("--var=t2m", "--reduce=max")
 
     with Held(chunk_path(source, 0)):
@@ -175,6 +180,31 @@ def test_a_job_waits_outside_until_the_coordinator_has_memory_for_its_plan(tmp_p
 
     cluster.wait(first)
     cluster.run(source, tmp_path / "second", *request)
+
+
+def test_a_job_counts_against_the_quota_while_it_is_being_taken_in(tmp_path, s3, new_cluster):
+    source, request = (
+        source_whose_plan_fills_the_quota(tmp_path / "in"),
+        ("--var=t2m", "--reduce=max"),
+    )
+    is_claiming, may_claim = Event(), Event()
+
+    def hold_the_claim(data: bytes):
+        if data.startswith(b"PUT "):
+            is_claiming.set()
+            may_claim.wait()
+
+    with Proxy(("127.0.0.1", 0), (s3.host, s3.port), hold_the_claim) as proxy:
+        env = s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
+        cluster = new_cluster(1, "--memory=64MiB", env=env)
+        with Held(chunk_path(source, 0)), ThreadPoolExecutor() as pool:
+            pool.submit(cluster.submit, source, f"{s3.bucket()}/first", *request)
+            try:
+                wait_until(is_claiming.is_set, "the first job to claim its DEST")
+                second = cluster.run(source, tmp_path / "second", *request, "--detach", status=2)
+            finally:
+                may_claim.set()
+    assert "again later" in second["error"]
 
 
 def test_a_plan_too_large_for_the_coordinator_is_refused_with_a_budget(tmp_path, new_cluster):

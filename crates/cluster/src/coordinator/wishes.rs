@@ -45,6 +45,8 @@ pub(super) struct Intake {
     taking_in: Semaphore,
     errands: Errands,
     quota: Quota,
+    /// The jobs that have passed it and are still being recorded: their users, and their bytes.
+    entering: Mutex<BTreeMap<JobId, (String, u64)>>,
 }
 
 impl Intake {
@@ -56,6 +58,7 @@ impl Intake {
             taking_in: Semaphore::new(TAKEN_IN_AT_ONCE),
             errands,
             quota,
+            entering: Mutex::default(),
         }
     }
 }
@@ -208,6 +211,7 @@ impl Coordinator {
         let _turn = self.intake.taking_in.acquire().await;
         // Boxed, so that its many kilobytes are not held while waiting, nor with the verdict.
         let taken = Box::pin(self.take_in_permitted(caller, id, submission, submitted)).await;
+        self.intake.entering.lock().remove(&id);
         if taken.as_ref().is_err_and(|error| !error.is_refusal()) {
             self.yield_if_denied(&places).await;
         }
@@ -237,16 +241,14 @@ impl Coordinator {
                 return Ok(running);
             }
         }
-        if self.is_full_for(&caller, &blueprint) {
-            return Err(Error::Overloaded);
-        }
+        let user = match &caller {
+            Caller::User(user) => user.clone(),
+            Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
+        };
+        self.make_room(&caller, id, &user, blueprint.held_bytes)?;
         self.check_budgets(&blueprint).await?;
 
         let claim = destination.claim(hash, &outline, id.0).await?;
-        let user = match caller {
-            Caller::User(user) => user,
-            Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
-        };
         let record = JobRecord { id, user, submission, request_hash, claim, losses: 0 };
         record.save(&self.folder, &blueprint, submitted.elapsed()).await?;
         // A successor that began before the record was saved has not seen it. The client asks it.
@@ -271,21 +273,30 @@ impl Coordinator {
         Commission { source, request, quota }.place(&self.intake.errands, self.scope.host()).await
     }
 
-    /// Whether there are too many jobs, or too large ones, for this one to be added.
-    fn is_full_for(&self, caller: &Caller, blueprint: &Blueprint) -> bool {
-        let is_full = self.view(|scheduler| {
-            let theirs = scheduler.jobs.values().filter(|job| caller.speaks_for(&job.record.user));
-            let passes_share_of = |whom: &Caller| {
-                let open = scheduler.jobs.values().filter(|job| job.ending.is_none());
-                let counted = open.filter(|job| whom.speaks_for(&job.record.user));
-                let held_bytes: u64 = counted.map(|job| job.blueprint.held_bytes).sum();
-                held_bytes + blueprint.held_bytes > self.intake.quota.share_of(whom).jobs_bytes
-            };
-            is_too_many(caller, theirs.count(), scheduler.jobs.len())
-                || passes_share_of(caller)
-                || passes_share_of(&Caller::Operator)
+    /// Counts the job `id` against the quota from now on, unless there are too many jobs, or too
+    /// large ones, for it to be added.
+    fn make_room(&self, caller: &Caller, id: JobId, user: &str, bytes: u64) -> Result<(), Error> {
+        let mut entering = self.intake.entering.lock();
+        let mut jobs = entering.clone();
+        self.view(|scheduler| {
+            jobs.extend(scheduler.jobs.iter().map(|(&id, job)| {
+                let held_bytes = if job.ending.is_none() { job.blueprint.held_bytes } else { 0 };
+                (id, (job.record.user.clone(), held_bytes))
+            }));
         });
-        is_full.unwrap_or_default()
+        let held_by = |whom| jobs.values().filter(move |(user, _)| Caller::speaks_for(whom, user));
+        let passes_share_of = |whom| {
+            let held_bytes: u64 = held_by(whom).map(|(_, bytes)| bytes).sum();
+            held_bytes + bytes > self.intake.quota.share_of(whom).jobs_bytes
+        };
+        if is_too_many(caller, held_by(caller).count(), jobs.len())
+            || passes_share_of(caller)
+            || passes_share_of(&Caller::Operator)
+        {
+            return Err(Error::Overloaded);
+        }
+        entering.insert(id, (user.to_owned(), bytes));
+        Ok(())
     }
 
     /// The jobs that are doing just this already.
