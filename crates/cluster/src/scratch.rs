@@ -15,7 +15,10 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -48,10 +51,7 @@ impl Scratch {
     }
 
     pub(crate) fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
-        let cached = NamedTempFile::with_prefix_in("spill-", &self.folder)?;
-        let mut options = File::options();
-        options.read(true).write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
-        Ok(Box::new(Spill { direct: options.open(cached.path()).ok(), cached }))
+        Ok(Box::new(Spill::create_in(&self.folder)?))
     }
 
     /// Whatever cannot be removed now is left for a neighbour's sweep.
@@ -87,13 +87,22 @@ struct Spill {
     cached: NamedTempFile,
     /// The same file without the page cache, where the file system allows.
     direct: Option<File>,
+    is_reread: AtomicBool,
 }
 
 impl Spill {
-    /// Whole blocks go straight to and from the disk.
+    fn create_in(folder: &Path) -> io::Result<Self> {
+        let cached = NamedTempFile::with_prefix_in("spill-", folder)?;
+        let mut options = File::options();
+        options.read(true).write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
+        Ok(Self { direct: options.open(cached.path()).ok(), cached, is_reread: false.into() })
+    }
+
+    /// Whole blocks go straight to and from the disk, unless they will be read many times.
     fn file_for(&self, offset: u64, bytes: &[u8]) -> &File {
         let aligned = (offset as usize | bytes.len() | bytes.as_ptr().addr()).is_multiple_of(4096);
-        self.direct.as_ref().filter(|_| aligned).unwrap_or(self.cached.as_file())
+        let direct = self.direct.as_ref().filter(|_| aligned && !self.is_reread.load(Relaxed));
+        direct.unwrap_or(self.cached.as_file())
     }
 }
 
@@ -104,6 +113,10 @@ impl SpillFile for Spill {
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.file_for(offset, into).read_exact_at(into, offset)
+    }
+
+    fn expect_rereads(&self) {
+        self.is_reread.store(true, Relaxed);
     }
 }
 
@@ -161,8 +174,6 @@ fn remove_locked(folder: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering};
-
     use super::*;
 
     fn entries(dir: &Path) -> usize {
@@ -175,6 +186,23 @@ mod tests {
         fs::write(folder.join(LOCK), "").unwrap();
         fs::write(folder.join("spill-1"), "old").unwrap();
         folder
+    }
+
+    #[test]
+    fn blocks_bypass_the_page_cache_until_they_are_to_be_reread() {
+        #[repr(align(4096))]
+        struct Block([u8; 4096]);
+        let dir = tempfile::tempdir().unwrap();
+        let (spill, mut block) = (Spill::create_in(dir.path()).unwrap(), Block([7; _]));
+        let is_cached =
+            |block: &Block| std::ptr::eq(spill.file_for(0, &block.0), spill.cached.as_file());
+        assert_eq!(is_cached(&block), spill.direct.is_none());
+        spill.write_at(0, &block.0).unwrap();
+
+        spill.expect_rereads();
+        block.0.fill(0);
+        spill.read_at(0, &mut block.0).unwrap();
+        assert!(is_cached(&block) && block.0 == [7; 4096]);
     }
 
     #[test]
@@ -232,13 +260,13 @@ mod tests {
         std::thread::scope(|threads| {
             for _ in 0..2 {
                 threads.spawn(|| {
-                    while !done.load(Ordering::Relaxed) {
+                    while !done.load(Relaxed) {
                         sweep(dir.path());
                     }
                 });
             }
             let started = (0..1000).try_for_each(|_| start());
-            done.store(true, Ordering::Relaxed);
+            done.store(true, Relaxed);
             started.unwrap();
         });
     }

@@ -64,11 +64,14 @@ pub trait Host: Send + Sync + 'static {
     ) -> Result<Arc<dyn Source>, StoreError>;
 }
 
-/// A file on the scratch disk. Both methods block, and move all of their bytes or fail.
+/// A file on the scratch disk. Reads and writes block, and move all of their bytes or fail.
 pub trait SpillFile: Send + Sync {
     /// Writes `bytes` at `offset`, without syncing: spill can be recomputed.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Fills `into` from `offset`.
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Advises that it will be read many times over.
+    fn expect_rereads(&self) {}
 }

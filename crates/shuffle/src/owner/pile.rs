@@ -110,6 +110,10 @@ impl Pile {
         self.widest_bytes > 0
     }
 
+    pub fn spill(&self) -> &Spill {
+        &self.spill
+    }
+
     pub fn resident_bytes(&self) -> u64 {
         self.resident_bytes
     }

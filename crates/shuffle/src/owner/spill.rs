@@ -106,6 +106,14 @@ impl Spill {
         Ok(())
     }
 
+    pub fn expect_rereads(&self) {
+        if let Self::Scratch { file, .. } = self
+            && let Some(Ok(file)) = file.get()
+        {
+            file.expect_rereads();
+        }
+    }
+
     /// Reads `place` to the start of `into`.
     pub fn read<'a>(&self, place: Range<u64>, into: &'a mut [u8]) -> Result<&'a [u8], SpillError> {
         let into = &mut into[..(place.end - place.start) as usize];

@@ -191,6 +191,10 @@ impl HeldTile {
         let choices = [(self.ample_bytes(desk), work.end), (pile.loading_bytes(), work.start)];
         let fitting =
             choices.into_iter().find(|&(len, work)| footprint(len) + work <= room.bytes());
+        // It is reduced in slabs, then, and each of them takes a sweep over all its parcels.
+        if fitting.is_none() && !desk.attempt.task.reduce.is_empty() {
+            pile.spill().expect_rereads();
+        }
         let len = fitting.map_or(pile.streaming_bytes(), |(len, _)| len);
         desk.site.budgets.recycler.buffer(room, len as usize)
     }
