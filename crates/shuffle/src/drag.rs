@@ -3,6 +3,10 @@
 //! Delays cannot: any bottleneck gathers the whole queue, however narrowly it is the bottleneck.
 //! What can is the time in which a node's readers have nothing else to do. If that is three
 //! quarters of all time, they would go up to four times as fast without that owner.
+//!
+//! That makes a suspect. But where the wire or the owners' cores set the pace, readers are idle
+//! whoever is slowest. So a suspect is blamed only if, for the most part, no frame is on its way to
+//! anyone else either. Of an owner that has half the others' speed, that is never true.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,6 +38,8 @@ struct Watch {
     window_began: Instant,
     /// In this window.
     owners: BTreeMap<NodeId, Traffic>,
+    /// In this window, the time spent on nothing but waiting for suspects.
+    held_up: Duration,
     /// Who held the node up in the last window, and in the one before that too.
     suspects: BTreeSet<NodeId>,
     culprits: BTreeSet<NodeId>,
@@ -42,7 +48,7 @@ struct Watch {
 #[derive(Default)]
 struct Traffic {
     sent_bytes: u64,
-    /// The time spent on nothing but waiting for this owner.
+    /// The time spent on nothing but waiting for this owner, and perhaps for a few others.
     waited: Duration,
 }
 
@@ -62,6 +68,7 @@ impl Drag {
             last_change: now,
             window_began: now,
             owners: BTreeMap::new(),
+            held_up: Duration::ZERO,
             suspects: BTreeSet::new(),
             culprits: BTreeSet::new(),
         }))
@@ -101,6 +108,9 @@ impl Watch {
             for &owner in self.awaited.keys() {
                 self.owners.entry(owner).or_default().waited += passed;
             }
+            if self.awaited.keys().all(|owner| self.suspects.contains(owner)) {
+                self.held_up += passed;
+            }
         }
         if now - self.window_began >= self.window {
             self.close_window(now);
@@ -120,7 +130,8 @@ impl Watch {
         };
         let suspects =
             owners.iter().filter(|(id, seen)| is_suspect(*id, seen)).map(|(&id, _)| id).collect();
-        self.culprits = &suspects & &self.suspects;
+        let is_held_up = std::mem::take(&mut self.held_up) > length.mul_f64(LARGELY);
+        self.culprits = if is_held_up { &suspects & &self.suspects } else { BTreeSet::new() };
         self.suspects = suspects;
         // The wait for one owner may outlast a window. The others are not forgotten meanwhile.
         if !self.awaited.is_empty() {
@@ -175,6 +186,24 @@ mod tests {
         assert_eq!(culprits(90, 4).await, [NodeId(0)]);
         assert_eq!(culprits(10, 4).await, []);
         assert_eq!(culprits(90, 1).await, []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn on_a_full_wire_the_slowest_of_many_is_blamed_only_if_it_is_several_times_slower() {
+        for (times_slower, is_blamed) in [(2, false), (10, true)] {
+            let drag = Drag::new(Duration::from_secs(1));
+            for _ in 0..100 {
+                let _queued = drag.awaiting(NodeId(0), 100);
+                let round = sleep(Duration::from_millis(63 * times_slower));
+                drag.during(sleep(Duration::from_millis(6))).await;
+                for owner in 1..64 {
+                    let _frame = drag.awaiting(NodeId(owner), 100);
+                    sleep(Duration::from_millis(1)).await;
+                }
+                round.await;
+            }
+            assert_eq!(drag.culprits().contains(&NodeId(0)), is_blamed);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -121,6 +121,13 @@ fn owners_that_are_merely_busy_keep_theirs() {
 }
 
 #[test]
+fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
+    for seed in [1745, 2178, 103_296] {
+        check(&Scenario::draw(seed), |report| !report.log.contains("work is moved"));
+    }
+}
+
+#[test]
 fn nodes_that_join_are_used() {
     let joined = scenario(long(), &[fault(Whom::All, Harm::Join, (Phase::Reading, 0), 1)]);
     let end_s = |report: &Report| report.times_s("hears Committed")[0];

@@ -46,8 +46,9 @@ const DEADLY_AFTER: u32 = 6;
 /// A leader that cannot reach most of its gang resigns, unless this many have gone before it: then
 /// the fault is more likely the gang's.
 const RESIGNATIONS: u32 = 2;
-/// Moving a slow owner's work means reading again, which pays only until this share is done.
-const WORTH_MOVING_UNTIL: f64 = 0.8;
+/// Moving an owner's work means reading again. If it is four times slower, which is when it is
+/// first blamed, that pays only until this share is done.
+const WORTH_MOVING_UNTIL: f64 = 0.75;
 
 /// How often the state machine is told the time.
 const TICKS_A_SILENCE: u32 = 32;
@@ -200,7 +201,7 @@ impl Leader {
         // The more its owner holds, the longer a hold-up is borne: it may be a spell of spilling.
         // Readers take up to a silence to notice one, and a short pass has no more time to spare.
         let patience = (now - self.pass.held_since).saturating_sub(self.silence) / 4;
-        if let Some(slow) = self.roster.lasting_bottleneck(patience) {
+        if let Some(slow) = self.roster.lasting(self.roster.bottleneck(), patience) {
             self.roster.slow = Some(slow);
             if self.progress().done < WORTH_MOVING_UNTIL {
                 self.roster.bench_as_slow(slow);

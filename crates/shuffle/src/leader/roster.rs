@@ -47,7 +47,7 @@ pub(super) struct Seat {
     bench: Option<Bench>,
     /// Its reads take so long that others repeat them.
     overdue: bool,
-    /// For how long it has held the others up.
+    /// For how much longer it has held the others up than not.
     blamed_for: Duration,
     /// The owners that it could not reach, and when. It does not read while they own.
     accuses: BTreeMap<NodeId, Instant>,
@@ -240,7 +240,7 @@ impl Roster {
     }
 
     /// The member that most of the other readers, and at least two, are held up by.
-    fn bottleneck(&self) -> Option<NodeId> {
+    pub fn bottleneck(&self) -> Option<NodeId> {
         let mut blame: BTreeMap<NodeId, usize> = BTreeMap::new();
         for seat in self.fit() {
             let culprits = seat.report.iter().flat_map(|report| &report.held_up_by);
@@ -252,12 +252,16 @@ impl Roster {
         self.fit().map(|seat| seat.peer.id).find(|node| blame.get(node) >= Some(&enough))
     }
 
-    /// The bottleneck, if it has been that for `patience` in all. Asked at every tick.
-    pub fn lasting_bottleneck(&mut self, patience: Duration) -> Option<NodeId> {
-        let (node, tick) = (self.bottleneck()?, self.silence / TICKS_A_SILENCE);
-        let seat = self.seat(node)?;
+    /// The `node` that is blamed at this tick, if it has been for `patience` longer than not. So
+    /// spells of spilling do not add up, and nor does a flicker of blame acquit.
+    pub fn lasting(&mut self, node: Option<NodeId>, patience: Duration) -> Option<NodeId> {
+        let tick = self.silence / TICKS_A_SILENCE;
+        for seat in self.seats.iter_mut().filter(|seat| Some(seat.peer.id) != node) {
+            seat.blamed_for = seat.blamed_for.saturating_sub(tick);
+        }
+        let seat = self.seat(node?)?;
         seat.blamed_for += tick;
-        (seat.blamed_for >= patience).then_some(node)
+        node.filter(|_| seat.blamed_for >= patience)
     }
 
     /// Benches a slow owner, unless so many were that the judgement itself is in doubt.
@@ -272,6 +276,22 @@ impl Roster {
         if let Some(seat) = self.seat(node).filter(|seat| seat.bench.is_none()) {
             tracing::warn!(%node, ?why, "a member's work is moved");
             seat.bench = Some(why);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blame_lasts_only_if_it_is_there_most_of_the_time() {
+        for (ticks_in_ten, lasts) in [(4, false), (8, true)] {
+            let (now, id, silence) = (Instant::now(), NodeId(1), Duration::from_secs(4));
+            let mut roster = Roster::new(now, id, silence);
+            roster.set_gang(now, &[Peer { id, address: "".into() }]);
+            let mut blame = (0..1000).map(|tick| (tick % 10 < ticks_in_ten).then_some(id));
+            assert_eq!(blame.any(|node| roster.lasting(node, silence).is_some()), lasts);
         }
     }
 }

@@ -10,6 +10,9 @@ use tokio::time::Instant;
 use super::{Action, Leader, deal::deal};
 use crate::{NodeId, protocol::Tenure, receipts::Receipt};
 
+/// Healthy owners differ by up to twice: in their machines, their shards, and their other work.
+const SEVERAL_TIMES: u32 = 3;
+
 /// The time since shards were last dealt.
 pub(super) struct Pass {
     began: Instant,
@@ -119,12 +122,12 @@ impl Leader {
         let_go > 0
     }
 
-    /// Waits for the last owners as long as the pass took the others, which is what a repeat costs.
+    /// Gives up on the last owners once they have taken several times as long as the others.
     pub(super) fn bench_late_finishers(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
         let Pass { began, dealt_to, half_done, .. } = &mut self.pass;
         if 2 * owners.len() <= *dealt_to {
             let half_done = *half_done.get_or_insert(now);
-            if now - half_done > self.silence.max(half_done - *began) {
+            if now - half_done > self.silence.max((SEVERAL_TIMES - 1) * (half_done - *began)) {
                 for &owner in owners {
                     self.roster.bench_as_slow(owner);
                 }
