@@ -109,6 +109,7 @@ impl Node {
             capacity,
             silence,
             folder.cache.clone(),
+            folder.trails.clone(),
         );
         Ok(Arc::new(Self {
             scope,

@@ -173,6 +173,8 @@ pub struct Attempt {
     pub claim: Claim,
     /// For benchmarks: checksum the result's files, and store none.
     pub sink: bool,
+    /// The coordinators and leaders that were lost under its job before it, to no avail.
+    pub losses: u32,
     /// Whether it fills the cache, or draws on it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.

@@ -78,6 +78,11 @@ impl Batches {
         bounds.map_or(&[], |&[start, end]| &self.order[start as usize..end as usize])
     }
 
+    /// The batch that has `input`, if there is such an input.
+    pub fn of(&self, input: u32) -> Option<u32> {
+        self.batch_of.get(input as usize).copied()
+    }
+
     /// The batches that owe `tile` a parcel.
     pub fn owing(&self, sub_shuffle: &SubShuffle, tile: u32) -> Cover {
         sub_shuffle.inputs_of(tile).map(|input| self.batch_of[input as usize]).collect()

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_store::Cache;
+use gridshift_store::{Cache, Trails};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -74,8 +74,9 @@ impl Crew {
         capacity: Capacity,
         silence: Duration,
         cache: Cache,
+        trails: Trails,
     ) -> Self {
-        let site = Arc::new(Site::new(me, capacity, silence, cache));
+        let site = Arc::new(Site::new(me, capacity, silence, cache, trails));
         let idle = site.clone();
         scope.spawn(async move {
             loop {

@@ -63,7 +63,7 @@ fn control_messages() {
     let tenure =
         Tenure { number: 2, owner, backing: Backing::Scratch, sieve: true, shards: vec![3] };
     let routes = Some(Routes { edition: 4, tenures: vec![tenure] }.into());
-    let reads = vec![Read { batch: 5, shards: Some([3].into()), repair: true }];
+    let reads = vec![Read { batch: 5, shards: Some([3].into()), repair: true, wary: true }];
     let orders = Report::reply(&Some(Orders { routes, reads, more: true, term: 6 }));
     // Any message starts with its names, and zeros then stand for an empty rest.
     let names = postcard::to_stdvec(&Listen { attempt: AttemptId(7), node: NodeId(1) }).unwrap();

@@ -61,6 +61,8 @@ pub(crate) struct Read {
     /// Something was lost, so read no more of the batch than those shards need. Until then a job
     /// reads just what its plan says.
     pub repair: bool,
+    /// Nodes keep dying, so leave a trail.
+    pub wary: bool,
 }
 
 /// Why a member cannot go on.

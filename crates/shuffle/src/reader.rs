@@ -97,8 +97,7 @@ impl Reader {
         let room = desk.reading.take(sizing.reading_bytes).await;
 
         let routes = self.routes.borrow().clone();
-        let (reader, shared) = (self.clone(), routes.clone());
-        let loading = desk.scope.blocking(move || reader.load(&read, &shared, room));
+        let loading = self.load_warily(read, routes.clone(), room);
         let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(loading)).await?;
 
         let mut deliveries = Vec::new();
@@ -125,6 +124,23 @@ impl Reader {
         drop((batch, turn));
         desk.outbox.wait(Wait::Network, join_all(deliveries)).await;
         Ok(())
+    }
+
+    /// Loads a batch, and leaves a trail meanwhile if the leader wants one.
+    async fn load_warily(
+        self: &Arc<Self>,
+        read: Read,
+        routes: Arc<Routes>,
+        room: Room,
+    ) -> gridshift_store::Result<Batch> {
+        let (desk, reader, Read { batch, wary, .. }) = (&self.desk, self.clone(), &read);
+        let (inputs, wary) = (desk.batches.inputs(*batch), *wary);
+        let loading = desk.scope.blocking(move || reader.load(&read, &routes, room));
+        if !wary {
+            return loading.await;
+        }
+        let quarry = (desk.attempt.job, desk.sub_shuffle().index);
+        desk.site.trails.during(quarry, desk.scope.host().random(), inputs, loading).await
     }
 
     /// Reads the inputs of a batch, and folds them if the attempt does.

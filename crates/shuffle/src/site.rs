@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, time::Duration};
 
-use gridshift_store::Cache;
+use gridshift_store::{Cache, Trails};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -16,13 +16,20 @@ pub(crate) struct Site {
     pub links: Links,
     pub drag: Drag,
     pub cache: Cache,
+    pub trails: Trails,
     /// Signals something that the coordinator should hear at once.
     pub news: Notify,
     suspects: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Site {
-    pub fn new(me: Peer, capacity: Capacity, silence: Duration, cache: Cache) -> Self {
+    pub fn new(
+        me: Peer,
+        capacity: Capacity,
+        silence: Duration,
+        cache: Cache,
+        trails: Trails,
+    ) -> Self {
         Self {
             me,
             silence,
@@ -30,6 +37,7 @@ impl Site {
             links: Links::new(silence),
             drag: Drag::new(silence / 3),
             cache,
+            trails,
             news: Notify::new(),
             suspects: Mutex::default(),
         }

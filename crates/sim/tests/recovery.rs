@@ -206,6 +206,18 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
     }
 }
 
+/// On these it takes up to half a minute to read as far as that input, and it kills all who know.
+#[test]
+fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
+    for seed in [208_372, 213_064, 213_190, 216_233] {
+        let mut deadly = Scenario { faults: Vec::new(), ..Scenario::draw(seed) };
+        deadly.errands.retain(|it| deadly.workloads[it.workload].quirk == Some(Quirk::Deadly));
+        check(&deadly, |report| {
+            report.times_s("node after node died").first().is_some_and(|&ended_s| ended_s < 180.0)
+        });
+    }
+}
+
 #[test]
 fn a_job_fails_in_bounded_time_when_dest_is_gone() {
     let gone = scenario(p90(), &[fault(Whom::All, Harm::DestGone, LATE_READ, 300)]);

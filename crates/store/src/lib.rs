@@ -5,8 +5,8 @@
 //! ```
 //!
 //! `source` reads input chunks, `result` says what the result's files hold, and `commit` makes them
-//! visible. `cache` keeps results for the next job that asks. All reach a folder or S3 through a
-//! [`Location`].
+//! visible. `cache` keeps results for the next job that asks, and `trails` what dead readers were
+//! reading. All reach a folder or S3 through a [`Location`].
 //!
 //! **Invariant.** No chunk is at a Zarr key before its manifest is durable, and a published chunk
 //! never changes.
@@ -20,6 +20,7 @@ mod location;
 mod result;
 mod sighting;
 mod source;
+mod trails;
 mod version;
 
 pub use cache::{Cache, CacheEntry, CacheKey};
@@ -34,4 +35,5 @@ pub use source::{
     Archive, Attributes, Coordinate, Source, SourceArray, SourceError, SynthOptions, Synthetic,
     write_synthetic,
 };
+pub use trails::Trails;
 pub use version::Version;

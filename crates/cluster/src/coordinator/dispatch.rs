@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{
     admission::{Booking, Fitting, Held, Offer, choose_gang, least_busy},
+    job::Job,
     scheduler::Scheduler,
     shelf::Keepsake,
 };
@@ -191,7 +192,8 @@ impl Scheduler {
 
     fn attempt(&mut self, id: JobId, task: Task, sizing: Sizing, reuse: Reuse) -> Attempt {
         self.next_attempt = self.next_attempt.wrapping_add(1);
-        let record = &self.jobs[&id].record;
+        let Job { record, setbacks, .. } = &self.jobs[&id];
+        let leaders_lost = setbacks.get(&task.sub_shuffle.index).map_or(0, |it| it.leaders_lost);
         Attempt {
             id: AttemptId(self.next_attempt),
             job: id.0,
@@ -199,6 +201,7 @@ impl Scheduler {
             dest: record.submission.dest.clone(),
             claim: record.claim,
             sink: record.submission.sink,
+            losses: record.losses.max(leaders_lost),
             reuse,
             sizing,
         }

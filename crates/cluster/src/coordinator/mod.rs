@@ -65,7 +65,7 @@ use self::{
     wishes::Intake,
 };
 use crate::{
-    Error, JobStatus, Sharing,
+    Error, JobId, JobStatus, Sharing,
     folder::Folder,
     lease::Lease,
     protocol::{Directive, Heartbeat},
@@ -225,6 +225,8 @@ impl Coordinator {
             });
             let tidied = futures::try_join!(lease.tidy(&self.folder), records::tidy(&self.folder));
             tracing::debug!(?tidied, "tidied the cluster folder");
+            let is_open = |job| self.view(|s| s.jobs.contains_key(&JobId(job))) != Some(false);
+            timeout(15 * self.silence, self.folder.trails.tidy(is_open)).await.ok();
             if let Ok(Some(stock)) = timeout(15 * self.silence, self.folder.cache.stock()).await {
                 self.decide(|scheduler, _| scheduler.on_stock(stock));
             }

@@ -17,6 +17,7 @@ mod outcome;
 mod premises;
 mod reads;
 mod roster;
+mod suspects;
 mod tenures;
 mod term;
 
@@ -30,7 +31,7 @@ use gridshift_store::Costs;
 use tokio::time::Instant;
 
 pub(crate) use self::term::Term;
-use self::{deal::Weight, roster::Roster, tenures::Pass};
+use self::{deal::Weight, roster::Roster, suspects::Suspects, tenures::Pass};
 pub use self::{
     outcome::{Leadership, Outcome, Progress},
     premises::Rereading,
@@ -41,8 +42,6 @@ use crate::{
     receipts::Receipt,
 };
 
-/// A batch that was with this many readers when they vanished is taken to be what killed them.
-const DEADLY_AFTER: u32 = 6;
 /// A leader that cannot reach most of its gang resigns, unless this many have gone before it: then
 /// the fault is more likely the gang's.
 const RESIGNATIONS: u32 = 2;
@@ -111,8 +110,7 @@ struct Leader {
     missed: BTreeSet<u32>,
     /// Of every member that there ever was.
     costs: BTreeMap<u64, Costs>,
-    /// For each batch, how many members vanished while reading it.
-    vanished_with: BTreeMap<u32, u32>,
+    suspects: Suspects,
     pass: Pass,
     actions: Vec<Action>,
 }
@@ -125,6 +123,7 @@ impl Leader {
         silence: Duration,
         epoch: u32,
         weights: Vec<Weight>,
+        suspects: Suspects,
     ) -> Self {
         Self {
             term,
@@ -141,7 +140,7 @@ impl Leader {
             receipts: BTreeMap::new(),
             missed: BTreeSet::new(),
             costs: BTreeMap::new(),
-            vanished_with: BTreeMap::new(),
+            suspects,
             pass: Pass::new(now, 0),
             actions: Vec::new(),
         }
@@ -149,12 +148,9 @@ impl Leader {
 
     fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
         let gone = self.roster.seats().iter().filter(|seat| !gang.contains(&seat.peer));
-        for batch in gone.flat_map(|seat| seat.reading.keys().copied()).collect::<Vec<_>>() {
-            let readers = self.vanished_with.entry(batch).or_default();
-            *readers += 1;
-            if *readers >= DEADLY_AFTER {
-                self.end(Action::Deadly(batch));
-            }
+        gone.flat_map(|seat| seat.reading.keys()).for_each(|&batch| self.suspects.charge(batch));
+        if let Some(batch) = self.suspects.deadly() {
+            self.end(Action::Deadly(batch));
         }
         self.roster.set_gang(now, gang);
         self.advance(now);

@@ -11,7 +11,8 @@ use tokio::{
 };
 
 use super::{
-    Action, Leader, Leadership, Outcome, Progress, Weight, copy::Copyist, inputs::Inputs, premises,
+    Action, Leader, Leadership, Outcome, Progress, Suspects, Weight, copy::Copyist, inputs::Inputs,
+    premises,
 };
 use crate::{
     Assignment, Attempt, Bells, NodeId, Peer, Reuse, Scope, Sizing, Wait,
@@ -166,10 +167,11 @@ impl Term {
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
         tracing::debug!(label, self.epoch, gang, batches, fold, sieve, thrifty, "this node leads");
         let weights = self.scope.blocking(move || weigh(&attempt)).await;
+        let suspects = self.suspects().await;
         let (now, silence) = (Instant::now(), self.site.silence);
         // Never 0, which is the term of a member that has heard no leader.
         let (me, term) = (self.site.me.id, self.scope.host().random() | 1);
-        let leader = Leader::new(now, me, term, silence, self.epoch, weights);
+        let leader = Leader::new(now, me, term, silence, self.epoch, weights, suspects);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let term = self.clone();
@@ -179,6 +181,23 @@ impl Term {
                 term.decide(Leader::on_tick);
             }
         });
+    }
+
+    /// What the trails say of earlier readers, if they may have left any.
+    async fn suspects(&self) -> Suspects {
+        let attempt = self.attempt.clone();
+        let mut suspects = Suspects::after(attempt.losses + self.epoch);
+        if suspects.is_wary {
+            let left =
+                self.site.trails.left_by((attempt.job, attempt.task.sub_shuffle.index)).await;
+            let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
+            for (input, readers) in left {
+                if let Some(batch) = batches.of(input) {
+                    suspects.inherit(batch, readers);
+                }
+            }
+        }
+        suspects
     }
 
     /// Waits for every receipt. Looks at the inputs' versions as reading starts and as it ends.
