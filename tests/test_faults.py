@@ -137,6 +137,19 @@ def test_coordinator_killed(new_cluster, new_trial):
     trial.finishes()
 
 
+def test_a_node_that_missed_a_takeover_still_leaves_a_cluster_that_was_shut_down(new_cluster):
+    cluster = new_cluster(3, *SMALL)
+    first = coordinator(cluster)
+    sleeper, successor = (node for node in cluster.nodes if node is not first)
+    sleeper.send_signal(signal.SIGSTOP)
+    first.kill()
+    wait_until(lambda: members(cluster) == {successor.pid}, "the takeover")
+    gridshift("down", cluster.location)
+    successor.wait(timeout=120)
+    sleeper.send_signal(signal.SIGCONT)
+    assert sleeper.wait(timeout=120) == 0
+
+
 def test_coordinator_paused_is_replaced_and_joins_again(new_cluster, new_trial):
     cluster = new_cluster(3, *SMALL)
     trial = new_trial(cluster, "rechunk")

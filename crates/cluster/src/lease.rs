@@ -133,12 +133,24 @@ impl From<io::Error> for Absence {
 pub(crate) struct Vigil {
     /// The lease, and when this node first saw it so.
     seen: Option<(Lease, Instant)>,
+    /// The term whose holder has failed to answer, and how.
+    missed: Option<(u64, Absence)>,
     plea: Option<String>,
 }
 
 impl Vigil {
+    pub fn miss(&mut self, lease: &Lease, absence: Absence) {
+        self.missed = Some((lease.term, absence));
+    }
+
+    /// How the holder of `lease` has failed to answer. Its predecessor's failings are not its own.
+    pub fn absence(&self, lease: &Lease) -> Option<Absence> {
+        self.missed.filter(|&(term, _)| term == lease.term).map(|(_, absence)| absence)
+    }
+
     /// Whether the holder of `lease` is taken to be gone.
-    pub fn is_vacant(&mut self, lease: &Lease, silence: Duration, absence: Absence) -> bool {
+    pub fn is_vacant(&mut self, lease: &Lease, silence: Duration) -> bool {
+        let absence = self.absence(lease).unwrap_or(Absence::Silent);
         self.seen.take_if(|(seen, _)| seen != lease);
         let (_, since) = self.seen.get_or_insert_with(|| (lease.clone(), Instant::now()));
         let renewals_missed = match absence {
@@ -150,9 +162,10 @@ impl Vigil {
             || since.elapsed() > renewals_missed * Lease::renewal(silence)
     }
 
+    /// Pleads against the holder of `lease`, if it has been tried.
     pub async fn plead(&mut self, folder: &Folder, lease: &Lease, me: NodeId) -> Result<(), Error> {
         let plea = lease.plea(me);
-        if self.plea.as_ref() != Some(&plea) {
+        if self.absence(lease).is_some() && self.plea.as_ref() != Some(&plea) {
             folder.write(&plea, &()).await?;
             self.plea = Some(plea);
         }
@@ -163,6 +176,31 @@ impl Vigil {
     pub async fn end(&mut self, folder: &Folder) {
         if let Some(plea) = std::mem::take(self).plea {
             folder.remove(&plea).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridshift_store::{Cache, Trails};
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn nobody_pleads_against_a_successor_before_trying_it() {
+        let store = std::sync::Arc::new(InMemory::new());
+        let (cache, trails) = (Cache::new(store.clone()), Trails::new(store.clone()));
+        let folder = Folder { store, location: "/cluster".parse().unwrap(), cache, trails };
+        let (holder, me) = (Peer { id: NodeId(1), address: "".into() }, NodeId(2));
+        let first = Lease::contest(&folder, None, &holder).await.unwrap().unwrap();
+        let second = Lease { term: first.term + 1, ..first.clone() };
+
+        let mut vigil = Vigil::default();
+        for (missed, pleaders) in [(&first, vec![]), (&second, vec![me])] {
+            vigil.miss(missed, Absence::Silent);
+            vigil.plead(&folder, &second, me).await.unwrap();
+            assert_eq!(second.pleaders(&folder).await.unwrap(), pleaders);
         }
     }
 }

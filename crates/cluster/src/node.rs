@@ -10,7 +10,10 @@ use gridshift_shuffle::{
 };
 use gridshift_store::Location;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -48,12 +51,15 @@ pub async fn run_node(
         Node::new(machine.clone(), &cluster, nameplate, options.capacity(), silence, sharing)?;
     let page = Arc::new(Page::new(node.clone(), &cluster).await?);
     let weigh_in = |resident_bytes| node.crew.weigh_in(resident_bytes);
+    // A task among the others, so that new connections are let in only as fast as there is time.
+    let mut serving = JoinSet::new();
+    serving.spawn(listener.serve(page.clone()));
     tokio::select! {
         never = page.observe() => match never {},
         never = gauge::watch(options.memory_bytes, weigh_in) => match never {},
         () = node.run(&leave) => {}
-        () = listener.serve(page.clone()) => {}
     }
+    serving.shutdown().await;
     machine.remove_scratch();
     Ok(())
 }
@@ -168,17 +174,18 @@ impl Node {
 
     /// Follows one coordinator after another.
     async fn take_part(&self) {
-        let (mut vigil, mut absence) = (Vigil::default(), Absence::Silent);
+        let (mut vigil, mut is_newcomer) = (Vigil::default(), true);
         let mut answered = Answered { at: Instant::now(), respite: Duration::ZERO };
         let mut pause = self.silence / 256;
         loop {
-            match self.elect(&mut vigil, absence, answered.overdue()).await {
+            match self.elect(&mut vigil, is_newcomer, answered.overdue()).await {
                 Ok(Some(lease)) if lease.state == LeaseState::ShutDown => return,
                 Ok(Some(lease)) => {
                     let before = answered.at;
+                    is_newcomer = false;
                     match self.follow(&lease, &mut vigil, &mut answered).await {
                         Parting::ShutDown => return,
-                        Parting::Unanswered(now) => absence = now,
+                        Parting::Unanswered(absence) => vigil.miss(&lease, absence),
                     }
                     if answered.at != before {
                         pause = self.silence / 256;
@@ -201,16 +208,15 @@ impl Node {
     async fn elect(
         &self,
         vigil: &mut Vigil,
-        absence: Absence,
+        is_newcomer: bool,
         unanswered_for: Duration,
     ) -> Result<Option<Lease>, Error> {
         let (folder, me) = (&self.folder, &self.nameplate.peer);
         let mut lease = Lease::newest(folder).await?;
-        let followed = self.orders.lock().as_ref().map(|(lease, _)| lease.term);
         let abstains = self.coordinator.lock().as_ref().is_some_and(|old| old.was_cut_off_lately());
         match &lease {
-            Some(last) if last.state == LeaseState::ShutDown && followed == Some(last.term) => {}
-            Some(last) if !vigil.is_vacant(last, self.silence, absence) => {
+            Some(last) if last.state == LeaseState::ShutDown && !is_newcomer => {}
+            Some(last) if !vigil.is_vacant(last, self.silence) => {
                 if unanswered_for > self.silence / 2 && last.renewals > 2 {
                     vigil.plead(folder, last, me.id).await?;
                 }
@@ -240,7 +246,8 @@ impl Node {
     async fn follow(&self, lease: &Lease, vigil: &mut Vigil, answered: &mut Answered) -> Parting {
         let (host, address) = (self.scope.host(), &*lease.holder.address);
         let beating = async {
-            if let Err(absence) = self.greet(address, answered.overdue() > self.silence / 2).await {
+            let is_missed = vigil.absence(lease).is_some() && answered.overdue() > self.silence / 2;
+            if let Err(absence) = self.greet(address, is_missed).await {
                 return Ok(Parting::Unanswered(absence));
             }
             loop {

@@ -61,7 +61,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(crate) use self::atlas::Map;
 use self::{
-    scheduler::{Action, Scheduler},
+    scheduler::{Action, Scheduler, TICKS_A_SILENCE},
     wishes::Intake,
 };
 use crate::{
@@ -213,7 +213,7 @@ impl Coordinator {
         self.ready.cancel();
         loop {
             self.decide(Scheduler::on_tick);
-            sleep(self.silence / 32).await;
+            sleep(self.silence / TICKS_A_SILENCE).await;
         }
     }
 

@@ -63,11 +63,8 @@ impl Coordinator {
             return Ok(false);
         }
         self.view(|scheduler| {
-            let nodes = &scheduler.census.nodes;
-            // While more and more get through, the others are only waiting for their turn.
-            let is_filling = std::mem::replace(&mut lease.nodes, nodes.len()) < nodes.len();
-            let unheard = pleaders.iter().filter(|node| !nodes.contains_key(node)).count();
-            if unheard > nodes.len() && !is_filling {
+            lease.nodes = scheduler.nodes_expected();
+            if scheduler.is_cut_off(Instant::now(), &pleaders) {
                 *self.cut_off.lock() = Some(Instant::now());
                 (lease.nodes, lease.state) = (pleaders.len() + 1, LeaseState::Resigned);
             }

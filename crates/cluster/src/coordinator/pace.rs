@@ -50,8 +50,8 @@ impl Pulse {
         is_earlier
     }
 
-    /// Forgives its silence up to `now`.
-    pub fn forgive(&mut self, now: Instant) {
-        self.from = self.from.max(now);
+    /// Forgives so `much` of its silence.
+    pub fn forgive(&mut self, now: Instant, much: Duration) {
+        self.from += much.min(self.silent_for(now));
     }
 }

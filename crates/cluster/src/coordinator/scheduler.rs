@@ -27,6 +27,9 @@ use crate::{
     protocol::{Directive, Heartbeat},
 };
 
+/// How often the state machine is told the time, if this process keeps up.
+pub(super) const TICKS_A_SILENCE: u32 = 32;
+
 /// What the scheduler wants done.
 #[derive(Debug, PartialEq)]
 pub(super) enum Action {
@@ -46,6 +49,8 @@ pub(super) struct Scheduler {
     pub next_attempt: u64,
     pub settling: Option<Settling>,
     last_tick: Instant,
+    /// Since a node was last heard for the first time.
+    last_arrival: Pulse,
     pub census: Census,
     pub jobs: BTreeMap<JobId, Job>,
     pub shares: Shares,
@@ -69,6 +74,7 @@ impl Scheduler {
             next_attempt: seed,
             settling: None,
             last_tick: now,
+            last_arrival: Pulse::after(now, Duration::ZERO),
             census: Census::default(),
             jobs: BTreeMap::new(),
             shares: Shares::default(),
@@ -106,6 +112,7 @@ impl Scheduler {
         let enlistments = std::mem::take(&mut standing.attempts);
         let is_new = self.census.hear(now, node, standing);
         if is_new {
+            self.last_arrival = Pulse::after(now, Duration::ZERO);
             self.fittings.clear();
         }
         if self.shutting_down {
@@ -125,9 +132,22 @@ impl Scheduler {
         self.directive(id, &enlistments.iter().map(|enlistment| enlistment.attempt).collect())
     }
 
+    /// Those that are heard, or that the last coordinator had.
+    pub fn nodes_expected(&self) -> usize {
+        self.census.nodes.len().max(self.settling.map_or(0, |it| it.nodes))
+    }
+
+    /// Whether more nodes cannot reach this coordinator than can. While new ones get through, the
+    /// others are only waiting for their turn.
+    pub fn is_cut_off(&self, now: Instant, pleaders: &[NodeId]) -> bool {
+        let nodes = &self.census.nodes;
+        pleaders.iter().filter(|node| !nodes.contains_key(node)).count() > nodes.len()
+            && self.last_arrival.silent_for(now) > self.silence / 4
+    }
+
     /// How much longer than usual `id`, which has just been heard, may wait to report again.
     pub fn grant_respite(&mut self, now: Instant, id: NodeId, was_busy: bool) -> Duration {
-        let nodes = self.census.nodes.len().max(self.settling.map_or(0, |it| it.nodes));
+        let nodes = self.nodes_expected();
         let is_sentry = self.census.nodes.keys().take(SENTRIES).any(|&sentry| sentry == id);
         let Some(node) = self.census.nodes.get_mut(&id) else { return Duration::ZERO };
         let respite = respite(self.silence, nodes, was_busy || !node.attempts.is_empty());
@@ -139,10 +159,7 @@ impl Scheduler {
     }
 
     pub fn on_tick(&mut self, now: Instant) {
-        // If this process itself was held up, the nodes' silence proves nothing.
-        if now - std::mem::replace(&mut self.last_tick, now) > self.silence / 2 {
-            self.census.nodes.values_mut().for_each(|node| node.pulse.forgive(now));
-        }
+        self.allow_for_own_delay(now);
         // One that was given work while it rested has been rung.
         let soon = now + respite(self.silence, self.census.nodes.len(), true);
         for node in self.census.nodes.values_mut().filter(|node| !node.attempts.is_empty()) {
@@ -156,6 +173,20 @@ impl Scheduler {
         self.census.pardon((!are_needed).then_some(now));
         self.settle(now);
         self.schedule(now);
+    }
+
+    /// A tick waits in the same queue as the nodes' calls. So the time by which it is late counts
+    /// against nobody, and a coordinator at half its pace has twice the patience.
+    fn allow_for_own_delay(&mut self, now: Instant) {
+        let passed = now - std::mem::replace(&mut self.last_tick, now);
+        let delay = passed.saturating_sub(self.silence / TICKS_A_SILENCE);
+        // Their calls have timed out by then, and they start from the beginning.
+        let forgiven = if passed > self.silence / 2 { Duration::MAX } else { delay };
+        let pulses = self.census.nodes.values_mut().map(|node| &mut node.pulse);
+        pulses.chain([&mut self.last_arrival]).for_each(|pulse| pulse.forgive(now, forgiven));
+        if let Some(settling) = &mut self.settling {
+            settling.until += delay;
+        }
     }
 
     pub fn on_loss(&mut self, now: Instant, id: NodeId, how: &str) {

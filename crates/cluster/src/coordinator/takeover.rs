@@ -11,7 +11,7 @@ use crate::{JobId, width::Prospects};
 /// A new coordinator starts nothing until this time, or until it has heard so many nodes.
 #[derive(Clone, Copy)]
 pub(super) struct Settling {
-    until: Instant,
+    pub until: Instant,
     pub nodes: usize,
 }
 

@@ -13,7 +13,7 @@ use super::{
     census::Running,
     job::Job,
     pace::SENTRIES,
-    scheduler::{Action, Scheduler},
+    scheduler::{Action, Scheduler, TICKS_A_SILENCE},
 };
 use crate::{
     JobId, JobState, Nameplate, Queueing, Sharing, Submission, blueprint::Blueprint,
@@ -243,6 +243,23 @@ async fn resting_nodes_are_called_up_and_left_out_when_a_neighbour_is_lost() {
     assert!(offers.len() == 984 && offers.iter().all(|offer| offer.id.0 / 8 != 10));
     assert!((81..88).all(|id| scheduler.census.to_ring.contains(&NodeId(id))));
     assert_eq!(scheduler.census.silent(now + 2 * SILENCE, SILENCE).len(), SENTRIES + 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_is_as_much_more_patient_as_it_is_slower() {
+    let tick = SILENCE / TICKS_A_SILENCE;
+    for slowness in [1, 3, 10] {
+        let mut scheduler = Cluster::new(Queueing::Fair).scheduler;
+        let (began, pleaders) = (Instant::now(), (100..200).map(NodeId).collect::<Vec<_>>());
+        scheduler.take_over(began, vec![job(1, "ada", 1, "2020..2020").await], 1000);
+        for ticks in 1..=TICKS_A_SILENCE + 1 {
+            let now = began + ticks * slowness * tick;
+            scheduler.on_tick(now);
+            assert_eq!(scheduler.is_cut_off(now, &pleaders), ticks > TICKS_A_SILENCE / 4);
+            assert_eq!(scheduler.settling.is_none(), ticks >= TICKS_A_SILENCE / 2);
+            assert_eq!(scheduler.census.nodes.is_empty(), ticks > TICKS_A_SILENCE);
+        }
+    }
 }
 
 #[tokio::test]
