@@ -59,12 +59,12 @@ Neither found a wrong byte, a false success or a commit after the end.
 In two of the first three, a deadly input took 400 s to fail its job: each coordinator died before it had
 lost enough leaders to give up, and its count died with it. The count is now in the job's record (d368e0a;
 `an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job`). In the third (103296), a busy owner
-was taken for a slow one without any fault. That was not fixed here.
+was taken for a slow one without any fault, and so it was later in 1745 and 2178: see [033](033-slow-owners.md).
 
-The other four (208372, 213064, 213190, 216233) are **open**. Each has a deadly input, one to three of the
+The other four (208372, 213064, 213190, 216233) each have a deadly input, one to three of the
 slowest nodes, and jobs that were still moving when the simulation's patience ran out. A job bears twelve
 losses, and where it takes half a minute to read up to the deadly chunk, that is longer than the three
-minutes that are promised. Bearing fewer would fail more innocent jobs.
+minutes that are promised. See [034](034-deadly-inputs.md). All seven are kept, as seeds and as scenarios.
 
 ## Can it fail?
 

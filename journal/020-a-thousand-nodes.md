@@ -77,3 +77,27 @@ and they look for a successor at about that pace. Leaders do not rest. With that
 With 1,000 idle nodes confined to two cores and the S3 server to one, a killed and a paused coordinator
 were each replaced in one election, at about 2 s of the server's time. But that took 10 s, since all
 were resting, and all were back after 20. So four nodes now never rest (730dfdf; not timed again).
+
+## On a disk
+
+With everything on one virtual disk, the 45 years took about 60 s with most cores idle, and 13 s on tmpfs. We
+guessed at syncs in series. But the result has only 781 files, and with DEST alone on the disk nothing waited.
+
+Kernel stacks of blocked threads, sampled each second with scratch on the disk, showed 654 in direct *reads* of spill,
+10 in writes, and some 16 in syncs. A tile's parcels are larger than what a node of 128 MiB can spare, so it is reduced in
+slabs, and each slab is a sweep over all of them. Spill bypasses the page cache ([022](022-many-machines.md)), so each
+sweep went to the disk. Now a file uses the page cache from the moment that one of its tiles needs slabs.
+
+| On 16 cores at a load of 60 to 280, one run each | before | after |
+|---|---|---|
+| Two years on 16 nodes: spill written; read from the disk | 0.83 GB; 7.5 GB | 0.79 GB; 0.71 GB |
+| and the time | 14.2 s | 2.5 s |
+| 45 years on 1,000 nodes: core-seconds idle in wait for the disk | 947 | 0 |
+| and input chunks read, of 394,488 | 519,316 | 394,488 |
+
+The long job's own times say nothing: it needs 400 to 570 core-seconds, and others had most of the cores. The last
+row may also owe something to [033](033-slow-owners.md). Writing through the page cache always, where a machine has memory
+to spare, was not tried.
+
+**Closing** looked for each file and synced its folder, file by file. It still looks for each, since a chunk that
+was removed must not pass for success, and then syncs each folder once.

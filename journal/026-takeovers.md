@@ -33,3 +33,40 @@ steps down only if one is admitted. A key that may read but not write is not fou
 
 **A cancel after the last manifest** now ends as `committed`. Not so if a manifest is an earlier job's and
 no leader has yet checked its inputs, since the result may then be stale.
+
+**A listed manifest** is not yet a durable one: its leader may have died before it synced the folder. The successor
+now syncs that folder before it shows anything as committed.
+
+## A successor that is behind
+
+At 1,000 nodes on one-core machines it took three coordinators and 17 s to settle ([030](030-wide-gangs.md)). To see that
+here, the coordinator of 1,000 nodes was killed during a job, and each successor was pinned to a busy core, of which it got
+6 to 8%. That is far less than it had there. One run each, of 20 s:
+
+| | Successors | Most pleas | Renewals of the lease | Live nodes taken for silent |
+|---|---|---|---|---|
+| before | 2 | 1,365 | 6 each | none: it heard too few |
+| the first two changes below | 1 | 137 | 17 | 15 |
+| all three | 1 | 222 | 23 | 0 |
+
+- **Nodes pleaded against a successor that they had never called**, since they had been without a coordinator for long enough.
+  Each plea is a synced write, and they could outnumber the nodes that had been heard. Now a node tries it first.
+- **The coordinator measures its own delay.** Its tick waits in the same queue as the calls. The time by which it is late counts
+  against no node, does not shorten the wait for what is still running, and does not bring a resignation nearer.
+- **Connections were accepted on a thread of their own**, so a thousand handshakes were queued ahead of the lease. The listener
+  is now a task like any other, and the backlog stays in the kernel.
+
+A node costs its new coordinator some 2 ms of processor, so at that share it had heard only 400 to 800 after 18 s. With a
+still smaller share a successor cannot renew its lease in time: the first two rows then lost it again and again, and the third was not tried.
+
+These runs also left nodes behind after `down`: one that had missed the takeover took the shut-down cluster for a vacant one.
+Now only a new node does.
+
+## What ten faults cost
+
+They add 15 s to a job of 13 s, in which a gang lasts two. By the timers, a killed coordinator starts no gang for 1.2 s and then
+2 s more, and a paused one for 6.5 s and 2 s more: 12 of the 15. The other eight each hold up one gang, for 4 s if they are pauses.
+
+We cut none of it. The 2 s are the wait for running attempts to be reported, and a member takes that long to give up a call
+to an old coordinator that does not answer. To start sooner is to run a sub-shuffle twice. Watching the lease while the
+old coordinator is being probed would save 1.5 s of the 6.5, but the starved successors above went that long between renewals.
