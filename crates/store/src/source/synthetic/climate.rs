@@ -28,7 +28,10 @@ const MISSING: u32 = 655;
 
 /// Columns done at a time, so that their three waves stay in the first-level cache.
 const BLOCK_COLUMNS: usize = 1280;
-type Waves = [[f32; BLOCK_COLUMNS]; 3];
+
+/// Aligned, since a vector that straddles two cache lines is loaded twice.
+#[repr(align(64))]
+struct Waves([[f32; BLOCK_COLUMNS]; 3]);
 
 /// The globe at one hour.
 pub(super) struct Hour {
@@ -112,7 +115,7 @@ impl Hour {
     #[inline(always)]
     fn fill_portably(&self, rows: Range<u64>, columns: Range<u64>, into: &mut [[u8; 4]]) {
         let width = (columns.end - columns.start) as usize;
-        let mut waves: Waves = [[0.0; BLOCK_COLUMNS]; 3];
+        let waves = &mut Waves([[0.0; BLOCK_COLUMNS]; 3]).0;
         for start in (0..width).step_by(BLOCK_COLUMNS) {
             let len = BLOCK_COLUMNS.min(width - start);
             let first = columns.start as u32 + start as u32;
