@@ -25,7 +25,7 @@ use crate::{
     cells::Direction,
     key::Key,
     ledger::Ledger,
-    simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch_near, vectorised},
+    simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch, prefetch_near, vectorised},
 };
 
 /// Wider slabs push the columns out of the cache, and narrower ones read too little of each row.
@@ -78,6 +78,12 @@ pub(super) struct Column<'a, K> {
 impl<K: Key> Column<'_, K> {
     pub fn keys(&self) -> &[K] {
         &self.keys[..self.len]
+    }
+
+    /// Drops all other keys.
+    pub fn keys_above(&mut self, floor: K) -> &[K] {
+        (self.len, _) = vectorised!(self.isa, |simd| keep_above(simd, floor, self.keys, self.len));
+        self.keys()
     }
 
     /// The keys at two depths from the top, equal or adjacent, if they lie between the cut-offs.
@@ -141,7 +147,7 @@ impl Selection<'_> {
                 Some(table) => table.advance(&mut scan, &mut columns)?,
                 None => ledger.pass(|parcels| scan.parcels(parcels, &mut columns))?,
             }
-            let over = scan.finish();
+            let over = scan.over.finish();
             columns.flush_all();
             let mut sieved_rows = 0;
             for (place, (cell, keys)) in
@@ -193,6 +199,8 @@ fn keep_above<K: Key>(simd: impl Simd, floor: K, column: &mut [K], len: usize) -
     column[len..len + LANES].copy_from_slice(&[K::NO_FLOOR; LANES]);
     let (mut kept, mut missing) = (0, 0);
     for start in (0..len).step_by(LANES) {
+        // The rows have pushed the columns out of the cache, and the next is about as long.
+        prefetch(column, column.len() + start, 1);
         let keys = lanes_at(column, start);
         let mask = simd.above(&keys, &[floor; LANES]);
         simd.compress(mask, &keys, cast_slice_mut(&mut column[kept..]));

@@ -9,6 +9,7 @@
 //!                       └─► radix ──────────────────┘     └─► a partial (tail; columns only)
 //! ```
 
+mod bits;
 mod columns;
 mod cutoffs;
 mod method;

@@ -88,7 +88,7 @@ impl Selection<'_> {
             all.valid.fill(0);
             let mut scan = Scan::new(self.decoder, self.cells, slab.clone());
             ledger.pass(|parcels| scan.parcels(parcels, &mut all))?;
-            let over = scan.finish();
+            let over = scan.over.finish();
             for ((searches, &valid), over) in
                 all.searches.chunks_mut(per_cell).zip(&all.valid).zip(over)
             {

@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
 
-use super::tail;
+use super::{
+    bits::{BitCounts, bits_at, ones, word_at},
+    tail,
+};
 use crate::{
     Error,
     cells::{Cells, Direction},
     decode::Decoder,
-    key::{Key, unaligned},
+    key::Key,
     parcel::{Body, Marks, Parcel, RANK_STEP, RUN, Span},
     simd::{LANES, Simd, prefetch, vectorised},
 };
@@ -45,7 +48,8 @@ pub(super) struct Queued<'a> {
 pub(super) struct Scan<'a, K> {
     dense: [K; RUN],
     places: [u32; RUN + LANES],
-    over: Overs,
+    /// For each cell, the values that lie above its ceiling.
+    pub over: BitCounts,
     pub decoder: &'a Decoder,
     cells: &'a Cells,
     pub slab: Range<usize>,
@@ -54,13 +58,7 @@ pub(super) struct Scan<'a, K> {
 impl<'a, K: Key> Scan<'a, K> {
     pub fn new(decoder: &'a Decoder, cells: &'a Cells, slab: Range<usize>) -> Self {
         let (dense, places) = ([K::MISSING; RUN], [0; RUN + LANES]);
-        Scan { dense, places, over: Overs::new(slab.len()), decoder, cells, slab }
-    }
-
-    /// How many values of each cell were not sent because they lie above a ceiling.
-    pub fn finish(mut self) -> Vec<u64> {
-        self.over.settle();
-        self.over.settled
+        Scan { dense, places, over: BitCounts::new(slab.len()), decoder, cells, slab }
     }
 
     pub fn parcels(&mut self, parcels: &[&[u8]], sink: &mut impl Sink<K>) -> Result<(), Error> {
@@ -127,7 +125,7 @@ impl<'a, K: Key> Scan<'a, K> {
             (Some(marks), _) => list_places(simd, marks.kept, start, len, &mut self.places),
         };
         if let Some(Marks { over: bitmap @ [_, ..], .. }) = from.marks {
-            self.over.add(bitmap, span);
+            self.over.add(bitmap, true, span);
         }
         self.decoder.keys(from.elements, &mut self.dense[..sent.next_multiple_of(LANES)]);
         let keys = &self.dense[..sent];
@@ -168,49 +166,6 @@ fn replay_tails<K: Key>(
         }
     }
     Ok(())
-}
-
-/// For each cell, the count of the values that lie above a ceiling.
-struct Overs {
-    /// Narrow counts fill a vector better. They are settled before they can overflow.
-    recent: Vec<u32>,
-    recent_rows: u32,
-    settled: Vec<u64>,
-}
-
-impl Overs {
-    const STEP: usize = 32;
-
-    fn new(cells: usize) -> Self {
-        Overs { recent: vec![0; cells + Self::STEP], recent_rows: 0, settled: vec![0; cells] }
-    }
-
-    #[inline(always)]
-    fn add(&mut self, bitmap: &[u8], Span { start, len, cell, direction }: Span) {
-        for done in (0..len).step_by(Self::STEP) {
-            let bits = bits_at(bitmap, start + done, Self::STEP.min(len - done)) as u32;
-            match direction {
-                Direction::Along => self.settled[cell] += u64::from(bits.count_ones()),
-                Direction::Across => {
-                    let counts = &mut self.recent[cell + done..][..Self::STEP];
-                    for (bit, count) in counts.iter_mut().enumerate() {
-                        *count += bits >> bit & 1;
-                    }
-                }
-            }
-        }
-        self.recent_rows += 1;
-        if self.recent_rows == u16::MAX.into() {
-            self.settle();
-        }
-    }
-
-    fn settle(&mut self) {
-        for (settled, recent) in self.settled.iter_mut().zip(&mut self.recent) {
-            *settled += u64::from(std::mem::take(recent));
-        }
-        self.recent_rows = 0;
-    }
 }
 
 /// Lists which of the `len` bits from `start` on are set, and returns their number.
@@ -259,25 +214,4 @@ impl Queued<'_> {
         self.elements = self.elements.get(start.saturating_mul(width)..).ok_or(OVERDRAWN)?;
         if self.sent * width <= self.elements.len() { Ok(()) } else { Err(OVERDRAWN) }
     }
-}
-
-/// The `len` bits from bit `start` on. At most 56.
-#[inline(always)]
-fn bits_at(bitmap: &[u8], start: usize, len: usize) -> u64 {
-    word_at(bitmap, start / 8) >> (start % 8) & ((1 << len) - 1)
-}
-
-#[inline(always)]
-fn word_at(bytes: &[u8], start: usize) -> u64 {
-    bytemuck::pod_read_unaligned(&bytes[start..start + 8])
-}
-
-/// How many of the first `bits` are set.
-#[inline(always)]
-fn ones(bitmap: &[u8], bits: usize) -> usize {
-    let mut count = (word_at(bitmap, bits / 64 * 8) & ((1 << (bits % 64)) - 1)).count_ones();
-    for word in unaligned::<u64>(&bitmap[..bits / 64 * 8]) {
-        count += word.count_ones();
-    }
-    count as usize
 }

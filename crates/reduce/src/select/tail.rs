@@ -62,8 +62,16 @@ impl Selection<'_> {
             let len = column.len.min(depth);
             let tail = out.split_off_mut(..len * size_of::<K>()).ok_or(Error::Unmergeable)?;
             match column.at_depths([depth as u64 - 1; 2]) {
-                Some([least, _]) => keep_top(column.keys(), least, tail),
-                None => tail.copy_from_slice(cast_slice(column.keys())),
+                Some([least, _]) => {
+                    // Fewer keys than the tail holds lie above its least. The rest are ties.
+                    let above = cast_slice(column.keys_above(least));
+                    let (top, ties) = tail.split_at_mut(above.len());
+                    top.copy_from_slice(above);
+                    for tie in ties.chunks_exact_mut(size_of::<K>()) {
+                        tie.copy_from_slice(bytes_of(&least));
+                    }
+                }
+                None => tail.copy_from_slice(cast_slice(&column.keys()[..len])),
             }
             end += len;
             append(
@@ -76,17 +84,4 @@ impl Selection<'_> {
             draft.close_section(index_bytes).and(draft.close_section(end * size_of::<K>()));
         closed.ok_or(Error::Unmergeable)
     }
-}
-
-/// Fills `tail` with the keys above `least`, and then with as many ties as it has room for.
-fn keep_top<K: Key>(keys: &[K], least: K, tail: &mut [u8]) {
-    let mut len = 0;
-    // Fewer keys than the tail holds are above its least, so there is always a place to write.
-    for key in keys {
-        tail[len..len + size_of::<K>()].copy_from_slice(bytes_of(key));
-        len += usize::from(*key > least) * size_of::<K>();
-    }
-    tail[len..]
-        .chunks_exact_mut(size_of::<K>())
-        .for_each(|tie| tie.copy_from_slice(bytes_of(&least)));
 }

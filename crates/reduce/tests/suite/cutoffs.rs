@@ -103,6 +103,34 @@ fn a_median_is_cut_off_on_both_sides() {
     }
 }
 
+/// In a tile of several slabs, such hours are only counted.
+#[test]
+fn hours_of_which_nothing_valid_is_sent_still_count() {
+    let masked = Encoding { missing: vec![0], decoded: Dtype::F32, ..Encoding::plain(Dtype::I16) };
+    for (encoding, gap) in [(Encoding::plain(Dtype::F32), f64::NAN), (masked, 0.0)] {
+        for q in [0.9, 0.5, 0.1] {
+            let rng = &mut StdRng::seed_from_u64(3);
+            let bits = |hour, cell| {
+                // Some hours have a single value that matters, behind many that are missing.
+                let is_odd = hour % 97 == 0;
+                let is_gap = rng.random_ratio(1, 20) || is_odd && cell < 150;
+                let hour = if is_odd && cell == 299 { q * 1500.0 } else { hour as f64 };
+                let value = if is_gap { gap } else { 1.0 + hour + 50.0 * rng.random::<f64>() };
+                bits_of(value, encoding.dtype)
+            };
+            let case =
+                Case::table(encoding.clone(), &[Op::Quantile(vec![q])], [1500, 300, 1], bits);
+            let mut run = sieved(&case, &shuffled(&case), |_| ());
+            let expected = Run::plain(&case).finish().unwrap();
+            assert!(run.cutoffs.is_some());
+            for isa in InstructionSet::available() {
+                run.kernel = run.kernel.with_instruction_set(isa);
+                assert_eq!(run.finish().unwrap(), expected, "{q} of {encoding:?}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_median_misses_below_its_floor_and_above_its_ceiling() {
     for sign in [1.0, -1.0] {
