@@ -113,15 +113,36 @@ struct Stock {
 }
 
 impl Stock {
-    fn evict_while(&mut self, evict: impl Fn(u64, Instant) -> bool) -> Vec<Mapping> {
+    /// Lets go of kept mappings until no more than `budget_bytes` are resident, if it can.
+    fn shrink_to(&mut self, budget_bytes: u64) -> Vec<Mapping> {
         let mut evicted = Vec::new();
-        while let Some((_, mapping)) =
-            self.kept.pop_front_if(|(since, _)| evict(self.resident_bytes, *since))
+        while self.resident_bytes > budget_bytes
+            && let Some(at) = self.victim(self.resident_bytes - budget_bytes)
         {
-            self.resident_bytes -= mapping.bytes;
-            evicted.push(mapping);
+            evicted.push(self.remove(at));
         }
         evicted
+    }
+
+    /// The oldest, but one that is longer than `excess_bytes` counts as that many times younger.
+    /// Otherwise a gigabyte would be touched anew whenever a megabyte was wanted between batches.
+    fn victim(&self, excess_bytes: u64) -> Option<usize> {
+        let (now, mut victim) = (Instant::now(), None);
+        for (at, (since, mapping)) in self.kept.iter().enumerate() {
+            let wanted_share = (excess_bytes as f64 / mapping.bytes as f64).min(1.0);
+            let age = (now - *since).mul_f64(wanted_share);
+            victim = victim.filter(|&(_, oldest)| oldest >= age).or(Some((at, age)));
+            if mapping.bytes <= excess_bytes {
+                break;
+            }
+        }
+        victim.map(|(at, _)| at)
+    }
+
+    fn remove(&mut self, at: usize) -> Mapping {
+        let (_, mapping) = self.kept.remove(at).expect("it was just found");
+        self.resident_bytes -= mapping.bytes;
+        mapping
     }
 }
 
@@ -138,14 +159,13 @@ impl Recycler {
         let mut stock = self.stock.lock();
         let exact = stock.kept.iter().rposition(|(_, mapping)| mapping.bytes == bytes);
         let close = || stock.kept.iter().rposition(|(_, mapping)| mapping.is_close_to(bytes));
-        let kept = exact.or_else(close).and_then(|at| stock.kept.remove(at));
+        let kept = exact.or_else(close).map(|at| stock.remove(at));
         stock.resident_bytes += room.bytes();
-        stock.resident_bytes -= kept.as_ref().map_or(0, |(_, mapping)| mapping.bytes);
         if bytes < SMALLEST_MAPPING {
             stock.litter_bytes = stock.litter_bytes.saturating_sub(bytes);
         }
         let budget_bytes = self.budget_bytes.saturating_sub(stock.withheld_bytes);
-        let evicted = stock.evict_while(|resident_bytes, _| resident_bytes > budget_bytes);
+        let evicted = stock.shrink_to(budget_bytes);
         let spare_bytes = budget_bytes.saturating_sub(stock.resident_bytes);
         let is_littered = stock.litter_bytes > spare_bytes + LITTER_BORNE_BYTES;
         if is_littered {
@@ -158,7 +178,7 @@ impl Recycler {
         }
 
         let pages = match kept {
-            Some((_, mapping)) => Pages::Mapped(mapping.resized(bytes)),
+            Some(mapping) => Pages::Mapped(mapping.resized(bytes)),
             None if bytes < SMALLEST_MAPPING => Pages::Heap(vec![0; bytes as usize / 8]),
             None => Pages::Mapped(Mapping::new(bytes)),
         };
@@ -179,8 +199,7 @@ impl Recycler {
     pub fn withhold(&self, bytes: u64) {
         let mut stock = self.stock.lock();
         let has_grown = std::mem::replace(&mut stock.withheld_bytes, bytes) < bytes;
-        let evicted =
-            stock.evict_while(|resident_bytes, _| resident_bytes + bytes > self.budget_bytes);
+        let evicted = stock.shrink_to(self.budget_bytes.saturating_sub(bytes));
         drop(stock);
         drop(evicted);
         if has_grown {
@@ -190,7 +209,10 @@ impl Recycler {
 
     /// Gives back to the system what has lain unused for a while.
     pub fn trim(&self) {
-        let evicted = self.stock.lock().evict_while(|_, since| since.elapsed() > KEPT_FOR);
+        let mut stock = self.stock.lock();
+        let stale = stock.kept.partition_point(|(since, _)| since.elapsed() > KEPT_FOR);
+        let evicted: Vec<_> = (0..stale).map(|_| stock.remove(0)).collect();
+        drop(stock);
         drop(evicted);
     }
 }
@@ -264,6 +286,20 @@ mod tests {
         assert_eq!(buffer(2 << 20)[0], 7);
         drop(buffer(3 << 20));
         assert_eq!(buffer(2 << 20)[0], 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_buffer_gives_way_to_short_ones_only_once_it_is_far_older() {
+        for (idle_s, first_byte) in [(1, 7), (50, 0)] {
+            let (pool, recycler) = (Pool::new(34 << 20), Arc::new(Recycler::new(34 << 20)));
+            let buffer = |len: usize| recycler.buffer(pool.take(len as u64, 0).unwrap(), len);
+            buffer(32 << 20)[0] = 7;
+            tokio::time::advance(Duration::from_secs(idle_s)).await;
+            drop(buffer(2 << 20));
+            tokio::time::advance(Duration::from_secs(1)).await;
+            drop(buffer(1 << 20));
+            assert_eq!(buffer(32 << 20)[0], first_byte);
+        }
     }
 
     #[test]
