@@ -46,7 +46,7 @@ These were weighed, and not built.
 | Forty submissions under 40 MiB, above idle | 52.3 | within budget |
 | 35 years of zstd input under 40 MiB, above idle | | 22.2 |
 
-**What remains.** The planning processes are outside the budget: two to eight at once, and briefly.
+**What remains.** The planning processes were outside the budget until [032](032-child-processes.md).
 Measuring takes only from what is borrowed, so it cannot help a node whose floors fill its
 pool. A leader without a gang (a copy) has no floor for its inputs. A successor takes on all recorded
 jobs, even if it is smaller than the node that accepted them. A plan is good for one version of the

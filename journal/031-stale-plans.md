@@ -12,18 +12,32 @@ that they are read.
 | Compare the versions of all metadata | Every append fails every running job, and archives grow daily. |
 | Compare what the variable's metadata means (9c6ea0f) | A second review: a shorter shape, metadata that does not parse, and labels that shift all passed. |
 | Read all labels again | 3 MB for each sub-shuffle, in memory that no node has reserved. |
-| **Premises** (2a284b7) | Labels that change only beyond a coordinate's first 4 KiB. An append that rewrites those fails the job. |
+| Premises, with a hash of each coordinate's first 4 KiB as stored (2a284b7) | Labels that change further on gave a wrong answer. An append failed the job if coordinates were gzipped, the first chunk of times was partly filled, or metadata passed 64 KiB. |
+| Decode labels in the leader, with the readers' decoder | Not built. Every member's floor would grow by a coordinate's chunk, and that decoder reads neither text nor metadata. |
+| **Premises, read again in a child process** (13e911e) | A process for each sub-shuffle that commits after an append. |
 
-A premise is what the plan took for granted about one array: the meaning of its metadata, its least shape, and for a
-coordinate the head of its first chunk. The leader checks the variable's and its coordinates' while the owners stage.
-Documents that have kept their versions are not read. What cannot be read is looked at once more, and then fails the job.
+A premise is what the plan took for granted about one array: the meaning of its metadata and its least shape. For a
+coordinate it is also up to 64 *stretches*, each with a hash of its decoded labels and one of its chunks' versions. A task
+carries only the stretches that it overlaps. While the owners stage, the leader looks up the versions, and that is all if
+none has changed. Otherwise a child reads the labels as planning did, within the node's budget ([032](032-child-processes.md)).
+What cannot be read is looked at once more, and then fails the job.
 
 **Wrong guess:** that the first labels would do. xarray counts time from the first step, so an archive that is given
 earlier years stores the very same numbers, and only its `units` differ.
 
-**The price.** The head is hashed as it is stored. So an append fails a running job, wrongly but safely, if the first chunk of
-times was only partly filled, or if a coordinate is stored with gzip, whose header has the time of writing. xarray's defaults
-pass. Decoding the labels would cure that, but needs a child process or reserved memory, and was not built.
+**The cache.** Its key had the first labels, and a copy checked nothing. That left the same hole: a job planned before a
+shift could copy what a later one had made of the same indices. Now a copy checks its premises, after its inputs' versions,
+and the key has none. An entry is a function of its key and its inputs' bytes, so it cannot be wrong for a job whose premises hold.
 
-The cache's key has the premises too, without the documents' versions. A copy from the cache checks no premise: it is what
-the plan that was accepted would have made of the very same chunks.
+**Chunks that are repacked before their metadata** cannot be noticed in principle. A job that is submitted halfway through
+sees a valid archive at rest, and xarray reads the same wrong values from it. We weighed failing on any input that is newer than the
+plan. That helps only the jobs that were accepted before the rewrite began, needs the store's clock or 394,488 versions in a
+plan, and fails every job that waits while an hour is corrected. [guarantees.md](../docs/guarantees.md#a-source-that-changes)
+states the case. The packing is part of the cache's key, so such a result is not served once the metadata has followed.
+
+**The price**, on a busy machine (load average 110), alternating, before and at a38c212. A repeat of two years from files: 0.158 and
+0.139 s, medians of 31. A cold two of 45 synthetic years, which hashes all labels: 0.497 and 0.475 s, medians of 21. Both differences are noise.
+On S3 a copy takes one round trip more.
+
+**Not covered.** Auxiliary coordinates and bounds are copied when the job is accepted, and have no premise. An append to a
+rectilinear grid changes the grid, and so fails the job.

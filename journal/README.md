@@ -33,5 +33,6 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [029](029-odd-shapes.md) Odd shapes and other people's archives
 - [030](030-wide-gangs.md) A hundred machines, and a gang as wide as all of them
 - [031](031-stale-plans.md) A plan that is older than its source
+- [032](032-child-processes.md) Child processes within the budget
 - [033](033-slow-owners.md) Slow, or only slower
 - [034](034-deadly-inputs.md) Finding an input that kills its readers
