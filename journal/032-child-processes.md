@@ -26,7 +26,7 @@ replaced the count of how many may be planned at once.
 | the same two from a synthetic source, which also holds the stored times | 9.9; 12.5 to 13.6 |
 
 The limit counts what is mapped, so the child has stacks of 256 KiB and one arena. A C library that is denied memory may report its
-input as corrupt, so a failure is believed only when it recurs with twice as much.
+input as corrupt, so that is believed only when it recurs with twice as much.
 
 **What remains.** Under `--memory 240MiB` a berth is more than a third of the slack. If floors fill the pool then, or owners have
 yet to spill, the node can pass its budget by up to that one child. `plan` does not say how much memory planning takes.

@@ -11,7 +11,9 @@
 use bytes::Bytes;
 use gridshift_grid::Request;
 use gridshift_shuffle::{Errand, Errands, Host, Question, Undone};
-use gridshift_store::{Archive, Location, Outline, outline, request_hash};
+use gridshift_store::{
+    Archive, Error as StoreError, Location, Outline, SourceError, outline, request_hash,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, NodeOptions, blueprint::Blueprint, quota::Quota};
@@ -33,10 +35,27 @@ pub(crate) struct Draft {
     pub request_hash: u128,
 }
 
+/// What kind of error it was that the child has put into words.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Setback {
+    Refused,
+    Corrupt,
+    Failed,
+}
+
+impl Setback {
+    fn of(error: &Error) -> Self {
+        match error {
+            Error::Store(StoreError::Source(SourceError::Corrupt { .. })) => Self::Corrupt,
+            error if error.is_refusal() => Self::Refused,
+            _ => Self::Failed,
+        }
+    }
+}
+
 impl Question for Commission {
     const TOPIC: u8 = 20;
-    /// Or whether the error is a refusal, and its words.
-    type Answer = Result<Draft, (bool, String)>;
+    type Answer = Result<Draft, (Setback, String)>;
 }
 
 impl Errand for Commission {
@@ -45,11 +64,11 @@ impl Errand for Commission {
     }
 
     async fn carry_out(&self) -> Self::Answer {
-        self.draft().await.map_err(|error| (error.is_refusal(), error.to_string()))
+        self.draft().await.map_err(|error| (Setback::of(&error), error.to_string()))
     }
 
     fn is_doubtful(answer: &Self::Answer) -> bool {
-        matches!(answer, Err((false, _)))
+        matches!(answer, Err((Setback::Corrupt, _)))
     }
 }
 
@@ -59,8 +78,8 @@ impl Commission {
         let source = &self.source;
         match errands.run(host, self).await {
             Ok(Ok(draft)) => Ok(draft),
-            Ok(Err((true, refusal))) => Err(Error::Refused(refusal)),
-            Ok(Err((false, failure))) => Err(Error::Failed(failure)),
+            Ok(Err((Setback::Refused, refusal))) => Err(Error::Refused(refusal)),
+            Ok(Err((_, failure))) => Err(Error::Failed(failure)),
             Err(Undone::Crowded) => Err(Error::Overloaded),
             Err(Undone::Process(error)) => {
                 Err(Error::Failed(format!("cannot plan {source}: {error}")))
