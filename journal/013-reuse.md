@@ -82,6 +82,26 @@ behind threads that read and pack. Those now run at a lower priority (`drudges.r
 A job alone loses nothing by it. Medians of seven alternating runs, without and with: 3.83 and 3.92 s on 16 nodes, 2.75 and 2.76 s on
 four, 2.62 and 2.63 s on one.
 
+## A repeat whose input is on S3
+
+The test server was only half of the reason for those 1.8 s. A leader asked for 1,024 versions at a time, so two pages were in flight, nine
+times over. And hours 1,000 to 1,754 sort among hours 10,000 to 17,543, so a page shows only 91 of them, and those pages came one after another.
+
+Since a38c212 a leader borrows memory to list a whole year at once. A page that ends early tells how thinly the rest lies, and the rest is
+then listed side by side. A year takes at most three rounds of pages. Planning also reads its coordinates together.
+
+Two years, 17,544 chunks, four nodes and the server on 16 cores of a **very busy** machine (load average 120 to 210); medians of seven, alternating:
+
+| The archive holds | Added to each request | Before (970b1e9), s | After, s | Pages | Chunks asked for by name | Server's CPU, s |
+|---|---|---|---|---|---|---|
+| two years | nothing | 3.70 | 1.61 | | | 4.4, 2.8 |
+| | 15 ms | 4.01 | 1.77 | 45, 31 | 829, 26 | 3.7, 2.5 |
+| ten years | nothing | 3.74 | 1.63 | | | 6.1, 3.6 |
+| | 15 ms | 4.14 | 1.77 | 34, 21 | 0, 10 | 6.0, 3.6 |
+
+Further series gave the same factor, 2.0 to 2.5. The fastest single repeat took 0.71 s. **No quiet machine was to be had**, so whether the median is now under a
+second is not known. Most of what is left is the server's: it reads a whole folder for each page.
+
 ## What this does not cover
 
 - A result is kept only if it is under 16 MiB or a sixteenth of its input, and under a quarter of the cache. So two equal rechunks of

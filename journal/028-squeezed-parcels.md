@@ -86,6 +86,11 @@ in 7 of 24 runs on a **busy** machine, and in none of 8 before. The leader now a
 notice (8e10b04): none of 19. Then one simulated seed named its slow owner after 72 s, because blame flickered. A culprit now
 stays one until readers wait for it less than half of the time (d5ec250): 11 to 17 s over 24 seeds.
 
+## Fuzzing
+
+`make fuzz` ran `squeezed_parcels` for 8 minutes on one core, at a38c212: 6.3 million inputs reached 651 edges, and none failed. The cluster's
+`control_messages`, which carry the new premises ([031](031-stale-plans.md)), took 1.5 million in 3 minutes, and none failed either.
+
 ## What is left
 
 - **First touches.** Clearing pages was a third of one node's profile while a new process filled its memory. On these VMs
