@@ -49,12 +49,13 @@ sweep.
 
 ## Long sweeps
 
-Neither found a wrong byte, a false success or a commit after the end.
+None found a wrong byte, a false success or a commit after the end.
 
 | Code | Seeds | Broke a promise |
 |---|---|---|
 | d5d0009 | 6,500, from 100,000 | 3 |
 | d368e0a, before it was rebased | 17,750, from 200,000 | 4 |
+| dfbb216, half of them before it was rebased | 8,000, from 300,000 | 1 |
 
 In two of the first three, a deadly input took 400 s to fail its job: each coordinator died before it had
 lost enough leaders to give up, and its count died with it. The count is now in the job's record (d368e0a;
@@ -65,6 +66,9 @@ The other four (208372, 213064, 213190, 216233) each have a deadly input, one to
 slowest nodes, and jobs that were still moving when the simulation's patience ran out. A job bears twelve
 losses, and where it takes half a minute to read up to the deadly chunk, that is longer than the three
 minutes that are promised. See [034](034-deadly-inputs.md). All seven are kept, as seeds and as scenarios.
+
+The last (304856) is **open**, and seems the simulation's own. Every disk fails while every node is paused, and a job is then
+refused, truly, for want of scratch. The checker looks for such an excuse only when a fault begins, and not when a pause ends.
 
 ## Can it fail?
 

@@ -86,7 +86,7 @@ guessed at syncs in series. But the result has only 781 files, and with DEST alo
 Kernel stacks of blocked threads, sampled each second with scratch on the disk, showed 654 in direct *reads* of spill,
 10 in writes, and some 16 in syncs. A tile's parcels are larger than what a node of 128 MiB can spare, so it is reduced in
 slabs, and each slab is a sweep over all of them. Spill bypasses the page cache ([022](022-many-machines.md)), so each
-sweep went to the disk. Now a file uses the page cache from the moment that one of its tiles needs slabs.
+sweep went to the disk. Now a file uses the page cache from the moment that one of its tiles needs slabs (cc6be3b).
 
 | On 16 cores at a load of 60 to 280, one run each | before | after |
 |---|---|---|
@@ -95,9 +95,11 @@ sweep went to the disk. Now a file uses the page cache from the moment that one 
 | 45 years on 1,000 nodes: core-seconds idle in wait for the disk | 947 | 0 |
 | and input chunks read, of 394,488 | 519,316 | 394,488 |
 
-The long job's own times say nothing: it needs 400 to 570 core-seconds, and others had most of the cores. The last
-row may also owe something to [033](033-slow-owners.md). Writing through the page cache always, where a machine has memory
+The long job's own times say little: it needs 400 to 570 core-seconds, and others had most of the cores. In two pairs of
+runs afterwards it took 141 and 85 s on the disk, and 202 and 53 s on tmpfs. In the second, others used the disk too, and cores
+waited 21 core-seconds for it. The last row may also owe something to [033](033-slow-owners.md). Writing through the page cache always, where a machine has memory
 to spare, was not tried.
 
 **Closing** looked for each file and synced its folder, file by file. It still looks for each, since a chunk that
-was removed must not pass for success, and then syncs each folder once.
+was removed must not pass for success, and then syncs each folder once (ef3d0f6). A repeat of a job with 43,000 files,
+which confirms them all twice, took 3.3 to 4.1 s for 6.2 to 7.7, in three alternating runs on the same busy machine.

@@ -59,6 +59,9 @@ here, the coordinator of 1,000 nodes was killed during a job, and each successor
 A node costs its new coordinator some 2 ms of processor, so at that share it had heard only 400 to 800 after 18 s. With a
 still smaller share a successor cannot renew its lease in time: the first two rows then lost it again and again, and the third was not tried.
 
+At dfbb216, with a quarter of a core, the one successor came after 1.2 s, had heard 900 nodes after 10 s and all after 12, and
+saw no plea and no silence. Idle nodes rest for up to 10 s before they look for it.
+
 These runs also left nodes behind after `down`: one that had missed the takeover took the shut-down cluster for a vacant one.
 Now only a new node does.
 

@@ -6,7 +6,7 @@ Moving an owner's work costs a second read, so it pays only if the owner is seve
 moved: in three seeds without a fault (1745, 2178, 103296), and once among 64 machines whose speeds differ by two, where the job
 read 1.7 times its input and was no faster ([030](030-wide-gangs.md)).
 
-## Three causes
+## Three causes (271356d)
 
 **The last to finish was given up at twice the others' time.** That is when waiting has cost as much as a repeat. But an owner
 with one shard more, or with work for a second gang, takes twice as long too. It now gets three times.
@@ -23,7 +23,10 @@ anyone ([023](023-scale.md)); this still moves the simulation's ten times slower
 
 A move also stops paying at three quarters done, not at four fifths, if the owner is four times slower.
 
+With a link that is ten times slower, its node received 0.23 to 0.28 of what the others did, against 0.22 to 0.30 before
+(three runs each on a busy machine). `test_node_ten_times_slower_has_its_work_moved` allows 0.5.
+
 ## What is not known
 
-The second and third causes were found by reading, and the run on 64 machines was not repeated. Which of them moved that
+All three were changed at once. They were found by reading, and the run on 64 machines was not repeated. Which of them moved that
 owner, if either did, is a guess.

@@ -18,7 +18,7 @@ to six minutes ([012](012-simulation.md)), and the error could not say where to 
 A trail names inputs, not batches, since each attempt cuts its own. A new leader counts the trails through each input, reads the
 worst first, and fails the job at six. Trails are not in DEST, where nothing of a slot may be deleted while it is open.
 
-## Measured
+## Measured (e86cd72, before it was rebased)
 
 Simulated seconds from the first death to the job's failure, and the deaths:
 
