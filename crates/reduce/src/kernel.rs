@@ -5,7 +5,7 @@ use std::ops::Range;
 use gridshift_grid::{CountRules, Encoding, Field, Method, Op, Tile, fields};
 
 use crate::{
-    Chunk, Cover, Error, Fold, InstructionSet, Packed, Parcels,
+    Chunk, Cover, Error, Fold, InstructionSet, Packed, Parcels, abridge,
     batch::Batch,
     cells::Cells,
     decode::Decoder,
@@ -90,7 +90,7 @@ impl Kernel {
         out: &mut [u8],
     ) -> Packed {
         let cells = Cells::new(tile);
-        let cutoffs = self.sievable().and_then(|_| self.parse_cutoffs(&cells, cutoffs).ok()?);
+        let cutoffs = self.sievable().and_then(|_| self.parse_cutoffs(&cells, cutoffs?).ok());
         let packer = Packer { decoder: &self.decoder, batch: Batch::new(&cells, chunks) };
         packer.pack(batch, cutoffs, out).expect("the output is as long as parcel_bound")
     }
@@ -195,13 +195,39 @@ impl Kernel {
         room_bytes: u64,
     ) -> Result<Vec<u8>, Error> {
         let cells = Cells::new(tile);
-        let previous = self.parse_cutoffs(&cells, previous)?;
+        let previous = previous.map(|bytes| self.parse_cutoffs(&cells, bytes)).transpose()?;
         let selection =
             self.sievable().and(self.selection(&cells, previous, net_of_ledger(room_bytes)));
         let mut ledger = Ledger::new(parcels, &cells, self.decoder.element_bytes(), None);
         selection
             .ok_or(Error::Malformed("this request takes no cut-offs"))?
             .next_cutoffs(draws, &mut ledger)
+    }
+
+    /// The length of what [`abridge`](Self::abridge) makes of them.
+    pub fn abridged_bytes(&self, tile: &Tile) -> u64 {
+        abridge::bytes(Cells::new(tile).count, self.decoder.key_bytes(), self.sides()) as u64
+    }
+
+    /// What readers are told of `cutoffs`: a little looser, in about a byte a cell.
+    pub fn abridge(&self, tile: &Tile, cutoffs: &[u8]) -> Result<Vec<u8>, Error> {
+        let cutoffs = self.parse_cutoffs(&Cells::new(tile), cutoffs)?;
+        let is_wide = self.decoder.has_wide_keys();
+        Ok(if is_wide {
+            abridge::abridge::<i64>(cutoffs)
+        } else {
+            abridge::abridge::<i32>(cutoffs)
+        })
+    }
+
+    /// Makes cut-offs to [`pack`](Self::pack) by, in `out`. `None` if `abridged` do not fit `tile`.
+    pub fn restore<'a>(&self, tile: &Tile, abridged: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.sievable().filter(|_| abridged.len() as u64 == self.abridged_bytes(tile))?;
+        let out = out.get_mut(..self.cutoff_bytes(tile) as usize)?;
+        let is_wide = self.decoder.has_wide_keys();
+        let restore = if is_wide { abridge::restore::<i64> } else { abridge::restore::<i32> };
+        restore(self.decoder.isa, abridged, self.sides(), out);
+        Some(out)
     }
 
     /// From the least `room_bytes` that merge, cutoffs and finish need, to the most that they use.
@@ -232,7 +258,7 @@ impl Kernel {
     ) -> Result<u64, Error> {
         assert_eq!(out.len(), self.fields.len(), "one chunk for each field");
         let (cells, room_bytes) = (Cells::new(tile), net_of_ledger(room_bytes));
-        let cutoffs = self.parse_cutoffs(&cells, cutoffs)?;
+        let cutoffs = cutoffs.map(|bytes| self.parse_cutoffs(&cells, bytes)).transpose()?;
         let expected = (expected, cutoffs.map(|cutoffs| cutoffs.lineage).unwrap_or_default());
         let mut ledger = Ledger::new(parcels, &cells, self.decoder.element_bytes(), Some(expected));
         if cells.count < cells.chunk_len {
@@ -277,13 +303,8 @@ impl Kernel {
         self.sievable().map_or(0, Quantiles::sides)
     }
 
-    fn parse_cutoffs<'a>(
-        &self,
-        cells: &Cells,
-        bytes: Option<&'a [u8]>,
-    ) -> Result<Option<Cutoffs<'a>>, Error> {
-        let side_bytes = cells.count * self.decoder.key_bytes();
-        bytes.map(|bytes| Cutoffs::parse(bytes, side_bytes, self.sides().max(1))).transpose()
+    fn parse_cutoffs<'a>(&self, cells: &Cells, bytes: &'a [u8]) -> Result<Cutoffs<'a>, Error> {
+        Cutoffs::parse(bytes, cells.count * self.decoder.key_bytes(), self.sides().max(1))
     }
 
     fn selection<'a>(

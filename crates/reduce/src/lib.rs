@@ -13,8 +13,9 @@
 //! cells as fit in memory at once. A *key* is an integer that sorts as an element's value does.
 //!
 //! [`Kernel`] is the way in. `parcel` has the bytes, `pack` and `sieve` write them, and `ledger`
-//! audits them. `squeeze` shortens a parcel for as long as it travels or waits. `select` finishes
-//! quantiles, `fold` the other reductions, and `rechunk` a tile that is not reduced.
+//! audits them. `squeeze` shortens a parcel for as long as it travels or waits, and `abridge`
+//! the cut-offs. `select` finishes quantiles, `fold` the other reductions, and `rechunk` a tile that
+//! is not reduced.
 //!
 //! **Invariant.** The bytes that [`Kernel::finish`] writes depend on the tile's values alone:
 //! not on how they were batched, sieved, folded, merged or ordered, nor on the processor or the
@@ -24,6 +25,7 @@
 // Vector code is compiled for each instruction set by inlining it into a caller that has the set.
 #![allow(clippy::inline_always)]
 
+mod abridge;
 mod account;
 mod batch;
 mod cells;

@@ -42,11 +42,18 @@ struct Batch {
     /// Each comes with its stamp.
     inputs: Vec<(Input, u64)>,
     buffer: Buffer,
-    /// Where each parcel is packed before it is squeezed, if any may be. It stays in the cache.
-    bench: Option<Buffer>,
+    bench: Option<Bench>,
     /// In the order of sending, which keeps each owner's parcels together.
     debts: Vec<Debt>,
     sent: usize,
+}
+
+/// What is used again for each parcel, and so stays in the cache.
+struct Bench {
+    /// Where it is packed before it is squeezed. Empty if none is.
+    parcel: Buffer,
+    /// Where its tile's cut-offs are restored.
+    cutoffs: Buffer,
 }
 
 /// What a batch owes one tile.
@@ -68,7 +75,7 @@ impl Reader {
         } else {
             0
         };
-        let room = budgets.memory.take(sizing.cutoff_bytes, kept_bytes).filter(|_| sizing.sieve);
+        let room = budgets.memory.take(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
         let sieves = room.map(|room| Sieves::new(budgets.recycler.buffer(room, 0)));
         Self { desk, owner, routes: watch::Sender::default(), sieves }
     }
@@ -149,7 +156,10 @@ impl Reader {
         let (numbers, debts) = self.debts(read, routes);
         let wanted = read.repair.then(|| self.hull(&debts)).flatten();
         let recycler = &desk.site.budgets.recycler;
-        let bench = sizing.squeeze.then(|| recycler.carve(&mut room, sizing.frame_bytes));
+        let bench = Some(Bench {
+            parcel: recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 }),
+            cutoffs: recycler.carve(&mut room, sizing.cutoff_bytes),
+        });
         let buffer =
             recycler.buffer(room, sizing.read_inputs as usize * sizing.stride_bytes as usize);
         let mut batch =
@@ -261,30 +271,33 @@ impl Reader {
     /// Fills `frame` with the next debts, as long as they belong to one tenure.
     fn pack(&self, batch: &mut Batch, routes: &Routes, mut frame: Frame) -> Frame {
         let desk = &self.desk;
-        let (mut debts, mut bench) = (std::mem::take(&mut batch.debts), batch.bench.take());
+        let mut debts = std::mem::take(&mut batch.debts);
+        let mut bench = batch.bench.take().expect("it is put back after each frame");
         let owed_to = debts[batch.sent].tenure;
         let tenure = &routes.tenures[owed_to];
         // On one machine a reduction gains no time by it, and expands whole tiles into more memory.
-        let squeezes =
-            desk.attempt.task.reduce.is_empty() || !tenure.owner.shares_host_with(&desk.site.me);
+        let squeezes = desk.sizing().squeeze
+            && (desk.attempt.task.reduce.is_empty()
+                || !tenure.owner.shares_host_with(&desk.site.me));
         while frame.parcel_bytes() < desk.sizing().frame_target_bytes
             && let Some(debt) = debts.get_mut(batch.sent).filter(|debt| debt.tenure == owed_to)
         {
             frame.push(tenure.number, debt.tile, |out| {
+                let Bench { parcel, cutoffs } = &mut bench;
                 let packed = if let Some(fold) = debt.fold.take() {
                     fold.pack(batch.number, out)
-                } else if squeezes && let Some(bench) = &mut bench {
-                    let packed = self.pack_values(batch, debt, tenure.number, bench);
-                    Packed { len: self.squeeze(&bench[..packed.len], out), ..packed }
+                } else if squeezes {
+                    let packed = self.pack_values(batch, debt, tenure.number, cutoffs, parcel);
+                    Packed { len: self.squeeze(&parcel[..packed.len], out), ..packed }
                 } else {
-                    self.pack_values(batch, debt, tenure.number, out)
+                    self.pack_values(batch, debt, tenure.number, cutoffs, out)
                 };
                 let (elements, valid) = (packed.elements, packed.valid);
                 (packed.len, Tally { elements, valid, stamps: debt.stamps })
             });
             batch.sent += 1;
         }
-        (batch.debts, batch.bench) = (debts, bench);
+        (batch.debts, batch.bench) = (debts, Some(bench));
         if tenure.owner.id != desk.site.me.id {
             frame.close();
         }
@@ -299,11 +312,19 @@ impl Reader {
         })
     }
 
-    fn pack_values(&self, batch: &Batch, debt: &mut Debt, tenure: u64, out: &mut [u8]) -> Packed {
+    fn pack_values(
+        &self,
+        batch: &Batch,
+        debt: &mut Debt,
+        tenure: u64,
+        cutoffs: &mut [u8],
+        out: &mut [u8],
+    ) -> Packed {
         let tile = self.desk.sub_shuffle().tile(debt.tile);
-        let cutoffs = self.sieves.as_ref().and_then(|sieves| sieves.of(debt.tile, tenure));
+        let abridged = self.sieves.as_ref().and_then(|sieves| sieves.of(debt.tile, tenure));
+        let cutoffs = abridged.and_then(|it| self.desk.kernel.restore(&tile, &it, cutoffs));
         let chunks = self.chunks(batch, debt, 0);
-        let packed = self.desk.kernel.pack(&tile, batch.number, &chunks, cutoffs.as_deref(), out);
+        let packed = self.desk.kernel.pack(&tile, batch.number, &chunks, cutoffs, out);
         if let Some(sieves) = self.sieves.as_ref().filter(|_| cutoffs.is_some()) {
             let (pieces, sent_bytes) = (chunks.len() as u64, packed.len as u64);
             let whole_bytes = packed.elements * self.element_bytes() as u64;

@@ -91,13 +91,13 @@ impl<'a> Run<'a> {
             self.kernel
                 .parcel_bound(pieces.map(|piece| piece.elements()).sum(), inputs.len() as u64),
         );
-        let packed = self.kernel.pack(
-            tile,
-            self.next_batch(),
-            &self.chunks(inputs),
-            self.cutoffs.as_deref(),
-            &mut out,
-        );
+        let mut restored = dirty(self.kernel.cutoff_bytes(tile));
+        let cutoffs = self.cutoffs.as_deref().map(|cutoffs| {
+            let abridged = self.kernel.abridge(tile, cutoffs).unwrap();
+            self.kernel.restore(tile, &abridged, &mut restored).unwrap()
+        });
+        let packed =
+            self.kernel.pack(tile, self.next_batch(), &self.chunks(inputs), cutoffs, &mut out);
         self.receive(packed, out);
     }
 

@@ -50,8 +50,10 @@ pub(super) struct HeldTile {
     pub tally: Tally,
     /// The numbers of elements at which cut-offs are due, last first.
     stages: Vec<u64>,
-    cutoffs: Option<Bytes>,
-    /// The readers that were sent those cut-offs.
+    cutoffs: Option<Vec<u8>>,
+    /// What readers are sent of them.
+    abridged: Option<Bytes>,
+    /// The readers that have been.
     told: BTreeSet<NodeId>,
 }
 
@@ -73,6 +75,7 @@ impl HeldTile {
             tally: Tally::default(),
             stages,
             cutoffs: None,
+            abridged: None,
             told: BTreeSet::new(),
         }
     }
@@ -210,14 +213,16 @@ impl HeldTile {
         let cutoffs = self.pile.open(&desk.kernel, &mut workspace, |parcels| {
             desk.kernel.cutoffs(&self.tile, draws, parcels, previous, work_bytes)
         })?;
-        self.cutoffs = Some(cutoffs.into());
+        self.abridged = Some(desk.kernel.abridge(&self.tile, &cutoffs)?.into());
+        self.cutoffs = Some(cutoffs);
         self.told.clear();
         Ok(())
     }
 
     /// The cut-offs, if `reader` has not been sent them and they are at most `most_bytes` long.
     pub fn cutoffs_for(&mut self, reader: NodeId, most_bytes: u64) -> Option<Bytes> {
-        let cutoffs = self.cutoffs.as_ref().filter(|cutoffs| cutoffs.len() as u64 <= most_bytes)?;
+        let cutoffs =
+            self.abridged.as_ref().filter(|cutoffs| cutoffs.len() as u64 <= most_bytes)?;
         self.told.insert(reader).then(|| cutoffs.clone())
     }
 
@@ -229,6 +234,7 @@ impl HeldTile {
         chunks: &mut [&mut [u8]],
     ) -> Result<u64, Loss> {
         let (work_bytes, cutoffs) = (workspace.leftover_bytes(), self.cutoffs.take());
+        self.abridged = None;
         let valid = self.pile.open(&desk.kernel, workspace, |parcels| {
             let cutoffs = cutoffs.as_deref();
             desk.kernel.finish(&self.tile, &self.owed, parcels, cutoffs, work_bytes, chunks)

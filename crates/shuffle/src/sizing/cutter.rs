@@ -21,6 +21,9 @@ const MOST_BATCH_INPUTS: u64 = 1024;
 /// Folded batches are made long enough to send this many times less, if every reader still has one.
 const FOLDING_GAIN: u64 = 25;
 
+/// What a reader spends on a tile's cut-offs besides their values.
+const SIEVE_ENTRY_BYTES: u64 = 160;
+
 // An owner's ledger holds so much for each of these.
 const TILE_ENTRY_BYTES: u64 = 512;
 const RUN_ENTRY_BYTES: u64 = 32;
@@ -147,7 +150,12 @@ impl<'a> Cutter<'a> {
         sizing.reading_bytes += if sizing.squeeze { footprint(sizing.frame_bytes) } else { 0 };
         let cutoff_bytes = self.kernel.cutoff_bytes(&self.largest);
         sizing.sieve &= cutoff_bytes <= sizing.frame_bytes;
-        sizing.cutoff_bytes = if sizing.sieve { (cutoff_bytes + 64) * self.tiles } else { 0 };
+        if sizing.sieve {
+            sizing.cutoff_bytes = cutoff_bytes;
+            sizing.reading_bytes += footprint(cutoff_bytes);
+            let abridged_bytes = self.kernel.abridged_bytes(&self.largest);
+            sizing.sieves_bytes = (abridged_bytes + SIEVE_ENTRY_BYTES) * self.tiles;
+        }
     }
 
     fn cut_owners(&self, sizing: &mut Sizing, memory_bytes: u64) {
@@ -186,7 +194,8 @@ impl<'a> Cutter<'a> {
             .max(if sizing.merge { merging_bytes } else { 0 });
 
         let runs = (tile_bytes(sizing) / sizing.run_bytes).min(sizing.batches.into());
-        let cutoffs = if sizing.sieve { kernel.cutoff_bytes(tile) } else { 0 };
+        let cutoffs =
+            if sizing.sieve { sizing.cutoff_bytes + kernel.abridged_bytes(tile) } else { 0 };
         let cover = (2 * u64::from(sizing.batches)).min(8 * KIB);
         let entry_bytes = TILE_ENTRY_BYTES + cover + RUN_ENTRY_BYTES * runs + cutoffs;
         sizing.ledger_bytes = owned * entry_bytes + INPUT_ENTRY_BYTES * self.inputs;

@@ -75,8 +75,10 @@ pub struct Sizing {
     pub finishing_bytes: u64,
     /// Memory for an owner's knowledge of its tiles.
     pub ledger_bytes: u64,
-    /// Memory for a reader's copy of all cut-offs. It sends every value if it cannot get it.
+    /// The longest cut-offs of a tile.
     pub cutoff_bytes: u64,
+    /// Memory for a reader's abridged copy of all cut-offs. Without it, it sends every value.
+    pub sieves_bytes: u64,
     /// Room that the largest shard can need at its owner.
     pub shard_bytes: u64,
     /// Room that all shards can need.
