@@ -111,7 +111,8 @@ impl Blueprint {
             let (seats, sub_shuffles) = (nodes as u64, plan.sub_shuffles());
             let prospects = Prospects { seats, node, sub_shuffles, uncommitted: sub_shuffles };
             let width = prospects.gang_width(&task).min(nodes as u32);
-            let (source, gang) = (self.source(&task), Gang { width, node, cutoffs: true });
+            let (source, gang) =
+                (self.source(&task), Gang { width, node, cutoffs: true, is_on_one_machine: false });
             let sizing = Sizing::new(&task, source, gang);
             least_memory_bytes =
                 least_memory_bytes.max(Sizing::least_memory_bytes(&task, source, gang));

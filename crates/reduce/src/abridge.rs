@@ -72,10 +72,9 @@ pub(crate) fn restore<K: Key>(isa: InstructionSet, abridged: &[u8], sides: usize
             for (block, keys) in blocks.zip(keys.chunks_mut(BLOCK_CELLS * size_of::<K>())) {
                 let (head, codes) = block.split_at(head_bytes);
                 let [least, base]: [K; 2] = pod_read_unaligned(&head[..head_bytes - 1]);
-                let shift = u32::from(head[head_bytes - 1]) % u64::BITS;
+                let shift = head[head_bytes - 1];
                 for (key, &code) in keys.chunks_exact_mut(size_of::<K>()).zip(codes) {
-                    let steps = u64::from(code).wrapping_sub(1) << shift;
-                    let floor = K::from_low_bits(steps.wrapping_add(base.as_()));
+                    let floor = base.raised(code.wrapping_sub(1), shift);
                     key.copy_from_slice(bytes_of(&(if code == 0 { least } else { floor } ^ flip)));
                 }
             }

@@ -67,6 +67,13 @@ impl Kernel {
         Kernel { count_rules, ..self }
     }
 
+    /// The same kernel, which sends more and computes less. It does not take the other's cut-offs.
+    #[must_use]
+    pub fn for_one_machine(mut self) -> Kernel {
+        self.quantiles.iter_mut().for_each(Quantiles::keep_to_one_machine);
+        self
+    }
+
     /// The same kernel on a given instruction set, so that each can be tested and timed.
     #[must_use]
     pub fn with_instruction_set(mut self, isa: InstructionSet) -> Kernel {

@@ -49,6 +49,8 @@ pub(crate) trait Key:
     fn element(self) -> f64;
     fn from_low_bits(bits: u64) -> Self;
     fn predecessor(self) -> Self;
+    /// `self + (steps << shift)`, which wraps.
+    fn raised(self, steps: u8, shift: u8) -> Self;
 }
 
 macro_rules! key {
@@ -76,6 +78,11 @@ macro_rules! key {
 
             fn predecessor(self) -> Self {
                 self.saturating_sub(1)
+            }
+
+            #[inline(always)]
+            fn raised(self, steps: u8, shift: u8) -> Self {
+                self.wrapping_add(Self::from(steps).wrapping_shl(shift.into()))
             }
         }
     };

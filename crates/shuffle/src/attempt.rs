@@ -133,8 +133,10 @@ impl Task {
         arrays.sum()
     }
 
-    pub(crate) fn kernel(&self) -> Kernel {
-        Kernel::new(&self.encoding, &self.reduce, self.method).with_count_rules(self.count_rules)
+    pub(crate) fn kernel(&self, is_on_one_machine: bool) -> Kernel {
+        let kernel = Kernel::new(&self.encoding, &self.reduce, self.method)
+            .with_count_rules(self.count_rules);
+        if is_on_one_machine { kernel.for_one_machine() } else { kernel }
     }
 }
 

@@ -55,7 +55,7 @@ impl Desk {
             finishing: allowance(sizing.finishing_bytes),
             _ledger: site.budgets.recycler.buffer(floors, 0),
             batches: Batches::new(&attempt),
-            kernel: task.kernel(),
+            kernel: task.kernel(sizing.is_on_one_machine),
             fields: fields(&task.reduce, &task.encoding),
             source: scope.host().source(&task.source, task.absent_chunks)?,
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone()),

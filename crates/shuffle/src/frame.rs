@@ -1,4 +1,4 @@
-//! What travels from a reader to an owner: the parcels of one batch.
+//! What travels from a reader to an owner: parcels, of one batch or of several.
 //!
 //! ```text
 //!   │ header │ label │ parcel ░│ label │ parcel ░░│ ...      everything aligned to 8
@@ -19,17 +19,17 @@ pub(crate) struct Header {
     pub len: u64,
     pub attempt: u64,
     pub reader: u64,
-    pub batch: u32,
     /// Non-zero if the reader has room for cut-offs.
-    pub sieves: u32,
+    pub sieves: u64,
 }
 
 /// What an owner must know of a parcel without opening it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Label {
     pub tenure: u64,
-    pub tile: u64,
+    pub tile: u32,
+    pub batch: u32,
     pub len: u64,
     pub tally: Tally,
 }
@@ -103,16 +103,15 @@ impl Frame {
         self.header().len - HEADER_LEN as u64
     }
 
-    /// Adds the parcel that `pack` writes. It returns the parcel's length and tally.
-    pub fn push(&mut self, tenure: u64, tile: u32, pack: impl FnOnce(&mut [u8]) -> (usize, Tally)) {
+    /// Adds the parcel that `pack` writes. It returns the parcel's label.
+    pub fn push(&mut self, pack: impl FnOnce(&mut [u8]) -> Label) {
         let end = self.header().len as usize;
-        let (label, parcel) = self.buffer[end..].split_at_mut(LABEL_LEN);
-        let (len, tally) = pack(parcel);
-        let padded = len.next_multiple_of(8);
+        let (place, parcel) = self.buffer[end..].split_at_mut(LABEL_LEN);
+        let label = pack(parcel);
+        let (len, padded) = (label.len as usize, label.len.next_multiple_of(8) as usize);
         // The buffer is recycled, and what it held is not this owner's to see.
         parcel[len..padded].fill(0);
-        *bytemuck::from_bytes_mut(label) =
-            Label { tenure, tile: tile.into(), len: len as u64, tally };
+        *bytemuck::from_bytes_mut(place) = label;
         self.header_mut().len += (LABEL_LEN + padded) as u64;
     }
 

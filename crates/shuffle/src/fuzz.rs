@@ -7,11 +7,10 @@ use gridshift_reduce::{Chunk, Cover, Kernel, Parcels, expanded_len};
 use crate::{
     AttemptId, NodeId, Peer, Question,
     budget::{Pool, Recycler},
-    frame::{Frame, Header, checksum},
+    frame::{Frame, Header, Label, checksum},
     link::{Cutoffs, answer, open_answer},
     owner::records,
     protocol::{Backing, Listen, Orders, Read, Report, Routes, Tenure},
-    receipts::Tally,
 };
 
 const MIB: u64 = 1 << 20;
@@ -27,7 +26,7 @@ fn buffer(len: usize) -> crate::budget::Buffer {
 fn frames() {
     let mut sound = Frame::new(buffer(1024), Header::default());
     for len in [5, 0, 64] {
-        sound.push(1, 2, |_| (len, Tally::default()));
+        sound.push(|_| Label { len, ..Label::default() });
     }
     let sound = sound.bytes().to_vec();
     for_each_input!(|input: &[u8]| {

@@ -69,7 +69,6 @@ mod protocol;
 mod reader;
 mod receipts;
 mod scope;
-mod sieves;
 mod site;
 mod sizing;
 mod slot;

@@ -190,7 +190,7 @@ impl Member {
             space: owner.map(|_| Space::within(scratch_bytes, budgets.memory.free())),
             threads: budgets.capacity.threads,
             reading: notes.reading.clone(),
-            wants_reads: budgets.capacity.flights() + 1,
+            wants_reads: budgets.capacity.flights() + 1 + notes.held_back.len() as u32,
             cannot_reach: notes.cannot_reach.clone(),
             trouble: notes.trouble.clone(),
             scratch_fault,

@@ -25,7 +25,10 @@ pub(crate) struct Outbox {
 pub(crate) struct Notes {
     /// All of them, since a new leader needs them again.
     pub receipts: Vec<Receipt>,
+    /// The batches that are not yet delivered.
     pub reading: BTreeSet<u32>,
+    /// Those of them whose parcels were held back, to share frames with later ones.
+    pub held_back: BTreeSet<u32>,
     pub cannot_reach: BTreeSet<NodeId>,
     pub needs_audit: bool,
     pub missed: Vec<u32>,

@@ -116,11 +116,13 @@ impl Fitting {
             // A core with two owners would hold up those with one.
             appetite = appetite.min(prospects.seats as u32);
         }
+        let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
         let mut models = [0.0, 0.5].map(node_at).into_iter().chain(largest(&nodes));
         let sizing = models.find_map(|node| {
             let cut = |width: u32| {
-                let gang = Gang { width: width.min(nodes.len() as u32).max(1), node, cutoffs };
+                let width = width.min(nodes.len() as u32).max(1);
+                let gang = Gang { width, node, cutoffs, is_on_one_machine };
                 let sizing = Sizing::new(&task, job.blueprint.source(&task), gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };

@@ -72,7 +72,7 @@ pub(super) struct Column<'a, K> {
     pub valid: u64,
     ceiling: K,
     /// Values that were not sent because they lie above a ceiling.
-    over: u64,
+    pub over: u64,
 }
 
 impl<K: Key> Column<'_, K> {

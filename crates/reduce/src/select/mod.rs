@@ -57,7 +57,11 @@ pub(crate) struct Quantiles {
     statistics: Vec<Statistic>,
     /// Whether all lie below the median.
     pub are_low: bool,
+    /// Whether all lie on one side of it.
+    are_in_a_tail: bool,
     band: Band,
+    /// Whether parcels cross a network.
+    are_bytes_dear: bool,
 }
 
 impl Quantiles {
@@ -80,25 +84,31 @@ impl Quantiles {
         let qs = statistics.iter().map(|statistic| statistic.q);
         let (least, greatest) = (qs.clone().reduce(f64::min)?, qs.reduce(f64::max)?);
         let are_low = greatest < 0.5;
-        let band = match (are_low, least > 0.5) {
-            (true, _) => Band { top: None, bottom: greatest },
-            (_, is_high) => Band { top: (!is_high).then_some(1.0 - greatest), bottom: 1.0 - least },
+        let band = if are_low {
+            Band::new(least, greatest)
+        } else {
+            Band::new(1.0 - greatest, 1.0 - least)
         };
-        Some(Quantiles { statistics, are_low, band })
+        let are_in_a_tail = are_low || least > 0.5;
+        Some(Quantiles { statistics, are_low, are_in_a_tail, band, are_bytes_dear: true })
     }
 
     /// Takes over `op` if it is the maximum beside high quantiles, or the minimum beside low ones.
-    /// No cut-off drops that value, so the request can still be sieved.
+    /// No floor drops that value, so the request can still be sieved, if without ceilings.
     pub fn adopt(&mut self, field: usize, op: &Op) -> bool {
         let (extreme, q) = if self.are_low { (Op::Min, 0.0) } else { (Op::Max, 1.0) };
-        let is_adopted = self.band.top.is_none() && *op == extreme;
-        self.statistics.extend(is_adopted.then_some(Statistic {
-            field,
-            layer: 0,
-            q,
-            method: Some(Method::Lower),
-        }));
+        let is_adopted = self.are_in_a_tail && *op == extreme;
+        if is_adopted {
+            self.statistics.push(Statistic { field, layer: 0, q, method: Some(Method::Lower) });
+            self.band.top = None;
+        }
         is_adopted
+    }
+
+    /// Where no network charges for bytes, a tail's ceilings and late stages cost more than they save.
+    pub fn keep_to_one_machine(&mut self) {
+        self.are_bytes_dear = false;
+        self.band.top.take_if(|_| self.are_in_a_tail);
     }
 
     /// How many cut-offs a cell has: a floor, and perhaps a ceiling.
@@ -109,13 +119,13 @@ impl Quantiles {
     pub fn cutoff_stages(&self, decoder: &Decoder, cells: &Cells, draws: u64) -> Vec<f64> {
         let rows = cells.all_rows() as f64;
         let draws = rows.min(draws as f64) * cells.most_rows() as f64 / rows;
-        cutoffs::stages(self.band, draws, decoder.element_bytes())
+        cutoffs::stages(self.band, draws, decoder.element_bytes(), self.are_bytes_dear)
     }
 
     /// The most bytes of a cell in a partial, if there are tails.
     pub fn tail_bytes(&self, decoder: &Decoder, cells: &Cells) -> Option<usize> {
         let (rows, key_bytes) = (cells.most_rows(), decoder.key_bytes());
-        let has_tail = self.band.top.is_none() && rows * key_bytes <= MERGED_COLUMN_BYTES;
+        let has_tail = self.are_in_a_tail && rows * key_bytes <= MERGED_COLUMN_BYTES;
         has_tail.then(|| size_of::<tail::Entry>() + tail::depth(self.band.bottom, rows) * key_bytes)
     }
 

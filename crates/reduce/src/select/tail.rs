@@ -1,6 +1,8 @@
 //! The partial of a high or low quantile: each cell's greatest keys, and its count.
 //!
-//! The top k of a union lie among the top k of its parts, so tails merge in any order.
+//! The top k of a union lie among the top k of its parts, so tails merge in any order. A value
+//! that lay above a ceiling, and was only counted, keeps its place in the tail as the greatest key
+//! of all. No answer is taken from there, since ceilings only fall.
 
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
 
@@ -59,29 +61,33 @@ impl Selection<'_> {
             columns::slab_cells(self.cells.most_rows(), size_of::<K>(), false, self.room_bytes);
         let mut end = 0;
         self.for_each_column::<K>(ledger, slab_cells, |_, mut column| {
-            let len = column.len.min(depth);
+            let over = column.over.min(depth as u64) as usize;
+            let len = (over + column.len).min(depth);
             let tail = out.split_off_mut(..len * size_of::<K>()).ok_or(Error::Unmergeable)?;
+            let (unsent, sent) = tail.split_at_mut(over * size_of::<K>());
+            fill(unsent, K::MAX);
             match column.at_depths([depth as u64 - 1; 2]) {
                 Some([least, _]) => {
                     // Fewer keys than the tail holds lie above its least. The rest are ties.
                     let above = cast_slice(column.keys_above(least));
-                    let (top, ties) = tail.split_at_mut(above.len());
+                    let (top, ties) = sent.split_at_mut(above.len());
                     top.copy_from_slice(above);
-                    for tie in ties.chunks_exact_mut(size_of::<K>()) {
-                        tie.copy_from_slice(bytes_of(&least));
-                    }
+                    fill(ties, least);
                 }
-                None => tail.copy_from_slice(cast_slice(&column.keys()[..len])),
+                None => sent.copy_from_slice(cast_slice(&column.keys()[..len - over])),
             }
+            let unseen = column.valid.checked_sub(len as u64);
+            let unseen = unseen.ok_or(Error::Malformed("a cell has more values than it counts"))?;
             end += len;
-            append(
-                &mut index,
-                bytes_of(&Entry { unseen: column.valid - len as u64, end: end as u64 }),
-            );
+            append(&mut index, bytes_of(&Entry { unseen, end: end as u64 }));
             Ok(())
         })?;
         let closed =
             draft.close_section(index_bytes).and(draft.close_section(end * size_of::<K>()));
         closed.ok_or(Error::Unmergeable)
     }
+}
+
+fn fill<K: Key>(keys: &mut [u8], key: K) {
+    keys.chunks_exact_mut(size_of::<K>()).for_each(|place| place.copy_from_slice(bytes_of(&key)));
 }

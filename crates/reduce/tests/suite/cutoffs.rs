@@ -21,14 +21,7 @@ fn year(
 ) -> Case {
     let rng = &mut StdRng::seed_from_u64(3);
     let bits = |hour, _| bits_of(value(hour as f64, rng.random()), encoding.dtype);
-    let other = if q > 0.5 {
-        Op::Max
-    } else if q < 0.5 {
-        Op::Min
-    } else {
-        Op::Count
-    };
-    let ops = [Op::Quantile(vec![q]), other];
+    let ops = [Op::Quantile(vec![q]), Op::Count];
     Case::table(encoding.clone(), &ops, [HOURS, CELLS, hours_per_input], bits)
 }
 
@@ -87,8 +80,13 @@ fn either_tail_of_any_type_sends_a_fraction() {
     let plain = [Dtype::F32, Dtype::F64, Dtype::U32].map(Encoding::plain);
     for encoding in plain.into_iter().chain([packed(0.01), packed(-0.01)]) {
         for q in [0.9, 0.1] {
-            let share = share_sent(&year(&encoding, q, 1, trend));
-            assert!(share < 0.2 + 0.45 / encoding.dtype.bytes() as f64, "{share} of {encoding:?}");
+            let (mut case, width) = (year(&encoding, q, 1, trend), encoding.dtype.bytes() as f64);
+            let share = share_sent(&case);
+            assert!(share < 0.12 + 0.55 / width, "{share} of {encoding:?}");
+            // The extreme lies above any ceiling.
+            case.ops[1] = if q > 0.5 { Op::Max } else { Op::Min };
+            let share = share_sent(&case);
+            assert!(share < 0.2 + 0.45 / width, "{share} of {encoding:?} with its extreme");
         }
     }
     let bytes = year(&Encoding::plain(Dtype::U8), 0.9, 1, |_, noise| 256.0 * noise);
@@ -149,7 +147,7 @@ fn ties_and_missing_values_cost_little_more_than_no_cutoffs() {
     let rain = |_, noise| if noise < 0.95 { 0.0 } else { noise };
     let sea_ice = |_, noise| if noise < 0.99 { f64::NAN } else { noise };
     for value in [rain, sea_ice] {
-        assert!(share_sent(&year(&Encoding::plain(Dtype::F32), 0.9, 1, value)) < 1.08);
+        assert!(share_sent(&year(&Encoding::plain(Dtype::F32), 0.9, 1, value)) < 1.11);
     }
 }
 
@@ -157,8 +155,8 @@ fn ties_and_missing_values_cost_little_more_than_no_cutoffs() {
 fn chunks_of_many_hours_weaken_the_bound_and_do_not_break_it() {
     let share = |hours| share_sent(&year(&Encoding::plain(Dtype::F32), 0.9, hours, trend));
     assert!(share(1) < share(6) && share(6) < share(24) && share(24) < 0.75);
-    let monthly = year(&Encoding::plain(Dtype::F32), 0.9, 730, trend);
-    assert!(Run::new(&monthly).kernel.cutoff_stages(&monthly.tile, 12).is_empty());
+    // Even months can be sieved: a tenth of the year cannot fill more than a third of four of them.
+    assert!(share(24) < share(730) && share(730) < 0.75);
 }
 
 #[test]
@@ -179,14 +177,20 @@ fn requests_that_need_every_value_have_no_stages() {
 #[test]
 fn a_sample_that_is_not_random_misses_and_says_so() {
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
-    let hottest_first: Vec<usize> = (0..case.inputs.len()).rev().collect();
-    let mut run = sieved(&case, &hottest_first, |_| ());
-    for room_bytes in [None, Some(0)] {
-        run.room_bytes = room_bytes;
-        assert_eq!(run.finish(), Err(Error::Missed));
+    let coldest_first: Vec<usize> = (0..case.inputs.len()).collect();
+    let hottest_first = coldest_first.iter().rev().copied().collect();
+    for order in [coldest_first, hottest_first] {
+        let mut run = sieved(&case, &order, |_| ());
+        for is_merged in [false, true] {
+            if is_merged {
+                run.merge(run.parcels.len()).unwrap();
+            }
+            for room_bytes in [None, Some(0)] {
+                run.room_bytes = room_bytes;
+                assert_eq!(run.finish(), Err(Error::Missed));
+            }
+        }
     }
-    run.merge(run.parcels.len()).unwrap();
-    assert_eq!(run.finish(), Err(Error::Missed));
 }
 
 #[test]

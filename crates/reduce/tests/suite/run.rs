@@ -201,6 +201,9 @@ impl<'a> Run<'a> {
 /// All inputs of a case in random batches, packed, folded and merged at random.
 pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     let mut run = Run::new(case);
+    if rng.random() {
+        run.kernel = run.kernel.for_one_machine();
+    }
     let mut inputs: Vec<usize> = (0..case.inputs.len()).collect();
     inputs.shuffle(rng);
     let takes_cutoffs = Run::new(case).raise_cutoffs(1).is_ok();

@@ -289,7 +289,7 @@ impl Term {
 }
 
 fn weigh(attempt: &Attempt) -> Vec<Weight> {
-    let (task, kernel) = (&attempt.task, attempt.task.kernel());
+    let (task, kernel) = (&attempt.task, attempt.task.kernel(attempt.sizing.is_on_one_machine));
     let weigh = |shard| {
         let tiles = task.sub_shuffle.shard(shard).tiles.into_iter();
         Weight {

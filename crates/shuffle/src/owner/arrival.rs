@@ -67,7 +67,7 @@ impl Owner {
         for (label, parcel) in arrival.frame.parcels().skip(arrival.taken) {
             if let Some((held, place)) = self.addressee(&label) {
                 let mut tile = held.tiles[place].lock();
-                match tile.take(desk, header.batch, label.tally, parcel, &mut room_to_merge) {
+                match tile.take(desk, label.batch, label.tally, parcel, &mut room_to_merge) {
                     Ok(Intake::Crowded) => return false,
                     Ok(intake) => self.note(&held, place, &intake, label.tally.elements),
                     Err(loss) => self.lose(&held, loss),
@@ -77,7 +77,7 @@ impl Owner {
                     && let Some(values) = tile.cutoffs_for(NodeId(header.reader), room_bytes)
                 {
                     arrival.cutoff_bytes += values.len() as u64 + CUTOFFS_OVERHEAD;
-                    let (tile, tenure) = (label.tile as u32, label.tenure);
+                    let (tile, tenure) = (label.tile, label.tenure);
                     arrival.cutoffs.push(Cutoffs { tile, tenure, values });
                 }
             }
@@ -89,7 +89,7 @@ impl Owner {
     /// The shard that a parcel is for, and its tile's place in it.
     fn addressee(&self, label: &Label) -> Option<(Arc<HeldShard>, usize)> {
         let sub_shuffle = self.desk.sub_shuffle();
-        let tile = u32::try_from(label.tile).ok().filter(|&tile| tile < sub_shuffle.tiles())?;
+        let tile = Some(label.tile).filter(|&tile| tile < sub_shuffle.tiles())?;
         let held = self.holdings.lock().shards.get(&sub_shuffle.shard_of(tile))?.clone();
         let place = held.shard.tiles.iter().position(|&(index, _)| index == tile)?;
         (held.tenure == label.tenure).then_some((held, place))

@@ -51,7 +51,7 @@ impl<'a> Cutter<'a> {
             task,
             source,
             gang,
-            kernel: task.kernel(),
+            kernel: task.kernel(gang.is_on_one_machine),
             largest: sub_shuffle.largest_tile(),
             most_pieces: pieces.max().unwrap_or(0),
             inputs: sub_shuffle.inputs().into(),
@@ -64,6 +64,7 @@ impl<'a> Cutter<'a> {
     pub fn cut(&self, memory_bytes: u64, thrifty: bool) -> Sizing {
         let mut sizing = Sizing {
             thrifty,
+            is_on_one_machine: self.gang.is_on_one_machine,
             stride_bytes: self.chunk_bytes.next_multiple_of(64),
             piece_elements: self.task.sub_shuffle.largest_piece_elements(),
             ..Sizing::default()

@@ -37,6 +37,8 @@ pub struct Gang {
     pub node: Capacity,
     /// Whether readers may sieve by cut-offs, where that pays.
     pub cutoffs: bool,
+    /// Whether no network lies between them.
+    pub is_on_one_machine: bool,
 }
 
 /// How one attempt cuts its work.
@@ -57,6 +59,8 @@ pub struct Sizing {
     pub thrifty: bool,
     /// Owners send cut-offs, and readers sieve by them.
     pub sieve: bool,
+    /// Bytes are cheap, so less work is spent on cut-offs.
+    pub is_on_one_machine: bool,
     /// Parcels may be squeezed.
     pub squeeze: bool,
     /// The distance between decoded input chunks in a reader's buffer.

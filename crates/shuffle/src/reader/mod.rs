@@ -8,22 +8,27 @@
 //!
 //! A reader makes no promise that its frames arrive. Owners know what they lack.
 
+mod dock;
+mod sieves;
+
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::future::join_all;
 use gridshift_grid::{Input, Region};
 use gridshift_reduce::{Chunk, Fold, Packed};
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::sync::watch;
 
+use self::{
+    dock::{Dock, Load, Ticket},
+    sieves::{Sieves, Yield},
+};
 use crate::{
     Peer, Wait,
     budget::{Buffer, Room},
     desk::Desk,
-    frame::{Frame, Header},
+    frame::{Frame, Header, Label},
     owner::Owner,
-    protocol::{Read, Routes},
+    protocol::{Read, Routes, Tenure},
     receipts::{Tally, stamp},
-    sieves::{Sieves, Yield},
 };
 
 pub(crate) struct Reader {
@@ -33,6 +38,7 @@ pub(crate) struct Reader {
     routes: watch::Sender<Arc<Routes>>,
     /// `None` if there was no room to keep cut-offs.
     sieves: Option<Sieves>,
+    dock: Dock,
 }
 
 /// One batch in memory.
@@ -77,7 +83,7 @@ impl Reader {
         };
         let room = budgets.memory.take(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
         let sieves = room.map(|room| Sieves::new(budgets.recycler.buffer(room, 0)));
-        Self { desk, owner, routes: watch::Sender::default(), sieves }
+        Self { desk, owner, routes: watch::Sender::default(), sieves, dock: Dock::default() }
     }
 
     pub fn follow(&self, routes: Arc<Routes>) {
@@ -85,21 +91,41 @@ impl Reader {
     }
 
     pub fn start(self: &Arc<Self>, read: Read) {
-        let (reader, batch) = (self.clone(), read.batch);
-        if self.desk.outbox.notes().reading.insert(batch) {
-            self.desk.scope.spawn(async move {
-                if let Err(error) = reader.read(read).await {
-                    reader.desk.outbox.give_up(error);
-                }
-                reader.desk.outbox.tell(|notes| notes.reading.remove(&batch));
-            });
+        if let Some(ticket) = Ticket::issue(&self.desk.outbox, read.batch) {
+            self.desk.scope.spawn(self.clone().serve(read, ticket));
         }
     }
 
-    async fn read(self: &Arc<Self>, read: Read) -> gridshift_store::Result<()> {
+    async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
+        let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
+        budgets.precedence.give_way(&desk.rank).await;
+        self.dock.expect();
+        if let Err(error) = self.read(read, &ticket).await {
+            desk.outbox.give_up(error);
+        }
+        let enough_bytes =
+            if budgets.memory.is_claimed() { 0 } else { desk.sizing().frame_target_bytes / 2 };
+        let Some(mut loads) = self.dock.packed(enough_bytes) else {
+            desk.outbox.tell(|notes| notes.held_back.insert(ticket.batch));
+            return;
+        };
+        // Each reader begins with another owner.
+        let first = (ticket.batch as usize).checked_rem(loads.len()).unwrap_or(0);
+        loads.rotate_left(first);
+        for mut load in loads {
+            load.tickets.push(ticket.clone());
+            self.dispatch(load).await;
+        }
+    }
+
+    /// Reads a batch, and packs all that it owes.
+    async fn read(
+        self: &Arc<Self>,
+        read: Read,
+        ticket: &Arc<Ticket>,
+    ) -> gridshift_store::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
-        desk.site.budgets.precedence.give_way(&desk.rank).await;
-        let turn = desk.site.budgets.turns.take(&desk.rank).await;
+        let _turn = desk.site.budgets.turns.take(&desk.rank).await;
         // Not shown as a wait: an earlier batch has the room, and shows what it is held up by.
         let room = desk.reading.take(sizing.reading_bytes).await;
 
@@ -107,29 +133,20 @@ impl Reader {
         let loading = self.load_warily(read, routes.clone(), room);
         let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(loading)).await?;
 
-        let mut deliveries = Vec::new();
         while let Some(debt) = batch.debts.get(batch.sent) {
-            let tenure = &routes.tenures[debt.tenure];
-            let (owner, number) = (tenure.owner.clone(), tenure.number);
-            let (permit, frame) = desk.outbox.wait(Wait::Network, self.credit(batch.number)).await;
+            let mut load = self.frame_for(&routes.tenures[debt.tenure]).await;
+            load.tickets.push(ticket.clone());
             let (reader, routes) = (self.clone(), routes.clone());
             let packing = desk.scope.blocking(move || {
-                let frame = reader.pack(&mut batch, &routes, frame);
-                (batch, frame)
+                reader.pack(&mut batch, &routes, &mut load.frame);
+                (batch, load)
             });
-            let frame;
-            (batch, frame) = desk.site.drag.during(packing).await;
-
-            // A task of its own, so that it goes on while the next frame waits for the window.
-            let (reader, (done, delivered)) = (self.clone(), oneshot::channel::<()>());
-            desk.scope.spawn(async move {
-                reader.send(&owner, number, frame).await;
-                drop((permit, done));
-            });
-            deliveries.push(delivered);
+            (batch, load) = desk.site.drag.during(packing).await;
+            let is_full = load.frame.parcel_bytes() >= sizing.frame_target_bytes;
+            if let Some(load) = self.dock.keep(load, is_full) {
+                self.dispatch(load).await;
+            }
         }
-        drop((batch, turn));
-        desk.outbox.wait(Wait::Network, join_all(deliveries)).await;
         Ok(())
     }
 
@@ -256,20 +273,42 @@ impl Reader {
         self.desk.attempt.task.encoding.dtype.bytes()
     }
 
-    /// Waits for a place in the window and room for one more frame.
-    async fn credit(&self, batch: u32) -> (OwnedSemaphorePermit, Frame) {
-        let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
-        let permit = budgets.window.clone().acquire_owned().await.expect("never closed");
-        let room = desk.outbound.take(desk.sizing().frame_room_bytes()).await;
-        let buffer = desk.frame_buffer(room);
+    /// A frame that is waiting for `tenure`, or a new one once there is room.
+    async fn frame_for(&self, tenure: &Tenure) -> Load {
+        if let Some(load) = self.dock.take(tenure.number) {
+            return load;
+        }
+        let (desk, bytes) = (&self.desk, self.desk.sizing().frame_room_bytes());
+        let (room, may_wait) = match desk.site.budgets.spare_room(bytes) {
+            Some(room) => (room, true),
+            None => (desk.outbox.wait(Wait::Network, desk.outbound.take(bytes)).await, false),
+        };
         let (attempt, reader) = (desk.attempt.id.0, desk.site.me.id.0);
-        let sieves = self.sieves.is_some().into();
-        let header = Header { attempt, reader, batch, sieves, ..Header::default() };
-        (permit, Frame::new(buffer, header))
+        let header =
+            Header { attempt, reader, sieves: self.sieves.is_some().into(), ..Header::default() };
+        let frame = Frame::new(desk.frame_buffer(room), header);
+        Load {
+            frame,
+            owner: tenure.owner.clone(),
+            tenure: tenure.number,
+            tickets: Vec::new(),
+            may_wait,
+        }
+    }
+
+    /// Waits for a place in the window, and lets `load` go its way.
+    async fn dispatch(self: &Arc<Self>, load: Load) {
+        let (reader, window) = (self.clone(), self.desk.site.budgets.window.clone());
+        let permit = self.desk.outbox.wait(Wait::Network, window.acquire_owned()).await;
+        self.desk.scope.spawn(async move {
+            let Load { frame, owner, tenure, tickets, .. } = load;
+            reader.desk.outbox.wait(Wait::Network, reader.send(&owner, tenure, frame)).await;
+            drop((permit, tickets));
+        });
     }
 
     /// Fills `frame` with the next debts, as long as they belong to one tenure.
-    fn pack(&self, batch: &mut Batch, routes: &Routes, mut frame: Frame) -> Frame {
+    fn pack(&self, batch: &mut Batch, routes: &Routes, frame: &mut Frame) {
         let desk = &self.desk;
         let mut debts = std::mem::take(&mut batch.debts);
         let mut bench = batch.bench.take().expect("it is put back after each frame");
@@ -282,7 +321,7 @@ impl Reader {
         while frame.parcel_bytes() < desk.sizing().frame_target_bytes
             && let Some(debt) = debts.get_mut(batch.sent).filter(|debt| debt.tenure == owed_to)
         {
-            frame.push(tenure.number, debt.tile, |out| {
+            frame.push(|out| {
                 let Bench { parcel, cutoffs } = &mut bench;
                 let packed = if let Some(fold) = debt.fold.take() {
                     fold.pack(batch.number, out)
@@ -293,15 +332,13 @@ impl Reader {
                     self.pack_values(batch, debt, tenure.number, cutoffs, out)
                 };
                 let (elements, valid) = (packed.elements, packed.valid);
-                (packed.len, Tally { elements, valid, stamps: debt.stamps })
+                let (tile, len) = (debt.tile, packed.len as u64);
+                let tally = Tally { elements, valid, stamps: debt.stamps };
+                Label { tenure: tenure.number, tile, batch: batch.number, len, tally }
             });
             batch.sent += 1;
         }
         (batch.debts, batch.bench) = (debts, Some(bench));
-        if tenure.owner.id != desk.site.me.id {
-            frame.close();
-        }
-        frame
     }
 
     /// Writes `parcel`, squeezed if that is worth it, and returns the length.
@@ -334,7 +371,7 @@ impl Reader {
     }
 
     /// Sends `frame`, unless its tenure ends first.
-    async fn send(&self, owner: &Peer, tenure: u64, frame: Frame) {
+    async fn send(&self, owner: &Peer, tenure: u64, mut frame: Frame) {
         let (desk, site) = (&self.desk, &self.desk.site);
         let mut routes = self.routes.subscribe();
         // Few peers with many cores need several links each to keep the cores busy.
@@ -346,6 +383,7 @@ impl Reader {
             if owner.id == site.me.id {
                 return Ok(self.owner.accept(frame).await);
             }
+            frame.close();
             let longest_answer = 2 * desk.sizing().frame_bytes;
             site.links.deliver(desk.scope.host(), owner, lanes, &frame, longest_answer).await
         };
