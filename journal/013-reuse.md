@@ -90,17 +90,18 @@ times over. And hours 1,000 to 1,754 sort among hours 10,000 to 17,543, so a pag
 Since a38c212 a leader borrows memory to list a whole year at once. A page that ends early tells how thinly the rest lies, and the rest is
 then listed side by side. A year takes at most three rounds of pages. Planning also reads its coordinates together.
 
-Two years, 17,544 chunks, four nodes and the server on 16 cores of a **very busy** machine (load average 120 to 210); medians of seven, alternating:
+Two years, 17,544 chunks, with DEST and CLUSTER on files. Four nodes and the server shared 16 cores of a machine with some other work on it
+(load average 16 to 21 on 32 cores). Medians of seven, alternating:
 
-| The archive holds | Added to each request | Before (970b1e9), s | After, s | Pages | Chunks asked for by name | Server's CPU, s |
+| The archive holds | Added to each request | Before (970b1e9), s | After, s (slowest) | Pages | Chunks asked for by name | Server's CPU, s |
 |---|---|---|---|---|---|---|
-| two years | nothing | 3.70 | 1.61 | | | 4.4, 2.8 |
-| | 15 ms | 4.01 | 1.77 | 45, 31 | 829, 26 | 3.7, 2.5 |
-| ten years | nothing | 3.74 | 1.63 | | | 6.1, 3.6 |
-| | 15 ms | 4.14 | 1.77 | 34, 21 | 0, 10 | 6.0, 3.6 |
+| two years | nothing | 1.50 | 0.44 (0.61) | | | 3.5, 2.4 |
+| | 15 ms | 2.11 | 0.71 (0.74) | 45, 31 | 829, 26 | 3.8, 2.8 |
+| ten years | nothing | 2.11 | 0.88 (1.15) | | | 5.8, 3.4 |
+| | 15 ms | 1.87 | 0.54 (1.07) | 34, 21 | 0, 10 | 5.4, 3.1 |
 
-Further series gave the same factor, 2.0 to 2.5. The fastest single repeat took 0.71 s. **No quiet machine was to be had**, so whether the median is now under a
-second is not known. Most of what is left is the server's: it reads a whole folder for each page.
+The last two rows show how much the other work mattered. At a load average of 120 to 210 the four went from 3.7 to 4.1 s to 1.6 to 1.8 s.
+Most of what is left is the server's, which reads a whole folder for each page.
 
 ## What this does not cover
 

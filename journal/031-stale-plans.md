@@ -35,8 +35,8 @@ plan. That helps only the jobs that were accepted before the rewrite began, need
 plan, and fails every job that waits while an hour is corrected. [guarantees.md](../docs/guarantees.md#a-source-that-changes)
 states the case. The packing is part of the cache's key, so such a result is not served once the metadata has followed.
 
-**The price**, on a busy machine (load average 110), alternating, before and at a38c212. A repeat of two years from files: 0.158 and
-0.139 s, medians of 31. A cold two of 45 synthetic years, which hashes all labels: 0.497 and 0.475 s, medians of 21. Both differences are noise.
+**The price**, at a load average of 20 on 32 cores, before and after in turn. A repeat of two years from files: 0.074 and 0.075 s,
+medians of 31. A cold two of 45 synthetic years, whose planning now hashes all labels: 0.174 s both, medians of 21.
 On S3 a copy takes one round trip more.
 
 **Not covered.** Auxiliary coordinates and bounds are copied when the job is accepted, and have no premise. An append to a
