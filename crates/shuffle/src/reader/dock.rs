@@ -45,7 +45,7 @@ impl Drop for Ticket {
 }
 
 /// A frame, where it is going, and the batches that are not delivered until it is.
-pub(super) struct Load {
+pub(super) struct Shipment {
     pub frame: Frame,
     pub owner: Peer,
     pub tenure: u64,
@@ -60,7 +60,7 @@ pub(super) struct Dock(Mutex<Berths>);
 #[derive(Default)]
 struct Berths {
     /// By tenure. There are several if threads pack for one tenure at the same time.
-    loads: BTreeMap<u64, Vec<Load>>,
+    shipments: BTreeMap<u64, Vec<Shipment>>,
     /// Batches that have begun, and are not packed yet.
     coming: u32,
     /// Batches that were packed since frames last left, and before.
@@ -77,30 +77,30 @@ impl Dock {
     }
 
     /// A frame for `tenure` that has room left.
-    pub fn take(&self, tenure: u64) -> Option<Load> {
-        self.0.lock().loads.get_mut(&tenure)?.pop()
+    pub fn take(&self, tenure: u64) -> Option<Shipment> {
+        self.0.lock().shipments.get_mut(&tenure)?.pop()
     }
 
-    /// Keeps `load`, or gives it back if it must leave now.
-    pub fn keep(&self, load: Load, is_full: bool) -> Option<Load> {
+    /// Keeps `shipment`, or gives it back if it must leave now.
+    pub fn keep(&self, shipment: Shipment, is_full: bool) -> Option<Shipment> {
         let mut berths = self.0.lock();
-        if is_full || !load.may_wait {
+        if is_full || !shipment.may_wait {
             berths.is_overdue = true;
-            return Some(load);
+            return Some(shipment);
         }
-        berths.loads.entry(load.tenure).or_default().push(load);
+        berths.shipments.entry(shipment.tenure).or_default().push(shipment);
         None
     }
 
     /// A batch is packed. Returns all frames if it is time for them: at the latest when they
     /// have `enough_bytes` on average.
-    pub fn packed(&self, enough_bytes: u64) -> Option<Vec<Load>> {
+    pub fn packed(&self, enough_bytes: u64) -> Option<Vec<Shipment>> {
         let mut berths = self.0.lock();
         berths.coming -= 1;
         berths.held += 1;
-        let loads = berths.loads.values().flatten();
-        let (count, bytes) =
-            loads.fold((0, 0), |(n, bytes), load| (n + 1, bytes + load.frame.parcel_bytes()));
+        let shipments = berths.shipments.values().flatten();
+        let (count, bytes) = shipments
+            .fold((0, 0), |(n, bytes), shipment| (n + 1, bytes + shipment.frame.parcel_bytes()));
         let may_wait = berths.coming > 0
             && !berths.is_overdue
             && (berths.held + 1) * SENT_FOR_EACH_HELD <= berths.sent
@@ -110,7 +110,7 @@ impl Dock {
         }
         berths.sent += std::mem::take(&mut berths.held);
         berths.is_overdue = false;
-        Some(std::mem::take(&mut berths.loads).into_values().flatten().collect())
+        Some(std::mem::take(&mut berths.shipments).into_values().flatten().collect())
     }
 }
 
@@ -127,16 +127,16 @@ mod tests {
 
     /// Packs a parcel for one tenure, and says how many batches' parcels then leave.
     fn pack(dock: &Dock, outbox: &Arc<Outbox>, batch: u32, enough_bytes: u64) -> Option<usize> {
-        let mut load = dock.take(1).unwrap_or_else(|| {
+        let mut shipment = dock.take(1).unwrap_or_else(|| {
             let room = Pool::new(4096).take(4096, 0).unwrap();
             let buffer = Arc::new(Recycler::new(4096)).buffer(room, 4096);
             let (frame, owner) =
                 (Frame::new(buffer, Header::default()), Peer { id: NodeId(1), address: "".into() });
-            Load { frame, owner, tenure: 1, tickets: Vec::new(), may_wait: true }
+            Shipment { frame, owner, tenure: 1, tickets: Vec::new(), may_wait: true }
         });
-        load.frame.push(|_| Label { batch, ..Label::default() });
-        load.tickets.extend(Ticket::issue(outbox, batch));
-        assert!(dock.keep(load, false).is_none());
+        shipment.frame.push(|_| Label { batch, ..Label::default() });
+        shipment.tickets.extend(Ticket::issue(outbox, batch));
+        assert!(dock.keep(shipment, false).is_none());
         Some(dock.packed(enough_bytes)?[0].frame.parcels().count())
     }
 

@@ -16,14 +16,14 @@ const TRIAL_PIECES: u64 = 24;
 /// Cut-offs must keep more than one byte in this many off the wire.
 const LEAST_SAVING: u64 = 6;
 
-pub(crate) struct Sieves {
+pub(super) struct Sieves {
     tiles: Mutex<BTreeMap<u32, (Cutoffs, Yield)>>,
     _room: Buffer,
 }
 
 /// What has been put through one tile's cut-offs, and what came out.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Yield {
+pub(super) struct Yield {
     pub pieces: u64,
     pub whole_bytes: u64,
     pub sent_bytes: u64,

@@ -1,0 +1,248 @@
+//! One batch in a reader's memory, and what it owes each tile.
+//!
+//! ```text
+//!   inputs ► read ─┬─ values, sieved if the tile has cut-offs ► squeezed ─┬► a parcel for each debt
+//!             ▲    └─ fold ─┬─ accumulators ──────────────────────────────┘
+//!             └─────────────┘
+//! ```
+//!
+//! All of this blocks, and none of it knows of the network.
+
+use std::collections::BTreeMap;
+
+use gridshift_grid::{Input, Region};
+use gridshift_reduce::{Chunk, Fold, Packed};
+
+use super::sieves::{Sieves, Yield};
+use crate::{
+    budget::{Buffer, Room},
+    desk::Desk,
+    frame::{Frame, Label},
+    protocol::{Read, Routes},
+    receipts::{Tally, stamp},
+};
+
+pub(super) struct Batch {
+    contents: Contents,
+    /// Where each parcel is packed before it is squeezed. Empty if none is.
+    /// It is used again and again, like the next, and so stays in the cache.
+    parcel: Buffer,
+    /// Where the cut-offs of each parcel's tile are restored.
+    cutoffs: Buffer,
+    /// In the order of sending, which keeps each owner's parcels together.
+    debts: Vec<Debt>,
+    paid: usize,
+}
+
+/// The inputs now in memory: all of the batch's, unless it is being folded.
+struct Contents {
+    batch: u32,
+    /// Each comes with its stamp.
+    inputs: Vec<(Input, u64)>,
+    buffer: Buffer,
+}
+
+/// What a batch owes one tile.
+struct Debt {
+    tile: u32,
+    /// A place among the tenures of the routes.
+    tenure: usize,
+    /// Places among the inputs that are read, ascending.
+    pieces: Vec<u32>,
+    fold: Option<Fold>,
+    stamps: u64,
+}
+
+impl Batch {
+    /// Reads the inputs of a batch, and folds them if the attempt does.
+    pub fn read(
+        desk: &Desk,
+        read: &Read,
+        routes: &Routes,
+        mut room: Room,
+    ) -> gridshift_store::Result<Self> {
+        let (sizing, recycler) = (desk.sizing(), &desk.site.budgets.recycler);
+        let (numbers, debts) = debts(desk, read, routes);
+        let wanted = read.repair.then(|| hull(desk, &debts)).flatten();
+        let parcel = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
+        let cutoffs = recycler.carve(&mut room, sizing.cutoff_bytes);
+        let step = sizing.read_inputs as usize;
+        let buffer = recycler.buffer(room, step * sizing.stride_bytes as usize);
+        let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer };
+        let mut batch = Self { contents, parcel, cutoffs, debts, paid: 0 };
+        if batch.debts.is_empty() {
+            return Ok(batch);
+        }
+        for (round, numbers) in numbers.chunks(step).enumerate() {
+            batch.contents.read(desk, numbers, wanted.as_ref())?;
+            if sizing.fold {
+                for debt in &mut batch.debts {
+                    let chunks = batch.contents.chunks(desk, debt, round * step);
+                    let tile = || desk.kernel.fold(&desk.sub_shuffle().tile(debt.tile));
+                    debt.fold.get_or_insert_with(tile).add(&chunks);
+                }
+            }
+        }
+        Ok(batch)
+    }
+
+    /// The place in the routes of the tenure that is to be paid next, if any is.
+    pub fn next_creditor(&self) -> Option<usize> {
+        self.debts.get(self.paid).map(|debt| debt.tenure)
+    }
+
+    /// Fills `frame` with the next debts, as long as they belong to one tenure.
+    pub fn pack(
+        &mut self,
+        desk: &Desk,
+        sieves: Option<&Sieves>,
+        routes: &Routes,
+        frame: &mut Frame,
+    ) {
+        let Self { contents, parcel, cutoffs, debts, paid } = self;
+        let (batch, owed_to) = (contents.batch, debts[*paid].tenure);
+        let tenure = &routes.tenures[owed_to];
+        // On one machine a reduction gains no time by it, and expands whole tiles into more memory.
+        let squeezes = desk.sizing().squeeze
+            && (desk.attempt.task.reduce.is_empty()
+                || !tenure.owner.shares_host_with(&desk.site.me));
+        let mut pack_values = |debt: &mut Debt, out: &mut [u8]| {
+            contents.pack(desk, sieves, debt, tenure.number, cutoffs, out)
+        };
+        while frame.parcel_bytes() < desk.sizing().frame_target_bytes
+            && let Some(debt) = debts.get_mut(*paid).filter(|debt| debt.tenure == owed_to)
+        {
+            frame.push(|out| {
+                let packed = if let Some(fold) = debt.fold.take() {
+                    fold.pack(batch, out)
+                } else if squeezes {
+                    let packed = pack_values(debt, parcel);
+                    Packed { len: squeeze(desk, &parcel[..packed.len], out), ..packed }
+                } else {
+                    pack_values(debt, out)
+                };
+                let (elements, valid) = (packed.elements, packed.valid);
+                let (tile, len) = (debt.tile, packed.len as u64);
+                let tally = Tally { elements, valid, stamps: debt.stamps };
+                Label { tenure: tenure.number, tile, batch, len, tally }
+            });
+            *paid += 1;
+        }
+    }
+}
+
+impl Contents {
+    /// Replaces the inputs in memory. The source may leave out what lies outside `wanted`.
+    fn read(
+        &mut self,
+        desk: &Desk,
+        numbers: &[u32],
+        wanted: Option<&Region>,
+    ) -> gridshift_store::Result<()> {
+        let input = |&number| {
+            let input = desk.sub_shuffle().input(number);
+            match wanted {
+                Some(wanted) => desk.source.narrow(input, wanted),
+                None => input,
+            }
+        };
+        let inputs: Vec<_> = numbers.iter().map(input).collect();
+        let stride = desk.sizing().stride_bytes as usize;
+        let versions = desk.source.read(&inputs, &mut self.buffer, stride)?;
+        let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
+        let mut notes = desk.outbox.notes();
+        notes.costs.input_chunks += inputs.len() as u64;
+        notes.costs.bytes_read += elements * element_bytes(desk) as u64;
+        drop(notes);
+
+        let stamps = numbers.iter().zip(versions).map(|(&n, version)| stamp(n, version));
+        self.inputs = inputs.into_iter().zip(stamps).collect();
+        Ok(())
+    }
+
+    /// The chunks in memory that `debt` needs, of which the first has place `first` in the batch.
+    /// They are added to the debt's stamps.
+    fn chunks(&self, desk: &Desk, debt: &mut Debt, first: usize) -> Vec<Chunk<'_>> {
+        let present = debt.pieces.iter().filter_map(|&place| {
+            let at = (place as usize).checked_sub(first)?;
+            let (input, stamp) = self.inputs.get(at)?;
+            debt.stamps = debt.stamps.wrapping_add(*stamp);
+            let len = input.region.elements() as usize * element_bytes(desk);
+            let bytes = &self.buffer[at * desk.sizing().stride_bytes as usize..][..len];
+            Some(Chunk { region: &input.region, bytes })
+        });
+        present.collect()
+    }
+
+    /// Writes the values that `debt` stands for, sieved if `tenure` has sent cut-offs that pay.
+    fn pack(
+        &self,
+        desk: &Desk,
+        sieves: Option<&Sieves>,
+        debt: &mut Debt,
+        tenure: u64,
+        cutoffs: &mut [u8],
+        out: &mut [u8],
+    ) -> Packed {
+        let tile = desk.sub_shuffle().tile(debt.tile);
+        let abridged = sieves.and_then(|sieves| sieves.of(debt.tile, tenure));
+        let cutoffs = abridged.and_then(|it| desk.kernel.restore(&tile, &it, cutoffs));
+        let chunks = self.chunks(desk, debt, 0);
+        let packed = desk.kernel.pack(&tile, self.batch, &chunks, cutoffs, out);
+        if let Some(sieves) = sieves.filter(|_| cutoffs.is_some()) {
+            let (pieces, sent_bytes) = (chunks.len() as u64, packed.len as u64);
+            let whole_bytes = packed.elements * element_bytes(desk) as u64;
+            sieves.note(debt.tile, Yield { pieces, whole_bytes, sent_bytes });
+        }
+        packed
+    }
+}
+
+/// The inputs to read, and the tiles that they serve. Each reader begins with another owner.
+fn debts(desk: &Desk, read: &Read, routes: &Routes) -> (Vec<u32>, Vec<Debt>) {
+    let sub_shuffle = desk.sub_shuffle();
+    let mut tenure_of = vec![None; sub_shuffle.shards() as usize];
+    for (index, tenure) in routes.tenures.iter().enumerate() {
+        let wanted = |shard| read.shards.as_ref().is_none_or(|s| s.contains(shard));
+        for &shard in tenure.shards.iter().filter(|shard| wanted(shard)) {
+            tenure_of[shard as usize] = Some(index);
+        }
+    }
+    let tenure_of = |tile| tenure_of[sub_shuffle.shard_of(tile) as usize];
+    let mut inputs = desk.batches.inputs(read.batch).to_vec();
+    if read.repair {
+        inputs.retain(|&input| sub_shuffle.tiles_of(input).any(|t| tenure_of(t).is_some()));
+    }
+    let mut pieces: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
+    for (place, &input) in inputs.iter().enumerate() {
+        for tile in sub_shuffle.tiles_of(input) {
+            pieces.entry(tile).or_default().push(place as u32);
+        }
+    }
+    let owed = pieces.into_iter().filter_map(|(tile, pieces)| {
+        let tenure = tenure_of(tile)?;
+        Some(Debt { tile, tenure, pieces, fold: None, stamps: 0 })
+    });
+    let mut debts: Vec<_> = owed.collect();
+    debts.sort_by_key(|debt| (debt.tenure + read.batch as usize) % routes.tenures.len());
+    (inputs, debts)
+}
+
+/// The smallest box around the tiles of `debts`. An owner's tiles are neighbours, so what is
+/// lost with it is a band of rows.
+fn hull(desk: &Desk, debts: &[Debt]) -> Option<Region> {
+    let regions = debts.iter().map(|debt| desk.sub_shuffle().tile(debt.tile).region);
+    regions.reduce(|hull, region| hull.hull(&region))
+}
+
+/// Writes `parcel`, squeezed if that is worth it, and returns the length.
+fn squeeze(desk: &Desk, parcel: &[u8], out: &mut [u8]) -> usize {
+    desk.kernel.squeeze(parcel, out).unwrap_or_else(|| {
+        out[..parcel.len()].copy_from_slice(parcel);
+        parcel.len()
+    })
+}
+
+fn element_bytes(desk: &Desk) -> usize {
+    desk.attempt.task.encoding.dtype.bytes()
+}
