@@ -43,6 +43,7 @@ network namespace and one core of a busy machine, and links were no limit, which
 | 8 nodes, 25 GB, at 68d1128 | 12 | 7.52 (6.75-7.87) | 6.83 (6.41-7.64) | 10% |
 
 The target was under 10%, so it is missed, narrowly. We had expected 2%, which is the cipher's share of a profile. The copies in and out of rustls, and their buffers, cost about as much again.
+Writes have since become larger, and the cost was measured again: see [036](036-what-tls-costs.md).
 
 ## Control
 
