@@ -47,24 +47,29 @@ impl Folder {
     }
 
     pub async fn write(&self, key: &str, value: &(impl Serialize + Sync)) -> Result<(), Error> {
-        self.put(key, value, PutMode::Overwrite).await
+        self.put(key, value, PutMode::Overwrite).await.map(drop)
     }
 
-    /// Writes `value` unless something is there. Only reading it back tells whose it is: the
-    /// reply to an earlier try may have been lost.
-    pub async fn create(&self, key: &str, value: &(impl Serialize + Sync)) -> Result<(), Error> {
-        self.put(key, value, PutMode::Create).await
+    /// Writes `value`, or else returns what is there. That may be the same: the reply to an
+    /// earlier try may have been lost.
+    pub async fn create<T>(&self, key: &str, value: &T) -> Result<Option<T>, Error>
+    where
+        T: Serialize + DeserializeOwned + Sync,
+    {
+        if self.put(key, value, PutMode::Create).await? { Ok(None) } else { self.read(key).await }
     }
 
+    /// False if `mode` kept it from being written.
     async fn put(
         &self,
         key: &str,
         value: &(impl Serialize + Sync),
         mode: PutMode,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let json = serde_json::to_vec(value).map_err(|error| self.error(key, &error))?;
         match self.store.put_opts(&key.into(), json.into(), mode.into()).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(self.error(key, &error)),
         }
     }

@@ -84,21 +84,18 @@ pub(crate) async fn ending(folder: &Folder, job: JobId) -> Result<Option<JobStat
 }
 
 /// Records why a job ends early, before DEST is fenced. A successor that runs into that fence
-/// then gives this reason, and not the fence. The first word stands, and is returned.
+/// then gives this reason, and not the fence. An earlier word stands, and is returned.
 pub(crate) async fn begin_closing(
     folder: &Folder,
     job: JobId,
     why: &(JobState, Option<String>),
 ) -> Result<Option<(JobState, Option<String>)>, Error> {
-    let key = format!("closing/{job}");
-    folder.create(&key, why).await?;
-    folder.read(&key).await
+    folder.create(&format!("closing/{job}"), why).await
 }
 
 /// Records how a job ended. If another coordinator was first, its word stands, and is returned.
 pub(crate) async fn end(folder: &Folder, status: &JobStatus) -> Result<Option<JobStatus>, Error> {
-    folder.create(&format!("ended/{}", status.id), status).await?;
-    ending(folder, status.id).await
+    folder.create(&format!("ended/{}", status.id), status).await
 }
 
 /// Removes the record of a job whose ending is recorded.

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::TryFutureExt;
 use gridshift_shuffle::Errands;
 use gridshift_store::{Claim, Location};
 use parking_lot::Mutex;
@@ -195,12 +196,16 @@ impl Coordinator {
         submission: Submission,
     ) -> Result<JobId, Error> {
         let submitted = Instant::now();
-        let policy = Policy::load(&*self.folder.store, &self.folder.location).await;
+        let policy = Policy::load(&*self.folder.store, &self.folder.location);
+        let (policy, known) = futures::join!(policy, self.find(id).map_ok(|job| job.is_some()));
         if policy.is_err() {
             self.yield_if_denied(std::slice::from_ref(&self.folder.location)).await;
         }
         let Permitted { source, dest } =
             policy?.permit(&caller, &submission.source, &submission.dest).await?;
+        if known? {
+            return Ok(id);
+        }
         let submission = Submission { source, dest, ..submission };
         let places = [submission.source.clone(), submission.dest.clone()];
         let _their_turn = match &caller {
@@ -227,9 +232,6 @@ impl Coordinator {
         submitted: Instant,
     ) -> Result<JobId, Error> {
         let dest = &submission.dest;
-        if self.find(id).await?.is_some() {
-            return Ok(id);
-        }
         let Draft { blueprint, outline, request_hash: hash } =
             self.draft(&caller, &submission).await?;
         let blueprint = Arc::new(Blueprint::decode(&blueprint)?);

@@ -8,7 +8,9 @@ use super::Outcome;
 use crate::{Attempt, Scope, site::Site, slot::Writes};
 
 /// Each of them also waits for its memory.
-const FILES_IN_FLIGHT: usize = 64;
+const FILES_IN_FLIGHT: usize = 128;
+/// A file up to this size is checksummed at once. The threads for long work may all be waiting.
+const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 /// One leader's try at a copy. It needs no gang and no turn at the cores.
 pub(super) struct Copyist<'a> {
@@ -44,7 +46,9 @@ impl Copyist<'_> {
             let bytes = cache.file(entry, number).await.ok_or(Outcome::Missed)?;
             let shard = task.sub_shuffle.shard((number / fields) as u32);
             let key = task.encoder.key(number % fields, &shard);
-            let (file, room) = self.scope.blocking(|| (ResultFile::new(key, bytes), room)).await;
+            let sum = || (ResultFile::new(key, bytes), room);
+            let (file, room) =
+                if len <= SMALL_FILE_BYTES { sum() } else { self.scope.blocking(sum).await };
             if file.checksum != checksum {
                 return Err(Outcome::Missed);
             }

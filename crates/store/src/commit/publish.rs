@@ -15,7 +15,7 @@ impl Destination {
     /// Makes sure that every file of the manifest is durably at its Zarr key, and then removes the
     /// slot's staging. Any number of callers may do so, at once or one after another.
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
-        self.publish_by(committed, IN_FLIGHT).await
+        self.publish_by(committed, 2 * IN_FLIGHT).await
     }
 
     /// Publishes with `width` requests in flight.
