@@ -100,15 +100,19 @@ impl Bells {
         listen: Q,
         news: &Notify,
     ) -> std::convert::Infallible {
-        let mut was_broken = false;
+        let (mut was_broken, mut pause) = (false, LISTEN_AGAIN_AFTER / 64);
         loop {
-            let rang = listen.ask(host, address, LISTEN_FOR * 2).await.ok().flatten();
+            let answer = listen.ask(host, address, LISTEN_FOR * 2).await;
+            // One that answers, but has no bell, may be just about to hear of its appointment.
+            pause = if answer.is_ok() { pause } else { LISTEN_AGAIN_AFTER };
+            let rang = answer.ok().flatten();
             if rang.unwrap_or(!was_broken) {
                 news.notify_one();
             }
             was_broken = rang.is_none();
             if was_broken {
-                tokio::time::sleep(LISTEN_AGAIN_AFTER).await;
+                tokio::time::sleep(pause).await;
+                pause = LISTEN_AGAIN_AFTER.min(2 * pause);
             }
         }
     }
