@@ -10,7 +10,7 @@ use crate::{
     frame::{Frame, Header, Label, checksum},
     link::{Cutoffs, answer, open_answer},
     owner::records,
-    protocol::{Backing, Listen, Orders, Read, Report, Routes, Tenure},
+    protocol::{Backing, Listen, Orders, Outlook, Read, Report, Routes, Tenure},
 };
 
 const MIB: u64 = 1 << 20;
@@ -63,7 +63,7 @@ fn control_messages() {
         Tenure { number: 2, owner, backing: Backing::Scratch, sieve: true, shards: vec![3] };
     let routes = Some(Routes { edition: 4, tenures: vec![tenure] }.into());
     let reads = vec![Read { batch: 5, shards: Some([3].into()), repair: true, wary: true }];
-    let orders = Report::reply(&Some(Orders { routes, reads, more: true, term: 6 }));
+    let orders = Report::reply(&Some(Orders { routes, reads, outlook: Outlook::Reads, term: 6 }));
     // Any message starts with its names, and zeros then stand for an empty rest.
     let names = postcard::to_stdvec(&Listen { attempt: AttemptId(7), node: NodeId(1) }).unwrap();
     let report = [&[Report::TOPIC], &names[..], &[0; 64]].concat();

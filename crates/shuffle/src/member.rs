@@ -17,7 +17,7 @@ use crate::{
     desk::Desk,
     outbox::Outbox,
     owner::Owner,
-    protocol::{Audit, Listen, Orders, Report, Routes},
+    protocol::{Audit, Listen, Orders, Outlook, Report, Routes},
     reader::Reader,
     site::Site,
 };
@@ -147,8 +147,9 @@ impl Member {
             hears = answer.is_ok();
             match answer {
                 Ok(Some((report, orders))) => {
-                    let is_resting =
-                        orders.more && orders.reads.is_empty() && report.reading.is_empty();
+                    let is_resting = orders.outlook == Outlook::Reads
+                        && orders.reads.is_empty()
+                        && report.reading.is_empty();
                     let beat = if is_resting { beat / 3 } else { beat };
                     self.obey(leader, &mut conversation, &report, orders).await;
                     retry_after = silence / 1024;
@@ -156,7 +157,7 @@ impl Member {
                 }
                 // The leader may simply not have heard of its appointment yet.
                 refusal => {
-                    self.expect_reads(false);
+                    self.expect(Outlook::Nothing);
                     if let Err(error) = refusal {
                         self.site.note_failure(leader.id, &error);
                     }
@@ -167,8 +168,14 @@ impl Member {
         }
     }
 
-    fn expect_reads(&self, more: bool) {
-        self.site.budgets.precedence.set(self.attempt.id, &self.rank, more);
+    /// Tells the node's other attempts what to give way to.
+    fn expect(&self, outlook: Outlook) {
+        let (precedence, Attempt { id, job, .. }) = (&self.site.budgets.precedence, &*self.attempt);
+        match outlook {
+            Outlook::Reads => precedence.reads(*id, *job, &self.rank),
+            Outlook::Finishing => precedence.finishes(*id),
+            Outlook::Nothing => precedence.waive(*id),
+        }
     }
 
     fn report(&self, conversation: &Conversation) -> Report {
@@ -208,7 +215,7 @@ impl Member {
         heard: &Report,
         orders: Orders,
     ) {
-        self.expect_reads(orders.more);
+        self.expect(orders.outlook);
         if orders.term != conversation.term {
             *conversation = Conversation { term: orders.term, ..Conversation::default() };
             return self.audit(leader, conversation, None).await;
@@ -266,6 +273,6 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        self.expect_reads(false);
+        self.expect(Outlook::Nothing);
     }
 }

@@ -147,11 +147,21 @@ pub(crate) struct Orders {
     /// If it does not have the newest.
     pub routes: Option<Arc<Routes>>,
     pub reads: Vec<Read>,
-    /// There are more batches, so the node should not read for attempts that go after this one.
-    pub more: bool,
+    pub outlook: Outlook,
     /// The leader's term. If that is news, the report was ignored, and the member must start over
     /// by telling all that it holds and has staged.
     pub term: u64,
+}
+
+/// What an attempt will yet need of a member's node. Later attempts give way to that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outlook {
+    /// More batches will follow.
+    Reads,
+    /// None are left for it, but shards are still to be staged.
+    Finishing,
+    #[default]
+    Nothing,
 }
 
 impl Question for Report {

@@ -38,7 +38,7 @@ pub use self::{
 };
 use crate::{
     NodeId, Peer, Wait,
-    protocol::{Lack, Orders, Report, Routes, Tenure},
+    protocol::{Lack, Orders, Outlook, Report, Routes, Tenure},
     receipts::Receipt,
 };
 
@@ -184,8 +184,12 @@ impl Leader {
         if !self.is_behind(node) {
             orders.reads = self.hand_out(now, node);
         }
-        orders.more = matches!(&self.phase, Phase::Reading { queue, .. } if !queue.is_empty())
-            && self.roster.seat(node).is_some_and(|seat| seat.may_read());
+        let may_read = self.roster.seat(node).is_some_and(|seat| seat.may_read());
+        orders.outlook = match &self.phase {
+            Phase::Reading { queue, .. } if may_read && !queue.is_empty() => Outlook::Reads,
+            Phase::Ended => Outlook::Nothing,
+            _ => Outlook::Finishing,
+        };
         Some(orders)
     }
 
@@ -250,7 +254,7 @@ impl Leader {
 
     fn end(&mut self, action: Action) {
         if !matches!(std::mem::replace(&mut self.phase, Phase::Ended), Phase::Ended) {
-            self.actions.push(action);
+            self.actions.extend([action, Action::Ring]);
         }
     }
 

@@ -66,7 +66,7 @@ impl Reader {
 
     async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
-        budgets.precedence.give_way(&desk.rank).await;
+        budgets.precedence.give_way(desk.attempt.job, &desk.rank).await;
         self.dock.expect();
         if let Err(error) = self.read_and_pack(read, &ticket).await {
             desk.outbox.give_up(error);
