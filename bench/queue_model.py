@@ -7,17 +7,20 @@ cost of the order alone. The rules are those of `priority.rs`, with bytes counte
 import argparse
 import dataclasses
 import functools
+import random
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
 import workload
+from hindsight import least_p95
 
 STEP_YEARS = 0.04
 USAGE_WEIGHT, USAGE_HALF_LIFE, AGEING = 0.25, 16, 4
+MIXED_SIZES = (0.25, 0.5, 1, 1, 1, 2.25)
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(eq=False)
 class Job:
     number: int
     request: workload.Request
@@ -26,6 +29,11 @@ class Job:
     ahead: float = 0
     """What its user's shorter jobs have left, and what counts of the user's past."""
     passed_over: float = 0
+    waited: float = 0
+
+    @property
+    def size(self) -> float:
+        return len(self.request.years) * self.request.kind.share
 
 
 def fair(job: Job, allowance: float, patience: float) -> float:
@@ -34,12 +42,31 @@ def fair(job: Job, allowance: float, patience: float) -> float:
     return job.left + handicap - AGEING * max(0, job.passed_over - patience * year)
 
 
+def least(cost, **settings):
+    return functools.partial(min, key=functools.partial(cost, **settings))
+
+
+def most_on_time(jobs: list[Job], limit: float) -> Job:
+    """Moore and Hodgson's rule: by deadline, and whenever one would be late, the longest so far
+    steps aside. Long jobs have no deadline."""
+    on_time = []
+    short = (job for job in jobs if not job.request.is_long)
+    for job in sorted(short, key=lambda job: limit * job.size - job.waited):
+        on_time.append(job)
+        if job.waited + sum(it.left for it in on_time) > limit * job.size:
+            on_time.remove(max(reversed(on_time), key=lambda it: it.left))
+    return on_time[0] if on_time else min(jobs, key=lambda job: job.left)
+
+
 ORDERS = {
-    "first come, first served": lambda job: 0,
-    "the same, but long jobs last": lambda job: job.request.is_long,
-    "least left first": lambda job: job.left,
-    "fair, with no allowance": functools.partial(fair, allowance=0, patience=8),
-    "fair": functools.partial(fair, allowance=4, patience=16),
+    "first come, first served": least(lambda job: 0),
+    "the same, but long jobs last": least(lambda job: job.request.is_long),
+    "least left first": least(lambda job: job.left),
+    "least left times size first": least(lambda job: job.left * job.size),
+    "greatest slowdown first": least(lambda job: -(job.waited + job.left) / job.size),
+    **{f"most within {it}": functools.partial(most_on_time, limit=it) for it in (2.4, 3, 3.3)},
+    "fair, with no allowance": least(fair, allowance=0, patience=8),
+    "fair": least(fair, allowance=4, patience=16),
 }
 
 
@@ -48,7 +75,7 @@ def first_in_line(jobs: list[Job], order, usage: dict, served: float) -> Job:
     for job in sorted(jobs, key=lambda job: job.left):
         job.ahead, job.passed_over = ahead.get(job.request.user, 0), served - job.served_at
         ahead[job.request.user] = job.ahead + job.left
-    return min(jobs, key=order)
+    return order(jobs)
 
 
 def play(requests: list[workload.Request], order) -> dict[int, float]:
@@ -62,6 +89,7 @@ def play(requests: list[workload.Request], order) -> dict[int, float]:
             jobs.append(Job(*coming.pop(0), served))
         for job in jobs:
             job.left = sum(unread[part] for part in job.request.sub_shuffles)
+            job.waited = 2 * (now - job.request.at)
             if not job.left or now > job.request.at + (job.request.cancel_after or np.inf):
                 ends[job.number] = now
         if not (jobs := [job for job in jobs if job.number not in ends]):
@@ -79,31 +107,49 @@ def play(requests: list[workload.Request], order) -> dict[int, float]:
     return ends
 
 
-def figures(order: str, burst: float, seed: int) -> list[float]:
-    """In times alone: the cold requests' p50 and p95, and those of the requests at the peak."""
-    requests = workload.draw(seed, 100, burst)
-    ends, peak = play(requests, ORDERS[order]), workload.peak(requests)
-    cold, at_peak = [], []
-    for number, (request, work) in enumerate(zip(requests, workload.work(requests), strict=True)):
-        if work and not request.is_long and request.cancel_after is None:
-            slowdown = (ends[number] - request.at) / request.kind.share
-            cold += [slowdown] * (work == 1)
-            at_peak += [slowdown] * (request.at < peak < ends[number])
-    return [*np.percentile(cold, [50, 95]), *np.percentile(at_peak or [np.nan], [50, 95])]
+def a_day(options, seed: int) -> list[workload.Request]:
+    requests = workload.draw(seed, 100, options.burst, options.cold_per_long)
+    chance = random.Random(seed)
+
+    def resized(request):
+        if not (options.mixed and request.variable) or request.is_long:
+            return request
+        share = request.kind.share * chance.choice(MIXED_SIZES)
+        return dataclasses.replace(request, kind=dataclasses.replace(request.kind, share=share))
+
+    return [resized(request) for request in requests]
+
+
+def cold(requests: list[workload.Request]) -> dict[int, workload.Request]:
+    numbered = enumerate(zip(requests, workload.work(requests), strict=True))
+    return {n: it for n, (it, work) in numbered if work == 1 and it.cancel_after is None}
+
+
+def figures(order: str, requests: list[workload.Request]) -> list[float]:
+    ends = play(requests, ORDERS[order])
+    slowdowns = [(ends[n] - it.at) / it.kind.share for n, it in cold(requests).items()]
+    return [*np.percentile(slowdowns, [50, 95, 99, 100]), np.mean(slowdowns)]
+
+
+def bound(requests: list[workload.Request]) -> list[float]:
+    return [np.nan, least_p95([(it.at, it.kind.share) for it in cold(requests).values()])]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--burst", type=float, default=2)
+    parser.add_argument("--cold-per-long", type=int, default=50, help="for each 45-year job")
+    parser.add_argument("--mixed", action="store_true", help=f"sizes of {MIXED_SIZES}")
     parser.add_argument("--seeds", type=int, default=100)
     options = parser.parse_args()
-    print(f"{'cold p50, p95; at the peak p50, p95':36}{'seed 1':28}median of all seeds")
+    days = [a_day(options, seed) for seed in range(1, options.seeds + 1)]
+    rows = {order: functools.partial(figures, order) for order in ORDERS}
+    print(f"{'cold p50, p95, p99, max, mean':31}{'seed 1':32}{'median of all seeds':32}mean p95")
     with ProcessPoolExecutor() as pool:
-        for order in ORDERS:
-            day = functools.partial(figures, order, options.burst)
-            days = list(pool.map(day, range(1, options.seeds + 1)))
-            both = (" ".join(f"{x:5.2f}" for x in it) for it in (days[0], np.nanmedian(days, 0)))
-            print(f"{order:35}", *(f"{it:27}" for it in both))
+        for name, row in (rows | {"no order is better than": bound}).items():
+            found = np.array(list(pool.map(row, days)))
+            both = (" ".join(f"{x:5.2f}" for x in it) for it in (found[0], np.median(found, 0)))
+            print(f"{name:30}", *(f"{it:31}" for it in both), f"{found[:, 1].mean():5.2f}")
 
 
 if __name__ == "__main__":

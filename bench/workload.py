@@ -54,7 +54,7 @@ def two_years(chance: random.Random, variable: int) -> Request:
     return Request(variable, skewed(chance, KINDS), range(last - 1, last + 1))
 
 
-def draw(seed: int, cold: int, mean_burst: float) -> list[Request]:
+def draw(seed: int, cold: int, mean_burst: float, cold_per_long=50) -> list[Request]:
     """A day's requests, in order. All share variable 0, and each cold request has its own."""
     chance, variables = random.Random(seed), itertools.count(1)
     requests = [two_years(chance, 0) for _ in range(cold)]
@@ -63,7 +63,8 @@ def draw(seed: int, cold: int, mean_burst: float) -> list[Request]:
         replace(two_years(chance, next(variables)), cancel_after=chance.uniform(0.1, 0.8))
         for _ in range(cold // 10)
     ]
-    requests += [Request(next(variables), KINDS[0], YEARS) for _ in range(max(1, cold // 50))]
+    long = max(1, cold // cold_per_long)
+    requests += [Request(next(variables), KINDS[0], YEARS) for _ in range(long)]
     requests.append(Request(next(variables), KINDS[0], YEARS, cancel_after=cold / 16))
     chance.shuffle(requests)
 
