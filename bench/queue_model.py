@@ -140,13 +140,16 @@ def main():
     parser.add_argument("--burst", type=float, default=2)
     parser.add_argument("--cold-per-long", type=int, default=50, help="for each 45-year job")
     parser.add_argument("--mixed", action="store_true", help=f"sizes of {MIXED_SIZES}")
+    parser.add_argument("--bound", action="store_true", help="also what hindsight gives; slow")
     parser.add_argument("--seeds", type=int, default=100)
     options = parser.parse_args()
     days = [a_day(options, seed) for seed in range(1, options.seeds + 1)]
     rows = {order: functools.partial(figures, order) for order in ORDERS}
+    if options.bound:
+        rows["no order is better than"] = bound
     print(f"{'cold p50, p95, p99, max, mean':31}{'seed 1':32}{'median of all seeds':32}mean p95")
     with ProcessPoolExecutor() as pool:
-        for name, row in (rows | {"no order is better than": bound}).items():
+        for name, row in rows.items():
             found = np.array(list(pool.map(row, days)))
             both = (" ".join(f"{x:5.2f}" for x in it) for it in (found[0], np.median(found, 0)))
             print(f"{name:30}", *(f"{it:31}" for it in both), f"{found[:, 1].mean():5.2f}")
