@@ -37,13 +37,13 @@ pub(crate) struct Draft {
 
 /// What kind of error it was that the child has put into words.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Setback {
+pub(crate) enum Failing {
     Refused,
     Corrupt,
     Failed,
 }
 
-impl Setback {
+impl Failing {
     fn of(error: &Error) -> Self {
         match error {
             Error::Store(StoreError::Source(SourceError::Corrupt { .. })) => Self::Corrupt,
@@ -55,7 +55,7 @@ impl Setback {
 
 impl Question for Commission {
     const TOPIC: u8 = 20;
-    type Answer = Result<Draft, (Setback, String)>;
+    type Answer = Result<Draft, (Failing, String)>;
 }
 
 impl Errand for Commission {
@@ -64,11 +64,11 @@ impl Errand for Commission {
     }
 
     async fn carry_out(&self) -> Self::Answer {
-        self.draft().await.map_err(|error| (Setback::of(&error), error.to_string()))
+        self.draft().await.map_err(|error| (Failing::of(&error), error.to_string()))
     }
 
     fn is_doubtful(answer: &Self::Answer) -> bool {
-        matches!(answer, Err((Setback::Corrupt, _)))
+        matches!(answer, Err((Failing::Corrupt, _)))
     }
 }
 
@@ -78,7 +78,7 @@ impl Commission {
         let source = &self.source;
         match errands.run(host, self).await {
             Ok(Ok(draft)) => Ok(draft),
-            Ok(Err((Setback::Refused, refusal))) => Err(Error::Refused(refusal)),
+            Ok(Err((Failing::Refused, refusal))) => Err(Error::Refused(refusal)),
             Ok(Err((_, failure))) => Err(Error::Failed(failure)),
             Err(Undone::Crowded) => Err(Error::Overloaded),
             Err(Undone::Process(error)) => {

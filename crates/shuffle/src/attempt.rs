@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{AbsentChunks, CountRules, Encoding, Method, Op, SubShuffle, fields};
+use gridshift_grid::{AbsentChunks, CountRules, Encoding, Method, Op, SubShuffle, Tile, fields};
 use gridshift_reduce::Kernel;
 use gridshift_store::{CacheKey, Claim, Location, ResultEncoder, SourceArray};
 use serde::{Deserialize, Serialize};
@@ -131,6 +131,13 @@ impl Task {
                 + u64::from(sub_shuffle.shards()) * (encoder.index_bytes() + 512)
         });
         arrays.sum()
+    }
+
+    /// The independent draws that make up each cell of `tile`: its inputs along the reduced axes.
+    pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
+        let inputs = self.sub_shuffle.input_box(index).shape();
+        let reduced = inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some());
+        reduced.map(|(n, _)| n).product()
     }
 
     pub(crate) fn kernel(&self, is_on_one_machine: bool) -> Kernel {

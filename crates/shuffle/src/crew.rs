@@ -54,7 +54,7 @@ pub struct Standing {
     /// The attempts that it is a member of.
     pub attempts: Vec<Enlistment>,
     /// Nodes whose ports refused it.
-    pub suspects: BTreeSet<NodeId>,
+    pub refusing: BTreeSet<NodeId>,
 }
 
 /// A node's part in one attempt.
@@ -164,7 +164,7 @@ impl Crew {
             memory_used_bytes: budgets.memory.used(),
             scratch_used_bytes: budgets.scratch.used(),
             attempts: attempts.collect(),
-            suspects: self.site.take_suspects(),
+            refusing: self.site.take_refusing(),
         }
     }
 

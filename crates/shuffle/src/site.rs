@@ -19,7 +19,7 @@ pub(crate) struct Site {
     pub trails: Trails,
     /// Signals something that the coordinator should hear at once.
     pub news: Notify,
-    suspects: Mutex<BTreeSet<NodeId>>,
+    refusing: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Site {
@@ -39,19 +39,19 @@ impl Site {
             cache,
             trails,
             news: Notify::new(),
-            suspects: Mutex::default(),
+            refusing: Mutex::default(),
         }
     }
 
     /// A port that refuses is better evidence than any silence, so the coordinator is told.
     pub fn note_failure(&self, node: NodeId, error: &io::Error) {
-        if error.kind() == io::ErrorKind::ConnectionRefused && self.suspects.lock().insert(node) {
+        if error.kind() == io::ErrorKind::ConnectionRefused && self.refusing.lock().insert(node) {
             self.news.notify_one();
         }
     }
 
     /// The nodes whose ports have refused since the last call.
-    pub fn take_suspects(&self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.suspects.lock())
+    pub fn take_refusing(&self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.refusing.lock())
     }
 }

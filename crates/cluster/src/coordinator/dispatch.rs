@@ -11,7 +11,8 @@ use gridshift_shuffle::{Attempt, AttemptId, NodeId, Reuse, Sizing, Task};
 use tokio::time::Instant;
 
 use super::{
-    admission::{Booking, Fitting, Held, Offer, choose_gang, least_busy},
+    admission::{Booking, Held, Offer, choose_gang, least_busy},
+    fitting::Fitting,
     job::Job,
     scheduler::Scheduler,
     shelf::Keepsake,

@@ -15,7 +15,8 @@
 //! | `wishes` | A client's submission is checked, planned and recorded. |
 //! | `priority` | The job gets its place in line. |
 //! | `dispatch` | Its next sub-shuffle follows another job's, is copied, or waits for a gang. |
-//! | `admission` | The gang's nodes are chosen, as many as [`crate::width`] advises. |
+//! | `fitting` | It is sized for as many nodes as [`crate::width`] advises. |
+//! | `admission` | Those nodes are chosen. |
 //! | `outcomes` | The leader reports a commit, or is replaced. |
 //! | `closing` | DEST is fenced, and the ending recorded. |
 //!
@@ -29,6 +30,7 @@ mod census;
 mod closing;
 mod denial;
 mod dispatch;
+mod fitting;
 mod job;
 mod machines;
 mod office;

@@ -14,13 +14,12 @@ use gridshift_store::CacheKey;
 use tokio::time::Instant;
 
 use super::{
-    admission::Fitting,
     census::Census,
+    fitting::Fitting,
     job::Job,
     pace::{Pulse, SENTRIES, respite},
     priority::{Claimant, Shares},
     shelf::Shelf,
-    takeover::Settling,
 };
 use crate::{
     JobId, JobState, JobStatus, Queueing, Sharing,
@@ -39,6 +38,13 @@ pub(super) enum Action {
     Close(JobId),
     /// Save the job's record, whose count of losses has changed.
     Refile(JobId),
+}
+
+/// A new coordinator starts nothing until this time, or until it has heard so many nodes.
+#[derive(Clone, Copy)]
+pub(super) struct Settling {
+    pub until: Instant,
+    pub nodes: usize,
 }
 
 pub(super) struct Scheduler {
@@ -107,8 +113,8 @@ impl Scheduler {
             self.on_loss(now, id, "left");
             return Directive::CarryOn;
         }
-        let suspects = standing.suspects.iter().filter_map(|id| self.census.nodes.get(id));
-        self.actions.extend(suspects.map(|node| Action::Probe(node.nameplate.peer.clone())));
+        let refusing = standing.refusing.iter().filter_map(|id| self.census.nodes.get(id));
+        self.actions.extend(refusing.map(|node| Action::Probe(node.nameplate.peer.clone())));
         let enlistments = std::mem::take(&mut standing.attempts);
         let is_new = self.census.hear(now, node, standing);
         if is_new {

@@ -5,15 +5,12 @@ use std::sync::Arc;
 use gridshift_shuffle::{Assignment, Attempt, NodeId, Progress};
 use tokio::time::Instant;
 
-use super::{census::Running, job::Job, scheduler::Scheduler};
+use super::{
+    census::Running,
+    job::Job,
+    scheduler::{Scheduler, Settling},
+};
 use crate::{JobId, width::Prospects};
-
-/// A new coordinator starts nothing until this time, or until it has heard so many nodes.
-#[derive(Clone, Copy)]
-pub(super) struct Settling {
-    pub until: Instant,
-    pub nodes: usize,
-}
 
 impl Scheduler {
     /// Takes over `jobs`, from a coordinator that had so many other nodes.

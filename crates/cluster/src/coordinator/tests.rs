@@ -54,7 +54,7 @@ impl Cluster {
             memory_used_bytes: 0,
             scratch_used_bytes: 0,
             attempts,
-            suspects: BTreeSet::new(),
+            refusing: BTreeSet::new(),
         };
         let host = (id.0 / self.per_machine).to_string();
         let node = Nameplate { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };

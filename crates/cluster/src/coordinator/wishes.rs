@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Coordinator, admission::largest, job::Job};
+use super::{Coordinator, fitting::largest, job::Job};
 use crate::{
     Caller, ClusterStatus, Error, JobId, JobState, JobStatus, Permitted, Policy, Submission,
     access::OPERATOR,

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use gridshift_grid::{Field, Tile};
 use gridshift_store::{ResultEncoder, ResultFile, Staged};
 
-use super::{HeldShard, tile::Loss};
+use super::{HeldShard, loss::Loss};
 use crate::{
     Reuse, Wait,
     budget::{Buffer, Room, footprint},

@@ -11,6 +11,7 @@
 
 mod arrival;
 mod finish;
+mod loss;
 mod pile;
 mod spill;
 mod tile;
@@ -32,9 +33,10 @@ use tokio::sync::Semaphore;
 pub(crate) use self::pile::records;
 pub(crate) use self::{finish::ShardBuffers, pile::RECORD_OVERHEAD, spill::stretch_bytes};
 use self::{
+    loss::Loss,
     pile::Pile,
     spill::{Spill, SpillError},
-    tile::{HeldTile, Loss},
+    tile::HeldTile,
 };
 use crate::{
     desk::Desk,

@@ -12,8 +12,8 @@ use std::{ops::Range, sync::Arc};
 use gridshift_reduce::{Error, Kernel, Parcels, Visit, expanded_len};
 
 use super::{
+    loss::Loss,
     spill::{BLOCK_BYTES, Extent, Spill, SpillError},
-    tile::Loss,
 };
 use crate::{budget::Buffer, desk::Desk};
 

@@ -6,25 +6,13 @@ use bytes::Bytes;
 use gridshift_grid::Tile;
 use gridshift_reduce::Cover;
 
-use super::{pile::Pile, spill::SpillError};
+use super::{loss::Loss, pile::Pile, spill::SpillError};
 use crate::{
     NodeId,
     budget::{Buffer, Room, footprint},
     desk::Desk,
     receipts::Tally,
-    sizing::draws,
 };
-
-/// Why an owner loses a tile.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Loss {
-    #[error(transparent)]
-    Spill(#[from] SpillError),
-    #[error(transparent)]
-    Kernel(#[from] gridshift_reduce::Error),
-    #[error(transparent)]
-    Store(#[from] gridshift_store::Error),
-}
 
 /// What became of a parcel.
 #[derive(Debug, PartialEq, Eq)]
@@ -62,7 +50,7 @@ impl HeldTile {
         let tile = desk.sub_shuffle().tile(index);
         let mut stages = Vec::new();
         if sieve && desk.sizing().sieve {
-            let shares = desk.kernel.cutoff_stages(&tile, draws(&desk.attempt.task, &tile, index));
+            let shares = desk.kernel.cutoff_stages(&tile, desk.attempt.task.draws(&tile, index));
             let elements = tile.region.elements() as f64;
             stages.extend(shares.iter().rev().map(|share| (share * elements) as u64));
         }
@@ -209,7 +197,7 @@ impl HeldTile {
         }
         let mut workspace = self.workspace(desk, room);
         let (work_bytes, previous) = (workspace.leftover_bytes(), self.cutoffs.as_deref());
-        let draws = draws(&desk.attempt.task, &self.tile, self.index);
+        let draws = desk.attempt.task.draws(&self.tile, self.index);
         let cutoffs = self.pile.open(&desk.kernel, &mut workspace, |parcels| {
             desk.kernel.cutoffs(&self.tile, draws, parcels, previous, work_bytes)
         })?;

@@ -55,10 +55,10 @@ pub(super) struct Shipment {
 }
 
 #[derive(Default)]
-pub(super) struct Dock(Mutex<Berths>);
+pub(super) struct Dock(Mutex<Quay>);
 
 #[derive(Default)]
-struct Berths {
+struct Quay {
     /// By tenure. There are several if threads pack for one tenure at the same time.
     shipments: BTreeMap<u64, Vec<Shipment>>,
     /// Batches that have begun, and are not packed yet.
@@ -83,34 +83,34 @@ impl Dock {
 
     /// Keeps `shipment`, or gives it back if it must leave now.
     pub fn keep(&self, shipment: Shipment, is_full: bool) -> Option<Shipment> {
-        let mut berths = self.0.lock();
+        let mut quay = self.0.lock();
         if is_full || !shipment.may_wait {
-            berths.is_overdue = true;
+            quay.is_overdue = true;
             return Some(shipment);
         }
-        berths.shipments.entry(shipment.tenure).or_default().push(shipment);
+        quay.shipments.entry(shipment.tenure).or_default().push(shipment);
         None
     }
 
     /// A batch is packed. Returns all frames if it is time for them: at the latest when they
     /// have `enough_bytes` on average.
     pub fn packed(&self, enough_bytes: u64) -> Option<Vec<Shipment>> {
-        let mut berths = self.0.lock();
-        berths.coming -= 1;
-        berths.held += 1;
-        let shipments = berths.shipments.values().flatten();
+        let mut quay = self.0.lock();
+        quay.coming -= 1;
+        quay.held += 1;
+        let shipments = quay.shipments.values().flatten();
         let (count, bytes) = shipments
             .fold((0, 0), |(n, bytes), shipment| (n + 1, bytes + shipment.frame.parcel_bytes()));
-        let may_wait = berths.coming > 0
-            && !berths.is_overdue
-            && (berths.held + 1) * SENT_FOR_EACH_HELD <= berths.sent
+        let may_wait = quay.coming > 0
+            && !quay.is_overdue
+            && (quay.held + 1) * SENT_FOR_EACH_HELD <= quay.sent
             && bytes < count * enough_bytes;
         if may_wait {
             return None;
         }
-        berths.sent += std::mem::take(&mut berths.held);
-        berths.is_overdue = false;
-        Some(std::mem::take(&mut berths.shipments).into_values().flatten().collect())
+        quay.sent += std::mem::take(&mut quay.held);
+        quay.is_overdue = false;
+        Some(std::mem::take(&mut quay.shipments).into_values().flatten().collect())
     }
 }
 

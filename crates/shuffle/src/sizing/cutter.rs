@@ -4,7 +4,7 @@ use gridshift_grid::{Tile, fields};
 use gridshift_reduce::Kernel;
 use gridshift_store::Source;
 
-use super::{BATCHES_IN_MEMORY, BATCHES_PER_TURN, Gang, KIB, LEAST_OWED_BYTES, MIB, Sizing, draws};
+use super::{BATCHES_IN_MEMORY, BATCHES_PER_TURN, Gang, KIB, LEAST_OWED_BYTES, MIB, Sizing};
 use crate::{
     Task,
     batches::Batching,
@@ -90,7 +90,7 @@ impl<'a> Cutter<'a> {
         let first = self.task.sub_shuffle.tile(0);
         sizing.sieve = self.gang.cutoffs
             && self.most_pieces >= INPUTS_WORTH_SIEVING * width
-            && !self.kernel.cutoff_stages(&first, draws(self.task, &first, 0)).is_empty();
+            && !self.kernel.cutoff_stages(&first, self.task.draws(&first, 0)).is_empty();
 
         // A batch should fill a frame for every owner, yet leave enough batches for every reader.
         let full_frames = (width * self.owed_bytes()).clamp(8 * MIB, 512 * MIB);

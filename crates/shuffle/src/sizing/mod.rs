@@ -197,9 +197,3 @@ impl Sizing {
         self.run_bytes.max(self.frame_bytes).max(merged + RECORD_OVERHEAD).next_multiple_of(4 * KIB)
     }
 }
-
-/// The independent draws that make up each cell of `tile`: its inputs along the reduced axes.
-pub(crate) fn draws(task: &Task, tile: &Tile, index: u32) -> u64 {
-    let inputs = task.sub_shuffle.input_box(index).shape();
-    inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some()).map(|(n, _)| n).product()
-}

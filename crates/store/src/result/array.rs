@@ -3,7 +3,7 @@
 use gridshift_grid::{Dtype, Field, Part, Request, Role, VariablePlan, fields};
 use serde_json::{Value, json};
 
-use super::{QUANTILE, compress, tree};
+use super::{QUANTILE, compress};
 use crate::Attributes;
 
 /// One field of one variable, in one group.
@@ -31,7 +31,7 @@ impl<'a> ResultArray<'a> {
     }
 
     pub fn path(&self) -> String {
-        tree::path(&self.part.group, &self.name())
+        super::path(&self.part.group, &self.name())
     }
 
     /// The source axes that are not collapsed.

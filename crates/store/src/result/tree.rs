@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gridshift_grid::Refusal;
 use serde_json::{Value, json};
 
-use super::{attributes::prune_references, coordinates::Encoded};
+use super::{attributes::prune_references, coordinates::Encoded, path};
 use crate::Attributes;
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
@@ -77,11 +77,6 @@ impl Tree {
             }
         }
     }
-}
-
-/// The path of `name` in `group`.
-pub(super) fn path(group: &str, name: &str) -> String {
-    if group.is_empty() { name.into() } else { format!("{group}/{name}") }
 }
 
 fn document(node: &str, metadata: &Value) -> (String, Bytes) {

@@ -1,0 +1,83 @@
+//! How wide a gang a sub-shuffle would like, and which nodes it is sized for.
+
+use std::cmp::Reverse;
+
+use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
+
+use super::{
+    admission::{Offer, seats},
+    job::Job,
+};
+use crate::width::{NARROW, Prospects};
+
+/// A sub-shuffle that is cut to fit the cluster, and waits for its gang.
+pub(super) struct Fitting {
+    pub task: Task,
+    /// The width that it would like.
+    pub appetite: u32,
+    /// `None` if no node is large enough.
+    pub sizing: Option<Sizing>,
+}
+
+impl Fitting {
+    /// Cuts a sub-shuffle of `job` for the smallest of the `offers` that can take it.
+    pub fn new(job: &Job, index: u64, offers: &[Offer]) -> Self {
+        let (task, cutoffs) = (job.task(index), job.record.submission.cutoffs);
+        let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
+        let ranked = |key: fn(&Capacity) -> u64, share: f64| {
+            let mut values: Vec<u64> = nodes.iter().map(key).collect();
+            values.sort_unstable();
+            values
+                .get((values.len().saturating_sub(1) as f64 * share) as usize)
+                .copied()
+                .unwrap_or(0)
+        };
+        let node_at = |share: f64| Capacity {
+            memory_bytes: ranked(|node| node.memory_bytes, share),
+            scratch_bytes: ranked(|node| node.scratch_bytes, 0.5),
+            threads: ranked(|node| node.threads.into(), 0.5) as u32,
+        };
+        let prospects = Prospects {
+            seats: (seats(offers).round() as u64).max(NARROW.min(nodes.len() as u64)),
+            node: node_at(0.0),
+            sub_shuffles: job.sub_shuffles(),
+            uncommitted: job.uncommitted(),
+        };
+        let mut appetite = prospects.gang_width(&task);
+        if prospects.seats < nodes.len() as u64 {
+            // A core with two owners would hold up those with one.
+            appetite = appetite.min(prospects.seats as u32);
+        }
+        let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
+        let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
+        let mut models = [0.0, 0.5].map(node_at).into_iter().chain(largest(&nodes));
+        let sizing = models.find_map(|node| {
+            let cut = |width: u32| {
+                let width = width.min(nodes.len() as u32).max(1);
+                let gang = Gang { width, node, cutoffs, is_on_one_machine };
+                let sizing = Sizing::new(&task, job.blueprint.source(&task), gang);
+                Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
+            };
+            let (owners, sizing) = cut(appetite)?;
+            // More owners are cheaper than more passes, and some may be lost.
+            let owners = (owners + owners / 8).min(nodes.len() as u64) as u32;
+            if owners <= appetite {
+                return Some(sizing);
+            }
+            appetite = owners;
+            Some(cut(appetite).map_or(sizing, |(_, wider)| wider))
+        });
+        Self { task, appetite, sizing }
+    }
+}
+
+/// The budgets of the `nodes` with the most memory, and then of each that has clearly more scratch.
+pub(super) fn largest(nodes: &[Capacity]) -> Vec<Capacity> {
+    let mut nodes = nodes.to_vec();
+    nodes.sort_by_key(|node| {
+        Reverse((node.memory_bytes, node.scratch_bytes, Reverse(node.threads)))
+    });
+    // Free space differs a little from disk to disk, and each try at a fit takes time.
+    nodes.dedup_by(|next, kept| next.scratch_bytes <= kept.scratch_bytes + kept.scratch_bytes / 8);
+    nodes
+}
