@@ -184,3 +184,8 @@ impl fmt::Display for Location {
         f.write_str(&self.text)
     }
 }
+
+/// The key of `name` in `folder`, which is empty at the root.
+pub(crate) fn key_in(folder: &str, name: &str) -> String {
+    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+}

@@ -4,7 +4,7 @@ use gridshift_grid::{Dtype, Field, Part, Request, Role, VariablePlan, fields};
 use serde_json::{Value, json};
 
 use super::{QUANTILE, compress};
-use crate::Attributes;
+use crate::{Attributes, location::key_in};
 
 /// One field of one variable, in one group.
 pub(super) struct ResultArray<'a> {
@@ -31,7 +31,7 @@ impl<'a> ResultArray<'a> {
     }
 
     pub fn path(&self) -> String {
-        super::path(&self.part.group, &self.name())
+        key_in(&self.part.group, &self.name())
     }
 
     /// The source axes that are not collapsed.

@@ -73,8 +73,3 @@ fn canonical_request(plan: &Plan) -> Request {
     request.chunks.sort_by(|a, b| a.dim.cmp(&b.dim));
     request
 }
-
-/// The path of `name` in `group`.
-fn path(group: &str, name: &str) -> String {
-    if group.is_empty() { name.into() } else { format!("{group}/{name}") }
-}

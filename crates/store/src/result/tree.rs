@@ -6,8 +6,8 @@ use bytes::Bytes;
 use gridshift_grid::Refusal;
 use serde_json::{Value, json};
 
-use super::{attributes::prune_references, coordinates::Encoded, path};
-use crate::Attributes;
+use super::{attributes::prune_references, coordinates::Encoded};
+use crate::{Attributes, location::key_in};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl Tree {
         name: &str,
         it: Encoded,
     ) -> Result<(), Refusal> {
-        self.chunks.push((format!("{}/{}", path(group, name), it.key), it.chunk));
+        self.chunks.push((format!("{}/{}", key_in(group, name), it.key), it.chunk));
         self.add_array(group, name, it.metadata)
     }
 
@@ -52,8 +52,8 @@ impl Tree {
         let root = self.groups.remove("").unwrap_or_default();
         for (group, arrays) in &self.arrays {
             for (name, metadata) in arrays {
-                objects.push(document(&path(group, name), metadata));
-                below_root.insert(path(group, name), metadata.clone());
+                objects.push(document(&key_in(group, name), metadata));
+                below_root.insert(key_in(group, name), metadata.clone());
             }
         }
         // Each group is consolidated too, so that its folder opens as a store of its own.
@@ -80,7 +80,7 @@ impl Tree {
 }
 
 fn document(node: &str, metadata: &Value) -> (String, Bytes) {
-    (path(node, "zarr.json"), metadata.to_string().into())
+    (key_in(node, "zarr.json"), metadata.to_string().into())
 }
 
 fn group_metadata(attributes: &Attributes, below: &BTreeMap<String, Value>) -> Value {

@@ -18,8 +18,9 @@ use zarrs_object_store::AsyncObjectStore;
 use super::{
     Attributes, SourceArray, SourceError, Synthetic, conventions, labels,
     metadata::{self, Description},
+    objects::Objects,
     premise::{Premise, Premises},
-    zarr::{Chunking, Objects, numeric_type},
+    zarr::{Chunking, numeric_type},
 };
 use crate::{Error, Location, Result};
 

@@ -3,26 +3,22 @@
 use gridshift_grid::{ChunkSize, Dtype, Encoding, Labels, RawTimes, Refusal, Request, Times};
 use serde_json::Value;
 use zarrs::{
-    array::{Array, ArrayBytes, ElementOwned},
+    array::{ArrayBytes, ElementOwned},
     plugin::ExtensionName,
-    storage::AsyncReadableStorageTraits,
 };
 
 use super::{
     Coordinate, SourceError,
     conventions::{bits_of, decode},
     number::Number,
+    objects::{Objects, with_retries},
     retype::byte_string_len,
     stretch::Stretches,
-    zarr::{Objects, with_retries},
 };
 use crate::Result;
 
 /// Coordinates are read whole, so a shape that claims more than this is not believed.
 const MOST_LABELS: u64 = 1 << 27;
-
-/// A coordinate's values, read through zarrs.
-pub(super) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
 
 /// Reads `coordinate`, which lies in `folder`, for its premise and for its labels. It has none if
 /// its type has none, or if they are times that cannot be decoded and that `request` can do without.

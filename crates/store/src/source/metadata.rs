@@ -12,10 +12,11 @@ use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
 use super::{
-    Attributes, SourceError, key_in, numcodecs, retype,
-    zarr::{Objects, Span, with_retries},
+    Attributes, SourceError, numcodecs,
+    objects::{Objects, Span, with_retries},
+    retype,
 };
-use crate::{Error, Location, Result, Version};
+use crate::{Error, Location, Result, Version, location::key_in};
 
 const CONCURRENT_ARRAYS: usize = 32;
 const LARGEST_DOCUMENT_BYTES: u64 = 256 << 20;

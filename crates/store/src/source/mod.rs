@@ -17,6 +17,7 @@ mod labels;
 mod metadata;
 mod number;
 mod numcodecs;
+mod objects;
 mod premise;
 pub(crate) mod retype;
 mod stretch;
@@ -101,7 +102,7 @@ impl SourceArray {
         if let Some(spec) = Synthetic::at(&self.location)? {
             return Ok(Arc::new(spec));
         }
-        let objects = zarr::Objects::at(&self.location)?;
+        let objects = objects::Objects::at(&self.location)?;
         Ok(Arc::new(zarr::ZarrSource::new(self, objects, absent)?))
     }
 
@@ -128,9 +129,4 @@ impl SourceArray {
     pub fn location(&self) -> &Location {
         &self.location
     }
-}
-
-/// The key of `name` in `folder`, which is empty at the root.
-fn key_in(folder: &str, name: &str) -> String {
-    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
 }

@@ -21,10 +21,9 @@ use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     SourceError, conventions,
-    labels::LabelArray,
     metadata::{self, Description, Format},
-    stretch::Stretches,
-    zarr::{Objects, with_retries},
+    objects::{Objects, with_retries},
+    stretch::{LabelArray, Stretches},
 };
 use crate::{Error, Location, Result, Version};
 

@@ -7,13 +7,19 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
-use zarrs::array::{ArrayBytes, ArrayError, ArraySubset};
+use zarrs::{
+    array::{Array, ArrayBytes, ArrayError, ArraySubset},
+    storage::AsyncReadableStorageTraits,
+};
 
-use super::{SourceError, key_in, labels::LabelArray, zarr::Objects};
-use crate::{Result, Version};
+use super::{SourceError, objects::Objects};
+use crate::{Result, Version, location::key_in};
 
 const MOST_STRETCHES: u64 = 64;
 const SHORTEST_STRETCH: u64 = 1024;
+
+/// A coordinate's values, read through zarrs.
+pub(super) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
 
 /// Consecutive stretches of one coordinate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

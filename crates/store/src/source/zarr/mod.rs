@@ -5,7 +5,6 @@
 
 mod chunking;
 mod decoder;
-mod objects;
 mod shards;
 #[cfg(test)]
 mod tests;
@@ -21,13 +20,14 @@ use gridshift_grid::{AbsentChunks, Input, Region};
 use tokio::runtime::Handle;
 use zarrs::array::{Array, ChunkKeyEncoding, FillValue};
 
-pub(super) use self::{
-    chunking::{Chunking, numeric_type},
-    objects::{Objects, Span, with_retries},
+pub(super) use self::chunking::{Chunking, numeric_type};
+use self::shards::Shards;
+use super::{
+    Source, SourceArray, SourceError,
+    objects::{Body, Objects, Retries, Span},
+    premise::Premises,
 };
-use self::{objects::Body, shards::Shards};
-use super::{Source, SourceArray, SourceError, key_in, premise::Premises};
-use crate::{Location, Result, Version};
+use crate::{Location, Result, Version, location::key_in};
 
 /// Bytes in flight beyond which more requests at once would cost memory and gain no speed.
 const IN_FLIGHT_BYTES: u64 = 64 << 20;
@@ -89,7 +89,7 @@ impl ZarrSource {
     }
 
     async fn read_chunk(&self, input: &Input, into: &mut [u8]) -> Result<Version> {
-        let mut retries = objects::Retries::default();
+        let mut retries = Retries::default();
         loop {
             match self.try_read_chunk(input, into).await {
                 Err(error) => retries.after(error).await?,

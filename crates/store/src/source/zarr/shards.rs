@@ -5,11 +5,14 @@ use std::{collections::VecDeque, sync::Arc};
 use gridshift_grid::{Cuts, Input};
 use parking_lot::Mutex;
 
-use super::{
-    decoder::Decoder,
-    objects::{Body, Objects, Span},
+use super::decoder::Decoder;
+use crate::{
+    Result, Version,
+    source::{
+        SourceError,
+        objects::{Body, Objects, Span},
+    },
 };
-use crate::{Result, Version, source::SourceError};
 
 const CACHE_BYTES: u64 = 4 << 20;
 const MOST_CACHED_INDEXES: u64 = 256;

@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 use zarrs::{array::ArraySubset, filesystem::FilesystemStore};
 
 use super::*;
-use crate::{Archive, Error};
+use crate::{Archive, Error, source::objects::with_retries};
 
 const FILL: i32 = -7;
 

@@ -30,7 +30,7 @@ const REQUEST_BYTES: u64 = 16 << 10;
 
 /// The objects under one location.
 #[derive(Clone)]
-pub(crate) struct Objects {
+pub(super) struct Objects {
     location: Location,
     backend: Backend,
 }
@@ -62,14 +62,14 @@ impl Files {
 }
 
 /// Which bytes of an object. A span that passes its end is cut short.
-pub(crate) enum Span {
+pub(super) enum Span {
     Whole,
     Range(Range<u64>),
     Last(u64),
 }
 
 /// A span of one version of an object, ready to be read.
-pub(crate) struct Body<'a> {
+pub(super) struct Body<'a> {
     pub version: Version,
     pub len: u64,
     pub object_bytes: u64,
@@ -84,7 +84,7 @@ enum Content {
 }
 
 impl Objects {
-    pub(crate) fn at(location: &Location) -> Result<Self> {
+    pub(super) fn at(location: &Location) -> Result<Self> {
         match location.as_path() {
             Some(root) => {
                 let files = Files { root: root.to_owned(), confined: location.is_confined() };
@@ -95,11 +95,11 @@ impl Objects {
     }
 
     /// The objects of `store`, which errors call `location`.
-    pub(crate) fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
+    pub(super) fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
         Self { location: location.clone(), backend: Backend::Store(store) }
     }
 
-    pub(crate) fn address(&self, key: &str) -> Location {
+    pub(super) fn address(&self, key: &str) -> Location {
         self.location.join(key)
     }
 
@@ -118,7 +118,7 @@ impl Objects {
     }
 
     /// Opens `span` of the object `key`, if that exists.
-    pub(crate) async fn get<'a>(&'a self, key: &'a str, span: Span) -> Result<Option<Body<'a>>> {
+    pub(super) async fn get<'a>(&'a self, key: &'a str, span: Span) -> Result<Option<Body<'a>>> {
         let opened = match &self.backend {
             Backend::Files(files) => open_file(files, key, span).map_err(from_io),
             Backend::Store(store) => open_object(store, key, span).await,
@@ -144,7 +144,7 @@ impl Objects {
     }
 
     /// The version of each of `keys`, without blocking the runtime.
-    pub(crate) async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
+    pub(super) async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
         if self.are_remote() {
             return self.look_up(keys, CONCURRENT_HEADS).await;
         }
@@ -215,7 +215,7 @@ async fn open_object(
 
 impl Body<'_> {
     /// Reads the span into a buffer of its own. The caller has checked [`Self::len`].
-    pub(crate) async fn read(self) -> Result<Vec<u8>> {
+    pub(super) async fn read(self) -> Result<Vec<u8>> {
         let mut bytes = vec![0; self.len as usize];
         self.read_into(&mut bytes).await?;
         Ok(bytes)
@@ -297,7 +297,7 @@ impl Retries {
 }
 
 /// The outcome of `attempt`, once it is not an error that may pass.
-pub(crate) async fn with_retries<T, F>(attempt: impl Fn() -> F) -> Result<T>
+pub(super) async fn with_retries<T, F>(attempt: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = Result<T>>,
 {
