@@ -6,12 +6,13 @@
 //! ```text
 //!                       ┌─► columns ─► quickselect ─┐     ┌─► answers  (method)
 //!   parcels ─► scan ─► keys                         ├─────┼─► new cut-offs
-//!                       └─► radix ──────────────────┘     └─► a partial (tail; columns only)
+//!                       └─► radix ──────────────────┘     └─► a partial (merge; columns only)
 //! ```
 
 mod bits;
 mod columns;
 mod cutoffs;
+mod merge;
 mod method;
 mod quickselect;
 mod radix;

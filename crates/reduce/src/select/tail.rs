@@ -4,14 +4,11 @@
 //! that lay above a ceiling, and was only counted, keeps its place in the tail as the greatest key
 //! of all. No answer is taken from there, since ceilings only fall.
 
-use bytemuck::{Pod, Zeroable, bytes_of, cast_slice};
+use bytemuck::{Pod, Zeroable};
 
-use super::{Selection, columns};
 use crate::{
     Error,
     key::{Key, unaligned},
-    ledger::Ledger,
-    parcel::{Draft, append},
 };
 
 /// One for each cell, in a partial's tail index.
@@ -19,9 +16,9 @@ use crate::{
 #[repr(C)]
 pub(super) struct Entry {
     /// Valid values that are not in the tail.
-    unseen: u64,
+    pub unseen: u64,
     /// Where its keys end, and the next cell's begin.
-    end: u64,
+    pub end: u64,
 }
 
 /// How many of a cell's greatest keys can matter, whatever its count of valid values turns out to be.
@@ -44,50 +41,4 @@ pub(super) fn of_cell<'a, K: Key>(
         Some((own.unseen, keys.get(start..offset(own)?)?))
     };
     tail().ok_or(Error::Malformed("a cell's tail lies outside it"))
-}
-
-impl Selection<'_> {
-    /// Writes the index and the keys of the parcels' merged tails.
-    pub(super) fn write_tails<K: Key>(
-        &self,
-        depth: usize,
-        ledger: &mut Ledger,
-        draft: &mut Draft,
-    ) -> Result<(), Error> {
-        let index_bytes = self.cells.count * size_of::<Entry>();
-        let (mut index, mut out) =
-            draft.rest().split_at_mut_checked(index_bytes).ok_or(Error::Unmergeable)?;
-        let slab_cells =
-            columns::slab_cells(self.cells.most_rows(), size_of::<K>(), false, self.room_bytes);
-        let mut end = 0;
-        self.for_each_column::<K>(ledger, slab_cells, |_, mut column| {
-            let over = column.over.min(depth as u64) as usize;
-            let len = (over + column.len).min(depth);
-            let tail = out.split_off_mut(..len * size_of::<K>()).ok_or(Error::Unmergeable)?;
-            let (unsent, sent) = tail.split_at_mut(over * size_of::<K>());
-            fill(unsent, K::MAX);
-            match column.at_depths([depth as u64 - 1; 2]) {
-                Some([least, _]) => {
-                    // Fewer keys than the tail holds lie above its least. The rest are ties.
-                    let above = cast_slice(column.keys_above(least));
-                    let (top, ties) = sent.split_at_mut(above.len());
-                    top.copy_from_slice(above);
-                    fill(ties, least);
-                }
-                None => sent.copy_from_slice(cast_slice(&column.keys()[..len - over])),
-            }
-            let unseen = column.valid.checked_sub(len as u64);
-            let unseen = unseen.ok_or(Error::Malformed("a cell has more values than it counts"))?;
-            end += len;
-            append(&mut index, bytes_of(&Entry { unseen, end: end as u64 }));
-            Ok(())
-        })?;
-        let closed =
-            draft.close_section(index_bytes).and(draft.close_section(end * size_of::<K>()));
-        closed.ok_or(Error::Unmergeable)
-    }
-}
-
-fn fill<K: Key>(keys: &mut [u8], key: K) {
-    keys.chunks_exact_mut(size_of::<K>()).for_each(|place| place.copy_from_slice(bytes_of(&key)));
 }
