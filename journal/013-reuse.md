@@ -82,6 +82,22 @@ behind threads that read and pack. Those now run at a lower priority (`drudges.r
 A job alone loses nothing by it. Medians of seven alternating runs, without and with: 3.83 and 3.92 s on 16 nodes, 2.75 and 2.76 s on
 four, 2.62 and 2.63 s on one.
 
+## The round trips again
+
+A proxy in Go, which costs less than the one in Python, added 15 ms to each request and noted when it came. Of a repeat's 0.9 s,
+0.3 s go on taking the job in, 0.4 s on the 304 files, and 0.17 s on ending it. Since 813cee3 the policy and an earlier ending are looked up
+together, an ending that was just written is not read back, twice as many files are in flight, and small ones are checksummed without waiting
+for a thread of low priority. Sixteen nodes on five cores and the server on three, on a busy machine; fifteen repeats, median and slowest:
+
+| | Before (970b1e9), s | After, s |
+|---|---|---|
+| on an idle cluster | 0.99, 1.05 | 0.94, 0.96 |
+| beside a long job | 2.04, 2.62 | 1.76, 1.98 |
+
+So with both the delay and a long job on crowded cores, **a repeat misses its second**. Leaving the staged metadata for the job's end to
+sweep would save one more trip, but the commit's tests rightly insist that a claim leaves nothing behind. Most of the other trips each wait
+for the one before because the commit's safety rests on that order.
+
 ## A repeat whose input is on S3
 
 The test server was only half of the reason for those 1.8 s. A leader asked for 1,024 versions at a time, so two pages were in flight, nine

@@ -36,5 +36,6 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [032](032-child-processes.md) Child processes within the budget
 - [033](033-slow-owners.md) Slow, or only slower
 - [034](034-deadly-inputs.md) Finding an input that kills its readers
+- [035](035-the-slowest-twentieth.md) How short the slowest twentieth can be
 - [036](036-what-tls-costs.md) What TLS costs, again
 - [037](037-cycles.md) Where the cycles went
