@@ -14,7 +14,7 @@ use crate::{
     site::Site,
 };
 
-/// One attempt on one node, with its floors reserved.
+/// One attempt on one node, with its rations reserved.
 pub(crate) struct Desk {
     pub site: Arc<Site>,
     pub scope: Scope,
@@ -26,7 +26,7 @@ pub(crate) struct Desk {
     pub fields: Vec<Field>,
     pub source: Arc<dyn Source>,
     pub dest: Destination,
-    // Each kind of work has a floor of its own, and waits only on those further down this list, so
+    // Each kind of work has a ration of its own, and waits only on those further down this list, so
     // they cannot deadlock.
     pub reading: Allowance,
     pub outbound: Allowance,
@@ -37,7 +37,7 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    /// Waits until the node has memory for the attempt's floors.
+    /// Waits until the node has memory for the attempt's rations.
     pub async fn set_up(
         site: Arc<Site>,
         scope: Scope,
@@ -46,14 +46,14 @@ impl Desk {
         attempt: Arc<Attempt>,
     ) -> gridshift_store::Result<Self> {
         let (task, sizing) = (&attempt.task, &attempt.sizing);
-        let mut floors = site.budgets.memory.reserve(sizing.floor_bytes()).await;
-        let mut allowance = |bytes| Allowance::new(floors.split(bytes));
+        let mut rations = site.budgets.memory.reserve(sizing.ration_bytes()).await;
+        let mut allowance = |bytes| Allowance::new(rations.split(bytes));
         Ok(Self {
             reading: allowance(sizing.reading_bytes),
             outbound: allowance(sizing.frame_room_bytes()),
             inbound: allowance(sizing.frame_room_bytes()),
             finishing: allowance(sizing.finishing_bytes),
-            _ledger: site.budgets.recycler.buffer(floors, 0),
+            _ledger: site.budgets.recycler.buffer(rations, 0),
             batches: Batches::new(&attempt),
             kernel: task.kernel(sizing.is_on_one_machine),
             fields: fields(&task.reduce, &task.encoding),

@@ -13,7 +13,7 @@ use crate::{Host, Question, budget::CHILD_BYTES, site::Site};
 /// What a user's errand may take. The operator's may have all of the node's memory.
 const CONFINED_BYTES: u64 = 256 << 20;
 const CONFINED_PROCESSOR_S: u64 = 5;
-/// Running work may hold its floors for hours, and those of a leader wait for its errand.
+/// Running work may hold its rations for hours, and those of a leader wait for its errand.
 const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A question that a child process answers.

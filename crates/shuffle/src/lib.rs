@@ -37,7 +37,7 @@
 //! | | |
 //! |---|---|
 //! | room | Reserved bytes of memory or scratch, given back when dropped. |
-//! | floors | The memory that a member reserves before it starts: the least that it can work in. |
+//! | rations | The memory that a member reserves before it starts: the least that it can work in. |
 //! | shipment | A frame with its address. A short one waits at the reader's *dock* for more parcels. |
 //! | errand | Work for a child process, whose memory the kernel limits. |
 //! | turn | The right to keep one of the node's cores busy. |

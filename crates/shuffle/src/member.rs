@@ -36,7 +36,7 @@ pub(crate) struct Member {
     /// With its epoch, since one node may lead twice.
     leader: watch::Sender<(Peer, u32)>,
     outbox: Arc<Outbox>,
-    /// Set once the floors are reserved.
+    /// Set once the rations are reserved.
     roles: OnceLock<(Arc<Reader>, Arc<Owner>)>,
 }
 
@@ -86,7 +86,7 @@ impl Member {
         self.roles.get().map(|(_, owner)| owner)
     }
 
-    /// Takes up the two roles, and from then on gives way to members that wait for their floors.
+    /// Takes up the two roles, and from then on gives way to members that wait for their rations.
     async fn set_up(self: Arc<Self>) {
         let Self { site, scope, rank, outbox, attempt, .. } = &*self;
         let desk = Desk::set_up(

@@ -124,7 +124,7 @@ pub(crate) struct Report {
     pub needs_audit: bool,
     /// Until the leader has heard them.
     pub receipts: Vec<Receipt>,
-    /// `None` while it waits for its floors.
+    /// `None` while it waits for its rations.
     pub space: Option<Space>,
     pub threads: u32,
     pub reading: BTreeSet<u32>,

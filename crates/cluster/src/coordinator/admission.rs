@@ -15,7 +15,7 @@ const ENOUGH_SEATS: f64 = 0.749;
 /// What an attempt takes on each node of its gang.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Booking {
-    pub floor_bytes: u64,
+    pub ration_bytes: u64,
     pub room_bytes: u64,
     /// The share of the node's cores that it can keep busy.
     pub load: f64,
@@ -26,7 +26,7 @@ impl Booking {
         let turns = width.max(1) as f64 * f64::from(node.turns());
         let share_bytes = sizing.total_bytes.div_ceil(width.max(1) as u64);
         Self {
-            floor_bytes: sizing.floor_bytes(),
+            ration_bytes: sizing.ration_bytes(),
             room_bytes: (share_bytes + sizing.shard_bytes).min(sizing.total_bytes),
             load: (f64::from(sizing.batches) / turns).min(1.0),
         }
@@ -35,7 +35,7 @@ impl Booking {
 
 impl std::ops::AddAssign for Booking {
     fn add_assign(&mut self, other: Self) {
-        self.floor_bytes += other.floor_bytes;
+        self.ration_bytes += other.ration_bytes;
         self.room_bytes += other.room_bytes;
         self.load += other.load;
     }
@@ -71,7 +71,7 @@ impl Offer {
             (self.capacity.usable_bytes(), self.capacity.scratch_bytes);
         let in_memory_bytes =
             if all.room_bytes <= part(scratch_bytes) { 0 } else { all.room_bytes };
-        self.booked.floor_bytes == 0 || all.floor_bytes + in_memory_bytes <= part(memory_bytes)
+        self.booked.ration_bytes == 0 || all.ration_bytes + in_memory_bytes <= part(memory_bytes)
     }
 }
 

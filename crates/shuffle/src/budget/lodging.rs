@@ -73,14 +73,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn full_floors_keep_out_all_but_one_usual_child() {
+    async fn full_rations_keep_out_all_but_one_usual_child() {
         let budgets = small_node();
-        let floors = budgets.memory.take(24 * MIB, 0).unwrap();
+        let rations = budgets.memory.take(24 * MIB, 0).unwrap();
         assert!(budgets.lodge(CHILD_BYTES + 1, PATIENCE).await.is_none());
 
         let _first = budgets.lodge(CHILD_BYTES, PATIENCE).await.unwrap();
         assert!(timeout(9 * PATIENCE, budgets.lodge(CHILD_BYTES, PATIENCE)).await.is_err());
-        drop(floors);
+        drop(rations);
         let _second = budgets.lodge(CHILD_BYTES, PATIENCE).await.unwrap();
         assert_eq!(budgets.memory.used(), CHILD_BYTES);
     }

@@ -2,12 +2,12 @@
 //!
 //! ```text
 //!   memory ┬ slack      sockets, TLS, stacks, the allocator, coordinating, child processes
-//!          ├ floors     for each member: one batch, one frame each way, one shard to finish
+//!          ├ rations    for each member: one batch, one frame each way, one shard to finish
 //!          └ the rest   borrowed, when free, for more of each and for holding parcels
 //!   scratch  one reservation for each tenure: all that its tiles can ever need
 //! ```
 //!
-//! A member starts only once it has its floors, and an owner adopts a shard only once it has room
+//! A member starts only once it has its rations, and an owner adopts a shard only once it has room
 //! for all of it. So work that has begun can always end, and nothing deadlocks on a budget.
 //!
 //! What the slack is for cannot be counted beforehand, so it is measured. When it outgrows the
@@ -180,7 +180,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_outgrows_the_slack_is_taken_from_borrowers_and_not_from_floors() {
+    fn what_outgrows_the_slack_is_taken_from_borrowers_and_not_from_rations() {
         let capacity = Capacity { memory_bytes: 48 * MIB, scratch_bytes: 0, threads: 1 };
         let budgets = Budgets::new(capacity);
         let held = budgets.spare_buffer(8 << 20).unwrap();
@@ -194,7 +194,7 @@ mod tests {
         assert_eq!(budgets.recycler.resident_bytes(), 8 * MIB, "what was only kept is let go");
         assert!(budgets.memory.borrow(3 * MIB, 0).is_none() && !budgets.memory.is_claimed());
 
-        let _floors = budgets.memory.take(4 * MIB, 0).unwrap();
+        let _rations = budgets.memory.take(4 * MIB, 0).unwrap();
         assert!(budgets.memory.is_claimed(), "owners spill");
         drop(held);
         assert!(!budgets.memory.is_claimed());

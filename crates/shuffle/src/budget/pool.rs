@@ -138,30 +138,30 @@ impl Drop for Room {
     }
 }
 
-/// Memory for one kind of work: a floor that is always enough for one task, and whatever can be
+/// Memory for one kind of work: a ration that is always enough for one task, and whatever can be
 /// borrowed for more.
 #[derive(Clone)]
 pub(crate) struct Allowance {
-    floor: Pool,
+    ration: Pool,
     shared: Pool,
 }
 
 impl Allowance {
-    pub fn new(floor: Room) -> Self {
-        Self { shared: floor.pool.clone(), floor: floor.into_pool() }
+    pub fn new(ration: Room) -> Self {
+        Self { shared: ration.pool.clone(), ration: ration.into_pool() }
     }
 
-    /// Waits for `bytes`, which the floor must be able to hold.
+    /// Waits for `bytes`, which the ration must be able to hold.
     pub async fn take(&self, bytes: u64) -> Room {
-        assert!(bytes <= self.floor.capacity(), "{bytes} bytes is more than the floor");
+        assert!(bytes <= self.ration.capacity(), "{bytes} bytes is more than the ration");
         self.take_up_to(bytes).await
     }
 
-    /// Waits for `bytes`, but settles for the size of the floor.
+    /// Waits for `bytes`, but settles for the size of the ration.
     pub async fn take_up_to(&self, bytes: u64) -> Room {
-        let take = |bytes| self.floor.take(bytes, 0).or_else(|| self.shared.borrow(bytes, 0));
+        let take = |bytes| self.ration.take(bytes, 0).or_else(|| self.shared.borrow(bytes, 0));
         self.shared
-            .wait_for(|| take(bytes).or_else(|| take(bytes.min(self.floor.capacity()))))
+            .wait_for(|| take(bytes).or_else(|| take(bytes.min(self.ration.capacity()))))
             .await
     }
 }
@@ -185,7 +185,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn the_floor_serves_one_task_when_nothing_else_is_left() {
+    async fn the_ration_serves_one_task_when_nothing_else_is_left() {
         let pool = Pool::new(10);
         let allowance = Allowance::new(pool.reserve(4).await);
         let _hog = pool.take(6, 0).unwrap();

@@ -133,7 +133,7 @@ impl HeldTile {
         desk.kernel.merged_bound(&self.tile).unwrap_or(0)
     }
 
-    /// Replaces all parcels by one, in `room`, which is the attempt's finishing floor.
+    /// Replaces all parcels by one, in `room`, which is the attempt's finishing ration.
     fn merge(&mut self, desk: &Desk, mut room: Room) -> Result<(), Loss> {
         let recycler = &desk.site.budgets.recycler;
         let mut merged = recycler.carve(&mut room, self.merged_bytes(desk));

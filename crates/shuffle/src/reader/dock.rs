@@ -50,7 +50,7 @@ pub(super) struct Shipment {
     pub owner: Peer,
     pub tenure: u64,
     pub tickets: Vec<Arc<Ticket>>,
-    /// Not if it is in the attempt's floor, which the next frame may need.
+    /// Not if it is in the attempt's ration, which the next frame may need.
     pub may_wait: bool,
 }
 

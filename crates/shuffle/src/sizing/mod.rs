@@ -130,7 +130,7 @@ impl Sizing {
     }
 
     /// The memory that a member reserves before it starts.
-    pub fn floor_bytes(&self) -> u64 {
+    pub fn ration_bytes(&self) -> u64 {
         self.reading_bytes + 2 * self.frame_room_bytes() + self.finishing_bytes + self.ledger_bytes
     }
 
@@ -141,7 +141,7 @@ impl Sizing {
 
     /// What an otherwise idle `node` has left for shards, if that is enough for any one of them.
     pub fn space_on(&self, node: Capacity) -> Option<Space> {
-        let free_bytes = node.usable_bytes().checked_sub(self.floor_bytes())?;
+        let free_bytes = node.usable_bytes().checked_sub(self.ration_bytes())?;
         let space = Space::within(node.scratch_bytes, free_bytes);
         (space.scratch_bytes.max(space.memory_bytes) >= self.shard_bytes).then_some(space)
     }
