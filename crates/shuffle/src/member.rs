@@ -101,11 +101,13 @@ impl Member {
             Err(error) => return outbox.give_up(error),
         };
         let owner = Arc::new(Owner::new(desk.clone()));
-        self.roles.get_or_init(|| (Arc::new(Reader::new(desk, owner.clone())), owner.clone()));
+        let (reader, _) =
+            self.roles.get_or_init(|| (Arc::new(Reader::new(desk, owner.clone())), owner.clone()));
         outbox.news.notify_one();
         loop {
             tokio::time::sleep(MAKE_WAY_EVERY).await;
             if site.budgets.memory.is_claimed() {
+                reader.make_way();
                 let owner = owner.clone();
                 scope.blocking(move || owner.make_way()).await;
             }

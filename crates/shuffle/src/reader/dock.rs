@@ -105,12 +105,20 @@ impl Dock {
             && !quay.is_overdue
             && (quay.held + 1) * SENT_FOR_EACH_HELD <= quay.sent
             && bytes < count * enough_bytes;
-        if may_wait {
-            return None;
-        }
-        quay.sent += std::mem::take(&mut quay.held);
-        quay.is_overdue = false;
-        Some(std::mem::take(&mut quay.shipments).into_values().flatten().collect())
+        (!may_wait).then(|| quay.clear())
+    }
+
+    /// Returns all frames, however short they are.
+    pub fn clear(&self) -> Vec<Shipment> {
+        self.0.lock().clear()
+    }
+}
+
+impl Quay {
+    fn clear(&mut self) -> Vec<Shipment> {
+        self.sent += std::mem::take(&mut self.held);
+        self.is_overdue = false;
+        std::mem::take(&mut self.shipments).into_values().flatten().collect()
     }
 }
 
@@ -148,6 +156,15 @@ mod tests {
         assert_eq!(sent.collect::<Vec<_>>(), [1, 1, 1, 1, 2, 3, 4, 6]);
         assert_eq!(outbox.notes().reading, [19, 20].into(), "they are not delivered yet");
         assert_eq!(pack(&dock, &outbox, 21, AMPLE_BYTES), Some(3));
+        assert!(outbox.notes().reading.is_empty());
+    }
+
+    #[test]
+    fn frames_that_wait_for_a_stuck_batch_can_be_sent_without_it() {
+        let (dock, outbox) = (Dock::default(), Arc::default());
+        (0..6).for_each(|_| dock.expect());
+        let sent: Vec<_> = (0..5).map(|batch| pack(&dock, &outbox, batch, AMPLE_BYTES)).collect();
+        assert_eq!((sent[4], dock.clear().len()), (None, 1));
         assert!(outbox.notes().reading.is_empty());
     }
 

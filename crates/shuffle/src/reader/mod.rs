@@ -64,6 +64,14 @@ impl Reader {
         }
     }
 
+    /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
+    pub fn make_way(self: &Arc<Self>) {
+        for shipment in self.dock.clear() {
+            let reader = self.clone();
+            self.desk.scope.spawn(async move { reader.dispatch(shipment).await });
+        }
+    }
+
     async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
         budgets.precedence.give_way(desk.attempt.job, &desk.rank).await;
