@@ -67,8 +67,9 @@ slowest nodes, and jobs that were still moving when the simulation's patience ra
 losses, and where it takes half a minute to read up to the deadly chunk, that is longer than the three
 minutes that are promised. See [034](034-deadly-inputs.md). All seven are kept, as seeds and as scenarios.
 
-The last (304856) is **open**, and seems the simulation's own. Every disk fails while every node is paused, and a job is then
-refused, truly, for want of scratch. The checker looks for such an excuse only when a fault begins, and not when a pause ends.
+The last (304856) was the simulation's own. Every disk fails while every node is paused, and a job is then refused, truly,
+for want of scratch. The checker looked for such an excuse only when a fault began. It now looks when one ends too, once all
+its victims are mended: the same failure was always excused without the pause.
 
 ## Can it fail?
 

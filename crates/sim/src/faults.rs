@@ -194,9 +194,7 @@ impl Fault {
         }
         sleep(self.lasting).await;
         tracing::warn!(?pids, "MENDED {:?}", self.harm);
-        for &condition in &conditions {
-            world.lift(condition);
-        }
+        world.lift(&conditions);
     }
 
     fn victims(self, world: &World, actor: Pid) -> Vec<Arc<Process>> {

@@ -154,12 +154,17 @@ impl World {
             || !running.is_empty() && running.iter().all(|node| is_crippled(node.pid))
     }
 
-    pub fn lift(&self, condition: Condition) {
-        self.conditions.lock().entry(condition).and_modify(|faults| *faults -= 1);
-        if let Condition::Paused(pid) = condition {
-            self.executor.rouse(pid);
+    /// Ends the `conditions` of one fault. Nodes that wake may find that they are stranded.
+    pub fn lift(&self, conditions: &[Condition]) {
+        for &condition in conditions {
+            self.conditions.lock().entry(condition).and_modify(|faults| *faults -= 1);
+            if let Condition::Paused(pid) = condition {
+                self.executor.rouse(pid);
+            }
+            self.mended.notify_waiters();
         }
-        self.mended.notify_waiters();
+        // Only now, since no time passes between the first node's waking and the last's.
+        self.stranded.fetch_or(self.is_stranded(), Relaxed);
     }
 
     /// Waits until none of `conditions` holds.

@@ -218,6 +218,15 @@ fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
     }
 }
 
+/// Its tiles do not fit in memory, and all disks fail while all nodes are paused.
+#[test]
+fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
+    let runs =
+        (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..Scenario::draw(304_856) }));
+    let reports: Vec<_> = runs.collect();
+    assert!(reports.iter().all(|report| report.violation.is_none()));
+}
+
 #[test]
 fn a_job_fails_in_bounded_time_when_dest_is_gone() {
     let gone = scenario(p90(), &[fault(Whom::All, Harm::DestGone, LATE_READ, 300)]);
