@@ -5,9 +5,10 @@ import json
 import numpy as np
 import pytest
 
-from archives import synthetic, weather, write
+from archives import chunk_path, synthetic, weather, write
 from oracle import Request, open_zarr
-from rig import chunk_hashes, files, gridshift
+from rig import chunk_hashes, files, gridshift, wait_until
+from rig.faults import Held
 
 TILES = "--chunks=time=year,lat=75,lon=75"
 
@@ -32,6 +33,30 @@ def test_owners_short_of_room_keep_only_the_tail_of_a_high_quantile(tmp_path, cl
 
     assert outcome["bytes_read"] == outcome["elements"] * 4  # In one pass.
     assert chunk_hashes(tmp_path / "small") == chunk_hashes(tmp_path / "roomy")
+
+
+@pytest.mark.parametrize("q", [0.9, 0.1])
+def test_tails_with_ceilings_under_the_least_memory_and_a_lost_node(tmp_path, new_cluster, q):
+    hours = weather(steps=4000, grid=(60, 80), freq="h")
+    # In half the cells the answer ties with most values, which no cut-off holds back.
+    tied = hours["t2m"][:, :, ::2]
+    tied.values[abs(tied.values - 280) < 18] = 280
+    source = write(hours, tmp_path / "in", {"time": 1})
+    request = Request(reduce=(f"quantile:{q}",), by="year", chunks={"lat": 15, "lon": 20})
+    cluster = new_cluster(0, env={"GRIDSHIFT_LOG": "gridshift_shuffle::owner=debug"})
+    for machine in (2, 3, 4):  # Nodes at one address would do without ceilings.
+        cluster.add(1, "--threads=1", "--memory=48MiB", f"--listen=127.0.0.{machine}:0")
+
+    def have_merged() -> bool:
+        return any("are merged" in log.read_text() for log in cluster.home.glob("node*.log"))
+
+    with Held(chunk_path(source, 2000)):
+        job = cluster.submit(source, tmp_path / "out", *request)
+        wait_until(have_merged, "a merge")
+        cluster.nodes[1].kill()
+    cluster.wait(job)
+
+    request.check(source, tmp_path / "out")
 
 
 def test_sums_that_cancel_are_exact_however_they_are_grouped(tmp_path):

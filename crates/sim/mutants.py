@@ -26,6 +26,9 @@ MUTANTS = {
             "!self.owed.contains(batch)",
         ),
     ],
+    "tails-forget-what-was-only-counted": [
+        ("reduce/src/select/merge.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_FLOOR);"),
+    ],
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),
         ("shuffle/src/receipts.rs", "if read.valid != ", "if false && read.valid != "),

@@ -131,7 +131,7 @@ fn ops(rng: &mut StdRng) -> Vec<Op> {
     }
 }
 
-fn encoding(rng: &mut StdRng) -> Encoding {
+pub fn encoding(rng: &mut StdRng) -> Encoding {
     use Dtype::{F16, F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
     let dtype = *[F32, F32, F32, F64, F64, F16, I16, I16, I8, I32, I64, U8, U16, U32, U64]
         .choose(rng)
@@ -164,7 +164,7 @@ pub fn bits_of(value: f64, dtype: Dtype) -> u64 {
     }
 }
 
-fn element(rng: &mut StdRng, encoding: &Encoding, style: u8, missing: f64) -> u64 {
+pub fn element(rng: &mut StdRng, encoding: &Encoding, style: u8, missing: f64) -> u64 {
     let dtype = encoding.dtype;
     if rng.random_bool(missing) {
         return encoding.missing.choose(rng).copied().unwrap_or(bits_of(f64::NAN, dtype));

@@ -9,5 +9,6 @@ mod laws;
 mod memory;
 mod numpy;
 mod oracle;
+mod proofs;
 mod run;
 mod squeeze;

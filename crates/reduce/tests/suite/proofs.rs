@@ -1,0 +1,92 @@
+//! However badly a sample misleads, and however stale a reader's cut-offs are, an answer is right
+//! or is known to be missed.
+
+use gridshift_grid::{Method, Op};
+use gridshift_reduce::Error;
+use rand::prelude::*;
+
+use crate::{
+    case::{Case, element, encoding},
+    oracle,
+    run::Run,
+};
+
+const HOURS: u64 = 2400;
+
+fn ops(rng: &mut StdRng) -> Vec<Op> {
+    let q = *[0.9, 0.1, rng.random_range(0.05..0.95)].choose(rng).unwrap();
+    match rng.random_range(0..4) {
+        0 => vec![Op::Quantile(vec![q, q - 0.04]), Op::Count],
+        1 => vec![Op::Median, Op::Quantile(vec![q])],
+        _ => vec![Op::Quantile(vec![q])],
+    }
+}
+
+/// Long enough for ceilings. In one of its cells, some share of the hours is in order of value.
+fn misleading(rng: &mut StdRng) -> Case {
+    let (encoding, cells) = (encoding(rng), *[1, 5, 19, 210].choose(rng).unwrap());
+    let (style, missing) = (rng.random_range(0..4), *[0.0, 0.05, 0.5].choose(rng).unwrap());
+    let mut draw = || (0..HOURS).map(|_| element(rng, &encoding, style, missing)).collect();
+    let mut columns: Vec<Vec<u64>> = (0..cells).map(|_| draw()).collect();
+    let ordered = columns.choose_mut(rng).unwrap();
+    ordered.sort_unstable();
+    if rng.random() {
+        ordered.reverse();
+    }
+    for _ in 0..rng.random_range(0..2 * HOURS) {
+        let [a, b] = [HOURS as usize; 2].map(|len| rng.random_range(0..len));
+        ordered.swap(a, b);
+    }
+    let bits = |hour, cell| columns[cell as usize][hour as usize];
+    let mut case = Case::table(encoding, &ops(rng), [HOURS, cells, 2], bits);
+    case.method = *[Method::Linear, Method::Lower, Method::Higher].choose(rng).unwrap();
+    if rng.random_ratio(1, 4) {
+        // Two periods, whose hours arrive by turns.
+        (case.tile.groups[0], case.tile.chunk_shape[0]) = (Some(vec![1101, HOURS - 1101]), 2);
+        case.inputs.sort_by_key(|(region, _)| region.0[0].start % (HOURS / 2));
+    }
+    case
+}
+
+fn with_stale_cutoffs<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
+    let (mut run, mut made) = (Run::new(case), vec![None]);
+    let inputs: Vec<usize> = (0..case.inputs.len()).collect();
+    for batch in inputs.chunks(30) {
+        run.move_to_random_machine(rng);
+        run.cutoffs.clone_from(made.iter().rev().take(3).choose(rng).unwrap());
+        run.pack(batch);
+        run.cutoffs.clone_from(made.last().unwrap());
+        run.parcels.shuffle(rng);
+        if run.kernel.merged_bound(&case.tile).is_some() && rng.random_ratio(1, 8) {
+            run.merge(rng.random_range(1..=run.parcels.len())).unwrap();
+        }
+        if made.len() < 5 && rng.random_ratio(1, 8) {
+            run.raise_cutoffs(HOURS).unwrap();
+            made.push(run.cutoffs.clone());
+        }
+    }
+    run
+}
+
+#[test]
+fn an_answer_is_right_or_missed() {
+    let (mut proved, mut missed) = (0, 0);
+    for seed in 0..60 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let case = misleading(rng);
+        let expected = Run::plain(&case).finish().unwrap();
+        oracle::check(&case, &expected);
+        let mut run = with_stale_cutoffs(&case, rng);
+        for _ in 0..3 {
+            run.move_to_random_machine(rng);
+            let outcome = run.finish();
+            if outcome == Err(Error::Missed) {
+                missed += 1;
+            } else {
+                assert_eq!(outcome.as_ref(), Ok(&expected), "seed {seed}");
+                proved += 1;
+            }
+        }
+    }
+    assert!(proved > 100 && missed > 10, "{proved} were proved and {missed} missed");
+}
