@@ -18,6 +18,7 @@ from promises.record import Record
 Cases = Iterator[tuple[bool, str]]
 PROMISES: dict[str, Callable[[Record], Cases]] = {}
 IDLE_NODE_BYTES = 30_000_000
+CHILD_BYTES, ROOM_FOR_A_CHILD_BYTES = 16 * 2**20, 240 * 2**20
 STOPS = ("cancelled", "failed")
 
 
@@ -32,6 +33,10 @@ def state(call: dict) -> str | None:
 
 def is_a_copy(call: dict) -> bool:
     return state(call) == "committed" and call["report"]["sub_shuffles_reused"] > 0
+
+
+def blames_a_change(call: dict) -> bool:
+    return state(call) == "failed" and "changed" in call["report"]["error"]
 
 
 def where(event: dict) -> str:
@@ -208,8 +213,17 @@ def memory_stays_within_its_budget(record: Record) -> Cases:
 
 
 @promise
+def children_count_against_the_budget(record: Record) -> Cases:
+    """7. By samples of a node and its children together. A small node may be over by one child."""
+    for node in peaks(record, "peak_with_children_bytes"):
+        budget = node["memory_budget_bytes"]
+        allowed = budget + IDLE_NODE_BYTES + (CHILD_BYTES if budget < ROOM_FOR_A_CHILD_BYTES else 0)
+        yield node["peak_with_children_bytes"] <= allowed, str(node)
+
+
+@promise
 def no_planner_outlives_the_jobs(record: Record) -> Cases:
-    """7. The memory of children is not sampled, so none may be left when the jobs are over."""
+    """7. No child is left when the jobs are over."""
     for node in record.all("node", last=True):
         yield not node["children"], str(node)
 
@@ -249,6 +263,8 @@ def faults_cost_only_time(record: Record) -> Cases:
             allowed = {"queued", "running", "committed"}
             allowed |= {"cancelled"} if asked else set()
             allowed |= {"failed"} if met_an_outage(record, call) else set()
+            redefined = record.all("redefined", dest=call["dest"])
+            allowed |= {"failed"} if redefined and blames_a_change(call) else set()
             allowed |= {"refused"} if "--reduce=quantile:1.5" in call["words"] else set()
             yield state(call) in allowed, told(call)
 
@@ -333,6 +349,38 @@ def a_cancel_harms_no_other_job(record: Record) -> Cases:
 
 
 @promise
+def an_append_changes_no_job(record: Record) -> Cases:
+    """A source that changes. The job commits, and without what was appended."""
+    yield bool(record.all("appended", in_time=True)), "no job was still running after an append"
+    for end, right in first_jobs(record, record.all("appended")):
+        yield right, told(end)
+
+
+@promise
+def a_new_meaning_fails_the_job(record: Record) -> Cases:
+    """A source that changes. Nothing read after the change commits, and the error says why."""
+    for end, right in first_jobs(record, record.all("redefined")):
+        (old,) = record.all("reference", work="living")
+        chunks = record.all("look", dest=end["dest"])[-1]["chunks"]
+        yield chunks.items() <= old["chunks"].items(), told(end)
+        yield right or blames_a_change(end), told(end)
+
+
+@promise
+def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
+    """A source that changes. A result is all the old one or all the new, and whole if committed."""
+    for dest in record.all("replaced"):
+        answers = [record.all("reference", work=it)[0]["chunks"] for it in ("living", "relived")]
+        yield answers[0] != answers[1], "the new chunk makes no difference"
+        for look in record.all("look", dest=dest["dest"]):
+            fits = [it for it in answers if look["chunks"].items() <= it.items()]
+            yield look["chunks"] in fits if look["occasion"] == "committed" else fits, where(look)
+        end = record.all("call", dest=dest["dest"])[-1]
+        excused = blames_a_change(end) or (state(end) == "failed" and met_an_outage(record, end))
+        yield state(end) == "committed" or excused, told(end)
+
+
+@promise
 def users_do_only_what_they_may(record: Record) -> Cases:
     """13. A job is its token's. No other cancels it, or reads or writes where it is not allowed."""
     for dest in record.all("dest"):
@@ -358,7 +406,7 @@ def users_see_only_their_own_places(record: Record) -> Cases:
 
 @promise
 def the_record_is_whole(record: Record) -> Cases:
-    """The driver finished, every node was sampled, and each fault struck something."""
+    """The driver finished, every node was apart and sampled, and each fault struck something."""
     yield bool(record.all("finished")), "the driver did not finish"
     for harm in ("damaged", "deleted"):
         yield (
@@ -366,6 +414,8 @@ def the_record_is_whole(record: Record) -> Cases:
             f"no cache was {harm}",
         )
     answered = [status for status in record.all("status") if status["coordinator"]]
+    hosts = {address.split(":")[0] for status in answered for address in status["addresses"]}
+    yield len(hosts) > 1 and "127.0.0.1" not in hosts, f"the nodes were only at {hosts}"
     sampled = {node["node"] for node in record.all("node")}
     most = max((len(status["nodes"]) for status in answered), default=1)
     yield len(sampled) >= most, f"{len(sampled)} of {most} nodes were sampled"

@@ -126,13 +126,13 @@ class Client:
     def _url(self, folder: str) -> str:
         return f"{self._office.folder}/{folder}/{self._name}-{next(self._numbers)}.zarr"
 
-    def _new_dest(self, work: Work | None = None, url: str | None = None) -> Dest:
+    def _new_dest(self, work: Work | None = None, url: str | None = None, kind="dest") -> Dest:
         # The usual requests repeat, so if all could use the cache the nodes would soon be idle.
         options = () if work or self.random.random() < 0.25 else ("--no-reuse",)
         name = f"{self._name}-{next(self._numbers)}"
         url = url or f"{self._office.folder}/{self._name}/{name}.zarr"
         dest = Dest(work or next(self._works), Reader(url, name, self._record), options)
-        self._record("dest", dest=name, url=url, work=dest.work.name, user=self._name)
+        self._record(kind, dest=name, url=url, work=dest.work.name, user=self._name)
         self.dests.append(dest)
         return dest
 

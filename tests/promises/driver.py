@@ -2,6 +2,7 @@
 
 It judges nothing, and harms nothing but the cache. Every story is played at least once, and to its
 end. Four users never rest. A crowd of forty comes in bursts, and mostly wants the same few years.
+Beside them a few archivists change the sources of running jobs.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+from promises.archivist import ARCHIVISTS_STORIES, Archivist
 from promises.client import MISSED, STORIES, Client
 from promises.command import ENDS, command
 from promises.office import Office, harm_the_cache
@@ -27,11 +29,10 @@ BURST_EVERY_S = 15
 LAST_LOOKERS = 6
 
 
-def play(client: Client, first_stories, crowd: bool, stop: threading.Event, cache_harmed):
+def play(client: Client, first_stories, stories, crowd: bool, stop: threading.Event, cache_harmed):
     for story in first_stories:
         while story(client) == MISSED:
             pass
-    stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
     while True:
         # Three in four wait for the next burst, and the others keep the nodes busy until then.
         rests = crowd and client.random.random() < 0.75
@@ -58,6 +59,7 @@ def poll_status(cluster: str, record: Recorder, done: threading.Event):
             "status",
             coordinator=status.get("coordinator"),
             nodes=[node["id"] for node in status.get("nodes", ())],
+            addresses=[node["address"] for node in status.get("nodes", ())],
             jobs={job["id"]: job["sub_shuffles_committed"] for job in open_jobs},
         )
 
@@ -85,8 +87,14 @@ def drive(cluster: str, folder: str, record: Recorder, stop, seed: int, crowd: b
     clients = [Client(f"user{n}", seed, office, workload, record) for n in range(count)]
     for n, client in enumerate(clients):
         client.colleague = clients[n - 1]
+    stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
+    parts = [(client, STORIES[n::count], stories, crowd) for n, client in enumerate(clients)]
+    archivists = len(ARCHIVISTS_STORIES) if crowd else 2
+    for n in range(archivists):
+        clients.append(Archivist(f"archivist{n}", seed, office, workload, record))
+        parts.append((clients[-1], ARCHIVISTS_STORIES[n::archivists], ARCHIVISTS_STORIES, crowd))
     done, cache_harmed = threading.Event(), threading.Event()
-    with ThreadPoolExecutor(count + 3) as pool:
+    with ThreadPoolExecutor(len(clients) + 3) as pool:
         watchers = [
             pool.submit(poll_results, clients, done),
             pool.submit(poll_status, cluster, record, done),
@@ -94,8 +102,7 @@ def drive(cluster: str, folder: str, record: Recorder, stop, seed: int, crowd: b
         ]
         watchers[-1].add_done_callback(lambda _: cache_harmed.set())
         try:
-            parts = [(client, STORIES[n::count]) for n, client in enumerate(clients)]
-            list(pool.map(lambda part: play(*part, crowd, stop, cache_harmed), parts))
+            list(pool.map(lambda part: play(*part, stop, cache_harmed), parts))
             time.sleep(SETTLE_S)
         finally:
             stop.set()

@@ -52,5 +52,7 @@ def figures(record: Record) -> dict:
         "longest that this lasted, s": round(max(behind, default=0), 1),
         "largest error of wall_s": round(max(errors_of_wall_time(record)), 1),
         "peak memory, MiB": round(max(node["peak_memory_bytes"] for node in nodes) / 2**20, 1),
+        "with children, MiB": round(max(n["peak_with_children_bytes"] for n in nodes) / 2**20, 1),
+        "children alone, MiB": round(max(n["peak_of_children_bytes"] for n in nodes) / 2**20, 1),
         "peak scratch, MiB": round(max(node["peak_scratch_bytes"] for node in nodes) / 2**20, 1),
     }

@@ -14,12 +14,17 @@ def breaks(promise):
     return register
 
 
+def with_one_answer(record: Record, events: list[dict]) -> list[dict]:
+    return [event for event in events if record.all("dest", dest=event["dest"])]
+
+
 def a_success(record: Record) -> dict:
-    return next(call for call in record.all("call") if checker.state(call) == "committed")
+    calls = with_one_answer(record, record.all("call"))
+    return next(call for call in calls if checker.state(call) == "committed")
 
 
 def a_whole_result(record: Record) -> dict:
-    return record.all("look", occasion="committed")[0]
+    return with_one_answer(record, record.all("look", occasion="committed"))[0]
 
 
 def a_chunk(record: Record) -> dict:
@@ -98,6 +103,20 @@ def a_byte_too_much_memory(record):
     node["peak_memory_bytes"] = node["memory_budget_bytes"] + checker.IDLE_NODE_BYTES + 1
 
 
+@breaks(checker.children_count_against_the_budget)
+def child_beside_a_large_nodes_budget(record):
+    budget = checker.ROOM_FOR_A_CHILD_BYTES
+    taken = budget + checker.IDLE_NODE_BYTES + 1
+    a_node(record).update(memory_budget_bytes=budget, peak_with_children_bytes=taken)
+
+
+@breaks(checker.children_count_against_the_budget)
+def two_children_beside_a_small_nodes_budget(record):
+    node = a_node(record)
+    allowed = node["memory_budget_bytes"] + checker.IDLE_NODE_BYTES
+    node["peak_with_children_bytes"] = allowed + 2 * checker.CHILD_BYTES
+
+
 @breaks(checker.no_planner_outlives_the_jobs)
 def planner_left_running(record):
     a_node(record)["children"] = 1
@@ -121,7 +140,8 @@ def staging_left_behind(record):
 
 @breaks(checker.faults_cost_only_time)
 def acknowledged_job_forgotten(record):
-    record.all("call", verb="wait")[0]["report"] = {"state": "failed", "error": "no such job"}
+    call = with_one_answer(record, record.all("call", verb="wait"))[0]
+    call["report"] = {"state": "failed", "error": "no such job"}
 
 
 @breaks(checker.faults_cost_only_time)
@@ -182,6 +202,36 @@ def follower_cancelled_with_its_maker(record):
         call["report"]["state"] = "cancelled"
 
 
+@breaks(checker.an_append_changes_no_job)
+def append_fails_a_job(record):
+    end, _ = next(checker.first_jobs(record, record.all("appended")))
+    end["report"]["state"] = "failed"
+
+
+@breaks(checker.an_append_changes_no_job)
+def successor_takes_in_the_append(record):
+    a_year_more = {"t2m/c/3/0/0": {"bytes": "appended", "values": "appended"}}
+    spoil(record, record.all("appended")[0]["dest"], a_year_more)
+
+
+@breaks(checker.a_new_meaning_fails_the_job)
+def new_values_read_in_the_old_unit(record):
+    new = record.all("reference", work="relived")[0]
+    spoil(record, record.all("redefined")[0]["dest"], new["chunks"])
+
+
+@breaks(checker.a_new_meaning_fails_the_job)
+def failure_that_blames_something_else(record):
+    for end, _ in checker.first_jobs(record, record.all("redefined")):
+        end["report"]["error"] = "no node is left"
+
+
+@breaks(checker.a_replaced_chunk_is_used_or_not)
+def tiles_of_both_versions(record):
+    mixed = {"t2m/c/2/0/0": {"bytes": "neither", "values": "neither"}}
+    spoil(record, record.all("replaced")[0]["dest"], mixed)
+
+
 @breaks(checker.users_do_only_what_they_may)
 def stranger_cancels_a_job(record):
     record.all("trespass", attempt="cancel")[0].update(status=0, report={"state": "cancelled"})
@@ -200,6 +250,12 @@ def job_becomes_the_operators(record):
 @breaks(checker.users_see_only_their_own_places)
 def fault_names_a_dest(record):
     record.all("peek")[0]["report"]["faults"] = [record.all("dest")[0]["url"]]
+
+
+@breaks(checker.the_record_is_whole)
+def nodes_all_on_loopback(record):
+    for status in record.all("status"):
+        status["addresses"] = ["127.0.0.1:7000"]
 
 
 @breaks(checker.the_record_is_whole)

@@ -32,6 +32,8 @@ class Node:
             "memory_budget_bytes": size_bytes(options["--memory"]),
             "scratch_budget_bytes": size_bytes(options["--scratch-budget"]),
             "peak_memory_bytes": 0,
+            "peak_with_children_bytes": 0,
+            "peak_of_children_bytes": 0,
             "peak_scratch_bytes": 0,
         }
 
@@ -39,8 +41,33 @@ class Node:
         with contextlib.suppress(OSError):  # It has just died, and its last sample stands.
             taken = folder_bytes(self._scratch, [self._pid])
             self.facts["scratch_bytes"] = taken
-            self.facts["peak_scratch_bytes"] = max(taken, self.facts["peak_scratch_bytes"])
+            self._raise("peak_scratch_bytes", taken)
             self.facts["peak_memory_bytes"] = resident_bytes(self._pid, "VmHWM")
+
+    def sample_children(self):
+        """Only what two looks both find, since one could count memory that changes hands twice."""
+        with contextlib.suppress(OSError):
+            first, second = self._family(), self._family()
+            taken = {pid: min(size, second.get(pid, 0)) for pid, size in first.items()}
+            self._raise("peak_with_children_bytes", sum(taken.values()))
+            self._raise("peak_of_children_bytes", sum(taken.values()) - taken[self._pid])
+
+    def _family(self) -> dict[int, int]:
+        """A child shares the binary's pages with the node, and until its `exec` all others too."""
+        sizes = {self._pid: resident_bytes(self._pid)}
+        for thread in Path(f"/proc/{self._pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # It has just ended.
+                for child in map(int, (thread / "children").read_text().split()):
+                    if command_line(child)[1:2] != ["node"]:
+                        sizes[child] = resident_bytes(child, "RssAnon")
+        return sizes
+
+    def _raise(self, peak: str, value: int):
+        self.facts[peak] = max(value, self.facts[peak])
+
+
+def command_line(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
 
 
 def size_bytes(text: str) -> int:
@@ -60,9 +87,8 @@ def find_nodes(cluster: str, known: dict[int, Node]) -> dict[int, Node]:
     nodes = {}
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            words = (process / "cmdline").read_text(errors="replace").split("\0")
+            words = command_line(pid := int(process.name))
             if words[1:3] == ["node", cluster]:
-                pid = int(process.name)
                 nodes[pid] = known.get(pid) or Node(pid, words)
     return nodes
 
@@ -76,6 +102,7 @@ def sample(cluster: str, record: Recorder, stop: threading.Event):
         for _ in range(round(RECORD_EVERY_S / SAMPLE_EVERY_S)):
             for node in nodes.values():
                 node.sample()
+                node.sample_children()
             time.sleep(SAMPLE_EVERY_S)
         children = count_children() if last else {}
         for pid, node in nodes.items():

@@ -11,6 +11,7 @@ from promises import checker
 from promises.figures import figures
 from promises.forgeries import FORGERIES
 from promises.record import Record
+from promises.sampler import Node
 from rig import ROOT
 from rig.network import NEEDS, can_make_networks
 
@@ -34,6 +35,18 @@ def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
         forged = pickle.loads(original)
         forge(forged)
         assert not all(held for held, _ in promise(forged)), f"{forge.__name__} went unnoticed"
+
+
+def test_the_sampler_counts_a_child():
+    node = Node(os.getpid(), ["--memory=1GiB", "--scratch-budget=1GiB", "--scratch=unused"])
+    hoard = "held = b'x' * 2**26; print(flush=True); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", hoard], **pipes) as child:
+        child.stdout.readline()
+        node.sample_children()
+        child.communicate(b"\n")
+
+    assert node.facts["peak_with_children_bytes"] > node.facts["peak_of_children_bytes"] > 2**26
 
 
 def test_each_promise_has_a_forgery():

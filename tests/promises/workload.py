@@ -19,6 +19,7 @@ from rig import gridshift
 SEED = 7
 CELLS_FOR_NUMPY = 6
 POPULAR_YEARS = (2023, 2022, 2021, 2015, 2003, 1997)
+LABELS_TO_A_CHUNK = 10_000
 REVISED_HOUR = np.datetime64("2019-07-01T12")
 
 
@@ -35,13 +36,22 @@ class Work:
     first_year: int = 2019
     source_ends: int = 2024
     chunk_hours: int = 1
+    tile: tuple[int, int] = (15, 20)
     compressors: str | None = "auto"
     revised: bool = False
+    # The archive ends where the selection still goes on. All its cells are alike, so that it takes
+    # a job as long as any, and yet is small enough to be copied for each.
+    living: bool = False
 
     @property
     def hours(self) -> np.ndarray:
         last_year = self.first_year + self.years - 1
         return synthetic_reference.hours_of(self.first_year, last_year).astype("datetime64[h]")
+
+    @property
+    def stored_years(self) -> tuple[int, int]:
+        beside = 0 if self.living else 1
+        return self.first_year - beside, self.first_year + self.years - 1 + beside
 
     @property
     def source(self) -> str:
@@ -51,16 +61,19 @@ class Work:
 
     @property
     def request(self) -> oracle.Request:
+        period = self.by or ("all" if self.reduce else "year")
         return oracle.Request(
-            sel={"time": (self.first_year, self.first_year + self.years - 1)},
-            chunks={"time": self.by or ("all" if self.reduce else "year"), "lat": 15, "lon": 20},
+            sel={"time": (self.first_year, self.first_year + self.years - 1 + self.living)},
+            chunks={"time": period, "lat": self.tile[0], "lon": self.tile[1]},
             reduce=(self.reduce,) if self.reduce else (),
             by=self.by,
         )
 
     def values(self, hours, lat, lon) -> np.ndarray:
-        values = synthetic_reference.values(SEED, self.grid, hours, lat, lon)
-        return np.where(self.revised & (hours == REVISED_HOUR), np.float32(400), values)
+        cell = (0, 0) if self.living else (lat, lon)
+        values = synthetic_reference.values(SEED, self.grid, hours, *cell)
+        new = np.float32(0 if self.living else 400)  # Only a lower one moves that median.
+        return np.where(self.revised & (hours == REVISED_HOUR), new, values)
 
 
 class Workload:
@@ -85,27 +98,33 @@ class Workload:
             replace(draft, archive=f"{folder}/draft.zarr"),
             replace(draft, archive=f"{folder}/revised.zarr", name="revised", revised=True),
         ]
+        living = Work("living", 3, (40, 60), "median", "year", first_year=2017, chunk_hours=365)
+        living = replace(living, living=True, tile=(20, 30))
+        self.living = [
+            replace(living, archive=f"{folder}/living.zarr"),
+            replace(living, archive=f"{folder}/relived.zarr", name="relived", revised=True),
+        ]
 
     def __iter__(self) -> Iterator[Work]:
-        return iter((*self.usual, *self.popular, *self.editions))
+        return iter((*self.usual, *self.popular, *self.editions, *self.living))
 
 
 def write_archive(work: Work):
     """Stores the selected years but not the two beside them, so reading those fails the job."""
-    years = work.first_year - 1, work.first_year + work.years
-    hours = synthetic_reference.hours_of(*years).astype("datetime64[h]")
+    hours = synthetic_reference.hours_of(*work.stored_years).astype("datetime64[h]")
     values = np.full((len(hours), *work.grid), np.nan, "f4")
     lat, lon = np.indices(work.grid)
     values[np.isin(hours, work.hours)] = work.values(work.hours[:, None, None], lat, lon)
     dataset = xr.Dataset({"t2m": (("time", "lat", "lon"), values)}, {"time": hours.astype("M8[s]")})
     chunks = (work.chunk_hours, *work.grid)
     encoding = {"t2m": {"chunks": chunks, "fill_value": np.nan, "compressors": work.compressors}}
+    encoding["time"] = {"chunks": (LABELS_TO_A_CHUNK,)} if work.living else {}
     dataset.to_zarr(work.archive, encoding=encoding, consolidated=False, write_empty_chunks=False)
 
 
 def revise(work: Work):
-    """Rewrites one hour of a draft, and so one chunk and no metadata."""
-    step = (REVISED_HOUR - np.datetime64(f"{work.first_year - 1}", "h")).astype(int)
+    """Rewrites one hour of an archive, and so one chunk and no metadata."""
+    step = (REVISED_HOUR - np.datetime64(f"{work.stored_years[0]}", "h")).astype(int)
     array = zarr.open_array(f"{work.archive}/t2m", mode="r+", zarr_format=3)
     array[step] = work.values(REVISED_HOUR, *np.indices(work.grid))
 
