@@ -195,12 +195,40 @@ minutes apart, `wall_s` was at most 0.7 s off.
 
 One change followed, to the patience with slow owners (f8bc5e9). With it all 27 held on one machine, for seed 41 on S3 and 42 on files.
 
+## Changing sources, children and the quota
+
+A fourth reader of the documents, who had not read the engine either, added four checks (31 now, with 41 forgeries).
+The users' stories and the faults are as they were. A record must now also show nodes at several addresses.
+
+- **Archivists** (two, or six beside the forty) append to a running job's source, replace a chunk, or change its unit,
+  packing, calendar or a label. No verdict rests on timing: a change that must fail the job is followed by new values
+  in a chunk, so a job that went on regardless would commit them. Only those jobs, and those whose chunk is replaced, may fail.
+- **Children** are sampled with their node, every 50 ms, by their private memory. A shorter spike can be missed.
+- **The quota** has a test of its own, `test_quota.py`: a user's 200 open jobs survive a takeover, and one more is refused.
+
+Two first attempts were wrong. A new check wanted every such error to name the source; one for a replaced chunk names
+only the chunk, and the documents promise no more. And changes made inside the busy driver came after the job's end, on S3
+nine times in ten, so they are now made by a process of their own.
+
+At ff0fa05, with `promises.local HOME --crowd --seed N --rounds R`, nodes of `--memory 96MiB`, and a load average between
+50 and 95. Each seed was run once. Every job that failed was an archivist's, and blamed the change.
+
+| Seed | Store | Faults | Committed | Cancelled, failed on purpose | Most jobs open | GB read | Peak memory, MiB | Sampled with children | Longest takeover, s | Checks held |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 51 | files | 13 | 211 | 25, 12 | 46 | 26.7 | 85.9 | 86.0 | 8.4 | 31 |
+| 53 | files | 39 | 488 | 69, 24 | 50 | 63.9 | 84.3 | 81.9 | 11.1 | 31 |
+| 52 | S3 | 13 | 220 | 23, 10 | 43 | 29.8 | 84.3 | 78.3 | 8.0 | 31 |
+| 54 | S3 | 26 | 300 | 39, 9 | 42 | 38.4 | 85.5 | 85.5 | 9.1 | 31 |
+
+The takeovers of 11.1 and 10.0 s, both of seed 53, include 7.7 and 5.4 s in which all nodes were dead.
+
 ## Not exercised
 
 - A store that loses power under S3 (versitygw does not sync), AWS itself, or a network file system.
 - A missing sync of a *folder*: on these disks any sync saves all names. Nor torn blocks.
 - A full scratch budget on the VMs. On one machine the peak has reached 30 of 32 MiB.
 - A manifest write whose reply is lost, a damaged frame, and a disk that fills after some writes succeeded.
-- A cancel aimed at the last manifest, a source whose metadata changes under a job, the newer codecs and
-  keywords, a full quota of open jobs, and the memory of the planning processes.
+- A cancel aimed at the last manifest, and the newer codecs and keywords.
+- Under faults: a new type, chunk grid or codec, a shorter shape, an input that kills its readers, and plans that
+  need a child of over 16 MiB.
 - The seconds in promises 8 and 9 are measured or left alone, never asserted.
