@@ -131,3 +131,25 @@ Beside 45 years, on the same machine. The S3 server had two of the 8 cores to it
 | repeat on the idle cluster, s | 0.11, 0.11 | 0.28, 0.33 | 0.25, 0.27 |
 | throughput | 1.01 | 1.02 | 1.03 |
 | the 90th percentile alone, s | 7.07 | 7.13 | 6.4 |
+
+## Once other jobs wait for the finish
+
+[035](035-the-slowest-twentieth.md) found where the engine lost time to the model. The full day again, with the code of b2bb5b8 less the
+split of the reader (4d65c73). One run of each, side by side, each with 16 nodes on 8 cores of its own. Other work kept the load at 30 to 250.
+
+| p50, p95 | fair | first come | target |
+|---|---|---|---|
+| cold, times alone (120) | 1.01, **3.00** | 1.03, 13.23 | p95 2.4: missed |
+| the slowest cold request | 3.71 | | |
+| in flight at the kill, times alone | 3.46, 3.70 (5) | 3.96, 5.37 (6) | |
+| repeat, s (73); none read any input | 0.31, 0.70 | 0.31, 0.70 | under 1 |
+| cold with no company, times alone | 0.94, 1.11 | 0.87, 1.03 | |
+| cold beside 45 years, times alone (8) | 0.93, 1.23 | | 1.5 |
+| repeat beside 45 years, s (8) | 0.91, **1.11** | | under 1: missed, and not traced |
+| throughput beside 45 years | 1.04 | | at least 0.9 |
+| the 90th percentile alone, s | 8.14 | 7.76 | |
+| answers checked, all right | 249 | 223 | |
+
+**The machine flatters these figures.** The times alone were taken while it was busiest. The last twelve requests with no company took only
+0.62 to 0.70 of that, so the real load was under 50%. That is how 3.00 can be less than the model's 3.14. What the change itself gained is
+better seen in 035's alternating runs. On a steady machine we expect about the model's figure, but have not measured it.
