@@ -192,7 +192,10 @@ impl HeldTile {
 
     /// Tightens the cut-offs, from all that the tile has so far.
     pub fn make_cutoffs(&mut self, desk: &Desk, room: Room) -> Result<(), Loss> {
-        if self.is_complete() {
+        // An owner that is so late would take nearly as long as to finish, and save little.
+        let is_too_late =
+            self.cutoffs.is_some() && 2 * self.tally.elements > self.tile.region.elements();
+        if self.is_complete() || is_too_late {
             return Ok(());
         }
         let mut workspace = self.workspace(desk, room);

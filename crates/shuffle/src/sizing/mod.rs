@@ -164,9 +164,11 @@ impl Sizing {
             kernel.parcel_bound(tile.region.elements(), pieces)
                 + parcels * (kernel.parcel_bound(0, 0) + RECORD_OVERHEAD)
         };
-        // At three times the merged size, a merge frees twice what it keeps.
+        // At three times the merged size, a merge frees twice what it keeps. A sieve lets about as
+        // much through, and most to the slowest owners, who can least afford a merge.
         let merged = kernel.merged_bound(tile).filter(|_| self.merge);
-        let times = if self.thrifty { 2 } else { 3 };
+        let times =
+            if self.thrifty { 2 } else { 3 + u64::from(self.sieve && !self.is_on_one_machine) };
         merged.map_or(unmerged, |bytes| {
             unmerged.min(times * (bytes + RECORD_OVERHEAD) + parcel_bytes)
         })
