@@ -177,6 +177,10 @@ impl<'a> Cutter<'a> {
         let loading_bytes =
             |sizing: &Sizing| footprint(stretch_bytes(tile_bytes(sizing)) + staging_bytes(sizing));
 
+        // Most gets through a sieve to the slowest owners, who can least afford a merge.
+        sizing.roomy = sizing.sieve
+            && !sizing.is_on_one_machine
+            && kernel.merged_bound(tile).is_some_and(|bytes| bytes <= memory_bytes / 64);
         let unmerged_bytes = tile_bytes(sizing);
         choose(sizing, true);
         let merging_bytes =

@@ -57,6 +57,8 @@ pub struct Sizing {
     pub merge: bool,
     /// Room is so short that they merge whatever memory it takes, and twice as often.
     pub thrifty: bool,
+    /// Memory is so ample that they put a merge off for longer than a sieve should need.
+    pub roomy: bool,
     /// Owners send cut-offs, and readers sieve by them.
     pub sieve: bool,
     /// Bytes are cheap, so less work is spent on cut-offs.
@@ -164,11 +166,9 @@ impl Sizing {
             kernel.parcel_bound(tile.region.elements(), pieces)
                 + parcels * (kernel.parcel_bound(0, 0) + RECORD_OVERHEAD)
         };
-        // At three times the merged size, a merge frees twice what it keeps. A sieve lets about as
-        // much through, and most to the slowest owners, who can least afford a merge.
+        // At three times the merged size, a merge frees twice what it keeps.
         let merged = kernel.merged_bound(tile).filter(|_| self.merge);
-        let times =
-            if self.thrifty { 2 } else { 3 + u64::from(self.sieve && !self.is_on_one_machine) };
+        let times = if self.thrifty { 2 } else { 3 + u64::from(self.roomy) };
         merged.map_or(unmerged, |bytes| {
             unmerged.min(times * (bytes + RECORD_OVERHEAD) + parcel_bytes)
         })
