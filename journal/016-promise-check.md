@@ -232,3 +232,11 @@ The takeovers of 11.1 and 10.0 s, both of seed 53, include 7.7 and 5.4 s in whic
 - Under faults: a new type, chunk grid or codec, a shorter shape, an input that kills its readers, and plans that
   need a child of over 16 MiB.
 - The seconds in promises 8 and 9 are measured or left alone, never asserted.
+
+## On sixteen VMs again
+
+At ff0fa05, 46 users on 16 one-core VMs with CLUSTER and DEST on S3, through four minutes of faults: clocks ten minutes apart,
+a paused and a killed coordinator, partitions both ways and one way, five machines without power, lost and reordered packets,
+every node killed, and the store cut off for 20 s. All 31 checks held over 708 jobs, and 19 long ones had the bytes of one node.
+Takeovers left clients without an answer for 1.4 to 8.8 s, and once for 23.4 s, which is about the store's outage. Two small
+changes to when owners sample and merge came later (b7145cd, 0d5de5a).

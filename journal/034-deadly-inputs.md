@@ -28,4 +28,5 @@ Simulated seconds from the first death to the job's failure, and the deaths:
 | 213190 | 360; 22 | 89; 9 |
 | 216233 | 213; 12 | 88; 7 |
 
-Each now names the batch. The old limits remain, for deaths that no read explains.
+Each now names the batch. That is not always so: in 2 of 16 simulated runs of the main job, the one named had only
+travelled with the deadly one. The old limits remain, for deaths that no read explains.

@@ -39,3 +39,4 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [035](035-the-slowest-twentieth.md) How short the slowest twentieth can be
 - [036](036-what-tls-costs.md) What TLS costs, again
 - [037](037-cycles.md) Where the cycles went
+- [038](038-fewer-bytes.md) Fewer bytes, in fewer frames
