@@ -39,5 +39,8 @@ states the case. The packing is part of the cache's key, so such a result is not
 medians of 31. A cold two of 45 synthetic years, whose planning now hashes all labels: 0.174 s both, medians of 21.
 On S3 a copy takes one round trip more.
 
-**Not covered.** Auxiliary coordinates and bounds are copied when the job is accepted, and have no premise. An append to a
-rectilinear grid changes the grid, and so fails the job.
+**Later: the other coordinates.** Auxiliary coordinates and bounds had no premise at first, so a result could hold new values
+under an old `lat(y, x)`. Now whatever is copied into a result is noted as it is read, only within the selection, in stretches
+along its first axis. A resume had always compared their stored values, but not their `units`; those are now part of the request's hash.
+And a rectilinear grid lists its chunks, so an append changed its meaning and failed the job. Only the chunks within the
+planned shape count now.

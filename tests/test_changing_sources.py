@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import shutil
 import warnings
 
@@ -11,6 +12,7 @@ import zarr
 from zarr.codecs import GzipCodec
 
 from archives import chunk_path, weather, write
+from furnished import furnished, write_furnished
 from oracle import Request
 from rig import chunk_hashes, wait_until
 from rig.faults import Held
@@ -91,6 +93,75 @@ def test_an_append_fails_no_job(tmp_path, cluster, stored, history):
 
     cluster.wait(job)
     MEDIAN.check(before, dest)
+
+
+@pytest.mark.parametrize("name", ["area", "lat_bounds", "height", "time_bounds"])
+def test_another_coordinate_that_the_result_holds_changes(tmp_path, cluster, name):
+    source, dest = write_furnished(tmp_path / "in"), tmp_path / "out"
+    with Held(chunk_path(source, 0)):
+        job = cluster.submit(source, dest, "--var=t2m", "--chunks=time=all")
+        values = zarr.open_array(source / name)
+        values[(-1,) * values.ndim] += 1
+
+    assert f"the labels of {source}/{name} " in cluster.wait(job, status=1)["error"]
+    assert not chunk_hashes(dest)
+
+
+def test_a_job_does_not_answer_for_coordinates_that_it_leaves_out(tmp_path, cluster):
+    source = write_furnished(tmp_path / "in")
+    with Held(chunk_path(source, 0)):
+        job = cluster.submit(source, tmp_path / "out", "--isel=lon=0:3", *MEDIAN)
+        zarr.open_array(source / "time_bounds")[0, 0] += 1
+        zarr.open_array(source / "area")[0, 3] += 1
+
+    assert cluster.wait(job)["state"] == "committed"
+
+
+def test_an_append_to_bounds_fails_no_job(tmp_path, cluster):
+    data, source = furnished(), tmp_path / "in"
+    with warnings.catch_warnings(action="ignore"):
+        data.isel(time=slice(800)).to_zarr(source)
+        with Held(chunk_path(source, 0)):
+            job = cluster.submit(source, tmp_path / "out", "--var=t2m", "--chunks=time=all")
+            later = data.drop_vars("rain").isel(time=slice(800, None))
+            later.to_zarr(source, append_dim="time")
+
+    assert cluster.wait(job)["state"] == "committed"
+
+
+@pytest.mark.parametrize("name", ["area", "height"])
+def test_a_resume_notices_new_values_and_new_units(tmp_path, cluster, name):
+    source, dest = write_furnished(tmp_path / "in"), tmp_path / "out"
+    cluster.run(source, dest, *MEDIAN)
+    values = zarr.open_array(source / name)
+    values[(0,) * values.ndim] += 1
+    assert f"{dest}/{name}/" in cluster.run(source, dest, *MEDIAN, status=1)["error"]
+
+    values[(0,) * values.ndim] -= 1
+    values.attrs["units"] = "km"
+    assert "has changed" in cluster.run(source, dest, *MEDIAN, status=2)["error"]
+
+
+@pytest.mark.parametrize(
+    ("lengths", "status"), [([[73, 6]], 0), ([[73, 5], 40, 33], 0), ([[73, 3], 72, 74, 73], 1)]
+)
+def test_a_rectilinear_grid_may_grow_but_not_be_cut_anew(tmp_path, cluster, lengths, status):
+    source = archive(tmp_path / "in", weather(438, (2, 3)))
+
+    def describe(days, lengths):
+        zarr.open_array(source / "time").resize(days)
+        grid = {"kind": "inline", "chunk_shapes": [lengths, 2, 3]}
+        metadata = json.loads((source / "t2m/zarr.json").read_text())
+        metadata["shape"][0] = days
+        metadata["chunk_grid"] = {"name": "rectilinear", "configuration": grid}
+        (source / "t2m/zarr.json").write_text(json.dumps(metadata))
+
+    describe(365, [[73, 5]])
+    with Held(chunk_path(source, 4)):
+        job = cluster.submit(source, tmp_path / "out", *MEDIAN)
+        describe(438, lengths)
+
+    assert (f"the labels of {source}/t2m " in str(cluster.wait(job, status=status))) == status
 
 
 def test_a_copy_from_the_cache_checks_its_labels_too(tmp_path, new_cluster):

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_grid::{Plan, Request, SubShuffle, VariablePlan};
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
-use gridshift_store::{Archive, Location, ResultEncoder, Source, SourceArray};
+use gridshift_store::{Archive, Copied, Location, ResultEncoder, Source, SourceArray};
 use serde::Serialize;
 
 use crate::{Error, NodeOptions, width::Prospects};
@@ -37,6 +37,13 @@ impl Blueprint {
         let array = |it: &VariablePlan| archive.array(&it.name).within(&it.selection);
         let arrays = plan.variables().iter().map(array).collect();
         Self::open(plan, arrays)
+    }
+
+    /// The same, for a result that holds the `copied` coordinates.
+    pub fn beside(self, copied: &Copied) -> Result<Self, Error> {
+        let arrays = self.arrays.into_iter().zip(self.plan.variables());
+        let arrays = arrays.map(|((array, _), it)| array.beside(copied, &it.dims)).collect();
+        Self::open(self.plan, arrays)
     }
 
     /// Touches no source.

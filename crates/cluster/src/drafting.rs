@@ -108,9 +108,10 @@ impl Commission {
             // this one. The answer is dropped: only the coordinator knows the nodes.
             blueprint.estimate(1, NodeOptions::defaults(1).capacity()).ok();
         }
-        let outline = outline(&archive, &blueprint.plan, source).await?;
+        let (outline, copied) = outline(&archive, &blueprint.plan, source).await?;
+        let blueprint = blueprint.beside(&copied)?;
         let outline_bytes = outline.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-        quota.allow(outline_bytes)?;
+        quota.allow(blueprint.held_bytes.max(outline_bytes))?;
         let request_hash = request_hash(&archive, &blueprint.plan, source);
         Ok(Draft { blueprint: blueprint.encode().into(), outline, request_hash })
     }

@@ -32,8 +32,8 @@ pub use error::{Error, Fence, Result};
 pub use location::Location;
 pub use result::{ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
 pub use source::{
-    Archive, Attributes, Coordinate, Source, SourceArray, SourceError, SynthOptions, Synthetic,
-    write_synthetic,
+    Archive, Attributes, Coordinate, Copied, Source, SourceArray, SourceError, SynthOptions,
+    Synthetic, write_synthetic,
 };
 pub use trails::Trails;
 pub use version::Version;

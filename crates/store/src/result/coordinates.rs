@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_grid::Refusal;
+use gridshift_grid::{Refusal, Region};
 use serde_json::{Value, json};
 use zarrs::{
     array::{
@@ -17,8 +17,7 @@ use zarrs::{
 };
 
 use crate::{
-    Attributes, Coordinate, Error, Location, Result, SourceError,
-    source::retype::restore_byte_strings,
+    Archive, Attributes, Coordinate, Copied, Error, Result, source::retype::restore_byte_strings,
 };
 
 /// A coordinate is held in memory whole, so there is a limit to it.
@@ -49,19 +48,18 @@ pub(super) struct Selected<'a> {
 impl<'a> Selected<'a> {
     pub async fn read(
         name: &str,
-        coordinate: &'a Coordinate,
+        archive: &'a Archive,
         selection: &Extent<'_>,
-        source: &Location,
+        copied: &mut Copied,
     ) -> Result<Self> {
-        let ranges = ranges_of(coordinate, selection);
-        let subset = ArraySubset::new_with_ranges(&ranges);
-        if subset.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
+        let coordinate = &archive.coordinates()[name];
+        let region = Region(ranges_of(coordinate, selection));
+        if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
             let problem = "is too large for a coordinate";
             return Err(Refusal::variable(name, problem, "select less of it at a time").into());
         }
-        let values = coordinate.array.async_retrieve_array_subset(&subset).await;
-        let values = values.map_err(|error| SourceError::reading(&source.join(name), error))?;
-        Ok(Self { coordinate, ranges, values, last: None })
+        let values = archive.copy_coordinate(name, &region, copied).await?;
+        Ok(Self { coordinate, ranges: region.0, values, last: None })
     }
 
     /// The part of it within `extent`, which lies within the selection.

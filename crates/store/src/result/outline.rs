@@ -11,24 +11,31 @@ use super::{
     coordinates::{self, Extent, Selected, failed},
     tree::Tree,
 };
-use crate::{Archive, Attributes, Coordinate, Location, Outline, Result};
+use crate::{Archive, Attributes, Coordinate, Copied, Location, Outline, Result};
 
 /// The root's attribute that names the dimensions along which its groups are joined again.
 const SPLIT: &str = "split_into_groups";
 
-/// The metadata and the coordinates of the result of `plan`. Reads the source's coordinates.
-pub async fn outline(archive: &Archive, plan: &Plan, source: &Location) -> Result<Outline> {
+/// The metadata and the coordinates of the result of `plan`, and the premises of those that were
+/// read from the source for it.
+pub async fn outline(
+    archive: &Archive,
+    plan: &Plan,
+    source: &Location,
+) -> Result<(Outline, Copied)> {
     let request = canonical_request(plan);
     let selection = extent(plan.variables().iter().map(|variable| (variable, &variable.selection)));
     let inherited = attributes::of_group(archive.attributes(), &request);
     let auxiliary = auxiliary_coordinates(archive);
-    let (mut tree, mut selected) = (Tree::default(), BTreeMap::new());
+    let (mut tree, mut selected, mut copied) =
+        (Tree::default(), BTreeMap::new(), Copied::default());
     for (name, members) in groups(plan) {
         let group = Group { archive, plan, name, members, auxiliary: &auxiliary };
         let extent = extent(group.members.iter().map(|(variable, part)| (*variable, &part.region)));
-        for (name, coordinate) in group.carried_coordinates() {
+        for name in group.carried_coordinates().into_keys() {
             if !selected.contains_key(name) {
-                selected.insert(name, Selected::read(name, coordinate, &selection, source).await?);
+                selected
+                    .insert(name, Selected::read(name, archive, &selection, &mut copied).await?);
             }
             let selected = selected.get_mut(name).expect("it has just been read");
             tree.add_coordinate(group.name, name, selected.within(&extent).map_err(failed(name))?)?;
@@ -38,11 +45,12 @@ pub async fn outline(archive: &Archive, plan: &Plan, source: &Location) -> Resul
         tree.add_group(name, inherited.clone());
     }
     tree.add_group("", root_attributes(inherited, plan));
-    Ok(Outline {
+    let outline = Outline {
         objects: tree.into_objects(),
         labels: (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index).label).collect(),
         description: format!("{source} {request}"),
-    })
+    };
+    Ok((outline, copied))
 }
 
 type Members<'a> = Vec<(&'a VariablePlan, &'a Part)>;

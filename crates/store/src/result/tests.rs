@@ -41,7 +41,7 @@ impl Written {
         let (archive, plan, source) = planned(request).await;
         let written = Self { store: Arc::default(), plan };
         // Boxed, as a coordinator needs it to be, which holds only if it is `Send`.
-        let objects = outline(&archive, &written.plan, &source).boxed().await.unwrap().objects;
+        let objects = outline(&archive, &written.plan, &source).boxed().await.unwrap().0.objects;
         assert_eq!(objects.last().unwrap().0, "zarr.json");
         for (key, bytes) in objects {
             written.store.set(&StoreKey::new(key).unwrap(), bytes).unwrap();

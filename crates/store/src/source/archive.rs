@@ -6,11 +6,11 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Dataset, Encoding, Refusal, Request, Variable};
+use gridshift_grid::{Dataset, Encoding, Refusal, Region, Request, Variable};
 use object_store::ObjectStore;
 use xxhash_rust::xxh3::Xxh3;
 use zarrs::{
-    array::{Array, ArrayCreateError, ArrayMetadata},
+    array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata, ArraySubset},
     storage::AsyncReadableStorageTraits,
 };
 use zarrs_object_store::AsyncObjectStore;
@@ -18,8 +18,9 @@ use zarrs_object_store::AsyncObjectStore;
 use super::{
     Attributes, SourceArray, SourceError, Synthetic, conventions, labels,
     metadata::{self, Description},
-    objects::Objects,
-    premise::{Premise, Premises},
+    objects::{Objects, with_retries},
+    premise::{Copied, Premise, Premises},
+    stretch::Stretches,
     zarr::{Chunking, numeric_type},
 };
 use crate::{Error, Location, Result};
@@ -28,6 +29,7 @@ const CONCURRENT_COORDINATES: usize = 4;
 
 /// The metadata of a Zarr group, a lone Zarr array or a synthetic source.
 pub struct Archive {
+    objects: Objects,
     dataset: Dataset,
     attributes: Attributes,
     variables: BTreeMap<String, (SourceArray, Attributes)>,
@@ -78,6 +80,7 @@ impl Archive {
             attributes.flat_map(conventions::coordinate_names).map(String::from).collect();
 
         let mut archive = Self {
+            objects,
             dataset: Dataset { variables: BTreeMap::new(), labels: BTreeMap::new() },
             attributes: listing.attributes,
             variables: BTreeMap::new(),
@@ -103,7 +106,7 @@ impl Archive {
         if let Some(fault) = dims.iter().find_map(|(dim, _)| faults.remove(dim)) {
             return Err(fault);
         }
-        archive.read_labels(&objects, request, dims).await?;
+        archive.read_labels(request, dims).await?;
         archive.fingerprint = archive.hash_requested(request);
         Ok(archive)
     }
@@ -149,11 +152,10 @@ impl Archive {
 
     async fn read_labels(
         &mut self,
-        objects: &Objects,
         request: &Request,
         dims: BTreeSet<(String, u64)>,
     ) -> Result<()> {
-        let mut reads = Vec::new();
+        let (objects, mut reads) = (&self.objects, Vec::new());
         for (dim, coordinate) in &mut self.coordinates {
             let mut lengths = dims.iter().filter(|it| it.0 == *dim).map(|it| it.1).peekable();
             if coordinate.dims != [dim.as_str()] || lengths.peek().is_none() {
@@ -187,6 +189,14 @@ impl Archive {
                 hash.update(described.to_string().as_bytes());
             }
         }
+        // A resume compares coordinates as they are stored, which says nothing of their units.
+        let requested = self.requested_dims(request);
+        for (name, Coordinate { dims, attributes, .. }) in &self.coordinates {
+            if dims.is_empty() || requested.iter().any(|(dim, _)| dims.contains(dim)) {
+                let decoding = conventions::DECODING.map(|key| attributes.get(key));
+                hash.update(serde_json::json!([name, decoding]).to_string().as_bytes());
+            }
+        }
         hash.digest128()
     }
 
@@ -209,7 +219,7 @@ impl Archive {
     pub fn array(&self, name: &str) -> SourceArray {
         let mut array = self.variables[name].0.clone();
         let dims = self.dataset.variables[name].dims.iter().enumerate();
-        let premise = |(axis, dim)| Some((axis, self.coordinates.get(dim)?.premise.clone()));
+        let premise = |(axis, dim)| Some((Some(axis), self.coordinates.get(dim)?.premise.clone()));
         array.premises.coordinates = dims.filter_map(premise).collect();
         array
     }
@@ -225,7 +235,29 @@ impl Archive {
         &self.coordinates
     }
 
-    /// A hash of the requested variables' metadata.
+    /// Reads `region` of the coordinate `name` for a result, and adds its premise to `copied`.
+    pub(crate) async fn copy_coordinate(
+        &self,
+        name: &str,
+        region: &Region,
+        copied: &mut Copied,
+    ) -> Result<ArrayBytes<'static>> {
+        let Coordinate { dims, array, premise, .. } = &self.coordinates[name];
+        if premise.labels != Stretches::default() {
+            // It was noted when its labels were read.
+            let subset = ArraySubset::new_with_ranges(&region.0);
+            let values = array.async_retrieve_array_subset(&subset).await;
+            return values.map_err(|it| SourceError::reading(&self.objects.address(name), it));
+        }
+        let (labels, values) =
+            with_retries(|| Stretches::read(array, region, &self.objects, name)).await?;
+        let mut premise = premise.clone();
+        premise.labels = labels;
+        copied.0.push((dims.first().cloned(), premise));
+        Ok(values)
+    }
+
+    /// A hash of the requested variables' metadata, and of how coordinates are decoded.
     pub fn fingerprint(&self) -> u128 {
         self.fingerprint
     }

@@ -1,6 +1,8 @@
 //! Reading a dimension's coordinate as labels.
 
-use gridshift_grid::{ChunkSize, Dtype, Encoding, Labels, RawTimes, Refusal, Request, Times};
+use gridshift_grid::{
+    ChunkSize, Dtype, Encoding, Labels, RawTimes, Refusal, Region, Request, Times,
+};
 use serde_json::Value;
 use zarrs::{
     array::{ArrayBytes, ElementOwned},
@@ -33,7 +35,8 @@ pub(super) async fn read(
     if array.shape()[0].max(chunk) > MOST_LABELS {
         return Err(SourceError::unsupported(address, "it is too long for a coordinate"));
     }
-    let (stretches, bytes) = with_retries(|| Stretches::read(array, objects, folder)).await?;
+    let all = Region(array.subset_all().to_ranges());
+    let (stretches, bytes) = with_retries(|| Stretches::read(array, &all, objects, folder)).await?;
     let labels = if array.data_type().name_v3().as_deref() == Some("string") {
         let texts = String::from_array_bytes(array.data_type(), bytes);
         Some(Labels::Text(texts.map_err(|error| SourceError::corrupt(&address, error))?))

@@ -34,6 +34,7 @@ pub(crate) use self::conventions::masked_value;
 pub use self::{
     archive::{Archive, Coordinate},
     error::SourceError,
+    premise::Copied,
     synthetic::{SynthOptions, Synthetic, write_synthetic},
 };
 use crate::{Location, Result, Version};
@@ -104,6 +105,13 @@ impl SourceArray {
         }
         let objects = objects::Objects::at(&self.location)?;
         Ok(Arc::new(zarr::ZarrSource::new(self, objects, absent)?))
+    }
+
+    /// The same array along `dims`, for a result that also holds the `copied` coordinates.
+    #[must_use]
+    pub fn beside(mut self, copied: &Copied, dims: &[String]) -> Self {
+        self.premises.add(copied, dims);
+        self
     }
 
     /// The same array, for one who reads only `region` and so depends on no other labels.

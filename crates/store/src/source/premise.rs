@@ -17,6 +17,7 @@ use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
+use zarrs::array::{ArrayMetadata, ChunkGrid};
 use zarrs_object_store::AsyncObjectStore;
 
 use super::{
@@ -24,13 +25,14 @@ use super::{
     metadata::{self, Description, Format},
     objects::{Objects, with_retries},
     stretch::{LabelArray, Stretches},
+    zarr::grid_cuts,
 };
 use crate::{Error, Location, Result, Version};
 
 /// Whoever appends to an archive may have left a document or a chunk half written.
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(500);
 
-/// One array as it was planned with: a variable, or the coordinate of one of its dimensions.
+/// One array as it was planned with: a variable, or a coordinate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Premise {
     folder: String,
@@ -47,16 +49,30 @@ pub(super) struct Premise {
 pub(super) struct Premises {
     /// None, unless its metadata was read from the store.
     pub variable: Option<Premise>,
-    /// Each with its axis.
-    pub coordinates: Vec<(usize, Premise)>,
+    /// Each with the variable's axis that is its first, if there is one.
+    pub coordinates: Vec<(Option<usize>, Premise)>,
 }
+
+/// Those of the coordinates that were copied into a result and label no dimension: auxiliary ones,
+/// bounds and grid mappings. Each is with the name of its first dimension.
+#[derive(Default)]
+pub struct Copied(pub(super) Vec<(Option<String>, Premise)>);
 
 impl Premises {
     /// Keeps only the labels along these ranges, of which there is one for each axis.
     pub fn narrow(&mut self, axes: &[Range<u64>]) {
         for (axis, coordinate) in &mut self.coordinates {
-            coordinate.labels.narrow(&axes[*axis]);
+            if let Some(axis) = *axis {
+                coordinate.labels.narrow(&axes[axis]);
+            }
         }
+    }
+
+    /// Adds those of `copied`, for a variable along `dims`.
+    pub fn add(&mut self, copied: &Copied, dims: &[String]) {
+        self.coordinates.extend(copied.0.iter().map(|(first, premise)| {
+            (dims.iter().position(|dim| Some(dim) == first.as_ref()), premise.clone())
+        }));
     }
 
     /// Whether nothing that they were read from has been written to. Reads nothing.
@@ -91,7 +107,7 @@ impl Premise {
             folder: array.folder.clone(),
             format: array.format(),
             documents: array.documents.clone(),
-            meaning: meaning(array),
+            meaning: meaning(array, array.shape()),
             least_shape: array.shape().to_vec(),
             labels: Stretches::default(),
         }
@@ -126,14 +142,22 @@ impl Premise {
 
     fn describes(&self, array: &Description) -> bool {
         let mut lengths = array.shape().iter().zip(&self.least_shape);
-        meaning(array) == self.meaning && lengths.all(|(now, least)| now >= least)
+        lengths.all(|(now, least)| now >= least)
+            && meaning(array, &self.least_shape) == self.meaning
     }
 }
 
-/// A hash of all in the metadata that decides what a chunk's bytes stand for.
-fn meaning(array: &Description) -> u64 {
+/// A hash of all in the metadata that decides what the bytes of a chunk within `shape` stand for.
+fn meaning(array: &Description, shape: &[u64]) -> u64 {
     let mut metadata = json!(array.metadata);
     metadata["shape"].take();
+    // A rectilinear grid lists its chunks, so an append lengthens it.
+    if let ArrayMetadata::V3(v3) = &array.metadata
+        && v3.chunk_grid.name() == "rectilinear"
+        && let Ok(grid) = ChunkGrid::from_metadata(&v3.chunk_grid, &v3.shape)
+    {
+        metadata["chunk_grid"] = json!(grid_cuts(&grid, shape));
+    }
     let attributes = conventions::DECODING.map(|key| array.attributes.get(key));
     xxh3_64(json!([metadata, array.dims, attributes]).to_string().as_bytes())
 }

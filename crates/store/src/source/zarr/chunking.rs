@@ -41,7 +41,7 @@ impl Chunking {
             return Err("it has storage transformers".into());
         }
         let (rank, codecs) = (array.dimensionality(), array.codecs());
-        let outer = grid_cuts(array.chunk_grid())?;
+        let outer = grid_cuts(array.chunk_grid(), array.shape())?;
         let (cuts, decoder, shards) = match sharding(&codecs, rank)? {
             None => (outer, Decoder::new(&codecs, element_bytes, rank)?, None),
             Some(sharding) => {
@@ -117,12 +117,13 @@ fn sharding(
     Ok(Some(sharding))
 }
 
-fn grid_cuts(grid: &ChunkGrid) -> Result<Vec<Cuts>, String> {
+/// The chunks of `grid` that begin within `shape`.
+pub(crate) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<Cuts>, String> {
     let metadata = grid.metadata();
     if metadata.name() == "regular" {
         let regular: RegularChunkGridConfiguration =
             metadata.to_typed_configuration().map_err(|it| it.to_string())?;
-        return Ok(regular_cuts(grid.array_shape(), &regular.chunk_shape));
+        return Ok(regular_cuts(shape, &regular.chunk_shape));
     }
     if metadata.name() != "rectilinear" {
         return Err(format!("it has a {} chunk grid", metadata.name()));
@@ -133,10 +134,10 @@ fn grid_cuts(grid: &ChunkGrid) -> Result<Vec<Cuts>, String> {
             index[axis] = chunk;
             grid.subset(&index).ok().flatten()
         });
-        let on_axis = chunks.take_while(|chunk| chunk.start()[axis] < grid.array_shape()[axis]);
+        let on_axis = chunks.take_while(|chunk| chunk.start()[axis] < shape[axis]);
         Cuts::from_lengths(on_axis.map(|chunk| chunk.shape()[axis]))
     };
-    Ok((0..grid.dimensionality()).map(axis_cuts).collect())
+    Ok((0..grid.dimensionality().min(shape.len())).map(axis_cuts).collect())
 }
 
 fn regular_cuts(shape: &[u64], chunk: &[std::num::NonZeroU64]) -> Vec<Cuts> {
