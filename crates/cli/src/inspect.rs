@@ -45,11 +45,12 @@ impl Plan {
 
 fn costs(plan: &Estimate) -> String {
     let within = |bytes, number, noun| format!("{} in {}", size(bytes), count(number, noun));
+    let roughly = |bytes| format!("{}, as a rough guess", size(bytes));
     let (memory, nodes) = (budget(plan.least_memory_bytes), count(plan.nodes as u64, "node"));
     let mut rows = vec![
         ("read", within(plan.bytes_read, plan.input_chunks, "input chunk")),
-        ("send", size(plan.bytes_sent).to_string()),
-        ("spill", size(plan.bytes_spilled).to_string()),
+        ("send", roughly(plan.bytes_sent)),
+        ("spill", roughly(plan.bytes_spilled)),
         ("write", within(plan.bytes_written, plan.result_files, "file") + ", before compression"),
         ("memory", format!("at least {memory} a node, on {nodes}")),
     ];
