@@ -82,6 +82,29 @@ pub enum Error {
         shard_bytes: u64,
     },
 
+    /// The nodes that the job fitted have gone.
+    #[error(
+        "no node that is left has the memory and scratch that this job needs\n  \
+         Add nodes, and run the same command again."
+    )]
+    NoNodeFits,
+
+    /// The job fits no node, and some have had to do without their disks.
+    #[error(
+        "scratch disks have failed on {failed} of {nodes} nodes ({fault}), \
+         and this job does not fit without them\n  \
+         Repair them or add nodes, and run the same command again. \
+         A node tries its disk again after a minute."
+    )]
+    DisksFailed {
+        /// How many.
+        failed: usize,
+        /// Of how many.
+        nodes: usize,
+        /// What one of them said.
+        fault: String,
+    },
+
     /// Threads, code and connections alone could pass the budget.
     #[error(
         "a node cannot keep within {} of memory\n  Give it --memory {}MiB or more.",
@@ -167,12 +190,14 @@ impl Error {
             | Self::Forbidden { .. }
             | Self::InCluster(_)
             | Self::NoPlanFits { .. }
+            | Self::DisksFailed { .. }
             | Self::TooLittleMemory(_)
             | Self::PlanTooLarge { .. }
             | Self::NoSuchJob(_)
             | Self::Overloaded
             | Self::Refused(_) => true,
             Self::ClusterFile { .. }
+            | Self::NoNodeFits
             | Self::Failed(_)
             | Self::NoCoordinator { .. }
             | Self::Misunderstood

@@ -51,6 +51,8 @@ pub struct Standing {
     pub memory_used_bytes: u64,
     /// Reserved now.
     pub scratch_used_bytes: u64,
+    /// Why its scratch disk is out of use, if it is.
+    pub scratch_fault: Option<String>,
     /// The attempts that it is a member of.
     pub attempts: Vec<Enlistment>,
     /// Nodes whose ports refused it.
@@ -155,14 +157,15 @@ impl Crew {
             attempt,
             leading: post.term.as_ref().map(|(term, _)| term.leadership()),
         });
-        let mut capacity = budgets.capacity;
-        if budgets.scratch_fault().is_some() {
+        let (mut capacity, scratch_fault) = (budgets.capacity, budgets.scratch_fault());
+        if scratch_fault.is_some() {
             capacity.scratch_bytes = 0;
         }
         Standing {
             capacity,
             memory_used_bytes: budgets.memory.used(),
             scratch_used_bytes: budgets.scratch.used(),
+            scratch_fault,
             attempts: attempts.collect(),
             refusing: self.site.take_refusing(),
         }

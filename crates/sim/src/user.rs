@@ -87,7 +87,10 @@ impl User {
                 Err(Error::Refused(why)) if why.contains("another request") && self.wipes() => {
                     self.world.bucket.wipe(&self.dest);
                 }
-                Err(Error::Refused(why)) => self.excuse(workload, &why),
+                Err(Error::Refused(why)) => {
+                    tracing::info!(why, "a job is refused");
+                    self.excuse(workload, &why);
+                }
                 Err(error) => tracing::info!(%error, "a job is not acknowledged"),
             }
             sleep(Duration::from_secs(2)).await;

@@ -228,6 +228,16 @@ fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
 }
 
 #[test]
+fn failed_disks_are_blamed_for_a_job_that_fails_and_for_one_that_is_refused() {
+    let failed = fault(Whom::All, Harm::FailDisk, (Phase::Reading, 0), 100);
+    let one_tile = Workload { tile: (24, 36), ..long() };
+    check(&Scenario { nodes: 1, ..scenario(one_tile, &[failed]) }, |report| {
+        let blamed = report.times_s("scratch disks have failed on 1 of 1 nodes");
+        blamed.len() > 1 && !report.log.contains("--memory")
+    });
+}
+
+#[test]
 fn a_job_fails_in_bounded_time_when_dest_is_gone() {
     let gone = scenario(p90(), &[fault(Whom::All, Harm::DestGone, LATE_READ, 300)]);
     check(&gone, |report| wait_s(report, "hears Failed") < 180.0);

@@ -62,9 +62,9 @@ impl Offer {
         self.load_ahead < FULL_LOAD
     }
 
-    /// A job that is already running leaves a third of the room for one that may yet come.
-    pub fn has_room(&self, booking: Booking, job_is_running: bool) -> bool {
-        let part = |bytes: u64| if job_is_running { bytes / 3 * 2 } else { bytes };
+    /// One that `leaves_room` keeps out of the last third, for a short job that may yet come.
+    pub fn has_room(&self, booking: Booking, leaves_room: bool) -> bool {
+        let part = |bytes: u64| if leaves_room { bytes / 3 * 2 } else { bytes };
         let mut all = self.booked;
         all += booking;
         let (memory_bytes, scratch_bytes) =
@@ -95,7 +95,7 @@ pub(super) fn choose_gang(
     sizing: &Sizing,
     appetite: u32,
     mut offers: Vec<Offer>,
-    job_is_running: bool,
+    leaves_room: bool,
 ) -> Result<Vec<NodeId>, Held> {
     offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
     let width = offers.len().min(appetite as usize);
@@ -105,8 +105,7 @@ pub(super) fn choose_gang(
     if offers.len() < enough || seats(&offers) < enough_seats {
         return Err(Held::Turn);
     }
-    offers
-        .retain(|offer| offer.has_room(Booking::of(sizing, width, offer.capacity), job_is_running));
+    offers.retain(|offer| offer.has_room(Booking::of(sizing, width, offer.capacity), leaves_room));
     if offers.len() < enough {
         return Err(Held::Room);
     }

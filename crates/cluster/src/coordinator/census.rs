@@ -15,7 +15,7 @@ use super::{
     machines::Machines,
     pace::Pulse,
 };
-use crate::{JobId, NodeStatus, protocol::Nameplate};
+use crate::{Error, JobId, NodeStatus, protocol::Nameplate};
 
 const FAULTS_KEPT: usize = 50;
 
@@ -291,6 +291,13 @@ impl Census {
             offer.seat = machines[offer.machine].seat();
         }
         offers
+    }
+
+    /// Why a job fits no node, if disks have failed.
+    pub fn failed_disks(&self) -> Option<Error> {
+        let mut faults = self.nodes.values().filter_map(|it| it.standing.scratch_fault.as_ref());
+        let fault = faults.next()?.clone();
+        Some(Error::DisksFailed { failed: 1 + faults.count(), nodes: self.nodes.len(), fault })
     }
 
     pub fn note_fault(&mut self, fault: String) {

@@ -17,7 +17,7 @@ use super::{
     scheduler::Scheduler,
     shelf::Keepsake,
 };
-use crate::{JobId, JobState};
+use crate::{Error, JobId, JobState};
 
 /// A job that no live node is large enough for fails after this many silences.
 const UNFIT_FOR: u32 = 10;
@@ -27,6 +27,9 @@ const UNFIT_FOR: u32 = 10;
 const HELD_JOBS_PASSED: usize = 8;
 
 const COPIES_PER_NODE: usize = 4;
+
+/// Only a job with no more than this many left, and none running, may take the last of the room.
+const SHORT_SUB_SHUFFLES: u64 = 4;
 
 /// What the jobs further up the line have left.
 struct Round {
@@ -188,7 +191,8 @@ impl Scheduler {
     ) -> Result<(Vec<NodeId>, Sizing), Held> {
         let sizing = fitting.sizing.clone().ok_or(Held::Unfit)?;
         let is_running = self.census.of_job(id).any(|running| !running.is_copy());
-        Ok((choose_gang(&sizing, fitting.appetite, offers, is_running)?, sizing))
+        let leaves_room = is_running || self.jobs[&id].uncommitted() > SHORT_SUB_SHUFFLES;
+        Ok((choose_gang(&sizing, fitting.appetite, offers, leaves_room)?, sizing))
     }
 
     fn attempt(&mut self, id: JobId, task: Task, sizing: Sizing, reuse: Reuse) -> Attempt {
@@ -213,9 +217,8 @@ impl Scheduler {
         if held != Held::Unfit {
             self.unfit_since.remove(&id);
         } else if now - *self.unfit_since.entry(id).or_insert(now) > UNFIT_FOR * self.silence {
-            let why = "no node that is left has the memory and working scratch that this job needs\n  \
-                       Add nodes or repair their scratch disks, and run the same command again.";
-            self.end(id, JobState::Failed, Some(why.to_owned()));
+            let why = self.census.failed_disks().unwrap_or(Error::NoNodeFits);
+            self.end(id, JobState::Failed, Some(why.to_string()));
         }
     }
 }

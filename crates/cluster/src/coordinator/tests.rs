@@ -53,6 +53,7 @@ impl Cluster {
             capacity: self.node,
             memory_used_bytes: 0,
             scratch_used_bytes: 0,
+            scratch_fault: None,
             attempts,
             refusing: BTreeSet::new(),
         };
@@ -153,14 +154,17 @@ async fn a_short_job_goes_before_a_long_one_unless_the_first_come_is_first_serve
 }
 
 #[tokio::test]
-async fn a_long_job_leaves_room_for_a_short_one_to_begin_at_once() {
+async fn long_jobs_leave_room_for_a_short_one_to_begin_at_once() {
     // A year takes about two fifths of the scratch, and memory cannot stand in.
     let node = Capacity { memory_bytes: 256 << 20, scratch_bytes: 1300 << 20, threads: 1 };
     let mut cluster = Cluster::of(Queueing::Fair, NODES, 1, node);
     cluster.submit(1, "ada", 1, "1980..2024").await;
     assert_eq!(cluster.scheduler.jobs[&JobId(1)].held, Some(Held::Room));
-    cluster.submit(2, "bo", 2, "2019..2020").await;
-    assert_eq!(cluster.first().unwrap().job(), JobId(2));
+    cluster.submit(2, "bo", 2, "1990..2024").await;
+    cluster.submit(3, "cy", 3, "2019..2020").await;
+    assert_eq!(cluster.first().unwrap().job(), JobId(3));
+    cluster.drain();
+    assert_eq!((cluster.ended[0], cluster.shuffles), (3, 45 + 35 + 2));
 }
 
 #[tokio::test]

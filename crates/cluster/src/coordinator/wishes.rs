@@ -315,13 +315,14 @@ impl Coordinator {
 
     /// Refuses a job that not even the largest nodes can take part in.
     async fn check_budgets(&self, blueprint: &Arc<Blueprint>) -> Result<(), Error> {
-        let nodes = loop {
+        let (nodes, failed_disks) = loop {
             let seen = self.view(|scheduler| {
                 let nodes = scheduler.census.nodes.values();
-                nodes.map(|node| node.standing.capacity).collect::<Vec<_>>()
+                let nodes: Vec<_> = nodes.map(|node| node.standing.capacity).collect();
+                (nodes, scheduler.census.failed_disks())
             });
-            match seen.filter(|nodes| !nodes.is_empty()) {
-                Some(nodes) => break nodes,
+            match seen.filter(|(nodes, _)| !nodes.is_empty()) {
+                Some(seen) => break seen,
                 None => sleep(self.silence / 256).await,
             }
         };
@@ -330,6 +331,11 @@ impl Coordinator {
             let fits = |node| blueprint.estimate(nodes.len(), node).map(drop);
             largest(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
         };
-        self.scope.blocking(check).await
+        self.scope.blocking(check).await.map_err(|error| match error {
+            Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => {
+                failed_disks.unwrap_or(error)
+            }
+            error => error,
+        })
     }
 }
