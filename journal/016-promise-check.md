@@ -240,3 +240,23 @@ a paused and a killed coordinator, partitions both ways and one way, five machin
 every node killed, and the store cut off for 20 s. All 31 checks held over 708 jobs, and 19 long ones had the bytes of one node.
 Takeovers left clients without an answer for 1.4 to 8.8 s, and once for 23.4 s, which is about the store's outage. Two small
 changes to when owners sample and merge came later (b7145cd, 0d5de5a).
+
+## A run that never ended
+
+From a fresh clone the S3 test ran into its limit of 600 s, with one Python process busy. We guessed that it was reading
+the results back, and were wrong. Its record shows the last fault at 71 s, all users but one gone by 115 s, and that one
+trying 174 more times to cancel a job that another was waiting for. Undisturbed, the job took 0.7 s. Submitting the two took
+as long, since `run --detach` returned after 0.3 s. The engine answered every call; it had merely become too quick to catch.
+On an idle cluster, the stories that append to a source or change its unit missed their job every time, too.
+
+| Tried | With no round of faults to begin with |
+|---|---|
+| The other users stay until every story has been played | Ended after 55 s on files. Two runs on S3 were stopped after 6 min: the users mostly waited for their reader. |
+| Also, readers in six processes, and faults are dealt until every story has been played | Ended after 103 s on files, and 120 and 149 s on S3. |
+
+A pause or a cut holds a job for seconds, however fast the machine is. The rounds that were asked for are dealt as before, and any
+further faults follow them. A story that is not a user's first now gives up stopping a job after ten tries, as that of sharing did.
+
+Reading was a cost of its own: botocore took about half of the driver's interpreter, a quarter of that to ask for sizes that
+nobody needed. With forty users on S3 (seed 11; one run each, at a load average of 50 to 80), a look at a committed result took 2.9 s
+and now takes 0.9 s. The run took 331 s for 234 results, and now 249 s for 326.

@@ -68,7 +68,7 @@ class Archivist(Client):
             return MISSED
         self._do(append, dest.work)
         in_time = self._ask(dest, "status", job).get("state") not in ENDS
-        self._record("appended", dest=dest.reader.name, in_time=in_time)
+        self._record("appended", dest=dest.name, in_time=in_time)
         self._ask(dest, "wait", job)
         return None if in_time else MISSED
 
@@ -76,7 +76,7 @@ class Archivist(Client):
         dest, job = self._start()
         if not job:
             return MISSED
-        self._record("redefined", dest=dest.reader.name, change=change.__name__)
+        self._record("redefined", dest=dest.name, change=change.__name__)
         self._do(change, dest.work)
         self._do(revise, self._revised(dest))
         return None if self._ask(dest, "wait", job).get("state") == "failed" else MISSED

@@ -12,22 +12,33 @@ from dataclasses import dataclass, replace
 from promises.command import DEADLINE_S, ENDS, PATIENCE, command, has_reached
 from promises.office import Office
 from promises.reader import Reader
+from promises.readers import Readers
 from promises.record import Recorder
 from promises.workload import Work, Workload, revise, write_archive
 
-TRIES_TO_SHARE = 10
+TRIES = 10
 MISSED = "missed"
 
 
 @dataclass
 class Dest:
+    name: str
+    url: str
     work: Work
     reader: Reader
     options: tuple[str, ...]
 
 
 class Client:
-    def __init__(self, name: str, seed: int, office: Office, workload: Workload, record: Recorder):
+    def __init__(
+        self,
+        name: str,
+        seed: int,
+        office: Office,
+        workload: Workload,
+        readers: Readers,
+        record: Recorder,
+    ):
         self.dests: list[Dest] = []
         self.random = random.Random(f"{seed} {name}")
         self.colleague = self
@@ -37,6 +48,7 @@ class Client:
         self._workload = workload
         self._works = itertools.cycle(self.random.sample(workload.usual, len(workload.usual)))
         self._numbers = itertools.count()
+        self._readers = readers
         self._record = record
 
     def runs(self):
@@ -56,18 +68,20 @@ class Client:
         self._run(self._new_dest(), "--reduce=quantile:1.5")
 
     def cancels(self):
-        self._stop_midway(self._cancel)
+        return None if self._stop_midway(self._cancel) else MISSED
 
     def cancels_and_resumes(self):
-        self._run(self._stop_midway(self._cancel))
+        return self._resume(self._stop_midway(self._cancel))
 
     def interrupts_and_resumes(self):
-        self._run(self._stop_midway(lambda dest, at: self._run(dest, interrupt_at=at)))
+        return self._resume(self._stop_midway(lambda dest, at: self._run(dest, interrupt_at=at)))
 
     def cancels_wipes_and_asks_for_another(self):
-        old = self._stop_midway(self._cancel)
+        if not (old := self._stop_midway(self._cancel)):
+            return MISSED
         old.reader.wipe()
-        self._run(self._new_dest(url=old.reader.url))
+        self._run(self._new_dest(url=old.url))
+        return None
 
     def asks_for_popular_years(self):
         popular = self._workload.popular
@@ -78,14 +92,14 @@ class Client:
         archive = f"{self._office.folder}/{self._name}/archive-{next(self._numbers)}.zarr"
         draft, revised = (replace(work, archive=archive) for work in self._workload.editions)
         write_archive(draft)
-        drafts = (self._run(self._new_dest(draft)) for _ in range(TRIES_TO_SHARE))
+        drafts = (self._run(self._new_dest(draft)) for _ in range(TRIES))
         was_copied = any(report.get("input_chunks") == 0 for report in drafts)
         revise(revised)
         self._run(self._new_dest(revised))
         return None if was_copied else MISSED
 
     def shares_a_job_that_is_cancelled(self):
-        for _ in range(TRIES_TO_SHARE):
+        for _ in range(TRIES):
             # The same values under another name, so that the cache does not have them yet.
             work = replace(self._workload.slow, source_ends=self.random.randrange(2025, 2200))
             theirs, mine = self.colleague._new_dest(work), self._new_dest(work)
@@ -96,7 +110,7 @@ class Client:
             cancelled = self.colleague._ask(theirs, "cancel", maker["id"]).get("state")
             self._ask(mine, "wait", follower["id"])
             if is_following(follower) and cancelled == "cancelled":
-                self._record("deserted", dest=mine.reader.name)
+                self._record("deserted", dest=mine.name)
                 return None
         return MISSED
 
@@ -108,9 +122,9 @@ class Client:
         cancel = self._trespass("cancel", stranger, "cancel", office.cluster, job, PATIENCE)
         for seen in (*office.strangers_status(job), *office.strangers_status()):
             self._record("peek", secrets=[office.folder, dest.work.source], **seen)
-        self._trespass("write", stranger, *self._request(dest.work, dest.reader.url))
+        self._trespass("write", stranger, *self._request(dest.work, dest.url))
         self._ask(dest, "wait", job)
-        loot = self._request(replace(dest.work, archive=dest.reader.url), self._url("stranger"))
+        loot = self._request(replace(dest.work, archive=dest.url), self._url("stranger"))
         self._trespass("read", stranger, *loot)
         revoked = office.revoked_token
         self._trespass("revoked", revoked, *self._request(dest.work, self._url("leaver")))
@@ -131,17 +145,24 @@ class Client:
         options = () if work or self.random.random() < 0.25 else ("--no-reuse",)
         name = f"{self._name}-{next(self._numbers)}"
         url = url or f"{self._office.folder}/{self._name}/{name}.zarr"
-        dest = Dest(work or next(self._works), Reader(url, name, self._record), options)
+        dest = Dest(name, url, work or next(self._works), self._readers.new(url, name), options)
         self._record(kind, dest=name, url=url, work=dest.work.name, user=self._name)
         self.dests.append(dest)
         return dest
 
-    def _stop_midway(self, stop) -> Dest:
+    def _stop_midway(self, stop) -> Dest | None:
         """Tries new jobs until one is stopped before it could commit."""
-        while True:
+        for _ in range(TRIES):
             dest = self._new_dest()
             if stop(dest, self.random.uniform(0.05, 0.7)).get("state") != "committed":
                 return dest
+        return None
+
+    def _resume(self, stopped: Dest | None):
+        if not stopped:
+            return MISSED
+        self._run(stopped)
+        return None
 
     def _cancel(self, dest: Dest, fraction: float) -> dict:
         report = self._run(dest, "--detach")
@@ -164,7 +185,7 @@ class Client:
         return "run", work.source, url, *work.request, "--cluster", self._office.cluster, PATIENCE
 
     def _run(self, dest: Dest, *options, interrupt_at=None) -> dict:
-        words = (*self._request(dest.work, dest.reader.url), *dest.options, *options)
+        words = (*self._request(dest.work, dest.url), *dest.options, *options)
         return self._call(dest, *words, interrupt_at=interrupt_at)
 
     def _ask(self, dest: Dest, verb: str, job: str) -> dict:
@@ -177,14 +198,13 @@ class Client:
 
     def _call(self, dest: Dest, verb: str, *words, interrupt_at=None) -> dict:
         """Records a command, and what DEST holds as soon as it has said that the job is over."""
-        name = dest.reader.name
         outcome = command(verb, *words, token=self._token, interrupt_at=interrupt_at)
-        self._record("call", dest=name, verb=verb, **outcome)
+        self._record("call", dest=dest.name, verb=verb, **outcome)
         state = outcome["report"].get("state")
         if state in (*ENDS, "refused"):
             dest.reader.look(state)
         if state == "committed":
-            self._record("verify", dest=name, **command("verify", dest.reader.url))
+            self._record("verify", dest=dest.name, **command("verify", dest.url))
         return outcome["report"]
 
 

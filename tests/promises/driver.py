@@ -7,18 +7,18 @@ Beside them a few archivists change the sources of running jobs.
 
 import argparse
 import itertools
-import multiprocessing
 import signal
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from promises.archivist import ARCHIVISTS_STORIES, Archivist
 from promises.client import MISSED, STORIES, Client
 from promises.command import ENDS, command
 from promises.office import Office, harm_the_cache
-from promises.reader import Reader
+from promises.readers import PROCESSES, Readers
 from promises.record import Recorder
 from promises.workload import Workload, record_reference
 
@@ -26,19 +26,47 @@ from promises.workload import Workload, record_reference
 SETTLE_S = 10
 FEW, CROWD = 4, 40
 BURST_EVERY_S = 15
-LAST_LOOKERS = 6
 
 
-def play(client: Client, first_stories, stories, crowd: bool, stop: threading.Event, cache_harmed):
-    for story in first_stories:
-        while story(client) == MISSED:
-            pass
+@dataclass
+class Part:
+    client: Client
+    first_stories: tuple
+    later_stories: tuple
+    played_first: threading.Event = field(default_factory=threading.Event)
+
+
+@dataclass
+class Cues:
+    """Some stories must catch a job before it ends, and an undisturbed cluster is too quick.
+
+    So the other users, and whoever deals the faults, go on until all stories have been `played`.
+    """
+
+    played: threading.Event = field(default_factory=threading.Event)
+    stop: threading.Event = field(default_factory=threading.Event)
+
+
+def play(part: Part, crowd: bool, cues: Cues):
+    client = part.client
+    try:
+        for story in part.first_stories:
+            while story(client) == MISSED:
+                print(f"No job was caught, so once more: {story}", flush=True)
+    finally:
+        part.played_first.set()
     while True:
         # Three in four wait for the next burst, and the others keep the nodes busy until then.
         rests = crowd and client.random.random() < 0.75
-        if stop.wait(-time.time() % BURST_EVERY_S if rests else 0) and cache_harmed.is_set():
+        if cues.stop.wait(-time.time() % BURST_EVERY_S if rests else 0) and cues.played.is_set():
             return
-        client.random.choice(stories)(client)
+        client.random.choice(part.later_stories)(client)
+
+
+def announce(played: threading.Event, duties: list[threading.Event]):
+    for duty in duties:
+        duty.wait()
+    played.set()
 
 
 def poll_results(clients: list[Client], done: threading.Event):
@@ -64,52 +92,57 @@ def poll_status(cluster: str, record: Recorder, done: threading.Event):
         )
 
 
-def look_afresh(readers: list[tuple[str, str]], folder: Path):
-    record = Recorder(folder, "reader")
-    for url, name in readers:
-        Reader(url, name, record).look("last")
+def look_a_last_time(clients: list[Client], readers: Readers):
+    """With new readers, which remember nothing. Of a wiped DEST only the later use is left."""
+    left = {dest.url: dest.name for client in clients for dest in client.dests}
+    with ThreadPoolExecutor(2 * PROCESSES) as pool:
+        list(pool.map(lambda url: readers.new(url, left[url]).look("last"), left))
 
 
-def look_a_last_time(clients: list[Client], record: Recorder):
-    """With new readers, which remember nothing, in several processes, since Zarr is slow."""
-    readers = [dest.reader for client in clients for dest in client.dests]
-    left = [(reader.url, reader.name) for reader in readers if not reader.wiped]
-    shares = [left[n::LAST_LOOKERS] for n in range(LAST_LOOKERS)]
-    with ProcessPoolExecutor(LAST_LOOKERS, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(look_afresh, shares, itertools.repeat(record.folder)))
-
-
-def drive(cluster: str, folder: str, record: Recorder, stop, seed: int, crowd: bool, scale=1):
-    workload = Workload(f"{folder}/data", scale, crowd)
-    with ThreadPoolExecutor(3) as pool:
-        list(pool.map(record_reference, workload, itertools.repeat(record)))
-    office, count = Office(cluster, folder), CROWD if crowd else FEW
-    clients = [Client(f"user{n}", seed, office, workload, record) for n in range(count)]
-    for n, client in enumerate(clients):
-        client.colleague = clients[n - 1]
+def cast(seed: int, crowd: bool, *world) -> list[Part]:
+    count = CROWD if crowd else FEW
+    users = [Client(f"user{n}", seed, *world) for n in range(count)]
+    for n, user in enumerate(users):
+        user.colleague = users[n - 1]
     stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
-    parts = [(client, STORIES[n::count], stories, crowd) for n, client in enumerate(clients)]
-    archivists = len(ARCHIVISTS_STORIES) if crowd else 2
-    for n in range(archivists):
-        clients.append(Archivist(f"archivist{n}", seed, office, workload, record))
-        parts.append((clients[-1], ARCHIVISTS_STORIES[n::archivists], ARCHIVISTS_STORIES, crowd))
+    parts = [Part(user, STORIES[n::count], stories) for n, user in enumerate(users)]
+    count = len(ARCHIVISTS_STORIES) if crowd else 2
+    for n in range(count):
+        archivist = Archivist(f"archivist{n}", seed, *world)
+        parts.append(Part(archivist, ARCHIVISTS_STORIES[n::count], ARCHIVISTS_STORIES))
+    return parts
+
+
+def perform(parts: list[Part], cluster: str, record: Recorder, cues: Cues, seed: int, crowd: bool):
     done, cache_harmed = threading.Event(), threading.Event()
-    with ThreadPoolExecutor(len(clients) + 3) as pool:
+    duties = [cache_harmed, *(part.played_first for part in parts)]
+    with ThreadPoolExecutor(len(parts) + 4) as pool:
         watchers = [
-            pool.submit(poll_results, clients, done),
+            pool.submit(announce, cues.played, duties),
+            pool.submit(poll_results, [part.client for part in parts], done),
             pool.submit(poll_status, cluster, record, done),
             pool.submit(harm_the_cache, cluster, record, seed, done, cache_harmed),
         ]
         watchers[-1].add_done_callback(lambda _: cache_harmed.set())
         try:
-            list(pool.map(lambda part: play(*part, stop, cache_harmed), parts))
+            list(pool.map(lambda part: play(part, crowd, cues), parts))
             time.sleep(SETTLE_S)
         finally:
-            stop.set()
+            cues.stop.set()
             done.set()
     for watcher in watchers:
         watcher.result()
-    look_a_last_time(clients, record)
+
+
+def drive(cluster: str, folder: str, record: Recorder, cues: Cues, seed: int, crowd: bool, scale=1):
+    workload = Workload(f"{folder}/data", scale, crowd)
+    with ThreadPoolExecutor(3) as pool:
+        references = pool.map(record_reference, workload, itertools.repeat(record))
+        with Readers(record) as readers:
+            list(references)
+            parts = cast(seed, crowd, Office(cluster, folder), workload, readers, record)
+            perform(parts, cluster, record, cues, seed, crowd)
+            look_a_last_time([part.client for part in parts], readers)
     record("finished", seed=seed)
 
 
@@ -122,7 +155,7 @@ if __name__ == "__main__":
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     parser.add_argument("--scale", type=int, default=1, help="how many times wider the grids are")
     given = parser.parse_args()
-    terminated = threading.Event()
-    signal.signal(signal.SIGTERM, lambda *_: terminated.set())
+    cued = Cues()
+    signal.signal(signal.SIGTERM, lambda *_: cued.stop.set())
     recorder = Recorder(given.record, "driver")
-    drive(given.cluster, given.folder, recorder, terminated, given.seed, given.crowd, given.scale)
+    drive(given.cluster, given.folder, recorder, cued, given.seed, given.crowd, given.scale)

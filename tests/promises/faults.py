@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -166,17 +167,22 @@ def choose(lab: Lab, whom: str, status: dict, dice: random.Random) -> list[Host]
     return hosts[: {"all": len(hosts), "a third": len(hosts) // 3}.get(whom, 1)]
 
 
-def inflict(lab: Lab, record: Recorder, seed: int, rounds: int):
-    """Deals the whole deck in each round, every fault as soon as a job is seen under way."""
+def inflict(lab: Lab, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]):
+    """Deals the whole deck in each round, and then more faults until it is enough.
+
+    Every fault comes as soon as a job is seen under way.
+    """
     dice = random.Random(seed)
-    for _ in range(rounds):
-        for fault, targets in dice.sample(DECK, len(DECK)):
-            whom, lasts_s = dice.choice(targets), dice.uniform(*LASTS_S)
-            status = wait_until(lambda: busy_status(lab.cluster), "a job to be under way", 300)
-            victims = choose(lab, whom, status, dice)
-            for _ in fault(lab, victims):
-                addresses = [host.machine.address for host in victims]
-                record("fault", fault=fault.__name__, whom=whom, victims=addresses, lasts_s=lasts_s)
-                time.sleep(lasts_s)
-            if ended := [host for host in lab.hosts if host.node.poll() is not None]:
-                raise RuntimeError(f"a node ended by itself: {ended}")
+    decks = (dice.sample(DECK, len(DECK)) for _ in itertools.count())
+    for dealt, (fault, targets) in enumerate(itertools.chain.from_iterable(decks)):
+        if dealt >= rounds * len(DECK) and is_enough():
+            return
+        whom, lasts_s = dice.choice(targets), dice.uniform(*LASTS_S)
+        status = wait_until(lambda: busy_status(lab.cluster), "a job to be under way", 300)
+        victims = choose(lab, whom, status, dice)
+        for _ in fault(lab, victims):
+            addresses = [host.machine.address for host in victims]
+            record("fault", fault=fault.__name__, whom=whom, victims=addresses, lasts_s=lasts_s)
+            time.sleep(lasts_s)
+        if ended := [host for host in lab.hosts if host.node.poll() is not None]:
+            raise RuntimeError(f"a node ended by itself: {ended}")

@@ -7,7 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from promises.driver import drive
+from promises.driver import Cues, drive
 from promises.faults import Lab, inflict
 from promises.record import Recorder
 from promises.sampler import sample
@@ -19,7 +19,7 @@ NODES = 6
 
 def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
     record = Recorder(home / "record", "local")
-    faults_over, clients_over = threading.Event(), threading.Event()
+    cues, clients_over = Cues(), threading.Event()
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(Network())
         network.hub.enter()
@@ -34,12 +34,12 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
         pool = stack.enter_context(ThreadPoolExecutor())
         sampler = pool.submit(sample, lab.cluster, record, clients_over)
         results = f"{store}/results"
-        driver = pool.submit(drive, lab.cluster, results, record, faults_over, seed, crowd)
+        driver = pool.submit(drive, lab.cluster, results, record, cues, seed, crowd)
         driver.add_done_callback(lambda _: clients_over.set())
         try:
-            inflict(lab, record, seed, rounds)
+            inflict(lab, record, seed, rounds, lambda: cues.played.is_set() or driver.done())
         finally:
-            faults_over.set()
+            cues.stop.set()
             driver.result()
         sampler.result()
 

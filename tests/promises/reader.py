@@ -27,9 +27,9 @@ class Reader:
     """Looks at one DEST, which holds the result of one request until it is wiped."""
 
     def __init__(self, url: str, name: str, record: Recorder):
-        self.url = url
-        self.name = name
-        self.wiped = False
+        self._url = url
+        self._name = name
+        self._wiped = False
         self._record = record
         self._store, self._root = fsspec.url_to_fs(url, use_listings_cache=False)
         self._read = {}
@@ -40,18 +40,18 @@ class Reader:
     def look(self, occasion="poll") -> dict | None:
         """Records what is there, unless a poll finds nothing new."""
         with self._lock:
-            if self.wiped:
+            if self._wiped:
                 return None
             began = time.time()
             seen = self._see()
             if occasion != "poll" or seen != self._seen:
-                self._record("look", dest=self.name, occasion=occasion, began=began, **seen)
+                self._record("look", dest=self._name, occasion=occasion, began=began, **seen)
             self._seen = seen
             return seen
 
     def wipe(self):
         with self._lock:
-            self.wiped = True
+            self._wiped = True
             while keys := self._list():
                 self._store.rm([f"{self._root}/{key}" for key in keys])
 
@@ -108,7 +108,7 @@ class Reader:
 
     def _open(self, array: str) -> zarr.Array:
         if array not in self._arrays:
-            self._arrays[array] = zarr.open_array(f"{self.url}/{array}", mode="r", zarr_format=3)
+            self._arrays[array] = zarr.open_array(f"{self._url}/{array}", mode="r", zarr_format=3)
         return self._arrays[array]
 
     def _values(self, key: str) -> str:
