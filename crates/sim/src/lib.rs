@@ -35,7 +35,7 @@ mod world;
 
 pub use auditor::{Promise, Violation};
 pub use faults::{Fault, Harm, Phase, When, Whom};
-pub use run::{Report, Sweep, run, sweep};
+pub use run::{Report, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::Scenario;
 pub use source::{Pattern, Quirk};
 pub use user::{Errand, Interruption};

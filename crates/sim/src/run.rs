@@ -71,15 +71,20 @@ struct Remains {
 
 /// Runs `scenario`, and checks every promise.
 pub fn run(scenario: &Scenario) -> Report {
+    run_watching_the_end(scenario, |end| end())
+}
+
+/// The same. `watch` must call what it is given, which ends the nodes and frees all that they hold.
+pub fn run_watching_the_end(scenario: &Scenario, watch: impl FnOnce(&dyn Fn())) -> Report {
     let data: Vec<_> = scenario.workloads.iter().cloned().map(Data::new).collect();
-    let remains = live(scenario, data.clone());
+    let remains = live(scenario, data.clone(), watch);
     let checked =
         || check_log(scenario, &remains.report).and_then(|()| compare(scenario, &data, &remains));
     let violation = remains.report.violation.clone().or_else(|| checked().err());
     Report { violation, ..remains.report }
 }
 
-fn live(scenario: &Scenario, data: Vec<Arc<Data>>) -> Remains {
+fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())) -> Remains {
     log::begin();
     let mut clock = tokio::runtime::Builder::new_current_thread();
     let clock = clock.enable_time().start_paused(true).build().expect("a runtime without I/O");
@@ -94,10 +99,11 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>) -> Remains {
 
     let (log, trace) = log::end();
     let processes = std::mem::take(&mut *world.processes.lock());
-    for process in processes {
-        process.kill();
-    }
-    world.executor.clear();
+    processes.iter().filter(|process| !process.is_node()).for_each(|client| client.kill());
+    watch(&|| {
+        processes.iter().filter(|process| process.is_node()).for_each(|node| node.kill());
+        world.executor.clear();
+    });
     let report = Report {
         violation: world.end(),
         log,
@@ -216,7 +222,7 @@ fn refer(
         faults: Vec::new(),
         ..scenario.clone()
     };
-    let Remains { report, manifests, mut successes } = live(&alone, data.clone());
+    let Remains { report, manifests, mut successes } = live(&alone, data.clone(), |end| end());
     report.violation.map_or(Ok(()), Err)?;
     let (_, objects) = successes.pop().expect("a run ends only once its errands have succeeded");
     let reference = Reference { objects, manifests: manifests.into_iter().map(|m| m.1).collect() };

@@ -1,0 +1,41 @@
+//! Nodes, and the coordinator among them, keep nothing for each job that they have seen.
+
+use std::time::Duration;
+
+use allocation_counter::measure;
+use gridshift_grid::Op;
+use gridshift_sim::{Errand, Scenario, Workload, run_watching_the_end};
+
+/// After so many jobs of as many users: the bytes that are freed when the nodes end, and those
+/// that never are.
+fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
+    let tiny = Workload { hours: 2, grid: (2, 4), tile: (2, 2), ..Workload::of(Some(Op::Median)) };
+    let errand =
+        |job| Errand { start: job * Duration::from_millis(150), workload: 0, interruption: None };
+    let scenario = Scenario {
+        nodes: 2,
+        work_ms: 1,
+        store_ms: 1,
+        errands: (0..jobs).map(errand).collect(),
+        ..Scenario::calm(0, tiny).with_spare_memory(48 << 20)
+    };
+    let mut held_bytes = 0;
+    let whole = measure(|| {
+        let report =
+            run_watching_the_end(&scenario, |end| held_bytes = -measure(end).bytes_current);
+        assert_eq!(report.violation, None);
+    });
+    (held_bytes, whole.bytes_current)
+}
+
+#[test]
+fn two_thousand_jobs_leave_no_more_behind_than_five_hundred() {
+    // By then the lists of the latest jobs and users are full, and every static has its value.
+    let (early_bytes, _) = held_and_leaked_bytes(500);
+    let (held_bytes, leaked_bytes) = held_and_leaked_bytes(2000);
+    let allowed_bytes = early_bytes + 8 * 1500;
+    assert!(
+        early_bytes > 0 && held_bytes + leaked_bytes < allowed_bytes,
+        "{early_bytes} bytes, then {held_bytes} and {leaked_bytes} leaked"
+    );
+}
