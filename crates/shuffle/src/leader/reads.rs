@@ -52,6 +52,7 @@ impl Leader {
         let Phase::Auditing { in_flight } = &self.phase else { return };
         let lacking = lacks.iter().flat_map(|lack| lack.batches.iter());
         let queue: BTreeSet<u32> = lacking.filter(|batch| !in_flight.contains(batch)).collect();
+        tracing::debug!(edition, batches = queue.len(), "an audit has ended");
         if !queue.is_empty() {
             self.actions.push(Action::Ring);
         } else if lacks.is_empty() && held.len() + self.receipts.len() >= self.weights.len() {

@@ -235,7 +235,10 @@ impl Roster {
         let is_late = |seat: &Seat| seat.reading.values().any(|&given| now - given > patience);
         let prompt = self.seats.iter().filter(|seat| seat.may_read() && !is_late(seat)).count();
         if 2 * prompt >= self.fit().count() {
-            self.seats.iter_mut().for_each(|seat| seat.overdue |= is_late(seat));
+            for seat in self.seats.iter_mut().filter(|seat| !seat.overdue && is_late(seat)) {
+                tracing::debug!(node = %seat.peer.id, ?usual, "a member's reads are late");
+                seat.overdue = true;
+            }
         }
     }
 

@@ -9,7 +9,8 @@
 //! sieved, is not worth a message. So its parcels stay at the dock, and the next batch's join them.
 //! All frames leave together, so that no owner seems to be behind the others.
 //!
-//! Nothing waits for a batch that is not already on its way through this reader.
+//! Frames wait only for the batch that began last. An earlier one that is still not packed may hang
+//! in the store, and the leader would then have all that waited for it read again.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -61,8 +62,8 @@ pub(super) struct Dock(Mutex<Quay>);
 struct Quay {
     /// By tenure. There are several if threads pack for one tenure at the same time.
     shipments: BTreeMap<u64, Vec<Shipment>>,
-    /// Batches that have begun, and are not packed yet.
-    coming: u32,
+    /// The batch that began last, until it is packed.
+    coming: Option<u32>,
     /// Batches that were packed since frames last left, and before.
     held: u32,
     sent: u32,
@@ -71,9 +72,9 @@ struct Quay {
 }
 
 impl Dock {
-    /// A batch has begun. [`Self::packed`] must follow.
-    pub fn expect(&self) {
-        self.0.lock().coming += 1;
+    /// `batch` has begun. [`Self::packed`] must follow.
+    pub fn expect(&self, batch: u32) {
+        self.0.lock().coming = Some(batch);
     }
 
     /// A frame for `tenure` that has room left.
@@ -92,16 +93,16 @@ impl Dock {
         None
     }
 
-    /// A batch is packed. Returns all frames if it is time for them: at the latest when they
+    /// `batch` is packed. Returns all frames if it is time for them: at the latest when they
     /// have `enough_bytes` on average.
-    pub fn packed(&self, enough_bytes: u64) -> Option<Vec<Shipment>> {
+    pub fn packed(&self, batch: u32, enough_bytes: u64) -> Option<Vec<Shipment>> {
         let mut quay = self.0.lock();
-        quay.coming -= 1;
+        quay.coming.take_if(|coming| *coming == batch);
         quay.held += 1;
         let shipments = quay.shipments.values().flatten();
         let (count, bytes) = shipments
             .fold((0, 0), |(n, bytes), shipment| (n + 1, bytes + shipment.frame.parcel_bytes()));
-        let may_wait = quay.coming > 0
+        let may_wait = quay.coming.is_some()
             && !quay.is_overdue
             && (quay.held + 1) * SENT_FOR_EACH_HELD <= quay.sent
             && bytes < count * enough_bytes;
@@ -145,13 +146,13 @@ mod tests {
         shipment.frame.push(|_| Label { batch, ..Label::default() });
         shipment.tickets.extend(Ticket::issue(outbox, batch));
         assert!(dock.keep(shipment, false).is_none());
-        Some(dock.packed(enough_bytes)?[0].frame.parcels().count())
+        Some(dock.packed(batch, enough_bytes)?[0].frame.parcels().count())
     }
 
     #[test]
     fn frames_wait_longer_and_longer_but_never_for_a_batch_that_has_not_begun() {
         let (dock, outbox) = (Dock::default(), Arc::default());
-        (0..22).for_each(|_| dock.expect());
+        (0..22).for_each(|batch| dock.expect(batch));
         let sent = (0..21).filter_map(|batch| pack(&dock, &outbox, batch, AMPLE_BYTES));
         assert_eq!(sent.collect::<Vec<_>>(), [1, 1, 1, 1, 2, 3, 4, 6]);
         assert_eq!(outbox.notes().reading, [19, 20].into(), "they are not delivered yet");
@@ -162,16 +163,24 @@ mod tests {
     #[test]
     fn frames_that_wait_for_a_stuck_batch_can_be_sent_without_it() {
         let (dock, outbox) = (Dock::default(), Arc::default());
-        (0..6).for_each(|_| dock.expect());
+        (0..6).for_each(|batch| dock.expect(batch));
         let sent: Vec<_> = (0..5).map(|batch| pack(&dock, &outbox, batch, AMPLE_BYTES)).collect();
         assert_eq!((sent[4], dock.clear().len()), (None, 1));
         assert!(outbox.notes().reading.is_empty());
     }
 
     #[test]
+    fn frames_do_not_wait_for_a_batch_that_was_overtaken() {
+        let (dock, outbox) = (Dock::default(), Arc::default());
+        (0..6).for_each(|batch| dock.expect(batch));
+        let sent = (1..6).filter_map(|batch| pack(&dock, &outbox, batch, AMPLE_BYTES));
+        assert_eq!(sent.sum::<usize>(), 5);
+    }
+
+    #[test]
     fn frames_that_are_long_enough_leave() {
         let (dock, outbox) = (Dock::default(), Arc::default());
-        (0..99).for_each(|_| dock.expect());
+        (0..99).for_each(|batch| dock.expect(batch));
         let three_parcels = 3 * size_of::<Label>() as u64;
         let sent = (0..30).filter_map(|batch| pack(&dock, &outbox, batch, three_parcels));
         assert_eq!(sent.max(), Some(3));

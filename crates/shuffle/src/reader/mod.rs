@@ -75,13 +75,13 @@ impl Reader {
     async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
         budgets.precedence.give_way(desk.attempt.job, &desk.rank).await;
-        self.dock.expect();
+        self.dock.expect(ticket.batch);
         if let Err(error) = self.read_and_pack(read, &ticket).await {
             desk.outbox.give_up(error);
         }
         let enough_bytes =
             if budgets.memory.is_claimed() { 0 } else { desk.sizing().frame_target_bytes / 2 };
-        let Some(mut shipments) = self.dock.packed(enough_bytes) else {
+        let Some(mut shipments) = self.dock.packed(ticket.batch, enough_bytes) else {
             desk.outbox.tell(|notes| notes.held_back.insert(ticket.batch));
             return;
         };

@@ -29,8 +29,13 @@ use super::{
 };
 use crate::{Location, Result, Version, location::key_in};
 
-/// Bytes in flight beyond which more requests at once would cost memory and gain no speed.
-const IN_FLIGHT_BYTES: u64 = 64 << 20;
+/// So much in flight hides a store's delay from one thread. More only floods a store that is the
+/// limit: it then sends packets twice, and some connections starve for many seconds.
+const IN_FLIGHT_BYTES: u64 = 8 << 20;
+/// One connection is slower than a thread, so even large chunks are fetched several at once.
+const LEAST_IN_FLIGHT: u64 = 4;
+/// But only as far as their buffers stay within this.
+const MOST_BUFFERED_BYTES: u64 = 64 << 20;
 
 pub(super) struct ZarrSource {
     objects: Objects,
@@ -84,8 +89,9 @@ impl ZarrSource {
     fn width(&self) -> usize {
         let buffered = self.chunking.decoder.buffered_bytes(self.chunking.largest_bytes);
         let index = self.chunking.shards.as_ref().map_or(0, Shards::loading_bytes);
-        let affordable = (IN_FLIGHT_BYTES / (buffered + index).max(1)) as usize;
-        affordable.clamp(1, self.objects.concurrent_reads())
+        let useful = (IN_FLIGHT_BYTES / self.chunking.largest_bytes.max(1)).max(LEAST_IN_FLIGHT);
+        let affordable = MOST_BUFFERED_BYTES / (buffered + index).max(1);
+        (useful.min(affordable) as usize).clamp(1, self.objects.concurrent_reads())
     }
 
     async fn read_chunk(&self, input: &Input, into: &mut [u8]) -> Result<Version> {
