@@ -260,3 +260,25 @@ further faults follow them. A story that is not a user's first now gives up stop
 Reading was a cost of its own: botocore took about half of the driver's interpreter, a quarter of that to ask for sizes that
 nobody needed. With forty users on S3 (seed 11; one run each, at a load average of 50 to 80), a look at a committed result took 2.9 s
 and now takes 0.9 s. The run took 331 s for 234 results, and now 249 s for 326.
+
+## The small print
+
+A fifth reading of the documents, again without the engine, added ten checks (41 now, with 57 forgeries), and sorted them by
+subject. The other users' stories are as they were. `docs/guarantees.md` now lists what the record does not show, and why.
+
+- **Sticklers** (two, or six beside the forty) send another request to a used DEST, race two requests for an empty one, remove or
+  truncate an input chunk and mend it, press Ctrl-C in `wait`, lose their token while a job runs, and ask for a variance, a sum and a
+  low quantile. `faults_cost_only_time` has one more excuse: a failure that names the spoiled chunk, before it is mended.
+- **The reader** also compares metadata and coordinates, and `verify` is run on stopped jobs too.
+- **The operator** scrapes every node, and at the end asks for the endings again. Each poll of `status` is held to what users were told.
+
+At 0d5de5a, with `promises.local HOME --crowd --seed N`, 52 users, and a load average between 80 and 150. Each seed was run once.
+
+| Seed | Store | Faults | Committed | Cancelled | Failed on purpose | Failed otherwise | Peak memory, MiB | Checks held |
+|---|---|---|---|---|---|---|---|---|
+| 61 | files | 33 | 375 | 63 | 38 | 0 | 87.4 | 41 |
+| 62 | S3 | 62 | 575 | 90 | 45 | **14** | 85.0 | **38** |
+
+**Promises 8 and 9 were broken.** A job that had committed nothing after 13 takeovers was taken for the cause of them, and failed,
+even if it had only stood in the queue. That ending also showed no plan. No earlier run had so many takeovers in one job's life.
+One node shows it too, if it is killed 13 times while a long job waits behind shorter ones.

@@ -16,6 +16,6 @@ With `tests` on PYTHONPATH:
     python -m promises.checker RECORD...                       afterwards, anywhere
 
 With `--crowd`, `local` and `driver` play forty users and not four.
-`checker.py` lists the promises. Faults at exact moments are in `test_faults*.py`,
+`checks/` lists the promises. Faults at exact moments are in `test_faults*.py`,
 and `power.py` is for a machine that loses power.
 """

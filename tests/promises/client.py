@@ -203,8 +203,8 @@ class Client:
         state = outcome["report"].get("state")
         if state in (*ENDS, "refused"):
             dest.reader.look(state)
-        if state == "committed":
-            self._record("verify", dest=dest.name, **command("verify", dest.url))
+        if state in ENDS and "id" in outcome["report"]:
+            self._record("verify", dest=dest.name, after=state, **command("verify", dest.url))
         return outcome["report"]
 
 

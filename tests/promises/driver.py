@@ -2,7 +2,8 @@
 
 It judges nothing, and harms nothing but the cache. Every story is played at least once, and to its
 end. Four users never rest. A crowd of forty comes in bursts, and mostly wants the same few years.
-Beside them a few archivists change the sources of running jobs.
+Beside them a few archivists change the sources of running jobs, and a few sticklers try the
+small print.
 """
 
 import argparse
@@ -16,15 +17,17 @@ from pathlib import Path
 
 from promises.archivist import ARCHIVISTS_STORIES, Archivist
 from promises.client import MISSED, STORIES, Client
-from promises.command import ENDS, command
+from promises.monitor import poll_metrics, poll_status, recall_endings
 from promises.office import Office, harm_the_cache
 from promises.readers import PROCESSES, Readers
 from promises.record import Recorder
+from promises.stickler import STICKLERS_STORIES, Stickler
 from promises.workload import Workload, record_reference
 
 # How long woken nodes get to do harm, and all nodes to drop their spill, before the last look.
 SETTLE_S = 10
 FEW, CROWD = 4, 40
+SPECIALISTS, SPECIALISTS_IN_A_CROWD = 2, 6
 BURST_EVERY_S = 15
 
 
@@ -79,19 +82,6 @@ def poll_results(clients: list[Client], done: threading.Event):
             return
 
 
-def poll_status(cluster: str, record: Recorder, done: threading.Event):
-    while not done.wait(0.25):
-        status = command("status", cluster, "--patience=1s")["report"]
-        open_jobs = (job for job in status.get("jobs", ()) if job["state"] not in ENDS)
-        record(
-            "status",
-            coordinator=status.get("coordinator"),
-            nodes=[node["id"] for node in status.get("nodes", ())],
-            addresses=[node["address"] for node in status.get("nodes", ())],
-            jobs={job["id"]: job["sub_shuffles_committed"] for job in open_jobs},
-        )
-
-
 def look_a_last_time(clients: list[Client], readers: Readers):
     """With new readers, which remember nothing. Of a wiped DEST only the later use is left."""
     left = {dest.url: dest.name for client in clients for dest in client.dests}
@@ -106,21 +96,23 @@ def cast(seed: int, crowd: bool, *world) -> list[Part]:
         user.colleague = users[n - 1]
     stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
     parts = [Part(user, STORIES[n::count], stories) for n, user in enumerate(users)]
-    count = len(ARCHIVISTS_STORIES) if crowd else 2
-    for n in range(count):
-        archivist = Archivist(f"archivist{n}", seed, *world)
-        parts.append(Part(archivist, ARCHIVISTS_STORIES[n::count], ARCHIVISTS_STORIES))
+    count = SPECIALISTS_IN_A_CROWD if crowd else SPECIALISTS
+    for kind, theirs in ((Archivist, ARCHIVISTS_STORIES), (Stickler, STICKLERS_STORIES)):
+        for n in range(count):
+            specialist = kind(f"{kind.__name__.lower()}{n}", seed, *world)
+            parts.append(Part(specialist, theirs[n::count], theirs))
     return parts
 
 
 def perform(parts: list[Part], cluster: str, record: Recorder, cues: Cues, seed: int, crowd: bool):
     done, cache_harmed = threading.Event(), threading.Event()
     duties = [cache_harmed, *(part.played_first for part in parts)]
-    with ThreadPoolExecutor(len(parts) + 4) as pool:
+    with ThreadPoolExecutor(len(parts) + 5) as pool:
         watchers = [
             pool.submit(announce, cues.played, duties),
             pool.submit(poll_results, [part.client for part in parts], done),
             pool.submit(poll_status, cluster, record, done),
+            pool.submit(poll_metrics, cluster, record, done),
             pool.submit(harm_the_cache, cluster, record, seed, done, cache_harmed),
         ]
         watchers[-1].add_done_callback(lambda _: cache_harmed.set())
@@ -143,6 +135,7 @@ def drive(cluster: str, folder: str, record: Recorder, cues: Cues, seed: int, cr
             parts = cast(seed, crowd, Office(cluster, folder), workload, readers, record)
             perform(parts, cluster, record, cues, seed, crowd)
             look_a_last_time([part.client for part in parts], readers)
+    recall_endings(cluster, record)
     record("finished", seed=seed)
 
 

@@ -59,6 +59,10 @@ class Lab(contextlib.AbstractContextManager):
             host.node.wait(timeout=120)
             host.node.stdin.close()
 
+    def is_whole(self) -> bool:
+        nodes = command("status", self.cluster)["report"].get("nodes", ())
+        return sorted(it["pid"] for it in nodes) == sorted(host.node.pid for host in self.hosts)
+
     def others(self, victims) -> list[Machine]:
         return [host.machine for host in self.hosts if host not in victims]
 

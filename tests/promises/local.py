@@ -11,7 +11,7 @@ from promises.driver import Cues, drive
 from promises.faults import Lab, inflict
 from promises.record import Recorder
 from promises.sampler import sample
-from rig import S3Server
+from rig import S3Server, wait_until
 from rig.network import HUB_ADDRESS, Network
 
 NODES = 6
@@ -38,6 +38,7 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
         driver.add_done_callback(lambda _: clients_over.set())
         try:
             inflict(lab, record, seed, rounds, lambda: cues.played.is_set() or driver.done())
+            wait_until(lab.is_whole, "every node to join again")
         finally:
             cues.stop.set()
             driver.result()

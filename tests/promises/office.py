@@ -35,6 +35,10 @@ class Office:
         self.allow(user, f"{self.folder}/{user}")
         return self._do("token", "create", self.cluster, user)["token"]
 
+    def dismiss(self, user: str):
+        self._do("token", "revoke", self.cluster, user)
+        self.allow(user, f"{self.folder}/{user}", "--withdraw")
+
     def allow(self, user: str, place: str, *options):
         self._do("allow", self.cluster, f"--user={user}", f"--write={place}", *options)
 

@@ -16,6 +16,7 @@ CHUNK = re.compile(r"(?P<array>(.*/)?t2m\w*)/c/(?P<place>[\d/]+)")
 # The one thing known here that no Zarr reader knows: where manifests and staged files are kept.
 SLOT = re.compile(r"__gridshift/\w+/slots/[\d.]+")
 STAGED = re.compile(r"__gridshift/\w+/staging/.*")
+FRAME = re.compile(r"(?!__gridshift/)(.*/)?(zarr\.json|(time|lat|lon|quantile)/c[\d.]*)")
 ABSENT = "absent"
 
 
@@ -66,6 +67,7 @@ class Reader:
             "chunks": chunks,
             "gaps": gaps,
             "manifests": {slot: keys for slot, keys in slots.items() if keys},
+            "frame": self._contents(listing, FRAME, self._bytes),
             "staged": sorted(filter(STAGED.fullmatch, listing)),
             "files": len(listing),
         }
@@ -91,8 +93,10 @@ class Reader:
         return [file["key"] for file in json.loads(text)["record"]["files"]] if text else []
 
     def _chunk(self, key: str) -> dict:
-        stored = digest(self._store.cat_file(f"{self._root}/{key}"))
-        return {"bytes": stored, "values": self._values(key)}
+        return {"bytes": self._bytes(key), "values": self._values(key)}
+
+    def _bytes(self, key: str) -> str:
+        return digest(self._store.cat_file(f"{self._root}/{key}"))
 
     def _read_a_gap(self, listing: dict) -> dict[str, str]:
         """Reads the first chunk of each array that has none yet."""

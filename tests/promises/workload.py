@@ -88,6 +88,9 @@ class Workload:
             Work("mean", 4, (40, 60 * scale), "mean"),
             Work("months", 1, (16, 21), "mean", "month", f"{folder}/days.zarr", chunk_hours=24),
         ]
+        self.rare = [
+            Work(op, 2, (30, 40 * scale), op, "year") for op in ("var", "sum", "quantile:0.1")
+        ]
         self.popular = [
             Work(f"p90-{year}", 2, (30, 40 * scale), "quantile:0.9", "year", first_year=year)
             for year in POPULAR_YEARS[: None if crowd else 1]
@@ -106,7 +109,7 @@ class Workload:
         ]
 
     def __iter__(self) -> Iterator[Work]:
-        return iter((*self.usual, *self.popular, *self.editions, *self.living))
+        return iter((*self.usual, *self.rare, *self.popular, *self.editions, *self.living))
 
 
 def write_archive(work: Work):
@@ -136,11 +139,14 @@ def record_reference(work: Work, record: Recorder):
     with tempfile.TemporaryDirectory() as home:
         dest = Path(home, "reference.zarr")
         report = gridshift("run", work.source, dest, *work.request, "--threads=3", "--memory=1GiB")
+        seen = Reader(str(dest), work.name, lambda *_, **__: None).look()
         record(
             "reference",
             work=work.name,
             report=report,
-            chunks=Reader(str(dest), work.name, lambda *_, **__: None).look()["chunks"],
+            plan=gridshift("plan", work.source, *work.request),
+            chunks=seen["chunks"],
+            frame=seen["frame"],
             elements=len(work.hours) * work.grid[0] * work.grid[1],
             input_chunks=len(work.hours) // work.chunk_hours,
             cells_unlike_numpy=cells_unlike_numpy(work, oracle.open_joined(dest)),

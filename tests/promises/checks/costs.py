@@ -1,0 +1,85 @@
+"""What a job may read, and a node may hold."""
+
+from promises.checks.evidence import Cases, promise, results, state, told
+from promises.record import Record
+
+IDLE_NODE_BYTES = 30_000_000
+CHILD_BYTES, ROOM_FOR_A_CHILD_BYTES = 16 * 2**20, 240 * 2**20
+
+
+def peaks(record: Record, measure: str) -> list[dict]:
+    """Each node's largest sample, which need not be its latest, since its clock may jump."""
+    samples = sorted(record.all("node"), key=lambda sample: sample[measure])
+    return list({sample["node"]: sample for sample in samples}.values())
+
+
+@promise
+def a_slice_costs_a_slice(record: Record) -> Cases:
+    """6. Only selected chunks are read. The stored source has no others, so under faults too."""
+    for reference in record.all("reference"):
+        read = reference["report"]["input_chunks"]
+        yield read == reference["input_chunks"], f"{reference['work']} read {read} chunks"
+
+
+@promise
+def nothing_committed_is_redone(record: Record) -> Cases:
+    """6. The same request again reuses every manifest, and reads nothing if all are there."""
+    for _, calls, looks in results(record):
+        for call in calls:
+            earlier = [look for look in looks if look["at"] <= call["began"]]
+            had = len(earlier[-1]["manifests"]) if earlier else 0
+            if had and call["verb"] == "run" and state(call) == "committed":
+                report = call["report"]
+                yield report["sub_shuffles_reused"] >= had, f"{had} were there, but {told(call)}"
+                yield had < report["sub_shuffles"] or report["bytes_read"] == 0, told(call)
+
+
+@promise
+def the_plan_depends_on_the_request_alone(record: Record) -> Cases:
+    """It is what `plan` said, whatever nodes there are, and progress is shown within it."""
+    for reference, calls, _ in results(record):
+        plan = reference["plan"]
+        for call in calls:
+            if "id" in (job := call["report"]):
+                planned = job["sub_shuffles"], job["bytes_planned"]
+                yield planned == (plan["sub_shuffles"], plan["bytes_read"]), told(call)
+                yield job["bytes_done"] <= job["bytes_planned"], told(call)
+                yield job["strip"].count("c") == job["sub_shuffles_committed"], told(call)
+
+
+@promise
+def memory_stays_within_its_budget(record: Record) -> Cases:
+    """7. By the kernel's high-water mark, above an idle node's."""
+    for node in peaks(record, "peak_memory_bytes"):
+        yield node["peak_memory_bytes"] <= node["memory_budget_bytes"] + IDLE_NODE_BYTES, str(node)
+
+
+@promise
+def children_count_against_the_budget(record: Record) -> Cases:
+    """7. By samples of a node and its children together. A small node may be over by one child."""
+    for node in peaks(record, "peak_with_children_bytes"):
+        budget = node["memory_budget_bytes"]
+        allowed = budget + IDLE_NODE_BYTES + (CHILD_BYTES if budget < ROOM_FOR_A_CHILD_BYTES else 0)
+        yield node["peak_with_children_bytes"] <= allowed, str(node)
+
+
+@promise
+def no_planner_outlives_the_jobs(record: Record) -> Cases:
+    """7. No child is left when the jobs are over."""
+    for node in record.all("node", last=True):
+        yield not node["children"], str(node)
+
+
+@promise
+def scratch_stays_within_its_budget(record: Record) -> Cases:
+    """7. With files that are unlinked but open, and what an earlier node left on the disk."""
+    for node in peaks(record, "peak_scratch_bytes"):
+        if node["peak_scratch_bytes"]:
+            yield node["peak_scratch_bytes"] <= node["scratch_budget_bytes"], str(node)
+
+
+@promise
+def spill_is_freed(record: Record) -> Cases:
+    """7. None is left when the jobs are over, not even a killed node's."""
+    for node in record.all("node", last=True):
+        yield node["scratch_bytes"] == 0, str(node)

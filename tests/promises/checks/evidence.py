@@ -1,0 +1,91 @@
+"""What a check is, and the ways of reading a record that checks share."""
+
+import math
+from collections.abc import Callable, Iterator
+
+from promises.record import Record
+
+Cases = Iterator[tuple[bool, str]]
+PROMISES: dict[str, Callable[[Record], Cases]] = {}
+STOPS = ("cancelled", "failed")
+
+
+def promise(check):
+    PROMISES[check.__name__] = check
+    return check
+
+
+def state(call: dict) -> str | None:
+    return call["report"].get("state")
+
+
+def is_a_copy(call: dict) -> bool:
+    return state(call) == "committed" and call["report"]["sub_shuffles_reused"] > 0
+
+
+def blames_a_change(call: dict) -> bool:
+    return state(call) == "failed" and "changed" in call["report"]["error"]
+
+
+def where(event: dict) -> str:
+    return f"{event['dest']} at {event['at']:.2f}"
+
+
+def told(call: dict) -> str:
+    words = " ".join(call["words"])
+    return (
+        f"at {call['at']:.2f}, {words} exited {call['status']}, {call['report']} {call['stderr']}"
+    )
+
+
+def results(record: Record) -> Iterator[tuple[dict, list[dict], list[dict]]]:
+    """For each DEST: the reference for its request, its calls and its looks."""
+    for dest in record.all("dest"):
+        (reference,) = record.all("reference", work=dest["work"])
+        yield reference, *(record.all(kind, dest=dest["dest"]) for kind in ("call", "look"))
+
+
+def looks_after(call: dict, looks: list[dict], until=math.inf) -> list[dict]:
+    return [look for look in looks if call["at"] <= look["began"] and look["at"] < until]
+
+
+def met_an_outage(record: Record, call: dict) -> bool:
+    """Whoever cuts the store off records an `outage`, with when it will be over."""
+    outages = record.all("outage")
+    return any(outage["at"] < call["at"] and call["began"] < outage["until"] for outage in outages)
+
+
+def failed_in_an_outage(record: Record, call: dict) -> bool:
+    return state(call) == "failed" and met_an_outage(record, call)
+
+
+def blames_a_bad_chunk(record: Record, call: dict) -> bool:
+    """It failed, and named a chunk that its user had spoiled and not yet mended."""
+    spoiled, mended = (record.all(kind, dest=call["dest"]) for kind in ("spoiled", "mended"))
+    return (
+        state(call) == "failed"
+        and any(chunk["key"] in call["report"]["error"] for chunk in spoiled)
+        and all(call["at"] <= it["at"] for it in mended)
+    )
+
+
+def stops(record: Record) -> Iterator[tuple[dict, list[dict]]]:
+    """Each report that a job was cancelled or failed, and the looks until it was resumed."""
+    for _, calls, looks in results(record):
+        for call in calls:
+            if state(call) in STOPS and not failed_in_an_outage(record, call):
+                runs = (run["began"] for run in calls if run["verb"] == "run")
+                resumed = min((at for at in runs if at >= call["at"]), default=math.inf)
+                yield call, looks_after(call, looks, resumed)
+
+
+def first_jobs(record: Record, events: list[dict]) -> Iterator[tuple[dict, bool]]:
+    """How the first job in each of these DESTs ended, and whether it left the right result."""
+    for event in events:
+        (dest,) = record.all("dest", dest=event["dest"])
+        (reference,) = record.all("reference", work=dest["work"])
+        calls, looks = (record.all(kind, dest=dest["dest"]) for kind in ("call", "look"))
+        end = next((call for call in calls if state(call) in ("committed", *STOPS)), None)
+        if end and not failed_in_an_outage(record, end):
+            right = looks_after(end, looks)[0]["chunks"] == reference["chunks"]
+            yield end, state(end) == "committed" and right

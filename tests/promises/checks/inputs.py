@@ -1,0 +1,82 @@
+"""Results that are reused, and sources that change or are damaged."""
+
+from promises.checks.evidence import (
+    Cases,
+    blames_a_bad_chunk,
+    blames_a_change,
+    failed_in_an_outage,
+    first_jobs,
+    is_a_copy,
+    promise,
+    state,
+    told,
+    where,
+)
+from promises.record import Record
+
+
+@promise
+def a_copy_has_the_same_bytes(record: Record) -> Cases:
+    """12. A result that was reused is the lone node's, though the cache is damaged and deleted."""
+    for end, right in first_jobs(record, record.all("dest")):
+        if is_a_copy(end):
+            yield right, told(end)
+
+
+@promise
+def reuse_is_never_stale(record: Record) -> Cases:
+    """12. After one chunk of the input is rewritten, a request gets the new answer, not the old."""
+    drafts = first_jobs(record, record.all("dest", work="draft"))
+    yield any(is_a_copy(end) for end, _ in drafts), "the old answer was never in the cache"
+    for end, right in first_jobs(record, record.all("dest", work="revised")):
+        yield right, told(end)
+
+
+@promise
+def a_cancel_harms_no_other_job(record: Record) -> Cases:
+    """12. A job that waited for another's work commits the right result when that is cancelled."""
+    for end, right in first_jobs(record, record.all("deserted")):
+        yield right, told(end)
+
+
+@promise
+def an_append_changes_no_job(record: Record) -> Cases:
+    """A source that changes. The job commits, and without what was appended."""
+    yield bool(record.all("appended", in_time=True)), "no job was still running after an append"
+    for end, right in first_jobs(record, record.all("appended")):
+        yield right, told(end)
+
+
+@promise
+def a_new_meaning_fails_the_job(record: Record) -> Cases:
+    """A source that changes. Nothing read after the change commits, and the error says why."""
+    for end, right in first_jobs(record, record.all("redefined")):
+        (old,) = record.all("reference", work="living")
+        chunks = record.all("look", dest=end["dest"])[-1]["chunks"]
+        yield chunks.items() <= old["chunks"].items(), told(end)
+        yield right or blames_a_change(end), told(end)
+
+
+@promise
+def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
+    """A source that changes. A result is all the old one or all the new, and whole if committed."""
+    for dest in record.all("replaced"):
+        answers = [record.all("reference", work=it)[0]["chunks"] for it in ("living", "relived")]
+        yield answers[0] != answers[1], "the new chunk makes no difference"
+        for look in record.all("look", dest=dest["dest"]):
+            fits = [it for it in answers if look["chunks"].items() <= it.items()]
+            yield look["chunks"] in fits if look["occasion"] == "committed" else fits, where(look)
+        end = record.all("call", dest=dest["dest"])[-1]
+        excused = blames_a_change(end) or failed_in_an_outage(record, end)
+        yield state(end) == "committed" or excused, told(end)
+
+
+@promise
+def a_bad_chunk_fails_the_job_until_it_is_mended(record: Record) -> Cases:
+    """11. The error names a chunk that is missing or cut short, and the same command resumes."""
+    for spoiled in record.all("spoiled"):
+        before, after = record.all("call", dest=spoiled["dest"])
+        if not failed_in_an_outage(record, before):
+            yield blames_a_bad_chunk(record, before), told(before)
+        if not failed_in_an_outage(record, after):
+            yield state(after) == "committed", told(after)

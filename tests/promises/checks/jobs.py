@@ -1,0 +1,114 @@
+"""How a job goes and ends, as its user is told."""
+
+import itertools
+
+from promises.checks.evidence import (
+    STOPS,
+    Cases,
+    blames_a_bad_chunk,
+    blames_a_change,
+    first_jobs,
+    looks_after,
+    met_an_outage,
+    promise,
+    results,
+    state,
+    stops,
+    told,
+    where,
+)
+from promises.record import Record
+
+
+@promise
+def faults_cost_only_time(record: Record) -> Cases:
+    """7, 8, 9. No job is failed, lost, or cancelled unasked, and no client hangs or gives up."""
+    for _, calls, _ in results(record):
+        asked = False
+        for call in calls:
+            asked = (
+                call["interrupted"] or call["verb"] == "cancel" or (asked and call["verb"] != "run")
+            )
+            allowed = {"queued", "running", "committed"}
+            allowed |= {"cancelled"} if asked else set()
+            allowed |= {"failed"} if met_an_outage(record, call) else set()
+            redefined = record.all("redefined", dest=call["dest"])
+            allowed |= {"failed"} if redefined and blames_a_change(call) else set()
+            allowed |= {"failed"} if blames_a_bad_chunk(record, call) else set()
+            allowed |= {"refused"} if "--reduce=quantile:1.5" in call["words"] else set()
+            yield state(call) in allowed, told(call)
+
+
+@promise
+def progress_is_never_overstated(record: Record) -> Cases:
+    """4, 5. No status, not even a successor's, counts a sub-shuffle that has no manifest."""
+    for _, calls, looks in results(record):
+        for call in calls:
+            counted = call["report"].get("sub_shuffles_committed")
+            if counted and (later := looks_after(call, looks)):
+                found = len(later[0]["manifests"])
+                yield counted <= found, f"{found} manifests afterwards, but {told(call)}"
+
+
+@promise
+def a_job_stays_what_it_was(record: Record) -> Cases:
+    """9. Whichever node coordinates, it has the same places and as many sub-shuffles."""
+    for first, *calls in record.histories():
+        for call, field in itertools.product(calls, ("source", "dest", "sub_shuffles")):
+            was = first["report"][field]
+            yield call["report"][field] == was, f"{field} had been {was}, but {told(call)}"
+
+
+@promise
+def a_job_outlives_its_user(record: Record) -> Cases:
+    """Ctrl-C ends only a `wait`. Revoking a token and withdrawing a grant end no running job."""
+    for how in ("interrupted", "dismissed"):
+        yield bool(record.all("abandoned", how=how, in_time=True)), f"no job's user was {how}"
+    for end, right in first_jobs(record, record.all("abandoned")):
+        yield right, told(end)
+
+
+@promise
+def a_late_cancel_is_too_late(record: Record) -> Cases:
+    """10. No job is reported cancelled with all of its manifests there."""
+    for call, looks in stops(record):
+        if state(call) == "cancelled":
+            yield len(looks[0]["manifests"]) < call["report"]["sub_shuffles"], told(call)
+
+
+@promise
+def nothing_commits_after_the_end(record: Record) -> Cases:
+    """10. After a cancel, Ctrl-C or failure, DEST stands still until the request is sent again."""
+    for _, looks in stops(record):
+        for look in looks[1:]:
+            for part in ("chunks", "manifests"):
+                late = look[part].keys() - looks[0][part].keys()
+                yield not late, f"{where(look)}: {sorted(late)} came after the end"
+
+
+@promise
+def a_stopped_job_says_what_is_committed(record: Record) -> Cases:
+    """10, 11. It counts just the manifests that are there, and their chunks can be read."""
+    for call, looks in stops(record):
+        manifests = looks[0]["manifests"]
+        counted = call["report"].get("sub_shuffles_committed") == len(manifests)
+        yield counted, f"{len(manifests)} manifests, but {told(call)}"
+        unpublished = set(itertools.chain(*manifests.values())) - looks[0]["chunks"].keys()
+        yield not unpublished, f"{where(call)}: {sorted(unpublished)} are not published"
+
+
+@promise
+def the_exit_status_tells_the_ending(record: Record) -> Cases:
+    """11. It is 1 for a job that was followed until it stopped, and 2 for a refusal alone."""
+    for call in record.all("call"):
+        yield (call["status"] == 2) == (state(call) == "refused"), told(call)
+        if call["verb"] in ("run", "wait") and state(call) in STOPS:
+            yield call["status"] == 1, told(call)
+
+
+@promise
+def a_refusal_writes_nothing(record: Record) -> Cases:
+    """11. Exit status 2 leaves DEST empty."""
+    for _, calls, looks in results(record):
+        if calls[0]["status"] == 2:
+            yield not looks[-1]["files"], told(calls[0])
