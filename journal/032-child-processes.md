@@ -30,3 +30,7 @@ input as corrupt, so that is believed only when it recurs with twice as much.
 
 **What remains.** Under `--memory 240MiB` a berth is more than a third of the slack. If floors fill the pool then, or owners have
 yet to spill, the node can pass its budget by up to that one child. `plan` does not say how much memory planning takes.
+
+**Tried since, and taken back:** a slack that is larger by just what the berth lacks, from 9.3 MiB at 40 to none at 240. It would end
+the exception, and small nodes pay for it all the time. A rechunk of the tests that runs in 40 MiB then asked for 59, and under 64 MiB
+another was seen waiting for a throttled network in 0 or 1 of about 33 progress lines, where it had been in four fifths (four runs each, on a busy machine).

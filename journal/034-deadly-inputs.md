@@ -28,5 +28,9 @@ Simulated seconds from the first death to the job's failure, and the deaths:
 | 213190 | 360; 22 | 89; 9 |
 | 216233 | 213; 12 | 88; 7 |
 
-Each now names the batch. That is not always so: in 2 of 16 simulated runs of the main job, the one named had only
-travelled with the deadly one. The old limits remain, for deaths that no read explains.
+Each now names the batch. The old limits remain, for deaths that no read explains.
+
+**Later.** In 20 of 96 simulated runs of the main job, the batch named had only travelled with the deadly one: suspects are read first,
+so they meet at one reader and tie. The error now accuses all that tie, and the leader's log lists their chunks. The deadly one was then
+among them in all 96, and in 1,199 of 1,200 runs on one to six nodes. A read that is cancelled with its attempt still leaves its
+trail, which counts as a death until the job has ended and the trails are swept.

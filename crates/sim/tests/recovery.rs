@@ -197,6 +197,19 @@ fn an_input_that_kills_its_readers_fails_the_job() {
     check(&scenario(deadly, &[]), |report| !commits_at_once(report));
 }
 
+/// The evidence misleads in about one run of a thousand. Accusing one batch alone did in one of five.
+#[test]
+fn the_deadly_input_is_among_those_accused() {
+    let deadly = Workload { quirk: Some(Quirk::Deadly), ..p90() };
+    let culprit = format!("t2m/c/{}/0/0", deadly.hours / 2);
+    let reports: Vec<_> =
+        (0..32).into_par_iter().map(|seed| run(&Scenario::calm(seed, deadly.clone()))).collect();
+    let lines = reports.iter().flat_map(|report| report.log.lines());
+    let accusations: Vec<_> = lines.filter(|line| line.contains("one of these kills")).collect();
+    let wrong = accusations.iter().filter(|line| !line.contains(&culprit)).count();
+    assert!(accusations.len() > 16 && wrong <= 1, "{wrong} of {}", accusations.len());
+}
+
 /// On a small, slow cluster each successor died before it had lost enough leaders to give up.
 #[test]
 fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {

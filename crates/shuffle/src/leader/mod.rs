@@ -63,8 +63,8 @@ enum Action {
     Seal(Vec<Receipt>),
     /// The job cannot succeed.
     Fail(String),
-    /// Reading this batch kills nodes.
-    Deadly(u32),
+    /// Reading one of these batches kills nodes.
+    Deadly(Vec<u32>),
     /// This gang cannot do it.
     Stall(String),
     /// This leader cannot do it.
@@ -149,8 +149,8 @@ impl Leader {
     fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
         let gone = self.roster.seats().iter().filter(|seat| !gang.contains(&seat.peer));
         gone.flat_map(|seat| seat.reading.keys()).for_each(|&batch| self.suspects.charge(batch));
-        if let Some(batch) = self.suspects.deadly() {
-            self.end(Action::Deadly(batch));
+        if let Some(batches) = self.suspects.deadly() {
+            self.end(Action::Deadly(batches));
         }
         self.roster.set_gang(now, gang);
         self.advance(now);

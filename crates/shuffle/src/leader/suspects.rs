@@ -10,6 +10,7 @@ const DEADLY_AFTER: u32 = 6;
 /// Readers leave trails once a job has lost this many coordinators and leaders in a row, or one
 /// batch this many readers.
 const WARY_AFTER: u32 = 2;
+const MOST_NAMED: usize = 10;
 
 pub(super) struct Suspects {
     pub is_wary: bool,
@@ -35,9 +36,11 @@ impl Suspects {
         self.is_wary |= *victims >= WARY_AFTER;
     }
 
-    pub fn deadly(&self) -> Option<u32> {
-        let worst = self.victims.iter().max_by_key(|&(_, victims)| victims);
-        worst.filter(|&(_, &victims)| victims >= DEADLY_AFTER).map(|(&batch, _)| batch)
+    /// The worst, once one of them must be deadly. Those that travel together cannot be told apart.
+    pub fn deadly(&self) -> Option<Vec<u32>> {
+        let most = self.victims.values().max().filter(|&&most| most >= DEADLY_AFTER)?;
+        let worst = self.victims.iter().filter(|&(_, victims)| victims == most);
+        Some(worst.map(|(&batch, _)| batch).collect())
     }
 
     /// Takes the next batch to read out of `queue`.
@@ -48,4 +51,19 @@ impl Suspects {
             None => queue.pop_first(),
         }
     }
+}
+
+/// The error of a job that one of these input `chunks` has ended.
+pub(super) fn accuse(chunks: &[String]) -> String {
+    tracing::warn!(chunks = chunks.join(" "), "one of these kills its readers");
+    let (named, others) = chunks.split_at(chunks.len().min(MOST_NAMED));
+    let others = match others.len() {
+        0 => String::new(),
+        others => format!(" or one of {others} others, which the leader's log lists"),
+    };
+    format!(
+        "node after node died while reading input chunk {}{others}\n  \
+         Check those chunks, and the nodes' logs and memory limits.",
+        named.join(" or ")
+    )
 }

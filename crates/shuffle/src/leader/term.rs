@@ -12,7 +12,7 @@ use tokio::{
 
 use super::{
     Action, Leader, Leadership, Outcome, Progress, Suspects, Weight, copy::Copyist, inputs::Inputs,
-    premises,
+    premises, suspects::accuse,
 };
 use crate::{
     Assignment, Attempt, Bells, NodeId, Peer, Reuse, Scope, Sizing, Wait,
@@ -241,15 +241,10 @@ impl Term {
             Action::Fail(message) => Outcome::Failed(message),
             Action::Stall(message) => Outcome::Stalled(message),
             Action::Resign => Outcome::Resigned("a leader could not reach its gang".into()),
-            Action::Deadly(batch) => {
+            Action::Deadly(worst) => {
                 let batches = Batches::new(&self.attempt);
-                let suspects = batches.inputs(batch);
-                Outcome::Failed(format!(
-                    "node after node died while reading input chunk {} and {} others\n  \
-                     Check those chunks, and the nodes' logs and memory limits.",
-                    inputs.name(suspects[0]),
-                    suspects.len() - 1,
-                ))
+                let suspects = worst.into_iter().flat_map(|batch| batches.inputs(batch));
+                Outcome::Failed(accuse(&suspects.map(|&it| inputs.name(it)).collect::<Vec<_>>()))
             }
         })
     }
