@@ -137,6 +137,26 @@ def test_coordinator_killed(new_cluster, new_trial):
     trial.finishes()
 
 
+def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, archive, tmp_path):
+    options = ("--threads=1", "--first-come-first-served")
+    cluster, endless = new_cluster(1, *options), "synth://?years=1980..2024&grid=3000x3000"
+    running = cluster.submit(endless, tmp_path / "running", "--by=year", "--reduce=max")
+    queued = cluster.submit(archive, tmp_path / "queued", *JOBS["mean"])
+    planned_bytes = cluster.status(running)["bytes_planned"]
+
+    for _ in range(13):
+        wait_until(lambda: cluster.status(running)["bytes_read"], "the first job to be read")
+        assert cluster.status(queued)["state"] == "queued"
+        cluster.nodes[-1].kill()
+        cluster.nodes[-1].wait()
+        cluster.add(1, *options)
+
+    failed = cluster.wait(running, status=1)
+    assert "one coordinator after another" in failed["error"]
+    assert failed["bytes_planned"] == planned_bytes
+    assert cluster.wait(queued)["state"] == "committed"
+
+
 def test_a_node_that_missed_a_takeover_still_leaves_a_cluster_that_was_shut_down(new_cluster):
     cluster = new_cluster(3, *SMALL)
     first = coordinator(cluster)

@@ -19,9 +19,13 @@ pub(crate) struct JobRecord {
     /// Of the request and the source's metadata, as they were when DEST was claimed.
     pub request_hash: String,
     pub claim: Claim,
-    /// Coordinators that were lost since the job last committed something, and from the first of
-    /// those on, the leaders lost in a row by its unluckiest sub-shuffle.
+    /// The term that took it in, and its number in that term. A successor keeps this order.
+    pub arrival: (u64, u64),
+    /// Coordinators that were lost while the job ran, since it last committed something. From the
+    /// first of those on, also the leaders lost in a row by its unluckiest sub-shuffle.
     pub losses: u32,
+    /// It has had no gang since the last takeover, and so cannot be to blame for the next.
+    pub has_alibi: bool,
 }
 
 impl JobRecord {

@@ -173,6 +173,7 @@ impl Scheduler {
                     .map_or(Reuse::Never, |keepsake| Reuse::Keep(keepsake.key));
                 let attempt = self.attempt(id, fitting.task, sizing, reuse);
                 self.census.start(attempt, &gang, fitting.appetite, place, self.me);
+                self.withdraw_alibi(id);
                 Ok(())
             }
             Err(held) => {

@@ -24,6 +24,9 @@ const SPARSE_BELOW: f64 = 0.95;
 
 pub(super) struct Job {
     pub record: JobRecord,
+    /// Its record in the folder still has an alibi. Until that is withdrawn, no node is given a
+    /// gang's work, since that might kill this coordinator first.
+    pub is_cleared_on_file: bool,
     pub blueprint: Arc<Blueprint>,
     /// When it came to this coordinator.
     since: Instant,
@@ -67,6 +70,7 @@ pub(super) struct Setbacks {
 impl Job {
     pub fn new(now: Instant, age: Duration, record: JobRecord, blueprint: Arc<Blueprint>) -> Self {
         Self {
+            is_cleared_on_file: record.has_alibi,
             record,
             blueprint,
             since: now,

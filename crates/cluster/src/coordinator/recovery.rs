@@ -5,7 +5,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{Instant, timeout};
 
-use super::{Coordinator, job::Job};
+use super::{
+    Coordinator,
+    job::Job,
+    takeover::{DEADLY, LOSSES_BORNE},
+};
 use crate::{
     Error, JobId, JobState, JobStatus,
     blueprint::Blueprint,
@@ -14,16 +18,15 @@ use crate::{
 
 const RECOVERED_AT_ONCE: usize = 16;
 
-/// A job under which this many coordinators and leaders were lost, with nothing committed in
-/// between, is taken to be what kills them.
-const LOSSES_BORNE: u32 = 12;
-
 impl Coordinator {
     /// The open jobs, oldest first. Those that cannot go on fail.
     pub(super) async fn recover_jobs(&self) -> Result<Vec<Job>, Error> {
         let (filed, now) = (records::filed_jobs(&self.folder).await?, Instant::now());
         let jobs = stream::iter(filed).map(|(id, since_saved)| self.recover(now, id, since_saved));
-        jobs.buffered(RECOVERED_AT_ONCE).try_filter_map(future::ok).try_collect().await
+        let jobs = jobs.buffered(RECOVERED_AT_ONCE).try_filter_map(future::ok);
+        let mut jobs: Vec<Job> = jobs.try_collect().await?;
+        jobs.sort_by_key(|job| job.record.arrival);
+        Ok(jobs)
     }
 
     async fn recover(
@@ -34,11 +37,11 @@ impl Coordinator {
     ) -> Result<Option<Job>, Error> {
         let filed = records::open_job(&self.folder, id).await?;
         let Some(Filed { mut record, age, blueprint }) = filed else { return Ok(None) };
-        record.losses += 1;
-        let blueprint = if record.losses > LOSSES_BORNE {
-            let why =
-                "one coordinator after another was lost while this job ran, and it got nowhere";
-            Err(Error::Failed(why.to_owned()))
+        record.losses += u32::from(!record.has_alibi);
+        record.has_alibi = record.losses <= LOSSES_BORNE;
+        // Even ending it has failed so often that its very plan may be what kills.
+        let blueprint = if record.losses > 2 * LOSSES_BORNE {
+            Err(Error::Failed(DEADLY.to_owned()))
         } else {
             Blueprint::decode(&blueprint)
         };
@@ -77,8 +80,15 @@ impl Coordinator {
 
     pub(super) async fn refile(self: Arc<Self>, id: JobId) {
         let copy = |job: &Job| (job.record.clone(), job.blueprint.clone(), job.age(Instant::now()));
-        if let Some(Some((record, blueprint, age))) = self.view(|s| s.jobs.get(&id).map(copy)) {
-            record.save(&self.folder, &blueprint, age).await.ok();
-        }
+        let save = || async {
+            let job = self.view(|scheduler| scheduler.jobs.get(&id).map(copy)).flatten();
+            let Some((record, blueprint, age)) = job else { return Ok(()) };
+            record.save(&self.folder, &blueprint, age).await?;
+            if !record.has_alibi {
+                self.decide(|scheduler, _| scheduler.on_alibi_withdrawn(id));
+            }
+            Ok(())
+        };
+        self.insist(save).await;
     }
 }

@@ -36,7 +36,7 @@ pub(super) enum Action {
     Probe(Peer),
     /// Fence the job in DEST, and record its ending.
     Close(JobId),
-    /// Save the job's record, whose count of losses has changed.
+    /// Save the job's record, whose losses or alibi have changed.
     Refile(JobId),
 }
 
@@ -237,6 +237,10 @@ impl Scheduler {
     fn directive(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> Directive {
         let census = &self.census;
         let attempts = census.nodes[&id].attempts.iter().map(|attempt| &census.running[attempt]);
+        let attempts = attempts.filter(|running| {
+            let is_held = self.jobs.get(&running.job()).is_some_and(|job| job.is_cleared_on_file);
+            !is_held || running.is_copy() || known.contains(&running.attempt.id)
+        });
         let assignments = attempts.clone().map(|running| {
             let gang = running.gang.iter().filter(|_| running.leader.id == id);
             Assignment {

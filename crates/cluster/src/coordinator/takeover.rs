@@ -8,16 +8,42 @@ use tokio::time::Instant;
 use super::{
     census::Running,
     job::Job,
-    scheduler::{Scheduler, Settling},
+    scheduler::{Action, Scheduler, Settling},
 };
-use crate::{JobId, width::Prospects};
+use crate::{JobId, JobState, width::Prospects};
+
+/// A job under which this many coordinators and leaders were lost, with nothing committed in
+/// between, is taken to be what kills them.
+pub(super) const LOSSES_BORNE: u32 = 12;
+pub(super) const DEADLY: &str = "one coordinator after another was lost while this job ran, and it \
+                                 got nowhere\n  Check the nodes' logs and memory limits.";
 
 impl Scheduler {
     /// Takes over `jobs`, from a coordinator that had so many other nodes.
     pub fn take_over(&mut self, now: Instant, jobs: Vec<Job>, nodes: usize) {
         self.settling =
             (!jobs.is_empty()).then_some(Settling { until: now + self.silence / 2, nodes });
+        let deadly = jobs.iter().filter(|job| job.record.losses > LOSSES_BORNE);
+        let deadly: Vec<_> = deadly.map(|job| job.record.id).collect();
         self.on_jobs(now, jobs);
+        for id in deadly {
+            self.end(id, JobState::Failed, Some(DEADLY.to_owned()));
+        }
+    }
+
+    /// The job `id` has a gang, so the loss of this coordinator would count against it.
+    pub fn withdraw_alibi(&mut self, id: JobId) {
+        if self.jobs.get_mut(&id).is_some_and(|job| std::mem::take(&mut job.record.has_alibi)) {
+            self.actions.push(Action::Refile(id));
+        }
+    }
+
+    /// The folder says so too, and its gangs may begin.
+    pub fn on_alibi_withdrawn(&mut self, id: JobId) {
+        if self.jobs.get_mut(&id).is_some_and(|job| std::mem::take(&mut job.is_cleared_on_file)) {
+            let gangs: Vec<_> = self.census.of_job(id).flat_map(|it| it.gang.clone()).collect();
+            self.census.to_ring.extend(gangs);
+        }
     }
 
     /// Takes in the attempts that the node `id` has from an earlier coordinator.
@@ -60,6 +86,9 @@ impl Scheduler {
         let has_rival = self.census.of_job(job).any(|r| r.index() == index && r.attempt.id != id);
         if has_rival || !self.jobs.get(&job).is_some_and(is_wanted) {
             return;
+        }
+        if !attempt.reuse.needs_no_gang() {
+            self.withdraw_alibi(job);
         }
         if !self.census.running.contains_key(&id) {
             let prospects = Prospects::alone(self.census.nodes[&node].standing.capacity);

@@ -17,8 +17,10 @@ use super::{
     scheduler::{Action, Scheduler, TICKS_A_SILENCE},
 };
 use crate::{
-    JobId, JobState, Nameplate, Queueing, Sharing, Submission, blueprint::Blueprint,
-    protocol::Heartbeat, records::JobRecord,
+    JobId, JobState, Nameplate, Queueing, Sharing, Submission,
+    blueprint::Blueprint,
+    protocol::{Directive, Heartbeat},
+    records::JobRecord,
 };
 
 const NODES: u64 = 4;
@@ -44,11 +46,13 @@ impl Cluster {
         let sharing = Sharing { queueing, ..Sharing::default() };
         let scheduler = Scheduler::new(Instant::now(), NodeId(0), SILENCE, sharing, 0);
         let mut cluster = Self { scheduler, per_machine, node, ended: Vec::new(), shuffles: 0 };
-        (0..nodes).for_each(|node| cluster.beat(NodeId(node), Vec::new()));
+        for node in 0..nodes {
+            cluster.beat(NodeId(node), Vec::new());
+        }
         cluster
     }
 
-    fn beat(&mut self, id: NodeId, attempts: Vec<Enlistment>) {
+    fn beat(&mut self, id: NodeId, attempts: Vec<Enlistment>) -> Directive {
         let standing = Standing {
             capacity: self.node,
             memory_used_bytes: 0,
@@ -60,7 +64,7 @@ impl Cluster {
         let host = (id.0 / self.per_machine).to_string();
         let node = Nameplate { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
         let heartbeat = Heartbeat { node, standing, inherited: Vec::new(), leaving: false };
-        self.scheduler.on_heartbeat(Instant::now(), heartbeat);
+        self.scheduler.on_heartbeat(Instant::now(), heartbeat)
     }
 
     async fn submit(&mut self, id: u64, user: &str, variable: u64, years: &str) {
@@ -136,7 +140,9 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
         },
         request_hash: String::new(),
         claim: Claim { id, generation: 0 },
+        arrival: (1, id),
         losses: 0,
+        has_alibi: false,
     };
     Job::new(Instant::now(), Duration::ZERO, record, Arc::new(blueprint))
 }
@@ -294,6 +300,22 @@ async fn a_job_that_has_already_cost_a_coordinator_bears_fewer_lost_leaders() {
         }
         assert_eq!(lost, borne);
     }
+}
+
+#[tokio::test]
+async fn a_gang_is_told_nothing_while_the_folder_has_its_jobs_alibi() {
+    let Job { record, blueprint, .. } = job(1, "ada", 1, "2020..2020").await;
+    let record = JobRecord { has_alibi: true, ..record };
+    let mut cluster = Cluster::new(Queueing::Fair);
+    let now = Instant::now();
+    cluster.scheduler.on_jobs(now, [Job::new(now, Duration::ZERO, record, blueprint)]);
+    assert_eq!(cluster.scheduler.actions, [Action::Refile(JobId(1))]);
+
+    let leader = cluster.first().unwrap().leader.id;
+    let has_work = |directive| matches!(directive, Directive::Work(work, _) if !work.is_empty());
+    assert!(!has_work(cluster.beat(leader, Vec::new())));
+    cluster.scheduler.on_alibi_withdrawn(JobId(1));
+    assert!(has_work(cluster.beat(leader, Vec::new())));
 }
 
 #[tokio::test]

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -48,6 +51,7 @@ pub(super) struct Intake {
     quota: Quota,
     /// The jobs that have passed it and are still being recorded: their users, and their bytes.
     entering: Mutex<BTreeMap<JobId, (String, u64)>>,
+    arrivals: AtomicU64,
 }
 
 impl Intake {
@@ -60,6 +64,7 @@ impl Intake {
             errands,
             quota,
             entering: Mutex::default(),
+            arrivals: AtomicU64::default(),
         }
     }
 }
@@ -251,7 +256,17 @@ impl Coordinator {
         self.check_budgets(&blueprint).await?;
 
         let claim = destination.claim(hash, &outline, id.0).await?;
-        let record = JobRecord { id, user, submission, request_hash, claim, losses: 0 };
+        let arrival = (self.term, self.intake.arrivals.fetch_add(1, Relaxed));
+        let record = JobRecord {
+            id,
+            user,
+            submission,
+            request_hash,
+            claim,
+            arrival,
+            losses: 0,
+            has_alibi: false,
+        };
         record.save(&self.folder, &blueprint, submitted.elapsed()).await?;
         // A successor that began before the record was saved has not seen it. The client asks it.
         self.confirm_office().await?;
