@@ -109,6 +109,9 @@ impl Reader {
         let reading = self.read_warily(read, routes.clone(), room);
         let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(reading)).await?;
 
+        // Every reader is sending too much until this node has made its cut-offs.
+        self.owner.give_way_to_samples().await;
+
         while let Some(creditor) = batch.next_creditor() {
             let mut shipment = self.shipment_for(&routes.tenures[creditor]).await;
             shipment.tickets.push(ticket.clone());
