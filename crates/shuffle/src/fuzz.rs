@@ -11,6 +11,7 @@ use crate::{
     link::{Cutoffs, answer, open_answer},
     owner::records,
     protocol::{Backing, Listen, Orders, Outlook, Read, Report, Routes, Tenure},
+    speed::Speed,
 };
 
 const MIB: u64 = 1 << 20;
@@ -63,7 +64,8 @@ fn control_messages() {
         Tenure { number: 2, owner, backing: Backing::Scratch, sieve: true, shards: vec![3] };
     let routes = Some(Routes { edition: 4, tenures: vec![tenure] }.into());
     let reads = vec![Read { batch: 5, shards: Some([3].into()), repair: true, wary: true }];
-    let orders = Report::reply(&Some(Orders { routes, reads, outlook: Outlook::Reads, term: 6 }));
+    let (outlook, speed) = (Outlook::Reads, Some(Speed::USUAL));
+    let orders = Report::reply(&Some(Orders { routes, reads, outlook, speed, term: 6 }));
     // Any message starts with its names, and zeros then stand for an empty rest.
     let names = postcard::to_stdvec(&Listen { attempt: AttemptId(7), node: NodeId(1) }).unwrap();
     let report = [&[Report::TOPIC], &names[..], &[0; 64]].concat();

@@ -73,6 +73,7 @@ mod scope;
 mod site;
 mod sizing;
 mod slot;
+mod speed;
 
 pub use attempt::{Assignment, Attempt, AttemptId, NodeId, Peer, Reuse, Task};
 pub use batches::Batching;

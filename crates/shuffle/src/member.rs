@@ -198,6 +198,7 @@ impl Member {
             receipts: notes.receipts[conversation.receipts_heard..].to_vec(),
             space: owner.map(|_| Space::within(scratch_bytes, budgets.memory.free())),
             threads: budgets.capacity.threads,
+            speed: self.site.repute.speed(),
             reading: notes.reading.clone(),
             wants_reads: budgets.capacity.flights() + 1 + notes.held_back.len() as u32,
             cannot_reach: notes.cannot_reach.clone(),
@@ -218,6 +219,9 @@ impl Member {
         orders: Orders,
     ) {
         self.expect(orders.outlook);
+        if let Some(speed) = orders.speed {
+            self.site.repute.learn(speed);
+        }
         if orders.term != conversation.term {
             *conversation = Conversation { term: orders.term, ..Conversation::default() };
             return self.audit(leader, conversation, None).await;

@@ -9,7 +9,7 @@ use gridshift_reduce::Cover;
 use gridshift_store::Costs;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, NodeId, Peer, Question, Space, receipts::Receipt};
+use crate::{AttemptId, NodeId, Peer, Question, Space, receipts::Receipt, speed::Speed};
 
 /// Where an owner has set room aside for shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,6 +127,8 @@ pub(crate) struct Report {
     /// `None` while it waits for its rations.
     pub space: Option<Space>,
     pub threads: u32,
+    /// As the last leader found it.
+    pub speed: Speed,
     pub reading: BTreeSet<u32>,
     pub wants_reads: u32,
     /// Owners that its frames did not reach, until the leader has heard.
@@ -148,6 +150,8 @@ pub(crate) struct Orders {
     pub routes: Option<Arc<Routes>>,
     pub reads: Vec<Read>,
     pub outlook: Outlook,
+    /// The member's, once the attempt has shown it.
+    pub speed: Option<Speed>,
     /// The leader's term. If that is news, the report was ignored, and the member must start over
     /// by telling all that it holds and has staged.
     pub term: u64,

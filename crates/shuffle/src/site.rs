@@ -6,7 +6,7 @@ use gridshift_store::{Cache, Trails};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::{Capacity, NodeId, Peer, budget::Budgets, drag::Drag, link::Links};
+use crate::{Capacity, NodeId, Peer, budget::Budgets, drag::Drag, link::Links, speed::Repute};
 
 pub(crate) struct Site {
     pub me: Peer,
@@ -15,6 +15,7 @@ pub(crate) struct Site {
     pub budgets: Budgets,
     pub links: Links,
     pub drag: Drag,
+    pub repute: Repute,
     pub cache: Cache,
     pub trails: Trails,
     /// Signals something that the coordinator should hear at once.
@@ -36,6 +37,7 @@ impl Site {
             budgets: Budgets::new(capacity),
             links: Links::new(silence),
             drag: Drag::new(silence / 3),
+            repute: Repute::default(),
             cache,
             trails,
             news: Notify::new(),

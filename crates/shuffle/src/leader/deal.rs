@@ -20,15 +20,18 @@ pub(crate) struct Weight {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Player {
     pub space: Space,
-    pub threads: u32,
+    /// Its cores times their speed.
+    pub strength: u64,
     pub owned_elements: u64,
     /// It is dealt only what no other has room for.
     pub is_spared: bool,
 }
 
 impl Player {
-    fn load(&self) -> (bool, u64) {
-        (self.is_spared, self.owned_elements / u64::from(self.threads.max(1)))
+    /// How long it would take, with one more shard of this `weight`.
+    fn load_with(&self, weight: Weight) -> (bool, u128) {
+        let elements = u128::from(self.owned_elements + weight.elements);
+        (self.is_spared, (elements << u32::BITS) / u128::from(self.strength.max(1)))
     }
 
     fn take(&mut self, weight: Weight) -> Option<Backing> {
@@ -45,7 +48,7 @@ impl Player {
 
 /// Who gets each of `shards` for which there is room, as (player, backing).
 ///
-/// The largest go first, each to the least loaded player that has room for it.
+/// The largest go first, each to the player with room for it that would be done soonest.
 pub(super) fn deal(
     mut shards: Vec<u32>,
     weights: &[Weight],
@@ -55,15 +58,16 @@ pub(super) fn deal(
     shards.sort_by_key(|shard| Reverse((weight(shard).elements, weight(shard).need_bytes)));
     let mut dealt = BTreeMap::new();
     for alike in shards.chunk_by(|a, b| weight(a) == weight(b)) {
-        let loads = players.iter().enumerate().map(|(at, player)| Reverse((player.load(), at)));
+        let each = weight(&alike[0]);
+        let loads = players.iter().enumerate().map(|(at, it)| Reverse((it.load_with(each), at)));
         let mut by_load: BinaryHeap<_> = loads.collect();
         let mut takers = Vec::new();
         while takers.len() < alike.len()
             && let Some(Reverse((_, at))) = by_load.pop()
         {
-            if let Some(backing) = players[at].take(weight(&alike[0])) {
+            if let Some(backing) = players[at].take(each) {
                 takers.push((at, backing));
-                by_load.push(Reverse((players[at].load(), at)));
+                by_load.push(Reverse((players[at].load_with(each), at)));
             }
         }
         // Neighbours go to one owner: their pieces are neighbours in a reader's memory too.
@@ -80,7 +84,7 @@ mod tests {
     fn player(scratch_bytes: u64, memory_bytes: u64) -> Player {
         Player {
             space: Space { scratch_bytes, memory_bytes },
-            threads: 1,
+            strength: 100,
             owned_elements: 0,
             is_spared: false,
         }
@@ -94,6 +98,15 @@ mod tests {
     fn work_is_even_and_neighbours_stay_together() {
         let dealt = deal((0..6).collect(), &weights(&[4, 4, 4, 4, 1, 1]), vec![player(99, 0); 2]);
         assert_eq!(dealt.values().map(|&(at, _)| at).collect::<Vec<_>>(), [0, 0, 1, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_weak_player_takes_only_what_it_can_finish_in_time() {
+        let players = vec![Player { strength: 40, ..player(99, 0) }, player(99, 0)];
+        for (shards, its_own) in [(2, 0), (3, 1), (14, 4)] {
+            let dealt = deal((0..shards).collect(), &weights(&[4; 14]), players.clone());
+            assert_eq!(dealt.values().filter(|&&(at, _)| at == 0).count(), its_own);
+        }
     }
 
     #[test]

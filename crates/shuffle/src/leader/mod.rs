@@ -184,6 +184,7 @@ impl Leader {
         if !self.is_behind(node) {
             orders.reads = self.hand_out(now, node);
         }
+        orders.speed = self.speed_of(node);
         let may_read = self.roster.seat(node).is_some_and(|seat| seat.may_read());
         orders.outlook = match &self.phase {
             Phase::Reading { queue, .. } if may_read && !queue.is_empty() => Outlook::Reads,

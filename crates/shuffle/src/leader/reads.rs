@@ -68,8 +68,7 @@ impl Leader {
         let Phase::Reading { queue, lacks, .. } = &self.phase else { return false };
         // In a repair, owners start from different places.
         let ([lack], false) = (&lacks[..], queue.is_empty()) else { return false };
-        let tenures = self.tenures.iter().filter(|tenure| tenure.owner.id == node);
-        let owned = self.elements(tenures.flat_map(|tenure| &tenure.shards));
+        let owned = self.owned_elements(node);
         let batches = lack.batches.len() as f64;
         let lag = |report: &Report| {
             batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64

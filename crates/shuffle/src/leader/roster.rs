@@ -129,10 +129,11 @@ impl Roster {
     /// The member at `seat` as a taker of shards, once it has reported its room. A busy leader is
     /// spared: as an owner it would hold up every reader, and its loss would cost a second read.
     pub fn player(&self, seat: &Seat, owned_elements: u64) -> Option<Player> {
-        let &Report { space, threads, .. } = seat.report.as_ref()?;
+        let &Report { space, threads, speed, .. } = seat.report.as_ref()?;
         let is_busy = self.seats.len() as u32 >= MEMBERS_PER_CORE * threads;
         let is_spared = is_busy && seat.peer.id == self.leader;
-        Some(Player { space: space?, threads, owned_elements, is_spared })
+        let strength = u64::from(threads) * speed.percent();
+        Some(Player { space: space?, strength, owned_elements, is_spared })
     }
 
     /// Takes in a report from a seated member.

@@ -7,11 +7,13 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::{Action, Leader, deal::deal};
-use crate::{NodeId, protocol::Tenure, receipts::Receipt};
+use super::{Action, Leader, Phase, deal::deal};
+use crate::{NodeId, protocol::Tenure, receipts::Receipt, speed::Speed};
 
 /// Healthy owners differ by up to twice: in their machines, their shards, and their other work.
 const SEVERAL_TIMES: u32 = 3;
+/// With fewer batches than this for each core, who read how much is mostly chance.
+const TELLING_BATCHES: usize = 6;
 
 /// The time since shards were last dealt.
 pub(super) struct Pass {
@@ -37,6 +39,29 @@ impl Leader {
 
     pub(super) fn elements<'a>(&self, shards: impl Iterator<Item = &'a u32>) -> u64 {
         shards.map(|&shard| self.weights[shard as usize].elements).sum()
+    }
+
+    /// The speed of the owner at `node`, while the last quarter of a pass is read in which nothing
+    /// was lost. Before that, a slow owner has had most of its frames and little time to read.
+    pub(super) fn speed_of(&self, node: NodeId) -> Option<Speed> {
+        let Phase::Reading { queue, lacks, .. } = &self.phase else { return None };
+        let batches = lacks.first().filter(|_| !self.repairing)?.batches.len();
+        let reports = || self.roster.fit().filter_map(|seat| seat.report.as_ref());
+        let cores: u64 = reports().map(|report| u64::from(report.threads)).sum();
+        let is_telling =
+            batches >= TELLING_BATCHES * cores as usize && (1..=batches / 4).contains(&queue.len());
+        let own = reports().find(|report| is_telling && report.node == node)?;
+        let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
+        let all = self.elements(self.tenures.iter().flat_map(|tenure| &tenure.shards));
+        let share = |part: u64, whole: u64| part as f64 / whole as f64;
+        let owned = Some(self.owned_elements(node)).filter(|&owned| owned > 0)?;
+        let read = share(own.costs.bytes_read, read_bytes);
+        Some(Speed::of(share(own.threads.into(), cores), share(owned, all), read))
+    }
+
+    pub(super) fn owned_elements(&self, node: NodeId) -> u64 {
+        let tenures = self.tenures.iter().filter(|tenure| tenure.owner.id == node);
+        self.elements(tenures.flat_map(|tenure| &tenure.shards))
     }
 
     /// Takes over the tenures that earlier leaders gave. Of two for one shard, the fuller wins.
@@ -71,9 +96,7 @@ impl Leader {
         let is_open = |shard: &u32| !owned.contains(shard) && !self.receipts.contains_key(shard);
         let open: Vec<u32> = (0..self.weights.len() as u32).filter(is_open).collect();
         let seated = self.roster.fit().filter_map(|seat| {
-            let tenures = self.tenures.iter().filter(|tenure| tenure.owner.id == seat.peer.id);
-            let owned_elements = self.elements(tenures.flat_map(|tenure| &tenure.shards));
-            Some((&seat.peer, self.roster.player(seat, owned_elements)?))
+            Some((&seat.peer, self.roster.player(seat, self.owned_elements(seat.peer.id))?))
         });
         let (peers, players): (Vec<_>, _) = seated.unzip();
         let wanted = open.len();
