@@ -5,10 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use super::{
-    HeldShard, Owner,
-    tile::{HeldTile, Intake},
-};
+use super::{HeldShard, Owner, tile::Intake};
 use crate::{
     NodeId,
     budget::Room,
@@ -22,25 +19,9 @@ const CUTOFFS_OVERHEAD: u64 = 32;
 /// How far a frame has been taken in.
 struct Arrival {
     frame: Frame,
-    /// For each parcel.
-    taken: Vec<bool>,
-    answer: Answer,
-}
-
-/// The cut-offs that go back to a frame's reader.
-struct Answer {
+    taken: usize,
     cutoffs: Vec<Cutoffs>,
-    room_bytes: u64,
-}
-
-impl Answer {
-    fn add(&mut self, tile: &mut HeldTile, label: &Label, reader: NodeId) {
-        if let Some(values) = tile.cutoffs_for(reader, self.room_bytes) {
-            self.room_bytes =
-                self.room_bytes.saturating_sub(values.len() as u64 + CUTOFFS_OVERHEAD);
-            self.cutoffs.push(Cutoffs { tile: label.tile, tenure: label.tenure, values });
-        }
-    }
+    cutoff_bytes: u64,
 }
 
 impl Owner {
@@ -64,8 +45,7 @@ impl Owner {
     /// Takes in the parcels of `frame`, and returns the cut-offs that its reader should have.
     pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<Cutoffs> {
         let desk = &self.desk;
-        let answer = Answer { cutoffs: Vec::new(), room_bytes: desk.sizing().frame_bytes };
-        let mut arrival = Arrival { taken: vec![false; frame.parcels().count()], frame, answer };
+        let mut arrival = Arrival { frame, taken: 0, cutoffs: Vec::new(), cutoff_bytes: 0 };
         let mut room_to_merge = None;
         loop {
             let owner = self.clone();
@@ -75,37 +55,33 @@ impl Owner {
                 .blocking(move || (owner.take_in(&mut arrival, room_to_merge), arrival))
                 .await;
             if done {
-                return arrival.answer.cutoffs;
+                return arrival.cutoffs;
             }
             room_to_merge = Some(desk.finishing.take(desk.sizing().finishing_bytes).await);
         }
     }
 
     /// Goes on with a frame. False if it stopped at a tile that must be merged, for want of room.
-    ///
-    /// Busy tiles are left for last. They are sampled in the order in which frames reach them, so a
-    /// frame that waited at each would trail behind the samples of all.
     fn take_in(self: &Arc<Self>, arrival: &mut Arrival, mut room_to_merge: Option<Room>) -> bool {
-        let Arrival { frame, taken, answer } = arrival;
-        let desk = &*self.desk;
-        for waits in [false, true] {
-            for ((label, parcel), is_taken) in frame.parcels().zip(&mut *taken) {
-                let addressee = (!*is_taken).then(|| self.addressee(&label)).flatten();
-                let Some((held, place)) = addressee else { continue };
-                let tile = &held.tiles[place];
-                let Some(mut tile) = tile.try_lock().or_else(|| waits.then(|| tile.lock())) else {
-                    continue;
-                };
+        let (desk, header) = (&*self.desk, *arrival.frame.header());
+        for (label, parcel) in arrival.frame.parcels().skip(arrival.taken) {
+            if let Some((held, place)) = self.addressee(&label) {
+                let mut tile = held.tiles[place].lock();
                 match tile.take(desk, label.batch, label.tally, parcel, &mut room_to_merge) {
                     Ok(Intake::Crowded) => return false,
                     Ok(intake) => self.note(&held, place, &intake, label.tally.elements),
                     Err(loss) => self.lose(&held, loss),
                 }
-                *is_taken = true;
-                if frame.header().sieves != 0 {
-                    answer.add(&mut tile, &label, NodeId(frame.header().reader));
+                let room_bytes = desk.sizing().frame_bytes.saturating_sub(arrival.cutoff_bytes);
+                if header.sieves != 0
+                    && let Some(values) = tile.cutoffs_for(NodeId(header.reader), room_bytes)
+                {
+                    arrival.cutoff_bytes += values.len() as u64 + CUTOFFS_OVERHEAD;
+                    let (tile, tenure) = (label.tile, label.tenure);
+                    arrival.cutoffs.push(Cutoffs { tile, tenure, values });
                 }
             }
+            arrival.taken += 1;
         }
         true
     }
@@ -138,6 +114,8 @@ impl Owner {
         self.sampling.acquire().await.ok();
     }
 
+    /// Tiles are sampled in the order in which frames reach them, so frames trail behind. That is
+    /// as well: it leaves the core to the samples, and the frames take the cut-offs back with them.
     async fn sample(self: Arc<Self>, held: Arc<HeldShard>, place: usize) {
         let _sampling = self.sampling.acquire().await;
         let (desk, owner) = (&self.desk, self.clone());
