@@ -282,3 +282,5 @@ At 0d5de5a, with `promises.local HOME --crowd --seed N`, 52 users, and a load av
 **Promises 8 and 9 were broken.** A job that had committed nothing after 13 takeovers was taken for the cause of them, and failed,
 even if it had only stood in the queue. That ending also showed no plan. No earlier run had so many takeovers in one job's life.
 One node shows it too, if it is killed 13 times while a long job waits behind shorter ones.
+
+One fault was the check's own. Started in the background by a script, it passed on an ignored SIGINT, so its Ctrl-C never ended a `wait`.

@@ -54,6 +54,11 @@ def command(*words, token: str | None = None, interrupt_at: float | None = None)
         }
 
 
+def heed_ctrl_c():
+    """What a script starts in the background ignores it, and so would each command from here."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
 def parse(text: str) -> dict:
     with contextlib.suppress(json.JSONDecodeError):
         return json.loads(text)

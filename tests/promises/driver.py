@@ -17,6 +17,7 @@ from pathlib import Path
 
 from promises.archivist import ARCHIVISTS_STORIES, Archivist
 from promises.client import MISSED, STORIES, Client
+from promises.command import heed_ctrl_c
 from promises.monitor import poll_metrics, poll_status, recall_endings
 from promises.office import Office, harm_the_cache
 from promises.readers import PROCESSES, Readers
@@ -148,6 +149,7 @@ if __name__ == "__main__":
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     parser.add_argument("--scale", type=int, default=1, help="how many times wider the grids are")
     given = parser.parse_args()
+    heed_ctrl_c()
     cued = Cues()
     signal.signal(signal.SIGTERM, lambda *_: cued.stop.set())
     recorder = Recorder(given.record, "driver")

@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from promises.command import heed_ctrl_c
 from promises.driver import Cues, drive
 from promises.faults import Lab, inflict
 from promises.record import Recorder
@@ -53,4 +54,5 @@ if __name__ == "__main__":
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     given = parser.parse_args()
+    heed_ctrl_c()
     make_record(given.home.absolute(), given.seed, given.rounds, given.s3, given.crowd)

@@ -12,7 +12,8 @@ from promises.command import ENDS, PATIENCE, command
 
 # Of the last year, so that the years before it can commit.
 SPOILED_CHUNK = "t2m/c/60/0/0"
-AT_ONCE = 1e-9
+# A fraction that even a job in the queue has passed.
+AT_ONCE = -1
 
 
 class Stickler(Client):
