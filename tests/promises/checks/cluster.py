@@ -47,7 +47,8 @@ def an_ending_is_kept(record: Record) -> Cases:
 @promise
 def the_cluster_heals(record: Record) -> Cases:
     """8, 9. In the end it has just the nodes that live, and by their metrics one coordinates."""
-    living = sorted(int(it["node"].rpartition("/")[2]) for it in record.all("node", last=True))
+    sampled = {sample["node"] for sample in record.all("node", last=True)}
+    living = sorted(int(node.rpartition("/")[2]) for node in sampled)
     for last_call in record.all("call")[-1:]:
         statuses, scrapes = (
             [event for event in record.all(kind) if event["at"] > last_call["at"]]
