@@ -22,7 +22,7 @@ MUTANTS = {
     "duplicates-kept": [
         (
             "shuffle/src/owner/tile.rs",
-            "!self.lacking.contains(batch)",
+            "!self.lacking.lock().contains(batch)",
             "!self.owed.contains(batch)",
         ),
     ],

@@ -267,7 +267,7 @@ impl Member {
         self.outbox.news.notify_one();
     }
 
-    /// An audit waits for tiles that may be writing to a slow disk. That must not look like silence.
+    /// Adopting and letting go of shards may wait for a slow disk. That must not look like silence.
     async fn stay_in_touch(&self, leader: &Peer, conversation: &Conversation) -> Infallible {
         loop {
             tokio::time::sleep(self.site.silence / 8).await;

@@ -79,11 +79,15 @@ enum Phase {
     /// Waiting to hear what every owner lacks. Those batches were in flight when it began.
     Auditing {
         in_flight: BTreeSet<u32>,
+        is_after_loss: bool,
     },
     /// Handing out batches. Unless `settled`, another audit follows.
     Reading {
         queue: BTreeSet<u32>,
         lacks: Vec<Lack>,
+        /// Batches that were in flight at a loss, and so may miss the heirs. They are audited as
+        /// soon as they have landed, or they would need a round of their own at the end.
+        strays: BTreeSet<u32>,
         settled: bool,
     },
     Ended,
@@ -244,8 +248,10 @@ impl Leader {
             _ if self.stale => self.begin_audit(now),
             Phase::Auditing { .. } => self.conclude_audit(now),
             Phase::Reading { .. } if self.tenures.is_empty() => self.next_pass(now),
-            Phase::Reading { queue, settled: false, .. } => {
-                if queue.is_empty() && self.roster.in_flight().next().is_none() {
+            Phase::Reading { queue, strays, settled: false, .. } => {
+                let is_drained = queue.is_empty() && self.roster.in_flight().next().is_none();
+                let have_landed = || !self.roster.in_flight().any(|batch| strays.contains(&batch));
+                if is_drained || !queue.is_empty() && !strays.is_empty() && have_landed() {
                     self.begin_audit(now);
                 }
             }

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::{Action, Leader, Phase};
 use crate::{
     NodeId,
-    protocol::{Lack, Read, Report, Routes},
+    protocol::{Lack, Read, Routes},
 };
 
 /// Owners mostly lack the same batches, so a lack's equal is sought among the last few only.
@@ -18,8 +18,10 @@ impl Leader {
         self.deal(now);
         let (edition, tenures) = (self.routes.edition + 1, self.tenures.clone());
         self.routes = Arc::new(Routes { edition, tenures });
-        self.repairing |= std::mem::take(&mut self.stale);
-        self.phase = Phase::Auditing { in_flight: self.roster.in_flight().collect() };
+        let is_after_loss = std::mem::take(&mut self.stale);
+        self.repairing |= is_after_loss;
+        self.phase =
+            Phase::Auditing { in_flight: self.roster.in_flight().collect(), is_after_loss };
         self.actions.push(Action::Ring);
     }
 
@@ -49,16 +51,18 @@ impl Leader {
             return self.begin_audit(now);
         }
 
-        let Phase::Auditing { in_flight } = &self.phase else { return };
+        let Phase::Auditing { in_flight, is_after_loss } = &self.phase else { return };
         let lacking = lacks.iter().flat_map(|lack| lack.batches.iter());
-        let queue: BTreeSet<u32> = lacking.filter(|batch| !in_flight.contains(batch)).collect();
+        let (mut strays, queue): (BTreeSet<u32>, _) =
+            lacking.partition(|it| in_flight.contains(it));
+        strays.retain(|_| *is_after_loss);
         tracing::debug!(edition, batches = queue.len(), "an audit has ended");
         if !queue.is_empty() {
             self.actions.push(Action::Ring);
         } else if lacks.is_empty() && held.len() + self.receipts.len() >= self.weights.len() {
             self.actions.push(Action::Drained);
         }
-        self.phase = Phase::Reading { settled: lacks.is_empty(), queue, lacks };
+        self.phase = Phase::Reading { settled: lacks.is_empty(), queue, lacks, strays };
         self.advance(now);
     }
 
@@ -66,13 +70,15 @@ impl Leader {
     /// slow machine can keep up only by leaving the reading to the rest.
     pub(super) fn is_behind(&mut self, node: NodeId) -> bool {
         let Phase::Reading { queue, lacks, .. } = &self.phase else { return false };
-        // In a repair, owners start from different places.
-        let ([lack], false) = (&lacks[..], queue.is_empty()) else { return false };
+        let Some(next) = self.pass.next_of(queue) else { return false };
+        // Owners can be compared only while they are sent the same.
+        let is_for_all = || lacks.iter().all(|lack| lack.batches.contains(next));
+        if lacks.len() > 1 && !(self.repairing && is_for_all()) {
+            return false;
+        }
         let owned = self.owned_elements(node);
-        let batches = lack.batches.len() as f64;
-        let lag = |report: &Report| {
-            batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
-        };
+        let batches = lacks.iter().map(|lack| lack.batches.len()).max().unwrap_or(0) as f64;
+        let lag = |gained: f64| batches * (1.0 - gained / owned as f64) - queue.len() as f64;
         owned > 0 && self.roster.is_behind(node, lag)
     }
 
@@ -85,7 +91,8 @@ impl Leader {
         };
         let wanted = seat.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         let owned: usize = self.routes.tenures.iter().map(|tenure| tenure.shards.len()).sum();
-        let batches = std::iter::from_fn(|| self.suspects.pick(queue));
+        let batches =
+            std::iter::from_fn(|| self.suspects.pick(queue).or_else(|| self.pass.take_next(queue)));
         let reads = batches.take(wanted.saturating_sub(seat.reading.len()).min(fair_share));
         let reads = reads.map(|batch| {
             seat.reading.insert(batch, now);

@@ -43,13 +43,11 @@ impl Suspects {
         Some(worst.map(|(&batch, _)| batch).collect())
     }
 
-    /// Takes the next batch to read out of `queue`.
+    /// Takes the worst suspect out of `queue`, if it has any.
     pub fn pick(&self, queue: &mut BTreeSet<u32>) -> Option<u32> {
         let queued = self.victims.iter().filter(|(batch, _)| queue.contains(batch));
-        match queued.max_by_key(|&(_, victims)| victims) {
-            Some((worst, _)) => queue.take(worst),
-            None => queue.pop_first(),
-        }
+        let (worst, _) = queued.max_by_key(|&(_, victims)| victims)?;
+        queue.take(worst)
     }
 }
 

@@ -36,7 +36,7 @@ use self::{
     loss::Loss,
     pile::Pile,
     spill::{Spill, SpillError},
-    tile::HeldTile,
+    tile::{HeldTile, Lacking},
 };
 use crate::{
     desk::Desk,
@@ -68,6 +68,7 @@ struct HeldShard {
     tenure: u64,
     /// In the order of `shard.tiles`. Locked only on blocking threads: a holder may be spilling.
     tiles: Vec<Mutex<HeldTile>>,
+    lacking: Vec<Lacking>,
     incomplete: AtomicUsize,
     elements: AtomicU64,
 }
@@ -119,8 +120,9 @@ impl Owner {
             let shard = sub_shuffle.shard(index);
             let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| hold(tile)).collect();
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
-            let elements = AtomicU64::default();
-            Arc::new(HeldShard { index, shard, tenure: tenure.number, tiles, incomplete, elements })
+            let lacking = tiles.iter().map(|tile| tile.lock().lacking()).collect();
+            let (tenure, elements) = (tenure.number, AtomicU64::default());
+            Arc::new(HeldShard { index, shard, tenure, tiles, lacking, incomplete, elements })
         });
         Some(shards.collect())
     }
@@ -138,7 +140,7 @@ impl Owner {
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
-            let mut covers: Vec<Cover> = held.tiles.iter().map(|t| t.lock().lacks()).collect();
+            let mut covers: Vec<Cover> = held.lacking.iter().map(|it| it.lock().clone()).collect();
             covers.dedup();
             let batches: Cover = covers.iter().flat_map(Cover::iter).collect();
             match lacks.last_mut() {

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use gridshift_grid::Tile;
 use gridshift_reduce::Cover;
+use parking_lot::Mutex;
 
 use super::{loss::Loss, pile::Pile, spill::SpillError};
 use crate::{
@@ -28,12 +29,16 @@ pub(super) enum Intake {
     Complete,
 }
 
+/// The batches that a tile lacks. It has a lock of its own, since nobody reads during an audit, and
+/// the tile's may be held for a sample or a spill.
+pub(super) type Lacking = Arc<Mutex<Cover>>;
+
 pub(super) struct HeldTile {
     index: u32,
     tile: Tile,
     owed: Arc<Cover>,
     /// Those that are not in `pile`. The two, and `tally`, change together or not at all.
-    lacking: Cover,
+    lacking: Lacking,
     pile: Pile,
     pub tally: Tally,
     /// The numbers of elements at which cut-offs are due, last first.
@@ -57,7 +62,7 @@ impl HeldTile {
         Self {
             index,
             tile,
-            lacking: Cover::clone(&owed),
+            lacking: Arc::new(Mutex::new(Cover::clone(&owed))),
             owed,
             pile,
             tally: Tally::default(),
@@ -69,10 +74,10 @@ impl HeldTile {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.lacking.is_empty()
+        self.lacking.lock().is_empty()
     }
 
-    pub fn lacks(&self) -> Cover {
+    pub fn lacking(&self) -> Lacking {
         self.lacking.clone()
     }
 
@@ -101,14 +106,14 @@ impl HeldTile {
         tally: Tally,
         parcel: &[u8],
     ) -> Result<Intake, SpillError> {
-        if !self.lacking.contains(batch) {
+        if !self.lacking.lock().contains(batch) {
             return Ok(Intake::Dropped);
         }
         if desk.sizing().merge && self.should_merge_before(desk, parcel) {
             return Ok(Intake::Crowded);
         }
         self.pile.push(desk, parcel)?;
-        self.lacking.remove(batch);
+        self.lacking.lock().remove(batch);
         self.tally += tally;
 
         let stages = self.stages.len();
