@@ -284,3 +284,7 @@ even if it had only stood in the queue. That ending also showed no plan. No earl
 One node shows it too, if it is killed 13 times while a long job waits behind shorter ones.
 
 One fault was the check's own. Started in the background by a script, it passed on an ignored SIGINT, so its Ctrl-C never ended a `wait`.
+
+At b1977ec a takeover is charged only to jobs that had a gang. All 41 checks then held for seed 64 on files (21 faults) and for
+seed 62 on S3 (39 faults). No job of the latter met more than nine takeovers, so it was run with `--rounds 5` too: all held through
+65 faults, and eight jobs met 13 to 18 takeovers. A job whose readers are killed six times still fails, as promise 11 says.
