@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::{Action, Leader, Phase};
 use crate::{
     NodeId,
-    protocol::{Lack, Read, Routes},
+    protocol::{Lack, Read, Report, Routes},
 };
 
 /// Owners mostly lack the same batches, so a lack's equal is sought among the last few only.
@@ -70,15 +70,13 @@ impl Leader {
     /// slow machine can keep up only by leaving the reading to the rest.
     pub(super) fn is_behind(&mut self, node: NodeId) -> bool {
         let Phase::Reading { queue, lacks, .. } = &self.phase else { return false };
-        let Some(next) = self.pass.next_of(queue) else { return false };
-        // Owners can be compared only while they are sent the same.
-        let is_for_all = || lacks.iter().all(|lack| lack.batches.contains(next));
-        if lacks.len() > 1 && !(self.repairing && is_for_all()) {
-            return false;
-        }
+        // In a repair, owners start from different places.
+        let ([lack], false) = (&lacks[..], queue.is_empty()) else { return false };
         let owned = self.owned_elements(node);
-        let batches = lacks.iter().map(|lack| lack.batches.len()).max().unwrap_or(0) as f64;
-        let lag = |gained: f64| batches * (1.0 - gained / owned as f64) - queue.len() as f64;
+        let batches = lack.batches.len() as f64;
+        let lag = |report: &Report| {
+            batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
+        };
         owned > 0 && self.roster.is_behind(node, lag)
     }
 
@@ -91,8 +89,7 @@ impl Leader {
         };
         let wanted = seat.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         let owned: usize = self.routes.tenures.iter().map(|tenure| tenure.shards.len()).sum();
-        let batches =
-            std::iter::from_fn(|| self.suspects.pick(queue).or_else(|| self.pass.take_next(queue)));
+        let batches = std::iter::from_fn(|| self.suspects.pick(queue));
         let reads = batches.take(wanted.saturating_sub(seat.reading.len()).min(fair_share));
         let reads = reads.map(|batch| {
             seat.reading.insert(batch, now);

@@ -40,8 +40,6 @@ pub(super) struct Seat {
     pub report: Option<Report>,
     /// Its answer to the routes of that edition.
     pub audit: Option<(u64, Audit)>,
-    /// The elements that it held then.
-    audited_elements: u64,
     /// The batches that it has been given, and when.
     pub reading: BTreeMap<u32, Instant>,
     heard: Instant,
@@ -104,7 +102,6 @@ impl Roster {
                 peer: peer.clone(),
                 report: None,
                 audit: None,
-                audited_elements: 0,
                 reading: BTreeMap::new(),
                 heard: now,
                 silent: false,
@@ -159,7 +156,6 @@ impl Roster {
         }
         if let Some(audit) = report.audit.take() {
             seat.audit = Some((report.edition, audit));
-            (seat.audited_elements, seat.lag) = (report.held_elements, None);
         }
         seat.report = Some(report);
     }
@@ -221,12 +217,10 @@ impl Roster {
         }
     }
 
-    /// Notes the `lag` of `node`, given the elements that it has gained since its audit, and says
-    /// whether that exceeds the usual by half a batch a core.
-    pub fn is_behind(&mut self, node: NodeId, lag: impl Fn(f64) -> f64) -> bool {
+    /// Notes the `lag` of `node`, and says whether it exceeds the usual by half a batch a core.
+    pub fn is_behind(&mut self, node: NodeId, lag: impl Fn(&Report) -> f64) -> bool {
         let Some(seat) = self.seat(node) else { return false };
-        let gained = |report: &Report| report.held_elements as f64 - seat.audited_elements as f64;
-        seat.lag = seat.report.as_ref().map(gained).map(lag);
+        seat.lag = seat.report.as_ref().map(lag);
         let own = seat.lag.unwrap_or(0.0);
         let cores: u32 = self.fit().filter_map(|seat| Some(seat.report.as_ref()?.threads)).sum();
         let readers =

@@ -43,11 +43,13 @@ impl Suspects {
         Some(worst.map(|(&batch, _)| batch).collect())
     }
 
-    /// Takes the worst suspect out of `queue`, if it has any.
+    /// Takes the next batch to read out of `queue`.
     pub fn pick(&self, queue: &mut BTreeSet<u32>) -> Option<u32> {
         let queued = self.victims.iter().filter(|(batch, _)| queue.contains(batch));
-        let (worst, _) = queued.max_by_key(|&(_, victims)| victims)?;
-        queue.take(worst)
+        match queued.max_by_key(|&(_, victims)| victims) {
+            Some((worst, _)) => queue.take(worst),
+            None => queue.pop_first(),
+        }
     }
 }
 

@@ -16,7 +16,6 @@ const SEVERAL_TIMES: u32 = 3;
 const TELLING_BATCHES: usize = 6;
 
 /// The time since shards were last dealt.
-#[derive(Clone, Copy)]
 pub(super) struct Pass {
     began: Instant,
     /// Since when the owners have held what they do. A deal that replaces one of them keeps this.
@@ -25,25 +24,11 @@ pub(super) struct Pass {
     dealt_to: usize,
     /// When half of those were found to be done.
     half_done: Option<Instant>,
-    /// No batch from this one on has been handed out since `held_since`.
-    unread: u32,
 }
 
 impl Pass {
     pub fn new(began: Instant, dealt_to: usize) -> Self {
-        Self { began, held_since: began, dealt_to, half_done: None, unread: 0 }
-    }
-
-    /// Reading goes on from where it was, and only then back for what was lost. So heirs have
-    /// cut-offs by then, the others finish meanwhile, and it still ends with small batches.
-    pub fn next_of(&self, queue: &BTreeSet<u32>) -> Option<u32> {
-        queue.range(self.unread..).next().or(queue.last()).copied()
-    }
-
-    pub fn take_next(&mut self, queue: &mut BTreeSet<u32>) -> Option<u32> {
-        let batch = queue.take(&self.next_of(queue)?)?;
-        self.unread = self.unread.max(batch + 1);
-        Some(batch)
+        Self { began, held_since: began, dealt_to, half_done: None }
     }
 }
 
@@ -135,9 +120,8 @@ impl Leader {
                 shards,
             });
         }
-        let (Pass { held_since, unread, .. }, new) =
-            (self.pass, Pass::new(now, self.owners().len()));
-        self.pass = if owned.is_empty() { new } else { Pass { held_since, unread, ..new } };
+        let held_since = if owned.is_empty() { now } else { self.pass.held_since };
+        self.pass = Pass { held_since, ..Pass::new(now, self.owners().len()) };
     }
 
     pub(super) fn take_receipts(&mut self, receipts: Vec<Receipt>) {
@@ -172,19 +156,5 @@ impl Leader {
                 }
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn after_a_loss_reading_goes_on_to_the_end_and_then_backwards() {
-        let (mut pass, mut queue) = (Pass::new(Instant::now(), 1), (0..6).collect());
-        let before: Vec<_> = std::iter::from_fn(|| pass.take_next(&mut queue)).take(3).collect();
-        queue.extend(&before);
-        let after: Vec<_> = std::iter::from_fn(|| pass.take_next(&mut queue)).collect();
-        assert_eq!((before, after), (vec![0, 1, 2], vec![3, 4, 5, 2, 1, 0]));
     }
 }

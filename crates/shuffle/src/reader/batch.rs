@@ -86,6 +86,15 @@ impl Batch {
         Ok(batch)
     }
 
+    /// Works out its debts anew, if all its inputs are in memory and whole. Says whether it has.
+    pub fn reroute(&mut self, desk: &Desk, read: &Read, routes: &Routes) -> bool {
+        let is_whole = !read.repair && !desk.sizing().fold && !self.debts.is_empty();
+        if is_whole {
+            (_, self.debts) = debts(desk, read, routes);
+        }
+        is_whole
+    }
+
     /// The place in the routes of the tenure that is to be paid next, if any is.
     pub fn next_creditor(&self) -> Option<usize> {
         self.debts.get(self.paid).map(|debt| debt.tenure)

@@ -105,9 +105,14 @@ impl Reader {
         // Not shown as a wait: an earlier batch has the room, and shows what it is held up by.
         let room = desk.reading.take(sizing.reading_bytes).await;
 
-        let routes = self.routes.borrow().clone();
-        let reading = self.read_warily(read, routes.clone(), room);
+        let mut routes = self.routes.borrow().clone();
+        let reading = self.read_warily(read.clone(), routes.clone(), room);
         let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(reading)).await?;
+        // If an owner was lost meanwhile, this spares its heirs a second read.
+        let newest = self.routes.borrow().clone();
+        if newest.tenures != routes.tenures && batch.reroute(desk, &read, &newest) {
+            routes = newest;
+        }
 
         // Every reader is sending too much until this node has made its cut-offs.
         self.owner.give_way_to_samples().await;
