@@ -21,27 +21,11 @@ use parking_lot::Mutex;
 use crate::{
     Phase, Scenario,
     auditor::{Auditor, Key},
+    condition::{Condition, NATURE, Pid},
     log,
-    network::detach,
-    world::{Condition, NATURE, Pid, World},
+    places::{BUCKET, CLUSTER},
+    world::World,
 };
-
-const BUCKET: &str = "s3://sim/";
-const CLUSTER: &str = "cluster";
-
-pub(crate) fn location(folder: &str) -> Location {
-    format!("{BUCKET}{folder}").parse().expect("a plain name")
-}
-
-pub(crate) fn cluster() -> Location {
-    location(CLUSTER)
-}
-
-/// The store at `location`, for the process `pid`.
-pub(crate) fn open(world: Arc<World>, pid: Pid, location: &Location) -> Arc<dyn ObjectStore> {
-    let folder = location.to_string().replace(BUCKET, "");
-    Arc::new(PrefixStore::new(Connection { world, pid }, folder))
-}
 
 pub(crate) struct Bucket {
     objects: InMemory,
@@ -58,8 +42,19 @@ fn reset() -> Error {
 }
 
 impl Bucket {
-    pub fn new(scenario: &Scenario) -> Self {
-        Self { objects: InMemory::new(), auditor: Mutex::new(Auditor::new(scenario)) }
+    pub fn new(scenario: &Scenario) -> Arc<Self> {
+        Arc::new(Self { objects: InMemory::new(), auditor: Mutex::new(Auditor::new(scenario)) })
+    }
+
+    /// The store at `location`, for the process `pid`.
+    pub fn open(
+        self: Arc<Self>,
+        world: Arc<World>,
+        pid: Pid,
+        location: &Location,
+    ) -> Arc<dyn ObjectStore> {
+        let folder = location.to_string().replace(BUCKET, "");
+        Arc::new(PrefixStore::new(Connection { bucket: self, world, pid }, folder))
     }
 
     /// Removes all of `dest` in one instant, as its user may.
@@ -73,6 +68,7 @@ impl Bucket {
 
 #[derive(Clone)]
 struct Connection {
+    bucket: Arc<Bucket>,
     world: Arc<World>,
     pid: Pid,
 }
@@ -87,7 +83,7 @@ impl Connection {
         self.world.lag(1).await;
         let (this, key) = (self.clone(), key.clone());
         let served = async move {
-            let Self { world, pid } = &this;
+            let Self { world, pid, .. } = &this;
             this.travel(&key).await?;
             log::digest(key.as_ref().as_bytes());
             let outcome = effect(&this, &key);
@@ -98,7 +94,7 @@ impl Connection {
             outcome
         };
         self.world.outlast(&[Condition::NoStore(self.pid)]).await;
-        detach(&self.world, NATURE, served).await.expect("nature does not die")
+        self.world.detach(NATURE, served).await.expect("nature does not die")
     }
 
     async fn travel(&self, key: &Path) -> Result<()> {
@@ -129,7 +125,7 @@ impl Connection {
     }
 
     fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
-        let put = at_once(self.world.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
+        let put = at_once(self.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
         if key.as_ref().starts_with("cluster/lease/") {
             self.world.traps.crown(self.pid, key.as_ref());
         }
@@ -144,7 +140,7 @@ impl Connection {
         event: impl FnOnce(&mut Auditor, &str, &str) -> Result<(), crate::Violation>,
     ) {
         if let Some((dest, key)) = key.as_ref().split_once('/').filter(|&(dest, _)| dest != CLUSTER)
-            && let Err(violation) = event(&mut self.world.bucket.auditor.lock(), dest, key)
+            && let Err(violation) = event(&mut self.bucket.auditor.lock(), dest, key)
         {
             self.world.violate(violation.promise, format!("p{}: {}", self.pid, violation.what));
         }
@@ -152,7 +148,7 @@ impl Connection {
 
     fn remove(&self, key: &Path) -> Result<Path> {
         self.audit(key, Auditor::delete);
-        at_once(self.world.bucket.objects.delete(key)).map(|()| key.clone())
+        at_once(self.bucket.objects.delete(key)).map(|()| key.clone())
     }
 }
 
@@ -169,19 +165,19 @@ impl ObjectStore for Connection {
         self.announce(to, 0);
         let from = from.clone();
         let copy = move |this: &Self, to: &Path| {
-            let bytes = at_once(at_once(this.world.bucket.objects.get(&from))?.bytes())?;
+            let bytes = at_once(at_once(this.bucket.objects.get(&from))?.bytes())?;
             this.write(to, bytes, PutOptions::default()).map(drop)
         };
         self.request(to, copy).await
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
-        self.request(key, |this, key| at_once(this.world.bucket.objects.get_opts(key, how))).await
+        self.request(key, |this, key| at_once(this.bucket.objects.get_opts(key, how))).await
     }
 
     async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
         let list = |this: &Self, folder: &Path| {
-            at_once(this.world.bucket.objects.list_with_delimiter(Some(folder)))
+            at_once(this.bucket.objects.list_with_delimiter(Some(folder)))
         };
         self.request(&folder.cloned().unwrap_or_default(), list).await
     }
@@ -196,7 +192,7 @@ impl ObjectStore for Connection {
             let keys: Vec<Path> = keys.try_collect().await?;
             let first = keys.first().cloned().unwrap_or_default();
             let delete = move |this: &Self, _: &Path| {
-                let Self { world, pid } = this;
+                let Self { world, pid, .. } = this;
                 let is_partial = world.has(Condition::FlakyStore(*pid)) && world.one_in(8);
                 let remove = |key| {
                     if is_partial && world.one_in(2) { Err(reset()) } else { this.remove(key) }
@@ -218,7 +214,7 @@ impl ObjectStore for Connection {
 
     fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (this, folder) = (self.clone(), folder.cloned().unwrap_or_default());
-        let list = |this: &Self, folder: &Path| Ok(this.world.bucket.objects.list(Some(folder)));
+        let list = |this: &Self, folder: &Path| Ok(this.bucket.objects.list(Some(folder)));
         stream::once(async move { this.request(&folder, list).await }).try_flatten().boxed()
     }
 }

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 
 use crate::{
     Phase, Promise,
-    world::{Condition, Pid, World},
+    condition::{Condition, Pid},
+    world::World,
 };
 
 pub(crate) struct Disk {

@@ -1,4 +1,4 @@
-//! Runs every task of every process, one at a time, in an order that the seed decides.
+//! Holds every task of every process, to be run one at a time in an order that the seed decides.
 //!
 //! Tokio only keeps the clock, which jumps ahead whenever no task is ready. Its own scheduler
 //! would not do: it cannot stop one process, and a `watch` wakes its receivers in a random order.
@@ -6,19 +6,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    task::{Context, Poll, Wake, Waker},
+    task::{Context, Wake, Waker},
 };
 
 use futures::{future::BoxFuture, task::AtomicWaker};
 use parking_lot::Mutex;
 
-use crate::{
-    Promise, log,
-    world::{Condition, Pid, World},
-};
-
-/// So many polls in one instant mean that something spins.
-const MOST_POLLS_AN_INSTANT: u32 = 1_000_000;
+use crate::condition::Pid;
 
 #[derive(Default)]
 pub(crate) struct Executor {
@@ -32,10 +26,18 @@ struct Tasks {
     waiting: BTreeMap<u64, Task>,
 }
 
-struct Task {
-    owner: Pid,
+pub(crate) struct Task {
+    pub id: u64,
+    pub owner: Pid,
     future: BoxFuture<'static, ()>,
     waker: Waker,
+}
+
+impl Task {
+    /// Runs it until it waits. Returns whether it has ended.
+    pub fn step(&mut self) -> bool {
+        self.future.as_mut().poll(&mut Context::from_waker(&self.waker)).is_ready()
+    }
 }
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ impl Executor {
         let id = tasks.made;
         let waker = Waker::from(Arc::new(Alarm(self.ready.clone(), id)));
         waker.wake_by_ref();
-        tasks.waiting.insert(id, Task { owner, future, waker });
+        tasks.waiting.insert(id, Task { id, owner, future, waker });
     }
 
     /// Looks at all tasks of a process again, since it has died or woken.
@@ -69,34 +71,25 @@ impl Executor {
         tasks.waiting.values().filter(|t| t.owner == owner).for_each(|t| t.waker.wake_by_ref());
     }
 
-    /// Runs tasks until the world has ended.
-    pub fn poll(&self, world: &World, context: &Context<'_>) -> Poll<()> {
-        self.ready.executor.register(context.waker());
-        for _ in 0..MOST_POLLS_AN_INSTANT {
-            if world.has_ended() {
-                return Poll::Ready(());
-            }
-            let Some(id) = self.pick(world) else { return Poll::Pending };
-            let Some(mut task) = self.tasks.lock().waiting.remove(&id) else { continue };
-            if world.has(Condition::Dead(task.owner)) {
-                continue;
-            }
-            if !world.has(Condition::Paused(task.owner)) {
-                log::enter(world.now(), task.owner, id);
-                if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready() {
-                    continue;
-                }
-            }
-            self.tasks.lock().waiting.insert(id, task);
-        }
-        world.violate(Promise::Liveness, "a task spins, and time stands still");
-        Poll::Ready(())
+    /// Has `waker` woken when a task becomes ready.
+    pub fn notify(&self, waker: &Waker) {
+        self.ready.executor.register(waker);
     }
 
-    fn pick(&self, world: &World) -> Option<u64> {
+    /// One of the tasks that were woken. `choose` is told how many there are.
+    pub fn pick(&self, choose: impl FnOnce(usize) -> usize) -> Option<u64> {
         let mut ready = self.ready.tasks.lock();
-        let id = *ready.iter().nth(world.draw(0..ready.len().max(1)))?;
+        let id = *ready.iter().nth(choose(ready.len()))?;
         ready.take(&id)
+    }
+
+    /// Takes a task out to run it, unless it has ended since it was woken.
+    pub fn take(&self, id: u64) -> Option<Task> {
+        self.tasks.lock().waiting.remove(&id)
+    }
+
+    pub fn put_back(&self, task: Task) {
+        self.tasks.lock().waiting.insert(task.id, task);
     }
 
     /// Drops every task, and those that they start as they go.

@@ -1,16 +1,10 @@
 //! What breaks: when, on whom, and for how long.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use rand::{Rng, RngExt};
-use tokio::{sync::oneshot, time::sleep};
 
-use crate::{
-    process::Process,
-    scenario::pick,
-    world::{Condition, Pid, World},
-};
+use crate::chance::pick;
 
 /// Something that a node is about to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,146 +169,5 @@ impl Fault {
             harm: pick(rng, [Harm::Kill, Harm::Pause, any, any, any, any, any]),
             lasting: Duration::from_millis(rng.random_range(longest_ms / 4..longest_ms)),
         }
-    }
-
-    /// Waits for its moment, strikes, and mends.
-    pub(crate) async fn strike(self, world: Arc<World>) {
-        let Ok(actor) = world.traps.set(self.when).await else { return };
-        if !self.when.delay.is_zero() {
-            sleep(self.when.delay).await;
-        }
-        let victims = self.victims(&world, actor);
-        let pids: Vec<_> = victims.iter().map(|victim| victim.pid).collect();
-        tracing::warn!(?pids, lasting = ?self.lasting, "FAULT {:?} in {:?}", self.harm, self.when.phase);
-        let others: Vec<_> = world.nodes().iter().map(|node| node.pid).collect();
-        let others: Vec<_> = others.into_iter().filter(|pid| !pids.contains(pid)).collect();
-        let conditions: Vec<_> = victims.iter().flat_map(|v| self.hurt(v, &others)).collect();
-        for &condition in &conditions {
-            world.impose(condition);
-        }
-        sleep(self.lasting).await;
-        tracing::warn!(?pids, "MENDED {:?}", self.harm);
-        world.lift(&conditions);
-    }
-
-    fn victims(self, world: &World, actor: Pid) -> Vec<Arc<Process>> {
-        let (mut nodes, roles) = (world.nodes(), world.traps.roles.lock().clone());
-        for at in 0..nodes.len() {
-            nodes.swap(at, world.draw(0..=at));
-        }
-        match self.whom {
-            Whom::Actor => nodes.retain(|node| node.pid == actor),
-            Whom::Leader => nodes.retain(|node| node.pid == roles.leader),
-            Whom::Coordinator => nodes.retain(|node| node.pid == roles.coordinator),
-            Whom::Member => {
-                nodes.sort_by_key(|node| [roles.leader, roles.coordinator].contains(&node.pid));
-                nodes.truncate(1);
-            }
-            Whom::Third => nodes.truncate(nodes.len().div_ceil(3)),
-            Whom::All => {}
-        }
-        nodes
-    }
-
-    /// Does what cannot be undone, and returns the rest.
-    fn hurt(self, victim: &Process, others: &[Pid]) -> Vec<Condition> {
-        use Condition as C;
-        let (world, pid) = (&victim.world, victim.pid);
-        match self.harm {
-            Harm::Kill | Harm::Destroy | Harm::Terminate => {
-                if self.harm == Harm::Destroy {
-                    world.impose(C::Mute(pid));
-                }
-                if self.harm == Harm::Terminate {
-                    victim.leave.cancel();
-                } else {
-                    victim.kill();
-                }
-                victim.replace_after(self.lasting);
-                vec![]
-            }
-            Harm::Join => {
-                Process::node(world, None);
-                vec![]
-            }
-            Harm::Pause => vec![C::Paused(pid)],
-            Harm::Slow => vec![C::Slow(pid)],
-            Harm::Isolate => vec![C::Mute(pid), C::Deaf(pid)],
-            Harm::Mute => vec![C::Mute(pid)],
-            Harm::Deafen => vec![C::Deaf(pid)],
-            Harm::Wall => vec![C::Walled(pid)],
-            Harm::Split => others.iter().flat_map(|&o| [C::Cut(pid, o), C::Cut(o, pid)]).collect(),
-            Harm::CutLink => others
-                .iter()
-                .cycle()
-                .nth(world.draw(0..64))
-                .map(|&o| C::Cut(pid, o))
-                .into_iter()
-                .collect(),
-            Harm::FlakyNetwork => vec![C::FlakyNetwork(pid)],
-            Harm::Garble => vec![C::Garbling(pid)],
-            Harm::FlakyStore => vec![C::FlakyStore(pid)],
-            Harm::NoStore => vec![C::NoStore(pid)],
-            Harm::StoreGone => vec![C::StoreGone],
-            Harm::DestGone => vec![C::DestGone],
-            Harm::RotDisk => vec![C::RottenDisk(pid)],
-            Harm::FillDisk => vec![C::FullDisk(pid)],
-            Harm::FailDisk => vec![C::FailedDisk(pid)],
-        }
-    }
-}
-
-/// The faults that wait for a phase, and who does what.
-#[derive(Default)]
-pub(crate) struct Traps {
-    waiting: Mutex<Vec<(When, oneshot::Sender<Pid>)>>,
-    roles: Mutex<Roles>,
-}
-
-#[derive(Clone, Default)]
-struct Roles {
-    leader: Pid,
-    coordinator: Pid,
-    lease: String,
-}
-
-impl Traps {
-    fn set(&self, when: When) -> oneshot::Receiver<Pid> {
-        let (trap, sprung) = oneshot::channel();
-        self.waiting.lock().push((when, trap));
-        sprung
-    }
-
-    /// The node `actor` enters `phase`.
-    pub fn spring(&self, phase: Phase, actor: Pid) {
-        if phase == Phase::Opening {
-            self.roles.lock().leader = actor;
-        }
-        let is_due = |(when, _): &mut (When, _)| {
-            let is_due = when.phase == phase && when.skip == 0;
-            when.skip -= u32::from(when.phase == phase && !is_due);
-            is_due
-        };
-        for (_, trap) in self.waiting.lock().extract_if(.., is_due) {
-            trap.send(actor).ok();
-        }
-    }
-
-    /// The node `holder` has written the lease at `key`.
-    pub fn crown(&self, holder: Pid, key: &str) {
-        let mut roles = self.roles.lock();
-        if *key > *roles.lease {
-            (roles.coordinator, roles.lease) = (holder, key.to_owned());
-        }
-    }
-
-    /// Whether `node` holds the newest lease.
-    pub fn reigns(&self, node: Pid) -> bool {
-        self.roles.lock().coordinator == node
-    }
-
-    /// Calls off the faults that have not struck.
-    pub fn disarm(&self) {
-        self.waiting.lock().clear();
     }
 }

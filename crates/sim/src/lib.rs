@@ -11,6 +11,9 @@
 //! clock, and the seed decides which task runs next, how long everything takes, and what breaks.
 //! Every run is checked for each [`Promise`]. Start reading at [`run()`].
 //!
+//! A scenario is plain data. The *world* holds its chance, time and tasks, and what is broken. The
+//! network, disks, source and bucket obey the world, and the *fleet* of processes uses them.
+//!
 //! **Invariant.** A run depends on its [`Scenario`] alone. So a failure replays:
 //! `make simulate SEEDS=17` prints what happened.
 //!
@@ -19,16 +22,21 @@
 
 mod auditor;
 mod bucket;
+mod chance;
+mod condition;
 mod disk;
 mod executor;
 mod faults;
 mod log;
 mod network;
 mod oracle;
+mod places;
 mod process;
 mod run;
 mod scenario;
 mod source;
+mod strike;
+mod traps;
 mod user;
 mod workload;
 mod world;
@@ -36,7 +44,5 @@ mod world;
 pub use auditor::{Promise, Violation};
 pub use faults::{Fault, Harm, Phase, When, Whom};
 pub use run::{Report, Sweep, run, run_watching_the_end, sweep};
-pub use scenario::Scenario;
-pub use source::{Pattern, Quirk};
-pub use user::{Errand, Interruption};
-pub use workload::Workload;
+pub use scenario::{Errand, Interruption, Scenario};
+pub use workload::{Pattern, Quirk, Workload};

@@ -4,7 +4,7 @@ use std::{cell::RefCell, fmt::Write, io, sync::Once, time::Duration};
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::world::Pid;
+use crate::condition::Pid;
 
 thread_local!(static LOG: RefCell<Log> = RefCell::default());
 

@@ -16,20 +16,18 @@ use bytes::Bytes;
 use gridshift_cluster::{Caller, Node, Service};
 use gridshift_shuffle::Stream;
 use parking_lot::Mutex;
-use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
-    sync::oneshot,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 
 use crate::{
+    condition::{Condition, NATURE, Pid},
     log,
-    world::{Condition, NATURE, Pid, World},
+    world::World,
 };
 
 const SOCKET_BYTES: usize = 64 << 10;
 
-#[derive(Default)]
 pub(crate) struct Network {
+    world: Arc<World>,
     /// Who had each address last, and the node while it lives.
     ports: Mutex<BTreeMap<Arc<str>, Port>>,
     /// On all links.
@@ -39,6 +37,10 @@ pub(crate) struct Network {
 type Port = (Pid, Option<Arc<Node>>);
 
 impl Network {
+    pub fn new(world: Arc<World>) -> Arc<Self> {
+        Arc::new(Self { world, ports: Mutex::default(), carried_bytes: AtomicU64::default() })
+    }
+
     pub fn listen(&self, address: Arc<str>, pid: Pid, node: Arc<Node>) {
         self.ports.lock().insert(address, (pid, Some(node)));
     }
@@ -52,6 +54,59 @@ impl Network {
         self.port(address).1.is_none()
     }
 
+    /// The wire to `address`, and the node that listens there once a first packet has crossed it.
+    async fn reach(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<(Wire, Arc<Node>)> {
+        let wire = |to| Wire { network: self.clone(), from, to, listener: to };
+        wire(self.port(address).0).cross().await?;
+        let (to, node) = self.port(address);
+        if let Some(node) = node {
+            return Ok((wire(to), node));
+        }
+        wire(to).back().cross().await?;
+        Err(ErrorKind::ConnectionRefused.into())
+    }
+
+    pub async fn hail(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<()> {
+        self.reach(from, address).await?.0.back().cross().await
+    }
+
+    pub async fn call(
+        self: &Arc<Self>,
+        from: Pid,
+        address: &str,
+        request: Bytes,
+    ) -> io::Result<Bytes> {
+        let (network, address) = (self.clone(), address.to_owned());
+        let exchange = async move {
+            let (wire, node) = network.reach(from, &address).await?;
+            let answer = async move { node.answer(Caller::Operator, request).await };
+            let answer = network.world.detach(wire.to, answer).await;
+            wire.back().cross().await?;
+            answer.map_err(|_| ErrorKind::ConnectionReset.into())
+        };
+        self.world.detach(NATURE, exchange).await.map_err(io::Error::other)?
+    }
+
+    pub async fn connect(
+        self: &Arc<Self>,
+        from: Pid,
+        address: &str,
+    ) -> io::Result<Box<dyn Stream>> {
+        let (wire, node) = self.reach(from, address).await?;
+        wire.back().cross().await?;
+        let ((dialled, near), (far, accepted)) = (duplex(SOCKET_BYTES), duplex(SOCKET_BYTES));
+        self.world.spawn(wire.to, async move { node.serve_frames(Box::new(accepted)).await });
+        self.world.spawn(NATURE, async move {
+            let ((from_near, to_near), (from_far, to_far)) = (split(near), split(far));
+            tokio::select! {
+                biased;
+                _ = wire.back().carry(from_far, to_near) => {}
+                _ = wire.clone().carry(from_near, to_far) => {}
+            }
+        });
+        Ok(Box::new(dialled))
+    }
+
     fn port(&self, address: &str) -> Port {
         self.ports.lock()[address].clone()
     }
@@ -60,7 +115,7 @@ impl Network {
 /// One direction of a connection.
 #[derive(Clone)]
 struct Wire {
-    world: Arc<World>,
+    network: Arc<Network>,
     from: Pid,
     to: Pid,
     listener: Pid,
@@ -72,13 +127,15 @@ impl Wire {
     }
 
     fn has(&self, condition: fn(Pid) -> Condition) -> bool {
-        self.world.has(condition(self.from)) || self.world.has(condition(self.to))
+        let world = &self.network.world;
+        world.has(condition(self.from)) || world.has(condition(self.to))
     }
 
     /// Waits until what is sent now has arrived.
     async fn cross(&self) -> io::Result<()> {
         use Condition::{Cut, Deaf, FlakyNetwork, Mute, Walled};
-        let Self { world, from, to, listener } = self;
+        let Self { network, from, to, listener } = self;
+        let world = &network.world;
         let is_flaky = self.has(FlakyNetwork);
         world.lag(if is_flaky && world.one_in(20) { 1500 } else { world.scenario.wire_ms }).await;
         world.outlast(&[Mute(*from), Deaf(*to), Cut(*from, *to), Walled(*listener)]).await;
@@ -91,7 +148,7 @@ impl Wire {
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
-        let (world, mut bytes) = (&self.world, Vec::with_capacity(SOCKET_BYTES));
+        let (world, mut bytes) = (&self.network.world, Vec::with_capacity(SOCKET_BYTES));
         loop {
             bytes.clear();
             let len = from.read_buf(&mut bytes).await?;
@@ -100,7 +157,7 @@ impl Wire {
                 return Ok(());
             }
             log::digest(&bytes);
-            world.network.carried_bytes.fetch_add(len as u64, Relaxed);
+            self.network.carried_bytes.fetch_add(len as u64, Relaxed);
             if self.has(Condition::Garbling) && world.one_in(5) {
                 let reach = if world.one_in(4) { len.min(128) } else { len };
                 bytes[world.draw(0..reach)] ^= 1 << world.draw(0..8);
@@ -109,68 +166,4 @@ impl Wire {
             to.write_all(&bytes).await?;
         }
     }
-}
-
-/// The wire to `address`, and the node that listens there once a first packet has crossed it.
-async fn reach(world: &Arc<World>, from: Pid, address: &str) -> io::Result<(Wire, Arc<Node>)> {
-    let wire = |to| Wire { world: world.clone(), from, to, listener: to };
-    wire(world.network.port(address).0).cross().await?;
-    let (to, node) = world.network.port(address);
-    if let Some(node) = node {
-        return Ok((wire(to), node));
-    }
-    wire(to).back().cross().await?;
-    Err(ErrorKind::ConnectionRefused.into())
-}
-
-pub(crate) async fn hail(world: &Arc<World>, from: Pid, address: &str) -> io::Result<()> {
-    reach(world, from, address).await?.0.back().cross().await
-}
-
-pub(crate) async fn call(
-    world: &Arc<World>,
-    from: Pid,
-    address: &str,
-    request: Bytes,
-) -> io::Result<Bytes> {
-    let (shared, address) = (world.clone(), address.to_owned());
-    let exchange = async move {
-        let (wire, node) = reach(&shared, from, &address).await?;
-        let answer = async move { node.answer(Caller::Operator, request).await };
-        let answer = detach(&shared, wire.to, answer).await;
-        wire.back().cross().await?;
-        answer.map_err(|_| ErrorKind::ConnectionReset.into())
-    };
-    detach(world, NATURE, exchange).await.map_err(io::Error::other)?
-}
-
-pub(crate) async fn connect(
-    world: &Arc<World>,
-    from: Pid,
-    address: &str,
-) -> io::Result<Box<dyn Stream>> {
-    let (wire, node) = reach(world, from, address).await?;
-    wire.back().cross().await?;
-    let ((dialled, near), (far, accepted)) = (duplex(SOCKET_BYTES), duplex(SOCKET_BYTES));
-    world.spawn(wire.to, async move { node.serve_frames(Box::new(accepted)).await });
-    world.spawn(NATURE, async move {
-        let ((from_near, to_near), (from_far, to_far)) = (split(near), split(far));
-        tokio::select! {
-            biased;
-            _ = wire.back().carry(from_far, to_near) => {}
-            _ = wire.clone().carry(from_near, to_far) => {}
-        }
-    });
-    Ok(Box::new(dialled))
-}
-
-/// Has `owner` do `work`, whether or not anybody still waits. Fails if `owner` dies first.
-pub(crate) fn detach<T: Send + 'static>(
-    world: &World,
-    owner: Pid,
-    work: impl Future<Output = T> + Send + 'static,
-) -> oneshot::Receiver<T> {
-    let (done, outcome) = oneshot::channel();
-    world.spawn(owner, async move { drop(done.send(work.await)) });
-    outcome
 }

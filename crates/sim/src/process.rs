@@ -1,4 +1,4 @@
-//! One simulated process: the [`Host`] of a node or of a client.
+//! The simulated processes. Each is the [`Host`] of a node or of a client.
 
 use std::{
     io,
@@ -17,22 +17,52 @@ use gridshift_grid::AbsentChunks;
 use gridshift_shuffle::{Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_store::{Location, Source, SourceArray, Synthetic};
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    bucket::{self, cluster},
+    Scenario,
+    bucket::Bucket,
+    condition::{Condition, NATURE, Pid},
     disk::Disk,
-    network,
-    source::Reading,
-    world::{Condition, NATURE, Pid, World},
+    network::Network,
+    places::cluster,
+    source::{Data, Reading},
+    world::World,
 };
 
 /// The default of a real node.
 pub(crate) const SILENCE: Duration = Duration::from_secs(4);
 
+/// The processes of one run, and all that they can reach.
+pub(crate) struct Fleet {
+    pub world: Arc<World>,
+    pub network: Arc<Network>,
+    pub bucket: Arc<Bucket>,
+    /// For each of the scenario's workloads.
+    pub data: Vec<Arc<Data>>,
+    /// Every process that there ever was, but for nature.
+    pub processes: Mutex<Vec<Arc<Process>>>,
+}
+
+impl Fleet {
+    pub fn new(scenario: &Scenario, data: Vec<Arc<Data>>) -> Arc<Self> {
+        let world = World::new(scenario.clone());
+        let (network, bucket) = (Network::new(world.clone()), Bucket::new(scenario));
+        Arc::new(Self { world, network, bucket, data, processes: Mutex::default() })
+    }
+
+    /// The nodes that are alive, oldest first.
+    pub fn nodes(&self) -> Vec<Arc<Process>> {
+        let alive = self.world.nodes();
+        self.processes.lock().iter().filter(|it| alive.contains(&it.pid)).cloned().collect()
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Process {
+    pub fleet: Arc<Fleet>,
     pub world: Arc<World>,
     pub pid: Pid,
     pub disk: Arc<Disk>,
@@ -45,14 +75,16 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn client(world: &Arc<World>) -> Arc<Self> {
-        Self::new(world, |_| None)
+    pub fn client(fleet: &Arc<Fleet>) -> Arc<Self> {
+        Self::new(fleet, |_| None)
     }
 
     /// Starts a node, at a new address unless one is given.
-    pub fn node(world: &Arc<World>, address: Option<Arc<str>>) {
-        let process = Self::new(world, |pid| address.or(Some(format!("p{pid}").into())));
+    pub fn node(fleet: &Arc<Fleet>, address: Option<Arc<str>>) {
+        let process = Self::new(fleet, |pid| address.or(Some(format!("p{pid}").into())));
+        let world = &fleet.world;
         let (pid, address) = (process.pid, process.address.clone().unwrap_or_default());
+        world.add_node(pid);
         // The high digits say which process it is, and the low ones make the order arbitrary.
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         tracing::info!(pid, %address, "a node starts");
@@ -68,19 +100,20 @@ impl Process {
             Sharing::default(),
         );
         let node = node.expect("the simulated store always opens");
-        world.network.listen(address, pid, node.clone());
+        fleet.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
             node.run(&process.leave).await;
             process.kill();
         });
     }
 
-    fn new(world: &Arc<World>, address: impl FnOnce(Pid) -> Option<Arc<str>>) -> Arc<Self> {
-        let mut processes = world.processes.lock();
+    fn new(fleet: &Arc<Fleet>, address: impl FnOnce(Pid) -> Option<Arc<str>>) -> Arc<Self> {
+        let mut processes = fleet.processes.lock();
         let pid = processes.len() as Pid + 1;
         let (leave, working) = Default::default();
-        let (world, disk) = (world.clone(), Disk::new(world.clone(), pid));
-        let process = Arc::new(Self { world, pid, disk, leave, address: address(pid), working });
+        let (fleet, world, address) = (fleet.clone(), fleet.world.clone(), address(pid));
+        let disk = Disk::new(world.clone(), pid);
+        let process = Arc::new(Self { fleet, world, pid, disk, leave, address, working });
         processes.push(process.clone());
         process
     }
@@ -91,16 +124,16 @@ impl Process {
 
     pub fn kill(&self) {
         self.world.impose(Condition::Dead(self.pid));
-        self.world.network.close(self.pid);
+        self.fleet.network.close(self.pid);
         self.world.executor.rouse(self.pid);
     }
 
     /// Starts another node in the stead of this one, on its port if that has come free.
     pub fn replace_after(&self, delay: Duration) {
-        let Self { world, address, .. } = self.clone();
+        let Self { fleet, world, address, .. } = self.clone();
         self.world.spawn(NATURE, async move {
             sleep(delay).await;
-            Self::node(&world, address.filter(|at| world.network.is_free(at) && world.one_in(2)));
+            Self::node(&fleet, address.filter(|at| fleet.network.is_free(at) && world.one_in(2)));
         });
     }
 
@@ -138,15 +171,15 @@ impl Host for Process {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        network::connect(&self.world, self.pid, address).await
+        self.fleet.network.connect(self.pid, address).await
     }
 
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
-        network::call(&self.world, self.pid, address, request).await
+        self.fleet.network.call(self.pid, address, request).await
     }
 
     async fn hail(&self, address: &str) -> io::Result<()> {
-        network::hail(&self.world, self.pid, address).await
+        self.fleet.network.hail(self.pid, address).await
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
@@ -154,7 +187,7 @@ impl Host for Process {
     }
 
     fn store(&self, location: &Location) -> gridshift_store::Result<Arc<dyn ObjectStore>> {
-        Ok(bucket::open(self.world.clone(), self.pid, location))
+        Ok(self.fleet.bucket.clone().open(self.world.clone(), self.pid, location))
     }
 
     fn source(
@@ -163,7 +196,12 @@ impl Host for Process {
         _: AbsentChunks,
     ) -> gridshift_store::Result<Arc<dyn Source>> {
         let workload = Synthetic::at(array.location())?.expect("sources are synthetic").seed;
-        let data = self.world.data[workload as usize].clone();
-        Ok(Arc::new(Reading { data, reader: self.clone() }))
+        let data = self.fleet.data[workload as usize].clone();
+        let reader = self.clone();
+        let crash = Box::new(move || {
+            reader.kill();
+            reader.replace_after(Duration::from_secs(1));
+        });
+        Ok(Arc::new(Reading { data, world: self.world.clone(), pid: self.pid, crash }))
     }
 }

@@ -19,12 +19,12 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Errand, Promise, Quirk, Scenario, Violation,
     auditor::Objects,
+    condition::NATURE,
     log,
     oracle::Reference,
-    process::{Process, SILENCE},
+    process::{Fleet, Process, SILENCE},
     source::Data,
     user::User,
-    world::{NATURE, World},
 };
 
 /// Faults that have not struck by then never do.
@@ -89,16 +89,17 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())
     let mut clock = tokio::runtime::Builder::new_current_thread();
     let clock = clock.enable_time().start_paused(true).build().expect("a runtime without I/O");
     let _inside = clock.enter();
-    let world = World::new(scenario.clone(), data);
-    world.spawn(NATURE, unfold(world.clone()));
-    let tasks = tokio::task::unconstrained(poll_fn(|cx| world.executor.poll(&world, cx)));
+    let fleet = Fleet::new(scenario, data);
+    let world = &fleet.world;
+    world.spawn(NATURE, unfold(fleet.clone()));
+    let tasks = tokio::task::unconstrained(poll_fn(|cx| world.poll(cx)));
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| clock.block_on(tasks))) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         world.violate(Promise::NoPanic, text.or(panic.downcast_ref().copied()).unwrap_or_default());
     }
 
     let (log, trace) = log::end();
-    let processes = std::mem::take(&mut *world.processes.lock());
+    let processes = std::mem::take(&mut *fleet.processes.lock());
     processes.iter().filter(|process| !process.is_node()).for_each(|client| client.kill());
     watch(&|| {
         processes.iter().filter(|process| process.is_node()).for_each(|node| node.kill());
@@ -108,23 +109,23 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())
         violation: world.end(),
         log,
         trace,
-        reads: world.data.iter().map(|data| data.reads()).sum(),
-        carried_bytes: world.network.carried_bytes.load(Relaxed),
+        reads: fleet.data.iter().map(|data| data.reads()).sum(),
+        carried_bytes: fleet.network.carried_bytes.load(Relaxed),
     };
-    let mut auditor = world.bucket.auditor.lock();
+    let mut auditor = fleet.bucket.auditor.lock();
     let manifests = std::mem::take(&mut auditor.manifests);
     Remains { report, manifests, successes: std::mem::take(&mut auditor.successes) }
 }
 
 /// The course of a run: faults and errands side by side, then calm, then a look at what is left.
-async fn unfold(world: Arc<World>) {
-    let scenario = &world.scenario;
-    (0..scenario.nodes).for_each(|_| Process::node(&world, None));
-    world.data.iter().for_each(|data| world.spawn(NATURE, data.clone().change()));
-    let users: Vec<_> = scenario.errands.iter().map(|&errand| User::new(&world, errand)).collect();
+async fn unfold(fleet: Arc<Fleet>) {
+    let (world, scenario) = (&fleet.world, &fleet.world.scenario);
+    (0..scenario.nodes).for_each(|_| Process::node(&fleet, None));
+    fleet.data.iter().for_each(|data| world.spawn(NATURE, data.clone().change()));
+    let users: Vec<_> = scenario.errands.iter().map(|&errand| User::new(&fleet, errand)).collect();
 
     let (done, calm) = (CancellationToken::new(), CancellationToken::new());
-    let faults = join_all(scenario.faults.iter().map(|fault| fault.strike(world.clone())));
+    let faults = join_all(scenario.faults.iter().map(|fault| fault.strike(fleet.clone())));
     let storm = async {
         let disarm = timeout(STORMY_FOR, done.cancelled()).map(|_| world.traps.disarm());
         futures::join!(faults, disarm);
@@ -136,7 +137,7 @@ async fn unfold(world: Arc<World>) {
         done.cancel();
         calm.cancelled().await;
         sleep(3 * SILENCE).await;
-        check_tidiness(&world, &users).await
+        check_tidiness(&fleet, &users).await
     };
     let outcome = tokio::select! {
         biased;
@@ -149,7 +150,7 @@ async fn unfold(world: Arc<World>) {
     world.end();
 }
 
-async fn check_tidiness(world: &World, users: &[User]) -> Result<(), Violation> {
+async fn check_tidiness(fleet: &Fleet, users: &[User]) -> Result<(), Violation> {
     let status = loop {
         match users[0].client.status().await {
             Ok(status) if status.jobs.iter().all(|job| job.state.has_ended()) => break status,
@@ -157,16 +158,16 @@ async fn check_tidiness(world: &World, users: &[User]) -> Result<(), Violation> 
             _ => sleep(SILENCE).await,
         }
     };
-    let (nodes, heard) = (world.nodes(), status.nodes.len());
+    let (nodes, heard) = (fleet.nodes(), status.nodes.len());
     Promise::Liveness.demand(nodes.len() == heard, || format!("{heard} nodes are members"))?;
     let mut nodes = status.nodes.iter();
     let holder = nodes.find(|node| node.memory_used_bytes + node.scratch_used_bytes > 0);
     Promise::Tidiness.demand(holder.is_none(), || format!("{holder:?} holds reservations"))?;
-    let spill_bytes: u64 = world.nodes().iter().map(|node| node.disk.used_bytes()).sum();
+    let spill_bytes: u64 = fleet.nodes().iter().map(|node| node.disk.used_bytes()).sum();
     Promise::Tidiness.demand(spill_bytes == 0, || format!("{spill_bytes} bytes are spilled"))?;
 
     for user in users {
-        let staging = || world.bucket.auditor.lock().staging(&user.dest);
+        let staging = || fleet.bucket.auditor.lock().staging(&user.dest);
         if staging().iter().any(|(_, is_late)| *is_late) {
             tracing::info!("a late writer has left staging for the next job to sweep");
             let kept = staging().into_iter().find(|(_, is_late)| !is_late);

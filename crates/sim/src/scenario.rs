@@ -7,7 +7,7 @@ use gridshift_cluster::{NodeOptions, Submission, estimate};
 use gridshift_shuffle::Capacity;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{Errand, Fault, Interruption, Workload};
+use crate::{Fault, Workload, chance::pick};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -35,9 +35,28 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
 }
 
-/// One of `choices`.
-pub(crate) fn pick<T, const N: usize>(rng: &mut impl Rng, choices: [T; N]) -> T {
-    choices.into_iter().nth(rng.random_range(0..N)).expect("the index is in range")
+/// What one user does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Errand {
+    /// When it begins.
+    pub start: Duration,
+    /// Which of the scenario's workloads it must see committed.
+    pub workload: usize,
+    /// What it does first, in the same DEST.
+    pub interruption: Option<Interruption>,
+}
+
+/// A job that its user does not see through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interruption {
+    /// Unless this is the errand's own, DEST must be wiped.
+    pub workload: usize,
+    /// How long it is left to run.
+    pub after: Duration,
+    /// Whether it is cancelled then, or only abandoned.
+    pub cancel: bool,
+    /// Whether DEST is wiped then.
+    pub wipe: bool,
 }
 
 impl Scenario {

@@ -1,40 +1,17 @@
 //! Input data that is as awkward as it can be, under the synthetic source's metadata.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
 use gridshift_store::{Error, Result, Source, Version};
 use parking_lot::Mutex;
 
-use crate::{Phase, Workload, process::Process, world::Condition};
-
-/// How values are spread over time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pattern {
-    /// Evenly, with a few missing.
-    Noise,
-    /// Rising.
-    Trend,
-    /// Mostly zero, and otherwise one of a few values.
-    Rain,
-    /// Nearly all missing, and some cells altogether.
-    Sparse,
-    /// The later an hour is first read, the lower it turns out to be. No sample is fair to that,
-    /// so cut-offs miss.
-    Spiteful,
-}
-
-/// What is wrong with one input chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Quirk {
-    /// It is overwritten after so long.
-    Rewritten(Duration),
-    /// It is overwritten between the two times, and then restored with its old version.
-    Restored(Duration, Duration),
-    /// It kills whoever reads it, until its user has been told.
-    Deadly,
-}
+use crate::{
+    Pattern, Phase, Quirk, Workload,
+    condition::{Condition, Pid},
+    world::World,
+};
 
 /// The input of one workload.
 pub(crate) struct Data {
@@ -125,12 +102,15 @@ impl Data {
 /// The data, as one process reaches it.
 pub(crate) struct Reading {
     pub data: Arc<Data>,
-    pub reader: Process,
+    pub world: Arc<World>,
+    pub pid: Pid,
+    /// What a deadly chunk does to it.
+    pub crash: Box<dyn Fn() + Send + Sync>,
 }
 
 impl Reading {
     fn reach(&self) -> Result<()> {
-        let Process { world, pid, .. } = &self.reader;
+        let Self { world, pid, .. } = self;
         if world.has(Condition::StoreGone) || world.has(Condition::NoStore(*pid)) {
             let cause = object_store::Error::Generic { store: "simulated", source: "gone".into() };
             return Err(Error::store("read", "the source", cause));
@@ -142,16 +122,15 @@ impl Reading {
 #[async_trait]
 impl Source for Reading {
     fn read(&self, inputs: &[Input], into: &mut [u8], stride: usize) -> Result<Vec<Version>> {
-        let Self { data, reader } = self;
-        reader.world.traps.spring(Phase::Reading, reader.pid);
+        let Self { data, world, pid, crash } = self;
+        world.traps.spring(Phase::Reading, *pid);
         self.reach()?;
         data.state.lock().reads += inputs.len() as u64;
         for (input, into) in inputs.iter().zip(into.chunks_mut(stride)) {
             let hour = input.index[0];
             if hour == data.quirky_hour() && data.state.lock().is_deadly {
                 tracing::info!("an input chunk kills its reader");
-                reader.kill();
-                reader.replace_after(Duration::from_secs(1));
+                crash();
             }
             let cells_above = input.region.0[1].start * data.workload.grid.1;
             let values = data.hour(hour).skip(cells_above as usize);
@@ -175,7 +154,7 @@ impl Source for Reading {
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
-        let world = &self.reader.world;
+        let world = &self.world;
         world.lag(4 * world.scenario.store_ms).await;
         self.reach()?;
         Ok(inputs.iter().map(|input| self.data.version(input.index[0])).collect())

@@ -5,45 +5,24 @@ use std::{sync::Arc, time::Duration};
 use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus};
 use tokio::time::{sleep, timeout};
 
-use crate::{Promise, Quirk, bucket, process::Process, world::World};
-
-/// What one user does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Errand {
-    /// When it begins.
-    pub start: Duration,
-    /// Which of the scenario's workloads it must see committed.
-    pub workload: usize,
-    /// What it does first, in the same DEST.
-    pub interruption: Option<Interruption>,
-}
-
-/// A job that its user does not see through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Interruption {
-    /// Unless this is the errand's own, DEST must be wiped.
-    pub workload: usize,
-    /// How long it is left to run.
-    pub after: Duration,
-    /// Whether it is cancelled then, or only abandoned.
-    pub cancel: bool,
-    /// Whether DEST is wiped then.
-    pub wipe: bool,
-}
+use crate::{
+    Errand, Interruption, Promise, Quirk, places,
+    process::{Fleet, Process},
+};
 
 pub(crate) struct User {
-    world: Arc<World>,
+    fleet: Arc<Fleet>,
     errand: Errand,
     pub client: Client,
     pub dest: String,
 }
 
 impl User {
-    pub fn new(world: &Arc<World>, errand: Errand) -> Self {
-        let process = Process::client(world);
+    pub fn new(fleet: &Arc<Fleet>, errand: Errand) -> Self {
+        let process = Process::client(fleet);
         let dest = format!("dest{}", process.pid);
-        let client = Client::on(process, &bucket::cluster()).expect("the store always opens");
-        Self { world: world.clone(), errand, client, dest }
+        let client = Client::on(process, &places::cluster()).expect("the store always opens");
+        Self { fleet: fleet.clone(), errand, client, dest }
     }
 
     pub async fn run(&self) {
@@ -55,7 +34,7 @@ impl User {
                 self.hear(&self.insist(|| self.client.cancel(job)).await, workload);
             }
             if wipe {
-                self.world.bucket.wipe(&self.dest);
+                self.fleet.bucket.wipe(&self.dest);
             }
         }
         self.see_through().await;
@@ -68,15 +47,16 @@ impl User {
             let status = self.watch(self.submit(workload).await, workload).await;
             let Some(error) = status.error else { return };
             if error.contains("was committed\n") {
-                self.world.bucket.wipe(&self.dest);
+                self.fleet.bucket.wipe(&self.dest);
             }
-            self.world.data[workload].defuse();
+            self.fleet.data[workload].defuse();
             sleep(Duration::from_secs(2)).await;
         }
     }
 
     async fn submit(&self, workload: usize) -> JobId {
-        let submission = self.world.scenario.workloads[workload].submission(workload, &self.dest);
+        let submission =
+            self.fleet.world.scenario.workloads[workload].submission(workload, &self.dest);
         loop {
             match self.client.submit(submission.clone()).await {
                 Ok(job) => {
@@ -85,7 +65,7 @@ impl User {
                 }
                 // A copy of the earlier submission was still on its way, and came after the wipe.
                 Err(Error::Refused(why)) if why.contains("another request") && self.wipes() => {
-                    self.world.bucket.wipe(&self.dest);
+                    self.fleet.bucket.wipe(&self.dest);
                 }
                 Err(Error::Refused(why)) => {
                     tracing::info!(why, "a job is refused");
@@ -120,7 +100,7 @@ impl User {
         loop {
             match ask().await {
                 Ok(status) => return status,
-                Err(Error::Refused(why)) => self.world.violate(Promise::Liveness, why),
+                Err(Error::Refused(why)) => self.fleet.world.violate(Promise::Liveness, why),
                 Err(error) => tracing::info!(%error, "the user has no answer"),
             }
             sleep(Duration::from_secs(1)).await;
@@ -131,11 +111,11 @@ impl User {
         tracing::info!(job = %status.id, status.sub_shuffles_reused, "the user hears {:?}", status.state);
         let error = status.error.as_deref().unwrap_or_default();
         match status.state {
-            JobState::Committed => self.world.bucket.auditor.lock().succeed(&self.dest, workload),
+            JobState::Committed => self.fleet.bucket.auditor.lock().succeed(&self.dest, workload),
             JobState::Failed => self.excuse(workload, error),
             _ => {}
         }
-        self.world.bucket.auditor.lock().ended.insert(status.id.0);
+        self.fleet.bucket.auditor.lock().ended.insert(status.id.0);
     }
 
     fn wipes(&self) -> bool {
@@ -144,7 +124,8 @@ impl User {
 
     /// A job may fail only for a reason that is true, and that keeps it from finishing.
     fn excuse(&self, workload: usize, error: &str) {
-        let (world, says) = (&self.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
+        let (world, says) =
+            (&self.fleet.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
         let quirk = world.scenario.workloads[workload].quirk;
         let is_deadly = world.scenario.workloads.iter().any(|w| w.quirk == Some(Quirk::Deadly));
         let is_excused = says(&["changed"]) && quirk.is_some_and(|quirk| quirk != Quirk::Deadly)

@@ -6,7 +6,7 @@ use gridshift_cluster::Submission;
 use gridshift_grid::{ChunkRule, ChunkSize, Codec, Isel, Op, Period, Request};
 use rand::{Rng, RngExt};
 
-use crate::{Pattern, Quirk, bucket, scenario::pick};
+use crate::{chance::pick, places};
 
 /// One request on one source.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +29,33 @@ pub struct Workload {
     pub pattern: Pattern,
     /// Of the chunk in the middle.
     pub quirk: Option<Quirk>,
+}
+
+/// How values are spread over time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pattern {
+    /// Evenly, with a few missing.
+    Noise,
+    /// Rising.
+    Trend,
+    /// Mostly zero, and otherwise one of a few values.
+    Rain,
+    /// Nearly all missing, and some cells altogether.
+    Sparse,
+    /// The later an hour is first read, the lower it turns out to be. No sample is fair to that,
+    /// so cut-offs miss.
+    Spiteful,
+}
+
+/// What is wrong with one input chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quirk {
+    /// It is overwritten after so long.
+    Rewritten(Duration),
+    /// It is overwritten between the two times, and then restored with its old version.
+    Restored(Duration, Duration),
+    /// It kills whoever reads it, until its user has been told.
+    Deadly,
 }
 
 impl Workload {
@@ -89,7 +116,7 @@ impl Workload {
         };
         Submission {
             source: self.source(index).parse().expect("a synthetic source"),
-            dest: bucket::location(dest),
+            dest: places::location(dest),
             request,
             user: Some(dest.to_owned()),
             sink: false,

@@ -7,6 +7,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -16,59 +17,28 @@ use rand::{
     distr::uniform::{SampleRange, SampleUniform},
     rngs::Xoshiro256PlusPlus,
 };
-use tokio::{sync::Notify, time::Instant};
-
-use crate::{
-    Promise, Scenario, Violation, bucket::Bucket, executor::Executor, faults::Traps,
-    network::Network, process::Process, source::Data,
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
 };
 
-/// Names a process.
-pub(crate) type Pid = u32;
+use crate::{
+    Promise, Scenario, Violation,
+    condition::{Condition, Pid},
+    executor::Executor,
+    log,
+    traps::Traps,
+};
 
-/// The process that nothing harms. It runs the wires, the store and the faults themselves.
-pub(crate) const NATURE: Pid = 0;
-
-/// Something that is wrong for a while.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Condition {
-    Dead(Pid),
-    Paused(Pid),
-    Slow(Pid),
-    /// Nothing that it sends arrives.
-    Mute(Pid),
-    /// Nothing arrives at it.
-    Deaf(Pid),
-    /// It can call others, and they cannot call it.
-    Walled(Pid),
-    /// Nothing that the first sends arrives at the second.
-    Cut(Pid, Pid),
-    /// Its calls and links are reset, and lag.
-    FlakyNetwork(Pid),
-    Garbling(Pid),
-    /// Its requests fail, lag, or lose their replies.
-    FlakyStore(Pid),
-    /// Its requests hang.
-    NoStore(Pid),
-    /// Every request fails.
-    StoreGone,
-    /// Every request fails, but for the cluster folder.
-    DestGone,
-    RottenDisk(Pid),
-    FullDisk(Pid),
-    FailedDisk(Pid),
-}
+/// So many polls in one instant mean that something spins.
+const MOST_POLLS_AN_INSTANT: u32 = 1_000_000;
 
 pub(crate) struct World {
     pub scenario: Scenario,
-    /// For each of the scenario's workloads.
-    pub data: Vec<Arc<Data>>,
     pub executor: Executor,
-    pub network: Network,
-    pub bucket: Bucket,
     pub traps: Traps,
-    /// Every process that there ever was, but for nature.
-    pub processes: Mutex<Vec<Arc<Process>>>,
+    /// Every node that there ever was.
+    nodes: Mutex<Vec<Pid>>,
     began: Instant,
     rng: Mutex<Xoshiro256PlusPlus>,
     /// How many faults uphold each. Those that are over stay, with none.
@@ -79,25 +49,22 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(scenario: Scenario, data: Vec<Arc<Data>>) -> Arc<Self> {
+    pub fn new(scenario: Scenario) -> Arc<Self> {
         Arc::new(Self {
             rng: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(!scenario.seed)),
-            bucket: Bucket::new(&scenario),
             began: Instant::now(),
             executor: Executor::default(),
-            network: Network::default(),
             traps: Traps::default(),
-            processes: Mutex::default(),
+            nodes: Mutex::default(),
             conditions: Mutex::default(),
             mended: Notify::new(),
             stranded: AtomicBool::default(),
             verdict: OnceLock::new(),
             scenario,
-            data,
         })
     }
 
-    pub fn now(&self) -> Duration {
+    fn now(&self) -> Duration {
         self.began.elapsed()
     }
 
@@ -116,6 +83,32 @@ impl World {
 
     pub fn spawn(&self, owner: Pid, task: impl Future<Output = ()> + Send + 'static) {
         self.executor.spawn(owner, Box::pin(task));
+    }
+
+    /// Runs tasks until the world has ended.
+    pub fn poll(&self, context: &Context<'_>) -> Poll<()> {
+        self.executor.notify(context.waker());
+        for _ in 0..MOST_POLLS_AN_INSTANT {
+            if self.has_ended() {
+                return Poll::Ready(());
+            }
+            let Some(id) = self.executor.pick(|ready| self.draw(0..ready.max(1))) else {
+                return Poll::Pending;
+            };
+            let Some(mut task) = self.executor.take(id) else { continue };
+            if self.has(Condition::Dead(task.owner)) {
+                continue;
+            }
+            if !self.has(Condition::Paused(task.owner)) {
+                log::enter(self.now(), task.owner, id);
+                if task.step() {
+                    continue;
+                }
+            }
+            self.executor.put_back(task);
+        }
+        self.violate(Promise::Liveness, "a task spins, and time stands still");
+        Poll::Ready(())
     }
 
     pub fn has(&self, condition: Condition) -> bool {
@@ -148,10 +141,10 @@ impl World {
                 || disks.iter().any(|disk| self.conditions.lock().contains_key(disk))
         };
         let mut running = self.nodes();
-        running.retain(|node| !self.has(C::Paused(node.pid)));
+        running.retain(|&node| !self.has(C::Paused(node)));
         self.has(C::StoreGone)
             || self.has(C::DestGone)
-            || !running.is_empty() && running.iter().all(|node| is_crippled(node.pid))
+            || !running.is_empty() && running.into_iter().all(is_crippled)
     }
 
     /// Ends the `conditions` of one fault. Nodes that wake may find that they are stranded.
@@ -178,10 +171,24 @@ impl World {
         }
     }
 
+    pub fn add_node(&self, pid: Pid) {
+        self.nodes.lock().push(pid);
+    }
+
     /// The nodes that are alive, oldest first.
-    pub fn nodes(&self) -> Vec<Arc<Process>> {
-        let is_live = |p: &&Arc<Process>| p.is_node() && !self.has(Condition::Dead(p.pid));
-        self.processes.lock().iter().filter(is_live).cloned().collect()
+    pub fn nodes(&self) -> Vec<Pid> {
+        self.nodes.lock().iter().copied().filter(|&pid| !self.has(Condition::Dead(pid))).collect()
+    }
+
+    /// Has `owner` do `work`, whether or not anybody still waits. Fails if `owner` dies first.
+    pub fn detach<T: Send + 'static>(
+        &self,
+        owner: Pid,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (done, outcome) = oneshot::channel();
+        self.spawn(owner, async move { drop(done.send(work.await)) });
+        outcome
     }
 
     /// Ends the run with a broken promise.
@@ -196,7 +203,7 @@ impl World {
         self.verdict.get_or_init(|| None).clone()
     }
 
-    pub fn has_ended(&self) -> bool {
+    fn has_ended(&self) -> bool {
         self.verdict.get().is_some()
     }
 }

@@ -1,0 +1,14 @@
+//! The folders of the one bucket.
+
+use gridshift_store::Location;
+
+pub(crate) const BUCKET: &str = "s3://sim/";
+pub(crate) const CLUSTER: &str = "cluster";
+
+pub(crate) fn location(folder: &str) -> Location {
+    format!("{BUCKET}{folder}").parse().expect("a plain name")
+}
+
+pub(crate) fn cluster() -> Location {
+    location(CLUSTER)
+}

@@ -1,0 +1,60 @@
+//! The faults that wait for their moment, and which node has which role.
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{Phase, When, condition::Pid};
+
+#[derive(Default)]
+pub(crate) struct Traps {
+    waiting: Mutex<Vec<(When, oneshot::Sender<Pid>)>>,
+    pub roles: Mutex<Roles>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Roles {
+    pub leader: Pid,
+    pub coordinator: Pid,
+    lease: String,
+}
+
+impl Traps {
+    pub fn set(&self, when: When) -> oneshot::Receiver<Pid> {
+        let (trap, sprung) = oneshot::channel();
+        self.waiting.lock().push((when, trap));
+        sprung
+    }
+
+    /// The node `actor` enters `phase`.
+    pub fn spring(&self, phase: Phase, actor: Pid) {
+        if phase == Phase::Opening {
+            self.roles.lock().leader = actor;
+        }
+        let is_due = |(when, _): &mut (When, _)| {
+            let is_due = when.phase == phase && when.skip == 0;
+            when.skip -= u32::from(when.phase == phase && !is_due);
+            is_due
+        };
+        for (_, trap) in self.waiting.lock().extract_if(.., is_due) {
+            trap.send(actor).ok();
+        }
+    }
+
+    /// The node `holder` has written the lease at `key`.
+    pub fn crown(&self, holder: Pid, key: &str) {
+        let mut roles = self.roles.lock();
+        if *key > *roles.lease {
+            (roles.coordinator, roles.lease) = (holder, key.to_owned());
+        }
+    }
+
+    /// Whether `node` holds the newest lease.
+    pub fn reigns(&self, node: Pid) -> bool {
+        self.roles.lock().coordinator == node
+    }
+
+    /// Calls off the faults that have not struck.
+    pub fn disarm(&self) {
+        self.waiting.lock().clear();
+    }
+}
