@@ -12,6 +12,7 @@
 
 mod archive;
 mod conventions;
+mod cuts;
 mod error;
 mod labels;
 mod metadata;

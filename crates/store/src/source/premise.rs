@@ -22,10 +22,10 @@ use zarrs_object_store::AsyncObjectStore;
 
 use super::{
     SourceError, conventions,
+    cuts::grid_cuts,
     metadata::{self, Description, Format},
     objects::{Objects, with_retries},
     stretch::{LabelArray, Stretches},
-    zarr::grid_cuts,
 };
 use crate::{Error, Location, Result, Version};
 

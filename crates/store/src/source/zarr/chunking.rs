@@ -5,10 +5,9 @@ use std::ops::Range;
 use gridshift_grid::{Cuts, Dtype, Input, Region};
 use zarrs::{
     array::{
-        Array, ChunkGrid, CodecChain,
+        Array, CodecChain,
         codec::{ShardingCodecConfigurationV1, ShardingIndexLocation},
     },
-    metadata_ext::chunk_grid::regular::RegularChunkGridConfiguration,
     plugin::ExtensionName,
 };
 
@@ -16,6 +15,7 @@ use super::{
     decoder::{Decoder, configuration},
     shards::Shards,
 };
+use crate::source::cuts::{grid_cuts, regular_cuts};
 
 /// No node could hold a larger chunk, and sums of sizes up to it cannot overflow.
 const LARGEST_CHUNK_BYTES: u64 = 1 << 48;
@@ -115,31 +115,4 @@ fn sharding(
         return Err("its inner chunks have another number of dimensions".into());
     }
     Ok(Some(sharding))
-}
-
-/// The chunks of `grid` that begin within `shape`.
-pub(crate) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<Cuts>, String> {
-    let metadata = grid.metadata();
-    if metadata.name() == "regular" {
-        let regular: RegularChunkGridConfiguration =
-            metadata.to_typed_configuration().map_err(|it| it.to_string())?;
-        return Ok(regular_cuts(shape, &regular.chunk_shape));
-    }
-    if metadata.name() != "rectilinear" {
-        return Err(format!("it has a {} chunk grid", metadata.name()));
-    }
-    let axis_cuts = |axis: usize| {
-        let mut index = vec![0; grid.dimensionality()];
-        let chunks = (0..grid.grid_shape()[axis]).map_while(|chunk| {
-            index[axis] = chunk;
-            grid.subset(&index).ok().flatten()
-        });
-        let on_axis = chunks.take_while(|chunk| chunk.start()[axis] < shape[axis]);
-        Cuts::from_lengths(on_axis.map(|chunk| chunk.shape()[axis]))
-    };
-    Ok((0..grid.dimensionality().min(shape.len())).map(axis_cuts).collect())
-}
-
-fn regular_cuts(shape: &[u64], chunk: &[std::num::NonZeroU64]) -> Vec<Cuts> {
-    shape.iter().zip(chunk).map(|(&len, step)| Cuts::regular(len, step.get())).collect()
 }

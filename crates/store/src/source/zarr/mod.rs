@@ -20,7 +20,7 @@ use gridshift_grid::{AbsentChunks, Input, Region};
 use tokio::runtime::Handle;
 use zarrs::array::{Array, ChunkKeyEncoding, FillValue};
 
-pub(super) use self::chunking::{Chunking, grid_cuts, numeric_type};
+pub(super) use self::chunking::{Chunking, numeric_type};
 use self::shards::Shards;
 use super::{
     Source, SourceArray, SourceError,
