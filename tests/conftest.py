@@ -9,6 +9,8 @@ from hypothesis import HealthCheck, settings
 
 from rig import Cluster, S3Server
 
+pytest_plugins = ["budgeted"]
+
 IN_CI = os.environ.get("CI") == "true"
 
 settings.register_profile(
