@@ -12,8 +12,8 @@ use super::{
 };
 use crate::{JobId, JobState, width::Prospects};
 
-/// A job under which this many coordinators and leaders were lost, with nothing committed in
-/// between, is taken to be what kills them.
+/// A job under which more than this many coordinators and leaders were lost, with nothing committed
+/// in between, is taken to be what kills them.
 pub(super) const LOSSES_BORNE: u32 = 12;
 pub(super) const DEADLY: &str = "one coordinator after another was lost while this job ran, and it \
                                  got nowhere\n  Check the nodes' logs and memory limits.";

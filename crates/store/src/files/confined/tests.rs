@@ -1,3 +1,5 @@
+//! No key or link leads out of a confined folder.
+
 use std::{
     fs,
     os::unix::fs::symlink,
