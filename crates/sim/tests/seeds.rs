@@ -41,7 +41,7 @@ fn a_thousand_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_broke_a_promise() {
-    for seed in [1745, 2178, 103_296, 208_372, 213_064, 213_190, 216_233] {
+    for seed in [1745, 2178, 103_296, 208_372, 213_064, 213_190, 216_233, 913_040] {
         assert_eq!(run(&Scenario::draw(seed)).violation, None, "seed {seed}");
     }
 }

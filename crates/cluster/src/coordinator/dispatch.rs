@@ -159,7 +159,7 @@ impl Scheduler {
         keepsake: Option<Keepsake>,
         place: usize,
     ) -> Result<(), Held> {
-        let offers = self.jobs[&id].untried(index, self.census.offers(place, self.me));
+        let offers = self.jobs[&id].least_tried(index, self.census.offers(place, self.me));
         if !offers.iter().any(Offer::has_cores) {
             return Err(Held::Turn);
         }

@@ -63,8 +63,9 @@ pub(super) struct Job {
 pub(super) struct Setbacks {
     pub weight: u32,
     pub leaders_lost: u32,
-    /// A node that cannot work is always idle, so it would be chosen again and again.
-    pub leaders: BTreeSet<NodeId>,
+    /// How often each has failed. A node that cannot work is always idle, so it would be chosen
+    /// again and again.
+    pub leaders: BTreeMap<NodeId, u32>,
 }
 
 impl Job {
@@ -170,13 +171,12 @@ impl Job {
         self.returned.extend(ended.map(|(index, _)| index));
     }
 
-    /// The `offers` of nodes that have not failed as leaders of a sub-shuffle, or else all.
-    pub fn untried(&self, index: u64, mut offers: Vec<Offer>) -> Vec<Offer> {
+    /// The `offers` of nodes that have failed least often as leaders of a sub-shuffle.
+    pub fn least_tried(&self, index: u64, mut offers: Vec<Offer>) -> Vec<Offer> {
         let failed = self.setbacks.get(&index).map(|setbacks| &setbacks.leaders);
-        let is_untried = |offer: &Offer| failed.is_none_or(|failed| !failed.contains(&offer.id));
-        if offers.iter().any(is_untried) {
-            offers.retain(is_untried);
-        }
+        let failures = |offer: &Offer| failed.and_then(|failed| failed.get(&offer.id));
+        let least = offers.iter().map(failures).min().flatten();
+        offers.retain(|offer| failures(offer) == least);
         offers
     }
 

@@ -102,7 +102,7 @@ impl Scheduler {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let setbacks = job.setbacks.entry(index).or_default();
         setbacks.weight += weight;
-        setbacks.leaders.insert(leader);
+        *setbacks.leaders.entry(leader).or_default() += 1;
         if setbacks.weight >= SETBACKS_BORNE {
             return self.end(id, JobState::Failed, Some(why.to_owned()));
         }
@@ -115,7 +115,8 @@ impl Scheduler {
         let Some(running) = self.census.running.get(&attempt) else { return };
         let (job, index, leader) = (running.job(), running.index(), running.leader.id);
         let setbacks = self.jobs.get(&job).and_then(|job| job.setbacks.get(&index));
-        let has_failed = |id| id == leader || setbacks.is_some_and(|it| it.leaders.contains(&id));
+        let has_failed =
+            |id| id == leader || setbacks.is_some_and(|it| it.leaders.contains_key(&id));
         let untried: Vec<_> = running.gang.iter().copied().filter(|&id| !has_failed(id)).collect();
         match (self.census.leader_for(&untried, self.me), self.census.running.get_mut(&attempt)) {
             (Some(successor), Some(running)) => {

@@ -303,6 +303,21 @@ async fn a_job_that_has_already_cost_a_coordinator_bears_fewer_lost_leaders() {
 }
 
 #[tokio::test]
+async fn once_all_have_failed_as_leaders_they_take_turns() {
+    let mut cluster = Cluster::of(Queueing::Fair, 2, 1, Cluster::new(Queueing::Fair).node);
+    cluster.submit(1, "ada", 1, "2020..2020").await;
+    let leaders = [(); 4].map(|()| {
+        let Running { attempt, leader, epoch, .. } = cluster.first().unwrap();
+        let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
+        let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
+        let leading = Some(Leadership { epoch, progress, outcome });
+        cluster.beat(leader, vec![Enlistment { attempt, leading }]);
+        leader.0
+    });
+    assert_eq!(leaders, [1, 0, 1, 0]);
+}
+
+#[tokio::test]
 async fn a_gang_is_told_nothing_while_the_folder_has_its_jobs_alibi() {
     let Job { record, blueprint, .. } = job(1, "ada", 1, "2020..2020").await;
     let record = JobRecord { has_alibi: true, ..record };
