@@ -13,7 +13,9 @@ use crate::{NodeId, protocol::Tenure, receipts::Receipt, speed::Speed};
 /// Healthy owners differ by up to twice: in their machines, their shards, and their other work.
 const SEVERAL_TIMES: u32 = 3;
 /// With fewer batches than this for each core, who read how much is mostly chance.
-const TELLING_BATCHES: usize = 6;
+const TELLING_BATCHES: u64 = 6;
+/// Nor does it tell anything without these for each member, since the first are given unearned.
+const UNEARNED_BATCHES: u64 = 2;
 
 /// The time since shards were last dealt.
 pub(super) struct Pass {
@@ -48,8 +50,10 @@ impl Leader {
         let batches = lacks.first().filter(|_| !self.repairing)?.batches.len();
         let reports = || self.roster.fit().filter_map(|seat| seat.report.as_ref());
         let cores: u64 = reports().map(|report| u64::from(report.threads)).sum();
-        let is_telling =
-            batches >= TELLING_BATCHES * cores as usize && (1..=batches / 4).contains(&queue.len());
+        let members = reports().count() as u64;
+        let is_telling = members > 1
+            && batches as u64 >= TELLING_BATCHES * cores + UNEARNED_BATCHES * members
+            && (1..=batches / 4).contains(&queue.len());
         let own = reports().find(|report| is_telling && report.node == node)?;
         let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
         let all = self.elements(self.tenures.iter().flat_map(|tenure| &tenure.shards));
@@ -112,13 +116,9 @@ impl Leader {
         for (((player, backing), sieve), shards) in hands {
             self.tenures_made += 1;
             let number = self.term.wrapping_add(self.tenures_made);
-            self.tenures.push(Tenure {
-                number,
-                owner: peers[player].clone(),
-                backing,
-                sieve,
-                shards,
-            });
+            let peer = peers[player];
+            tracing::debug!(owner = %peer.address, shards = shards.len(), "a tenure begins");
+            self.tenures.push(Tenure { number, owner: peer.clone(), backing, sieve, shards });
         }
         let held_since = if owned.is_empty() { now } else { self.pass.held_since };
         self.pass = Pass { held_since, ..Pass::new(now, self.owners().len()) };
