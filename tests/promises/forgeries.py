@@ -323,8 +323,10 @@ def coordinator_answers_before_reading_the_jobs(record):
 
 @breaks(cluster.status_shows_just_the_open_jobs)
 def ended_job_comes_back(record):
-    last = [status for status in record.all("status") if status["coordinator"]][-1]
-    last["jobs"][a_success(record)["report"]["id"]] = 0
+    """The last to commit, since one whose request is sent again is watched only until then."""
+    *_, success = (call for call in record.all("call") if evidence.state(call) == "committed")
+    *_, last = (status for status in record.all("status") if status["coordinator"])
+    last["jobs"][success["report"]["id"]] = 0
 
 
 @breaks(cluster.the_cluster_heals)
