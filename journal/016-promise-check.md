@@ -288,3 +288,16 @@ One fault was the check's own. Started in the background by a script, it passed 
 At b1977ec a takeover is charged only to jobs that had a gang. All 41 checks then held for seed 64 on files (21 faults) and for
 seed 62 on S3 (39 faults). No job of the latter met more than nine takeovers, so it was run with `--rounds 5` too: all held through
 65 faults, and eight jobs met 13 to 18 takeovers. A job whose readers are killed six times still fails, as promise 11 says.
+
+## A second reader
+
+The changes above were read by someone who had not written them, and the two tests were run 13 times: alone on one and on two cores
+(140 to 312 s), and up to eight at once on twenty. Two runs failed.
+
+- **The check's own fault.** One forgery brought back the first job to commit, and went unnoticed because that job's user had run it
+  twice. It now takes the last. The check itself is as it was.
+- **The engine's.** A plan that needed more than 16 MiB waited 10 s for memory while the coordinator was paused and then muted, and
+  the job was turned away. It now waits six times.
+
+Of 4,000 fresh seeds of the simulation, 913040 failed a job beside a healthy node: once all had failed as leaders, the same one
+was chosen every time. Those that have failed least often now go first, and 8,000 further seeds passed.

@@ -18,6 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, NodeOptions, blueprint::Blueprint, quota::Quota};
 
+/// One wait can pass while a fault holds up the work that has the memory, and a fault must cost a
+/// user only time. Between waits, others who need memory get their turn.
+const WAITS_FOR_ROOM: u32 = 6;
+
 /// What is to be planned.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Commission {
@@ -76,7 +80,13 @@ impl Commission {
     /// Has a child plan it.
     pub async fn place(&self, errands: &Errands, host: &dyn Host) -> Result<Draft, Error> {
         let source = &self.source;
-        match errands.run(host, self).await {
+        let mut outcome = errands.run(host, self).await;
+        for _ in 1..WAITS_FOR_ROOM {
+            if matches!(outcome, Err(Undone::Crowded)) {
+                outcome = errands.run(host, self).await;
+            }
+        }
+        match outcome {
             Ok(Ok(draft)) => Ok(draft),
             Ok(Err((Failing::Refused, refusal))) => Err(Error::Refused(refusal)),
             Ok(Err((_, failure))) => Err(Error::Failed(failure)),
