@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -72,6 +73,24 @@ def test_a_job_counts_against_the_quota_while_it_is_being_taken_in(tmp_path, s3,
             finally:
                 may_claim.set()
     assert "again later" in second["error"]
+
+
+def test_planning_outwaits_a_fault_that_holds_up_its_memory(tmp_path, new_cluster):
+    source = write(weather(steps=2000, grid=(60, 80), freq="h"), tmp_path / "in", {"time": 50})
+    cluster, centuries = (
+        new_cluster(1, "--memory=96MiB", "--threads=1"),
+        synthetic("1980..2199", "60x80"),
+    )
+
+    with ThreadPoolExecutor() as pool, Held(chunk_path(source, 0)) as held:
+        cluster.submit(source, tmp_path / "first", "--reduce=median")
+        held.wait_for_reader()
+        second = pool.submit(
+            cluster.submit, centuries, tmp_path / "second", *MEDIAN, "--sel=time=2019..2020"
+        )
+        time.sleep(12)  # Longer than a child waits for memory at one go.
+
+    assert second.result()
 
 
 def test_a_plan_too_large_for_the_coordinator_is_refused_with_a_budget(tmp_path, new_cluster):
