@@ -7,9 +7,7 @@
 //!
 //! A network charges for each frame, and what one batch owes one of a hundred owners, once it is
 //! sieved, is not worth a message. So its parcels stay at the dock, and the next batch's join them.
-//! All frames leave together, so that no owner seems to be behind the others. Only a frame for an
-//! owner that has not answered the last one stays, and fills until it has. Else the slowest owner
-//! would hold readers up, who would then send it shorter frames, which would slow it further.
+//! All frames leave together, so that no owner seems to be behind the others.
 //!
 //! Frames wait only for the batch that began last. An earlier one that is still not packed may hang
 //! in the store, and the leader would then have all that waited for it read again.
@@ -55,8 +53,6 @@ pub(super) struct Shipment {
     pub tickets: Vec<Arc<Ticket>>,
     /// Not if it is in the attempt's ration, which the next frame may need.
     pub may_wait: bool,
-    /// The others have left, and it waits only for its owner's answer.
-    pub is_due: bool,
 }
 
 #[derive(Default)]
@@ -66,8 +62,6 @@ pub(super) struct Dock(Mutex<Quay>);
 struct Quay {
     /// By tenure. There are several if threads pack for one tenure at the same time.
     shipments: BTreeMap<u64, Vec<Shipment>>,
-    /// How many frames have left for each tenure, and are not answered.
-    under_way: BTreeMap<u64, u32>,
     /// The batch that began last, until it is packed.
     coming: Option<u32>,
     /// Batches that were packed since frames last left, and before.
@@ -95,41 +89,24 @@ impl Dock {
             quay.is_overdue = true;
             return Some(shipment);
         }
-        if shipment.is_due && !quay.under_way.contains_key(&shipment.tenure) {
-            return Some(shipment);
-        }
         quay.shipments.entry(shipment.tenure).or_default().push(shipment);
         None
     }
 
-    /// `batch` is packed. Returns the frames if it is time for them: at the latest when they
+    /// `batch` is packed. Returns all frames if it is time for them: at the latest when they
     /// have `enough_bytes` on average.
     pub fn packed(&self, batch: u32, enough_bytes: u64) -> Option<Vec<Shipment>> {
         let mut quay = self.0.lock();
         quay.coming.take_if(|coming| *coming == batch);
         quay.held += 1;
-        let shipments = quay.shipments.values().flatten().filter(|shipment| !shipment.is_due);
+        let shipments = quay.shipments.values().flatten();
         let (count, bytes) = shipments
             .fold((0, 0), |(n, bytes), shipment| (n + 1, bytes + shipment.frame.parcel_bytes()));
         let may_wait = quay.coming.is_some()
             && !quay.is_overdue
             && (quay.held + 1) * SENT_FOR_EACH_HELD <= quay.sent
             && bytes < count * enough_bytes;
-        (!may_wait).then(|| quay.release())
-    }
-
-    /// A frame leaves for `tenure`. [`Self::answered`] must follow.
-    pub fn sent(&self, tenure: u64) {
-        *self.0.lock().under_way.entry(tenure).or_default() += 1;
-    }
-
-    /// A frame for `tenure` was answered, or given up. Returns those that waited only for that.
-    pub fn answered(&self, tenure: u64) -> Vec<Shipment> {
-        let Quay { shipments, under_way, .. } = &mut *self.0.lock();
-        under_way.entry(tenure).and_modify(|count| *count -= 1);
-        let is_last = under_way.extract_if(tenure..=tenure, |_, count| *count == 0).count() > 0;
-        let waiting = shipments.get_mut(&tenure).filter(|_| is_last);
-        waiting.into_iter().flat_map(|all| all.extract_if(.., |it| it.is_due)).collect()
+        (!may_wait).then(|| quay.clear())
     }
 
     /// Returns all frames, however short they are.
@@ -139,20 +116,6 @@ impl Dock {
 }
 
 impl Quay {
-    /// All frames, but for one to each owner that is yet to answer.
-    fn release(&mut self) -> Vec<Shipment> {
-        let mut leaving = Vec::new();
-        for shipment in self.clear() {
-            let tenure = shipment.tenure;
-            if self.under_way.contains_key(&tenure) && !self.shipments.contains_key(&tenure) {
-                self.shipments.insert(tenure, vec![Shipment { is_due: true, ..shipment }]);
-            } else {
-                leaving.push(shipment);
-            }
-        }
-        leaving
-    }
-
     fn clear(&mut self) -> Vec<Shipment> {
         self.sent += std::mem::take(&mut self.held);
         self.is_overdue = false;
@@ -178,12 +141,12 @@ mod tests {
             let buffer = Arc::new(Recycler::new(4096)).buffer(room, 4096);
             let (frame, owner) =
                 (Frame::new(buffer, Header::default()), Peer { id: NodeId(1), address: "".into() });
-            Shipment { frame, owner, tenure: 1, tickets: Vec::new(), may_wait: true, is_due: false }
+            Shipment { frame, owner, tenure: 1, tickets: Vec::new(), may_wait: true }
         });
         shipment.frame.push(|_| Label { batch, ..Label::default() });
         shipment.tickets.extend(Ticket::issue(outbox, batch));
         assert!(dock.keep(shipment, false).is_none());
-        Some(dock.packed(batch, enough_bytes)?.first()?.frame.parcels().count())
+        Some(dock.packed(batch, enough_bytes)?[0].frame.parcels().count())
     }
 
     #[test]
@@ -212,23 +175,6 @@ mod tests {
         (0..6).for_each(|batch| dock.expect(batch));
         let sent = (1..6).filter_map(|batch| pack(&dock, &outbox, batch, AMPLE_BYTES));
         assert_eq!(sent.sum::<usize>(), 5);
-    }
-
-    #[test]
-    fn a_frame_fills_until_its_owner_has_answered_all_earlier_ones() {
-        let (dock, outbox) = (Dock::default(), Arc::default());
-        (0..2).for_each(|_| dock.sent(1));
-        assert_eq!([0, 1, 2].map(|batch| pack(&dock, &outbox, batch, 0)), [None; 3]);
-        assert!(dock.answered(1).is_empty());
-        let being_filled = dock.take(1).unwrap();
-        assert!(dock.keep(being_filled, false).is_none());
-        assert_eq!(dock.answered(1)[0].frame.parcels().count(), 3);
-
-        dock.sent(1);
-        assert_eq!(pack(&dock, &outbox, 3, 0), None);
-        let being_filled = dock.take(1).unwrap();
-        assert!(dock.answered(1).is_empty());
-        assert!(dock.keep(being_filled, false).is_some(), "nothing else would send it");
     }
 
     #[test]

@@ -66,11 +66,7 @@ impl Reader {
 
     /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
     pub fn make_way(self: &Arc<Self>) {
-        self.dispatch_soon(self.dock.clear());
-    }
-
-    fn dispatch_soon(self: &Arc<Self>, shipments: Vec<Shipment>) {
-        for shipment in shipments {
+        for shipment in self.dock.clear() {
             let reader = self.clone();
             self.desk.scope.spawn(async move { reader.dispatch(shipment).await });
         }
@@ -175,20 +171,17 @@ impl Reader {
             tenure: tenure.number,
             tickets: Vec::new(),
             may_wait,
-            is_due: false,
         }
     }
 
     /// Waits for a place in the window, and lets `shipment` go its way.
     async fn dispatch(self: &Arc<Self>, shipment: Shipment) {
-        self.dock.sent(shipment.tenure);
         let (reader, window) = (self.clone(), self.desk.site.budgets.window.clone());
         let permit = self.desk.outbox.wait(Wait::Network, window.acquire_owned()).await;
         self.desk.scope.spawn(async move {
             let Shipment { frame, owner, tenure, tickets, .. } = shipment;
             reader.desk.outbox.wait(Wait::Network, reader.send(&owner, tenure, frame)).await;
             drop((permit, tickets));
-            reader.dispatch_soon(reader.dock.answered(tenure));
         });
     }
 
