@@ -31,9 +31,11 @@ impl Owner {
         if !(HEADER_LEN as u64..=desk.sizing().frame_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let Some(room) =
-            desk.scope.within(desk.inbound.take(desk.sizing().frame_room_bytes())).await
-        else {
+        let credit = async {
+            self.give_way_to_samples().await;
+            desk.inbound.take(desk.sizing().frame_room_bytes()).await
+        };
+        let Some(room) = desk.scope.within(credit).await else {
             return body.discard().await.map(|()| Vec::new());
         };
         let mut buffer = desk.frame_buffer(room);
@@ -110,12 +112,13 @@ impl Owner {
     }
 
     /// Waits until all samples that are due have begun.
+    ///
+    /// A hundred links can keep a core too busy to make cut-offs, and without cut-offs they always
+    /// will. So frames wait in their sockets, and then take the new cut-offs back with them.
     pub async fn give_way_to_samples(&self) {
         self.sampling.acquire().await.ok();
     }
 
-    /// Tiles are sampled in the order in which frames reach them, so frames trail behind. That is
-    /// as well: it leaves the core to the samples, and the frames take the cut-offs back with them.
     async fn sample(self: Arc<Self>, held: Arc<HeldShard>, place: usize) {
         let _sampling = self.sampling.acquire().await;
         let (desk, owner) = (&self.desk, self.clone());
