@@ -42,6 +42,7 @@ impl std::ops::AddAssign for Booking {
 }
 
 /// A node, as one job sees it.
+#[derive(Clone)]
 pub(super) struct Offer {
     pub id: NodeId,
     pub capacity: Capacity,
@@ -90,14 +91,13 @@ pub(super) enum Held {
     Unfit,
 }
 
-/// The least busy nodes for a sub-shuffle, if nearly as many are free as it could ever have.
+/// The least busy of the `offers`, which fit `sizing`, if nearly as many are free as it could have.
 pub(super) fn choose_gang(
     sizing: &Sizing,
     appetite: u32,
     mut offers: Vec<Offer>,
     leaves_room: bool,
 ) -> Result<Vec<NodeId>, Held> {
-    offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
     let width = offers.len().min(appetite as usize);
     let enough = (3 * width).div_ceil(4).max(1);
     let enough_seats = seats(&offers).min(width as f64) * ENOUGH_SEATS;

@@ -159,12 +159,19 @@ impl Scheduler {
         keepsake: Option<Keepsake>,
         place: usize,
     ) -> Result<(), Held> {
-        let offers = self.jobs[&id].least_tried(index, self.census.offers(place, self.me));
-        if !offers.iter().any(Offer::has_cores) {
+        let (job, offers) = (&self.jobs[&id], self.census.offers(place, self.me));
+        let favoured = job.least_tried(index, offers.clone());
+        if !favoured.iter().any(Offer::has_cores) {
             return Err(Held::Turn);
         }
         let kept = self.fittings.remove(&id).filter(|f| f.task.sub_shuffle.index == index);
-        let fitting = kept.unwrap_or_else(|| Fitting::new(&self.jobs[&id], index, &offers));
+        let fitting = kept.unwrap_or_else(|| match Fitting::new(job, index, &favoured) {
+            // A node that has failed is better than none.
+            Fitting { sizing: None, .. } if favoured.len() < offers.len() => {
+                Fitting::new(job, index, &offers)
+            }
+            fitting => fitting,
+        });
         match self.find_gang(id, &fitting, offers) {
             Ok((gang, sizing)) => {
                 self.unfit_since.remove(&id);
@@ -188,9 +195,11 @@ impl Scheduler {
         &self,
         id: JobId,
         fitting: &Fitting,
-        offers: Vec<Offer>,
+        mut offers: Vec<Offer>,
     ) -> Result<(Vec<NodeId>, Sizing), Held> {
         let sizing = fitting.sizing.clone().ok_or(Held::Unfit)?;
+        offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
+        let offers = self.jobs[&id].least_tried(fitting.task.sub_shuffle.index, offers);
         let is_running = self.census.of_job(id).any(|running| !running.is_copy());
         let leaves_room = is_running || self.jobs[&id].uncommitted() > SHORT_SUB_SHUFFLES;
         Ok((choose_gang(&sizing, fitting.appetite, offers, leaves_room)?, sizing))

@@ -317,6 +317,22 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
     assert_eq!(leaders, [1, 0, 1, 0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough() {
+    let large = Cluster::new(Queueing::Fair).node;
+    let small = Capacity { memory_bytes: 24 << 20, scratch_bytes: 0, ..large };
+    let mut cluster = Cluster::of(Queueing::Fair, 1, 1, small);
+    cluster.node = large;
+    cluster.beat(NodeId(1), Vec::new());
+    cluster.submit(1, "ada", 1, "2020..2020").await;
+    let Running { attempt, leader, epoch, .. } = cluster.first().unwrap();
+    let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
+    let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
+    let leading = Some(Leadership { epoch, progress, outcome });
+    cluster.beat(leader, vec![Enlistment { attempt, leading }]);
+    assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
+}
+
 #[tokio::test]
 async fn a_gang_is_told_nothing_while_the_folder_has_its_jobs_alibi() {
     let Job { record, blueprint, .. } = job(1, "ada", 1, "2020..2020").await;
