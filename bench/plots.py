@@ -46,13 +46,21 @@ def speed():
 
 
 def scale():
-    figure, axes = plt.subplots(figsize=(7, 3.2), layout="constrained")
-    commits_s = load("scale")["commits_s"]
-    for (label, times_s), color in zip(commits_s.items(), (OURS, "#c8553d"), strict=True):
+    figure, (axes, more) = plt.subplots(1, 2, figsize=(10, 3.2), layout="constrained")
+    runs, colors = load("scale"), (OURS, "#c8553d")
+    for (label, times_s), color in zip(runs["commits_s"].items(), colors, strict=True):
         axes.step([0, *times_s], range(len(times_s) + 1), where="post", color=color, label=label)
     axes.set(title="3.2 TB on 1,000 nodes, on 100 one-core VMs")
     axes.set(xlabel="seconds", ylabel="years committed")
     axes.legend(frameon=False)
+
+    for (label, rates), color in zip(runs["mb_s_a_machine"].items(), colors, strict=True):
+        more.plot(list(rates), list(map(statistics.median, rates.values())), c=color, label=label)
+        for machines, own in rates.items():
+            more.plot([machines] * len(own), own, ".", color=color)
+    more.set(title="The same work for each machine", ylim=(0, None))
+    more.set(xlabel="one-core VMs", ylabel="MB/s of input for each")
+    more.legend(frameon=False, loc="lower left")
     figure.savefig(DOCS / "scale.png", dpi=110)
 
 

@@ -40,4 +40,5 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [036](036-what-tls-costs.md) What TLS costs, again
 - [037](037-cycles.md) Where the cycles went
 - [038](038-fewer-bytes.md) Fewer bytes, in fewer frames
+- [039](039-samples-first.md) The owner that never got its cut-offs made
 - [040](040-second-reads.md) Bytes served twice, and what a lost node costs
