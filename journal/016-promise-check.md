@@ -301,3 +301,13 @@ The changes above were read by someone who had not written them, and the two tes
 
 Of 4,000 fresh seeds of the simulation, 913040 failed a job beside a healthy node: once all had failed as leaders, the same one
 was chosen every time. Those that have failed least often now go first, and 8,000 further seeds passed.
+
+## After the last fixes
+
+All 41 checks held under the forty users: on 16 VMs at 6959295 (865 jobs, through partitions, pauses, power cuts and clocks ten minutes
+apart), and on one machine at f2e2cd3, on files (38 faults) and on S3 (13). The longest takeovers were 23 s, about the length of
+the store's outage, and 12.5 s, for half of which every node was dead.
+
+The commit between the two came from a reader, not from a run: a job failed for want of a large node when the only one had once
+resigned as leader. The simulation draws equal nodes, and so cannot find such things. Another reader suspects one more, which is
+not reproduced or mended: that no node fits is remembered even after the only large node has been pardoned.
