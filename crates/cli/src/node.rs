@@ -38,6 +38,7 @@ pub struct Node {
 impl Node {
     /// Sets what must be set before there are threads, and returns how many should compute.
     pub fn prepare_process(&self) -> usize {
+        gridshift_store::panics::abort_outside_boundaries();
         return_freed_memory();
         // A node has a link to every other node of its gangs, and the usual soft limit is 1,024.
         let mut files = getrlimit(Resource::Nofile);

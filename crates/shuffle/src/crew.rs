@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -40,6 +40,10 @@ struct Post {
     /// `None` if the attempt is a copy from the cache.
     member: Option<(Arc<Member>, DropGuard)>,
     term: Option<(Arc<Term>, DropGuard)>,
+    /// The panic boundary round both roles.
+    scope: (Scope, DropGuard),
+    /// The error for the user, once a panic has ended them.
+    panic: Arc<OnceLock<String>>,
 }
 
 /// How things stand on a node. From these alone a new coordinator learns what is running.
@@ -66,6 +70,8 @@ pub struct Enlistment {
     pub attempt: AttemptId,
     /// `None` unless it leads.
     pub leading: Option<Leadership>,
+    /// The error for the user, if the attempt has panicked on this node. That fails its job.
+    pub panic: Option<String>,
 }
 
 impl Crew {
@@ -115,7 +121,7 @@ impl Crew {
             match &post.term {
                 Some((term, _)) => term.set_gang(&assignment.gang),
                 None if leads => {
-                    let (scope, guard) = self.scope.child();
+                    let (scope, guard) = post.scope.0.child();
                     let term =
                         Term::start(self.site.clone(), scope, post.attempt.clone(), assignment);
                     post.term = Some((term, guard));
@@ -126,11 +132,18 @@ impl Crew {
     }
 
     fn enlist(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> Post {
+        let panic = Arc::<OnceLock<String>>::default();
+        let (site, first_panic) = (self.site.clone(), panic.clone());
+        let doing = format!("computing {}", attempt.task.sub_shuffle.label);
+        let scope = self.scope.isolated_child(move |panic| {
+            first_panic.get_or_init(|| panic.into_error(&doing).to_string());
+            site.news.notify_one();
+        });
         let member = (!attempt.reuse.needs_no_gang()).then(|| {
-            let (scope, guard) = self.scope.child();
+            let (scope, guard) = scope.0.child();
             (Member::start(self.site.clone(), scope, attempt.clone(), assignment), guard)
         });
-        Post { attempt: attempt.clone(), member, term: None }
+        Post { attempt: attempt.clone(), member, term: None, scope, panic }
     }
 
     /// Takes from the work's memory whatever else in the process has outgrown the slack, given
@@ -156,6 +169,7 @@ impl Crew {
         let attempts = posts.iter().map(|(&attempt, post)| Enlistment {
             attempt,
             leading: post.term.as_ref().map(|(term, _)| term.leadership()),
+            panic: post.panic.get().cloned(),
         });
         let (mut capacity, scratch_fault) = (budgets.capacity, budgets.scratch_fault());
         if scratch_fault.is_some() {

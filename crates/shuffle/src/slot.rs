@@ -22,12 +22,12 @@ impl<'a> Writes<'a> {
     pub fn begin(scope: &'a Scope, attempt: &Attempt, dest: &'a Destination) -> Self {
         let (claim, index) = (attempt.claim, attempt.task.sub_shuffle.index);
         let (swept, (under_way, mut all_ended)) = (dest.clone(), mpsc::channel(1));
-        scope.host().spawn(Box::pin(async move {
+        scope.spawn_detached(async move {
             all_ended.recv().await;
             if let Err(error) = swept.sweep_if_settled(claim, index).await {
                 tracing::debug!(%error, "late staging may be left for the next job to sweep");
             }
-        }));
+        });
         Self { scope, dest, under_way }
     }
 
@@ -38,13 +38,13 @@ impl<'a> Writes<'a> {
     {
         let (writing, under_way) = (write(self.dest.clone()), self.under_way.clone());
         let (done, written) = oneshot::channel();
-        self.scope.host().spawn(Box::pin(async move {
+        self.scope.spawn_detached(async move {
             done.send(writing.await).ok();
             drop(under_way);
-        }));
+        });
         match written.await {
             Ok(written) => written,
-            // The host is shutting down.
+            // The host is shutting down, or a panic has ended the scope.
             Err(_) => std::future::pending().await,
         }
     }

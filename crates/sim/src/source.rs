@@ -13,6 +13,9 @@ use crate::{
     world::World,
 };
 
+/// What a chunk with [`Quirk::Panics`] panics with. Any other panic is a bug in the engine.
+pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
+
 /// The input of one workload.
 pub(crate) struct Data {
     pub workload: Workload,
@@ -30,7 +33,8 @@ struct State {
 
 impl Data {
     pub fn new(workload: Workload) -> Arc<Self> {
-        let state = State { is_deadly: workload.quirk == Some(Quirk::Deadly), ..State::default() };
+        let is_deadly = matches!(workload.quirk, Some(Quirk::Deadly | Quirk::Panics));
+        let state = State { is_deadly, ..State::default() };
         Arc::new(Self { workload, state: Mutex::new(state) })
     }
 
@@ -129,6 +133,7 @@ impl Source for Reading {
         for (input, into) in inputs.iter().zip(into.chunks_mut(stride)) {
             let hour = input.index[0];
             if hour == data.quirky_hour() && data.state.lock().is_deadly {
+                assert!(data.workload.quirk != Some(Quirk::Panics), "{PANIC_MESSAGE}");
                 tracing::info!("an input chunk kills its reader");
                 crash();
             }

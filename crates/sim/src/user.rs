@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Errand, Interruption, Promise, Quirk, places,
     process::{Fleet, Process},
+    source::PANIC_MESSAGE,
 };
 
 pub(crate) struct User {
@@ -130,6 +131,7 @@ impl User {
         let is_deadly = world.scenario.workloads.iter().any(|w| w.quirk == Some(Quirk::Deadly));
         let is_excused = says(&["changed"]) && quirk.is_some_and(|quirk| quirk != Quirk::Deadly)
             || says(&["node after node died", "after another was lost"]) && is_deadly
+            || says(&[PANIC_MESSAGE]) && quirk == Some(Quirk::Panics)
             || says(&["was removed", "lost since"]) && self.wipes()
             || says(&["be reached", "not reach", "after another was lost"]) && world.was_stranded()
             || says(&["scratch"]) && world.was_stranded() && world.has_had_a_bad_disk();

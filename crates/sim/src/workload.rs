@@ -56,6 +56,8 @@ pub enum Quirk {
     Restored(Duration, Duration),
     /// It kills whoever reads it, until its user has been told.
     Deadly,
+    /// Reading it panics, until its user has been told.
+    Panics,
 }
 
 impl Workload {

@@ -197,6 +197,16 @@ fn an_input_that_kills_its_readers_fails_the_job() {
     check(&scenario(deadly, &[]), |report| !commits_at_once(report));
 }
 
+#[test]
+fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
+    let panics = scenario(Workload { quirk: Some(Quirk::Panics), ..p90() }, &[]);
+    check(&panics, |report| {
+        report.times_s("internal error while computing").len() == 1
+            && report.times_s("a node starts").len() == panics.nodes
+            && report.times_s("hears Committed").len() == 1
+    });
+}
+
 /// The evidence misleads in about one run of a thousand. Accusing one batch alone did in one of five.
 #[test]
 fn the_deadly_input_is_among_those_accused() {

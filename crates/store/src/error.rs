@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use crate::{Location, SourceError};
+use crate::{Location, SourceError, panics::Panic};
 
 /// The result of anything that touches a store.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -82,6 +82,18 @@ pub enum Error {
         array: String,
         /// The compressor's own error.
         cause: io::Error,
+    },
+
+    /// Gridshift or one of its libraries panicked on a job's data.
+    #[error(
+        "internal error while {doing} ({panic})\n  \
+         Check that the data is valid, and report this as a bug in Gridshift."
+    )]
+    Panicked {
+        /// What was being done, and to which object.
+        doing: String,
+        /// The panic's message.
+        panic: Panic,
     },
 
     /// The store turned down a request, or did not answer.

@@ -17,6 +17,7 @@ mod commit;
 mod error;
 mod files;
 mod location;
+pub mod panics;
 mod result;
 mod sighting;
 mod source;

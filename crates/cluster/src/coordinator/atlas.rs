@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gridshift_store::ThumbnailRecipe;
+use gridshift_store::{ThumbnailRecipe, panics};
 use parking_lot::Mutex;
 
 use super::{Coordinator, job::Job};
@@ -57,7 +57,8 @@ fn survey(job: &Job) -> impl FnOnce() -> Vec<Map> + use<> {
     let dest = submission.dest.clone();
     move || {
         let maps = sheets.into_iter().filter_map(|(number, sheet)| {
-            let recipe = ThumbnailRecipe::new(&blueprint.plan, &sheet, &dest)?;
+            let recipe = panics::catch(|| ThumbnailRecipe::new(&blueprint.plan, &sheet, &dest));
+            let recipe = recipe.ok()??;
             Some(Map { number, label: sheet.label, recipe })
         });
         maps.collect()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::Manifest;
+use gridshift_store::{Manifest, panics};
 
 use super::Coordinator;
 use crate::{
@@ -82,14 +82,18 @@ impl Coordinator {
             Ok(dest) => dest,
             Err(error) => return (Vec::new(), Err(error)),
         };
-        let closed = dest.close(record.claim).await;
+        let doing = || format!("reading the records in {location}");
+        let closed = panics::as_error(dest.close(record.claim), doing).await;
         if closed.is_err() {
             self.yield_if_denied(std::slice::from_ref(location)).await;
         }
         match closed {
             Ok(manifests) => (manifests, Ok(())),
             Err(error) if error.is_transient() => (Vec::new(), Err(error)),
-            Err(error) => (dest.manifests_of(record.claim).await.unwrap_or_default(), Err(error)),
+            Err(error) => {
+                let manifests = panics::as_error(dest.manifests_of(record.claim), doing).await;
+                (manifests.unwrap_or_default(), Err(error))
+            }
         }
     }
 

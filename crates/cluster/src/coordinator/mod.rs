@@ -53,7 +53,7 @@ use std::{
 };
 
 use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
-use gridshift_store::{Destination, Location};
+use gridshift_store::{Destination, Location, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -160,7 +160,7 @@ impl Coordinator {
     /// Gives the state machine an event, and carries out what it decides.
     fn decide<T>(self: &Arc<Self>, event: impl FnOnce(&mut Scheduler, Instant) -> T) -> Option<T> {
         let mut scheduler = self.scheduler.get()?.lock();
-        let answer = event(&mut scheduler, Instant::now());
+        let answer = panics::outside_boundary(|| event(&mut scheduler, Instant::now()));
         for node in std::mem::take(&mut scheduler.census.to_ring) {
             if scheduler.census.nodes.contains_key(&node) {
                 self.bells.ring(node);

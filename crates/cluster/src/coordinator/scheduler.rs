@@ -133,6 +133,12 @@ impl Scheduler {
             if let Some(leadership) = &enlistment.leading {
                 self.hear_leader(now, id, enlistment.attempt, leadership);
             }
+            // The same data would panic again on any other node, so there is no retry.
+            if let Some(panic) = &enlistment.panic
+                && let Some(running) = self.census.running.get(&enlistment.attempt)
+            {
+                self.end(JobId(running.attempt.job), JobState::Failed, Some(panic.clone()));
+            }
         }
         self.census.to_ring.remove(&id);
         self.directive(id, &enlistments.iter().map(|enlistment| enlistment.attempt).collect())

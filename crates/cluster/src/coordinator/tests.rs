@@ -91,6 +91,7 @@ impl Cluster {
         self.beat(
             leader,
             vec![Enlistment {
+                panic: None,
                 attempt,
                 leading: Some(Leadership { epoch: 0, progress, outcome: Some(outcome) }),
             }],
@@ -311,7 +312,7 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
         let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
         let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
         let leading = Some(Leadership { epoch, progress, outcome });
-        cluster.beat(leader, vec![Enlistment { attempt, leading }]);
+        cluster.beat(leader, vec![Enlistment { attempt, leading, panic: None }]);
         leader.0
     });
     assert_eq!(leaders, [1, 0, 1, 0]);
@@ -329,7 +330,7 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
     let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
     let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
     let leading = Some(Leadership { epoch, progress, outcome });
-    cluster.beat(leader, vec![Enlistment { attempt, leading }]);
+    cluster.beat(leader, vec![Enlistment { attempt, leading, panic: None }]);
     assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use futures::TryFutureExt;
 use gridshift_shuffle::Errands;
-use gridshift_store::{Claim, Location};
+use gridshift_store::{Claim, Location, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore, watch},
@@ -220,7 +220,8 @@ impl Coordinator {
         let _alone = self.intake.doors.enter(&submission.dest).await;
         let _turn = self.intake.taking_in.acquire().await;
         // Boxed, so that its many kilobytes are not held while waiting, nor with the verdict.
-        let taken = Box::pin(self.take_in_permitted(caller, id, submission, submitted)).await;
+        let taking = Box::pin(self.take_in_permitted(caller, id, submission, submitted));
+        let taken = panics::as_error(taking, || "accepting the job".into()).await;
         self.intake.entering.lock().remove(&id);
         if taken.as_ref().is_err_and(|error| !error.is_refusal()) {
             self.yield_if_denied(&places).await;

@@ -104,7 +104,7 @@ impl Term {
     fn decide<T>(&self, event: impl FnOnce(&mut Leader, Instant) -> T) -> Option<T> {
         let leader = self.leader.borrow().clone()?;
         let mut leader = leader.lock();
-        let answer = event(&mut leader, Instant::now());
+        let answer = self.scope.catch(|| event(&mut leader, Instant::now()))?;
         for action in leader.actions.drain(..) {
             match action {
                 Action::Ring => self.gang.borrow().iter().for_each(|peer| self.bells.ring(peer.id)),

@@ -45,7 +45,7 @@ impl Folder {
         work: fn(&std::path::Path) -> io::Result<T>,
     ) -> Result<T> {
         let path = self.root.join(key.as_ref());
-        let outcome = tokio::task::spawn_blocking(move || work(&path)).await?;
+        let outcome = crate::panics::spawn_blocking(move || work(&path)).await?;
         outcome.map_err(|error| store_error(key, error))
     }
 

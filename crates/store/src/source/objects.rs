@@ -150,7 +150,9 @@ impl Objects {
         }
         let files = self.clone();
         let look_up = move || futures::executor::block_on(files.look_up(keys, 1));
-        tokio::task::spawn_blocking(look_up).await.map_err(|error| self.failed("", error.into()))?
+        crate::panics::spawn_blocking(look_up)
+            .await
+            .map_err(|error| self.failed("", error.into()))?
     }
 
     async fn look_up(&self, keys: Vec<String>, at_once: usize) -> Result<Vec<Version>> {

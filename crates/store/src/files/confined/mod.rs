@@ -45,7 +45,7 @@ impl Confined {
         work: impl FnOnce(&std::path::Path, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let (root, name) = (self.root.clone(), key.to_string());
-        let outcome = tokio::task::spawn_blocking(move || work(&root, &name)).await?;
+        let outcome = crate::panics::spawn_blocking(move || work(&root, &name)).await?;
         outcome.map_err(|error| store_error(key, error))
     }
 

@@ -209,6 +209,9 @@ impl Layer {
                 Self::Compressor(Compressor::Blosc { block_bytes: chosen.max(BLOSC_BLOCK_BYTES) })
             }
             "crc32c" => Self::Crc32c,
+            "shuffle" if settings["elementsize"] == 0 => {
+                return Err("its shuffle filter has an elementsize of 0".into());
+            }
             "adler32" | "fletcher32" | "shuffle" => Self::Filter(Arc::clone(codec)),
             other => return Err(unknown(other)),
         })

@@ -27,7 +27,7 @@ use super::{
     objects::{Body, Objects, Retries, Span},
     premise::Premises,
 };
-use crate::{Location, Result, Version, location::key_in};
+use crate::{Location, Result, Version, location::key_in, panics};
 
 /// So much in flight hides a store's delay from one thread. More only floods a store that is the
 /// limit: it then sends packets twice, and some connections starve for many seconds.
@@ -155,7 +155,11 @@ impl Source for ZarrSource {
         let reads = inputs.iter().zip(&mut versions).map(|(input, version)| {
             let len = input.region.elements() as usize * self.chunking.decoder.element_bytes();
             let slot = &mut slots.next().expect("there is room for every input")[..len];
-            async move { self.read_chunk(input, slot).await.map(|read| *version = read) }
+            let doing = || format!("reading input chunk {}", self.address(input));
+            async move {
+                let reading = panics::as_error(self.read_chunk(input, slot), doing);
+                reading.await.map(|read| *version = read)
+            }
         });
         // The runtime drives sockets and timers, while all reading and decoding stays here.
         let _inside = self.runtime.enter();

@@ -254,6 +254,18 @@ fn truncated_chunks_are_named() {
 }
 
 #[test]
+fn a_panic_in_a_read_is_an_error_that_names_the_chunk() {
+    let fixture = Fixture::small(&json!([bytes("little")]));
+    fs::remove_file(fixture.file("v/c/1/0/1")).unwrap();
+    let ([mut source, _], inputs) = fixture.open(AbsentChunks::Fill);
+    // No metadata gives a fill value of no bytes, and filling with one panics.
+    source.fill = Some(FillValue::new(Vec::new()));
+    let error = source.read(&inputs, &mut vec![0; 384 * inputs.len()], 384).unwrap_err();
+    assert!(matches!(error, Error::Panicked { .. }) && !error.is_transient(), "{error}");
+    assert!(error.to_string().contains("v/c/1/0/1"), "{error}");
+}
+
+#[test]
 fn a_flipped_bit_fails_the_checksum() {
     let fixture = Fixture::small(&json!([bytes("little"), "crc32c"]));
     let mut stored = fs::read(fixture.file("v/c/0/0/0")).unwrap();
