@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gridshift_grid::{Field, SubShuffle, fields};
 use gridshift_reduce::Kernel;
 use gridshift_store::{Destination, Source};
+use gridshift_timing::{Activity, Timer};
 
 use crate::{
     Attempt, Scope, Sizing,
@@ -20,6 +21,7 @@ pub(crate) struct Desk {
     pub scope: Scope,
     pub rank: Rank,
     pub outbox: Arc<Outbox>,
+    pub timer: Timer,
     pub attempt: Arc<Attempt>,
     pub batches: Batches,
     pub kernel: Kernel,
@@ -43,10 +45,12 @@ impl Desk {
         scope: Scope,
         rank: Rank,
         outbox: Arc<Outbox>,
+        timer: Timer,
         attempt: Arc<Attempt>,
     ) -> gridshift_store::Result<Self> {
         let (task, sizing) = (&attempt.task, &attempt.sizing);
-        let mut rations = site.budgets.memory.reserve(sizing.ration_bytes()).await;
+        let reserving = site.budgets.memory.reserve(sizing.ration_bytes());
+        let mut rations = timer.wait(Activity::Memory, reserving).await;
         let mut allowance = |bytes| Allowance::new(rations.split(bytes));
         Ok(Self {
             reading: allowance(sizing.reading_bytes),
@@ -63,8 +67,19 @@ impl Desk {
             scope,
             rank,
             outbox,
+            timer,
             attempt,
         })
+    }
+
+    /// Runs `work` on a blocking thread, and records the time as `activity`.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        activity: Activity,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let timer = self.timer.clone();
+        self.scope.blocking(move || timer.run(activity, work)).await
     }
 
     pub fn sub_shuffle(&self) -> &SubShuffle {

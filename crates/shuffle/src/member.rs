@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_timing::{Activity, Timer};
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -36,6 +37,7 @@ pub(crate) struct Member {
     /// With its epoch, since one node may lead twice.
     leader: watch::Sender<(Peer, u32)>,
     outbox: Arc<Outbox>,
+    timer: Timer,
     /// Set once the rations are reserved.
     roles: OnceLock<(Arc<Reader>, Arc<Owner>)>,
 }
@@ -62,6 +64,7 @@ impl Member {
             reports: AtomicU64::new(1),
             rank: Rank::default(),
             outbox: Arc::default(),
+            timer: site.recorder.timer(attempt.job, &attempt.task.sub_shuffle.label, None),
             roles: OnceLock::new(),
             site,
             scope,
@@ -94,6 +97,7 @@ impl Member {
             scope.clone(),
             rank.clone(),
             outbox.clone(),
+            self.timer.clone(),
             attempt.clone(),
         );
         let desk = match outbox.wait(Wait::Memory, desk).await {
@@ -108,8 +112,8 @@ impl Member {
             tokio::time::sleep(MAKE_WAY_EVERY).await;
             if site.budgets.memory.is_claimed() {
                 reader.make_way();
-                let owner = owner.clone();
-                scope.blocking(move || owner.make_way()).await;
+                let (owner, timer) = (owner.clone(), self.timer.clone());
+                scope.blocking(move || timer.run(Activity::Spill, || owner.make_way())).await;
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use gridshift_store::{Cache, Trails};
+use gridshift_timing::Recorder;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -16,6 +17,7 @@ pub(crate) struct Site {
     pub links: Links,
     pub drag: Drag,
     pub repute: Repute,
+    pub recorder: Recorder,
     pub cache: Cache,
     pub trails: Trails,
     /// Signals something that the coordinator should hear at once.
@@ -38,6 +40,7 @@ impl Site {
             links: Links::new(silence),
             drag: Drag::new(silence / 3),
             repute: Repute::default(),
+            recorder: Recorder::new(capacity.threads),
             cache,
             trails,
             news: Notify::new(),

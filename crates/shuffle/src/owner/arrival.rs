@@ -5,6 +5,8 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+use gridshift_timing::Activity;
+
 use super::{HeldShard, Owner, tile::Intake};
 use crate::{
     NodeId,
@@ -39,7 +41,7 @@ impl Owner {
             return body.discard().await.map(|()| Vec::new());
         };
         let mut buffer = desk.frame_buffer(room);
-        body.read(&mut buffer[..len as usize]).await?;
+        desk.timer.wait(Activity::Network, body.read(&mut buffer[..len as usize])).await?;
         let frame = Frame::check(buffer, len as usize).map_err(io::Error::other)?;
         Ok(desk.scope.within(self.accept(frame)).await.unwrap_or_default())
     }
@@ -53,8 +55,9 @@ impl Owner {
             let owner = self.clone();
             let done;
             (done, arrival) = desk
-                .scope
-                .blocking(move || (owner.take_in(&mut arrival, room_to_merge), arrival))
+                .compute(Activity::Filtering, move || {
+                    (owner.take_in(&mut arrival, room_to_merge), arrival)
+                })
                 .await;
             if done {
                 return arrival.cutoffs;
@@ -68,7 +71,7 @@ impl Owner {
         let (desk, header) = (&*self.desk, *arrival.frame.header());
         for (label, parcel) in arrival.frame.parcels().skip(arrival.taken) {
             if let Some((held, place)) = self.addressee(&label) {
-                let mut tile = held.tiles[place].lock();
+                let mut tile = held.lock_tile(place);
                 match tile.take(desk, label.batch, label.tally, parcel, &mut room_to_merge) {
                     Ok(Intake::Crowded) => return false,
                     Ok(intake) => self.note(&held, place, &intake, label.tally.elements),
@@ -123,8 +126,8 @@ impl Owner {
         let _sampling = self.sampling.acquire().await;
         let (desk, owner) = (&self.desk, self.clone());
         let room = desk.finishing.take(desk.sizing().finishing_bytes).await;
-        let sampling = desk.scope.blocking(move || {
-            let made = held.tiles[place].lock().make_cutoffs(&owner.desk, room);
+        let sampling = desk.compute(Activity::Filtering, move || {
+            let made = held.lock_tile(place).make_cutoffs(&owner.desk, room);
             made.unwrap_or_else(|loss| owner.lose(&held, loss));
         });
         sampling.await;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use gridshift_grid::{Field, Tile};
 use gridshift_store::{ResultEncoder, ResultFile, Staged};
+use gridshift_timing::Activity;
 
 use super::{HeldShard, loss::Loss};
 use crate::{
@@ -109,16 +110,18 @@ impl FileBuffer {
 
 /// Finishes every tile of a complete shard, and stages its files.
 pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<HeldShard>) -> Result<Receipt, Loss> {
-    let turn = desk.site.budgets.turns.take(&desk.rank).await;
+    let turn = desk.timer.wait(Activity::Queue, desk.site.budgets.turns.take(&desk.rank)).await;
     let (at, held) = (desk.clone(), shard.clone());
     let wanted_bytes = desk.scope.blocking(move || wanted_bytes(&at, &held)).await;
-    let room = desk.finishing.take_up_to(wanted_bytes).await;
+    let room = desk.timer.wait(Activity::Memory, desk.finishing.take_up_to(wanted_bytes)).await;
     let (at, tenure) = (desk.clone(), shard.tenure);
-    let (mut receipt, files) = desk.scope.blocking(move || finish(&at, &shard, room)).await?;
+    let (mut receipt, files) =
+        desk.compute(Activity::Finishing, move || finish(&at, &shard, room)).await?;
     drop(turn);
 
     let written_bytes: u64 = files.iter().map(|file| file.bytes.len() as u64).sum();
     if !desk.attempt.sink {
+        let _waiting = desk.timer.waiting(Activity::Committing);
         let storing = join(put(desk, tenure, files.clone()), keep(desk, receipt.shard, &files));
         receipt.files = desk.outbox.wait(Wait::Store, storing).await.0?;
     }

@@ -26,7 +26,8 @@ use std::{
 
 use gridshift_grid::Shard;
 use gridshift_reduce::Cover;
-use parking_lot::Mutex;
+use gridshift_timing::blocked;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 #[cfg(test)]
@@ -71,6 +72,13 @@ struct HeldShard {
     lacking: Vec<Lacking>,
     incomplete: AtomicUsize,
     elements: AtomicU64,
+}
+
+impl HeldShard {
+    /// Locks a tile. Its holder may be spilling, so waiting for it is not recorded as computing.
+    fn lock_tile(&self, place: usize) -> MutexGuard<'_, HeldTile> {
+        self.tiles[place].try_lock().unwrap_or_else(|| blocked(|| self.tiles[place].lock()))
+    }
 }
 
 impl Owner {

@@ -6,6 +6,7 @@
 
 use std::{io, ops::Range, sync::OnceLock};
 
+use gridshift_timing::{Activity, during};
 use parking_lot::RwLock;
 
 use crate::{
@@ -95,8 +96,10 @@ impl Spill {
         match self {
             Self::Scratch { file, .. } => {
                 let _waiting = desk.outbox.waiting(Wait::Disk);
-                let file = opened(file.get_or_init(|| desk.scope.host().spill_file()))?;
-                file.write_at(offset, bytes)?;
+                let create = || desk.scope.host().spill_file();
+                during(Activity::Spill, || {
+                    opened(file.get_or_init(create))?.write_at(offset, bytes)
+                })?;
                 desk.outbox.notes().costs.bytes_spilled += bytes.len() as u64;
             }
             Self::Memory(memory) => {
@@ -120,7 +123,8 @@ impl Spill {
         match self {
             _ if into.is_empty() => {}
             Self::Scratch { file, .. } => {
-                opened(file.get().ok_or(SpillError::Damaged)?)?.read_at(place.start, into)?;
+                let file = opened(file.get().ok_or(SpillError::Damaged)?)?;
+                during(Activity::Spill, || file.read_at(place.start, into))?;
             }
             Self::Memory(memory) => {
                 into.copy_from_slice(&memory.read()[place.start as usize..place.end as usize]);

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use gridshift_grid::{Input, Region};
 use gridshift_reduce::{Chunk, Fold, Packed};
+use gridshift_timing::{Activity, during};
 
 use super::sieves::{Sieves, Yield};
 use crate::{
@@ -157,7 +158,9 @@ impl Contents {
         };
         let inputs: Vec<_> = numbers.iter().map(input).collect();
         let stride = desk.sizing().stride_bytes as usize;
-        let versions = desk.source.read(&inputs, &mut self.buffer, stride)?;
+        // The source marks the parts of this in which it waits for its store.
+        let versions =
+            during(Activity::Decoding, || desk.source.read(&inputs, &mut self.buffer, stride))?;
         let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
         let mut notes = desk.outbox.notes();
         notes.costs.input_chunks += inputs.len() as u64;

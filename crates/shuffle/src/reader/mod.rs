@@ -14,6 +14,7 @@ mod sieves;
 
 use std::sync::Arc;
 
+use gridshift_timing::Activity;
 use tokio::sync::watch;
 
 use self::{
@@ -74,7 +75,8 @@ impl Reader {
 
     async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
-        budgets.precedence.give_way(desk.attempt.job, &desk.rank).await;
+        let giving_way = budgets.precedence.give_way(desk.attempt.job, &desk.rank);
+        desk.timer.wait(Activity::Queue, giving_way).await;
         self.dock.expect(ticket.batch);
         if let Err(error) = self.read_and_pack(read, &ticket).await {
             desk.outbox.give_up(error);
@@ -101,9 +103,10 @@ impl Reader {
         ticket: &Arc<Ticket>,
     ) -> gridshift_store::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
-        let _turn = desk.site.budgets.turns.take(&desk.rank).await;
+        let _turn =
+            desk.timer.wait(Activity::Queue, desk.site.budgets.turns.take(&desk.rank)).await;
         // Not shown as a wait: an earlier batch has the room, and shows what it is held up by.
-        let room = desk.reading.take(sizing.reading_bytes).await;
+        let room = desk.timer.wait(Activity::Memory, desk.reading.take(sizing.reading_bytes)).await;
 
         let mut routes = self.routes.borrow().clone();
         let reading = self.read_warily(read.clone(), routes.clone(), room);
@@ -121,7 +124,7 @@ impl Reader {
             let mut shipment = self.shipment_for(&routes.tenures[creditor]).await;
             shipment.tickets.push(ticket.clone());
             let (reader, routes) = (self.clone(), routes.clone());
-            let packing = desk.scope.blocking(move || {
+            let packing = desk.compute(Activity::Filtering, move || {
                 batch.pack(&reader.desk, reader.sieves.as_ref(), &routes, &mut shipment.frame);
                 (batch, shipment)
             });
@@ -143,7 +146,8 @@ impl Reader {
     ) -> gridshift_store::Result<Batch> {
         let (desk, reader, Read { batch, wary, .. }) = (&self.desk, self.clone(), &read);
         let (inputs, wary) = (desk.batches.inputs(*batch), *wary);
-        let reading = desk.scope.blocking(move || Batch::read(&reader.desk, &read, &routes, room));
+        let reading = desk
+            .compute(Activity::Filtering, move || Batch::read(&reader.desk, &read, &routes, room));
         if !wary {
             return reading.await;
         }
@@ -199,6 +203,7 @@ impl Reader {
                 return Ok(self.owner.accept(frame).await);
             }
             frame.close();
+            let _waiting = desk.timer.waiting(Activity::Network);
             let longest_answer = 2 * desk.sizing().frame_bytes;
             site.links.deliver(desk.scope.host(), owner, lanes, &frame, longest_answer).await
         };

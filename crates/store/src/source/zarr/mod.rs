@@ -17,6 +17,7 @@ use std::{
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{AbsentChunks, Input, Region};
+use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 use zarrs::array::{Array, ChunkKeyEncoding, FillValue};
 
@@ -143,7 +144,9 @@ impl ZarrSource {
             decoder.to_native_order(into);
             return Ok(());
         }
-        decoder.decode(body.read().await?, &input.region.shape(), into).map_err(corrupt)
+        let stored = body.read().await?;
+        during(Activity::Decoding, || decoder.decode(stored, &input.region.shape(), into))
+            .map_err(corrupt)
     }
 }
 
@@ -164,7 +167,7 @@ impl Source for ZarrSource {
         // The runtime drives sockets and timers, while all reading and decoding stays here.
         let _inside = self.runtime.enter();
         let reads = stream::iter(reads).buffer_unordered(self.width());
-        futures::executor::block_on(reads.try_collect::<()>())?;
+        during(Activity::Store, || futures::executor::block_on(reads.try_collect::<()>()))?;
         Ok(versions)
     }
 
