@@ -82,7 +82,7 @@ def test_a_reduction_describes_itself(cluster, archive, dest):
     }
     assert "scale_factor" not in result["rain_max"].encoding
     assert result["rain_count"].attrs["units"] == "1"
-    assert "bounds" not in result["time"].attrs
+    assert result["time"].attrs["bounds"] == "time_bounds"
     expected = opened(archive)["rain"].resample(time="MS").max()
     xr.testing.assert_equal(result["rain_max"], expected)
 

@@ -53,8 +53,9 @@ class Conventions:
         if self.label == "year":
             return result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
         if self.label == "end":
-            ends = result.indexes[dim].shift(1, "YE" if request.by == "year" else "ME")
-            return result.assign_coords({dim: (dim, ends, result[dim].attrs)})
+            is_yearly = request.by is not None and request.by.period == "year"
+            ends = result.indexes[dim].shift(1, "YE" if is_yearly else "ME")
+            return result.assign_coords({dim: (dim, ends, result[dim].attrs, result[dim].encoding)})
         return result
 
 

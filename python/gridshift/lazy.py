@@ -19,7 +19,7 @@ from gridshift.errors import RequestRefused
 from gridshift.keywords import Keywords, with_keywords
 from gridshift.locations import Location, absolute
 from gridshift.periods import Label, grouped_by_year, period
-from gridshift.request import Request, Selections, by_label, by_position, chunk_rule
+from gridshift.request import Grouping, Request, Selections, by_label, by_position, chunk_rule
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
@@ -188,14 +188,15 @@ class Selection(Computation, Reductions):
         match list({**(indexer or {}), **by_name}.items()):
             case [(dim, frequency)]:
                 by, label = period(frequency)
-                return Resample(self._with(by=by), dim, label)
+                return Resample(self._with(by=Grouping(dim, by)), dim, label)
         raise RequestRefused(
             'resample takes one dimension and nothing else, as in resample(time="YS")'
         )
 
     def groupby(self, group: str) -> Resample:
         """Groups by "time.year": as `resample(time="YS")`, but along a dimension `year`."""
-        return Resample(self._with(by="year"), grouped_by_year(group), "year")
+        dim = grouped_by_year(group)
+        return Resample(self._with(by=Grouping(dim, "year")), dim, "year")
 
     def _reduce(
         self,

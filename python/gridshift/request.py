@@ -25,6 +25,14 @@ class Nearest:
 
 
 @dataclass(frozen=True)
+class Grouping:
+    """The dates along `dim`, reduced by "year", "month" or "day"."""
+
+    dim: str
+    period: str
+
+
+@dataclass(frozen=True)
 class Request:
     """What is asked of the engine. `sel`, `isel` and `drop` are as the user gave them."""
 
@@ -36,7 +44,7 @@ class Request:
     drop: tuple[str, ...] = ()
     chunks: Mapping[str, str] = field(default_factory=dict)
     reduce: tuple[str, ...] = ()
-    by: str | None = None
+    by: Grouping | None = None
     over: tuple[str, ...] = ()
     method: str | None = None
     ddof: int | None = None
@@ -51,7 +59,7 @@ class Request:
                 "isel": [f"{dim}={_run(indices, ':')}" for dim, indices in self.isel],
                 "chunks": ",".join(f"{dim}={rule}" for dim, rule in self.chunks.items()) or None,
                 "reduce": self.reduce,
-                "by": self.by,
+                "by": self.by and f"{self.by.dim}={self.by.period}",
                 "over": ",".join(self.over) or None,
                 "method": self.method,
                 "ddof": self.ddof,
@@ -125,9 +133,28 @@ def _label(label: Any) -> str:
         label = np.asarray(label)[()]
     if isinstance(label, bytes):
         label = label.decode()
-    if type(label) is datetime.date:
+    if isinstance(label, str):
+        return _text(label)
+    if isinstance(label, np.floating):
+        return repr(float(label))  # A float32 of 0.1 is not the float64 that prints as 0.1.
+    return _instant(label) or str(label)
+
+
+def _text(label: str) -> str:
+    """`label`, unless the engine would read it as something else."""
+    if not label or label != label.strip() or ".." in label or label.startswith("nearest:"):
+        raise RequestRefused(f"cannot select the label {label!r}\n  Use isel.")
+    return label
+
+
+def _instant(label: Any) -> str | None:
+    """A time, to the nanosecond: with fewer digits it would stand for a whole day or second."""
+    if hasattr(label, "to_datetime64"):  # A Timestamp of pandas, which may have nanoseconds.
+        label = label.to_datetime64()
+    elif isinstance(label, datetime.date):
         label = np.datetime64(label)
     if isinstance(label, np.datetime64):
-        # An instant, whatever its unit: as text, 2019-01-01 would stand for the whole day.
-        label = label.astype("datetime64[us]").item()
-    return str(label.isoformat() if hasattr(label, "isoformat") else label)
+        return str(np.datetime_as_string(label, unit="ns"))
+    if hasattr(label, "calendar"):  # A date of cftime.
+        return f"{label.isoformat(timespec='microseconds')}000"
+    return None

@@ -25,7 +25,7 @@ fn request() -> Request {
         isel: vec!["lon=1:-1".parse().unwrap()],
         chunks: ["time=month", "lat=2", "lon=all"].map(|rule| rule.parse().unwrap()).into(),
         reduce: vec![Op::Quantile(vec![0.1, 0.9]), Op::Mean],
-        by: Some(Period::Month),
+        by: Some(Period::Month.into()),
         over: vec!["time".into()],
         ..Request::default()
     }

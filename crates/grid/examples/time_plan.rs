@@ -29,7 +29,7 @@ fn main() -> Result<(), Refusal> {
         labels: [("time".into(), Labels::Times(times))].into(),
     };
     let reduce = vec!["quantile:0.9".parse()?];
-    let mut request = Request { reduce, by: Some(Period::Year), ..Request::default() };
+    let mut request = Request { reduce, by: Some(Period::Year.into()), ..Request::default() };
     timed("plan 45 years", || Plan::new(&dataset, &request))?;
     request.sel.push("time=2019..2020".parse()?);
     let year = timed("plan 2 years", || Plan::new(&dataset, &request))?.sub_shuffle(0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Cuts, Encoding, Times};
+use crate::{Cuts, Encoding, Integers, Times};
 
 /// The metadata of a source.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,8 +23,13 @@ impl Dataset {
     }
 
     pub(crate) fn ascends(&self, dim: &str) -> bool {
-        let labels = self.labels.get(dim);
-        matches!(labels, Some(Labels::Numbers { values, .. }) if values.first() < values.last())
+        match self.labels.get(dim) {
+            Some(Labels::Floats { values, .. }) => values.first() < values.last(),
+            Some(Labels::Integers(values)) => {
+                values.count().checked_sub(1).is_some_and(|last| values.get(0) < values.get(last))
+            }
+            _ => false,
+        }
     }
 }
 
@@ -44,8 +49,10 @@ pub struct Variable {
 /// The values of a dimension's coordinate.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Labels {
-    /// Numbers of any type.
-    Numbers {
+    /// Integers of any width.
+    Integers(Integers),
+    /// Floats of any width, and integers that are packed or in part missing.
+    Floats {
         /// The numbers.
         values: Vec<f64>,
         /// Whether they are stored as `float32`.
@@ -60,7 +67,8 @@ pub enum Labels {
 impl Labels {
     pub(crate) fn count(&self) -> u64 {
         match self {
-            Self::Numbers { values, .. } => values.len() as u64,
+            Self::Floats { values, .. } => values.len() as u64,
+            Self::Integers(values) => values.count(),
             Self::Text(values) => values.len() as u64,
             Self::Times(times) => times.count(),
         }
@@ -70,8 +78,9 @@ impl Labels {
     pub(crate) fn show(&self, index: u64) -> String {
         let at = index as usize;
         match self {
-            Self::Numbers { values, single_precision: true } => (values[at] as f32).to_string(),
-            Self::Numbers { values, .. } => values[at].to_string(),
+            Self::Floats { values, single_precision: true } => (values[at] as f32).to_string(),
+            Self::Floats { values, .. } => values[at].to_string(),
+            Self::Integers(values) => values.get(index).to_string(),
             Self::Text(values) => values[at].clone(),
             Self::Times(times) => times.label(index),
         }

@@ -24,6 +24,7 @@ mod dataset;
 mod encoding;
 mod field;
 mod geometry;
+mod integers;
 mod lattice;
 mod op;
 mod plan;
@@ -42,9 +43,12 @@ pub use dataset::{Dataset, Labels, Variable};
 pub use encoding::{Dtype, Encoding};
 pub use field::{Field, fields};
 pub use geometry::{Input, Region, Shard, Tile};
+pub use integers::Integers;
 pub use op::{Method, Op};
 pub use plan::{Part, Plan, Role, Sheet, VariablePlan};
 pub use refusal::Refusal;
-pub use request::{AbsentChunks, ChunkRule, ChunkSize, Isel, Layout, Period, Request, Sel, Wanted};
+pub use request::{
+    AbsentChunks, ChunkRule, ChunkSize, Grouping, Isel, Layout, Period, Request, Sel, Wanted,
+};
 pub use sub_shuffle::SubShuffle;
-pub use time::{RawTimes, Times};
+pub use time::{PERIOD_UNITS, RawTimes, Times};

@@ -20,7 +20,7 @@ pub struct Request {
     /// The reductions. If empty, a plain rechunk.
     pub reduce: Vec<Op>,
     /// The periods to reduce. If `None`, the whole selection.
-    pub by: Option<Period>,
+    pub by: Option<Grouping>,
     /// The dimensions to reduce. If empty, time.
     pub over: Vec<String>,
     /// How quantiles are estimated.
@@ -33,6 +33,13 @@ pub struct Request {
     pub layout: Layout,
     /// How result chunks are compressed.
     pub codec: Codec,
+}
+
+impl Request {
+    /// The dimension that `--by` names, if it names one.
+    pub fn grouped_dim(&self) -> Option<&String> {
+        self.by.as_ref()?.dim.as_ref()
+    }
 }
 
 impl fmt::Display for Request {
@@ -52,7 +59,7 @@ impl fmt::Display for Request {
             each("sel", &self.sel),
             each("isel", &self.isel),
             each("chunks", changed(chunks.join(","))),
-            each("by", self.by),
+            each("by", &self.by),
             each("over", changed(self.over.join(","))),
             each("reduce", &self.reduce),
             each("method", changed(self.method)),
@@ -101,6 +108,56 @@ words! {
         #[default]
         Error = "error",
         Fill = "fill",
+    }
+}
+
+/// The periods that are reduced one by one: `PERIOD` or `DIM=PERIOD`.
+///
+/// It is stored as that text, in any case, so that the `"Year"` of a 0.1.0 job record still reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Grouping {
+    /// The dimension whose dates are grouped. If `None`, each variable's time axis.
+    pub dim: Option<String>,
+    /// The length of a group.
+    pub period: Period,
+}
+
+impl From<Period> for Grouping {
+    fn from(period: Period) -> Self {
+        Self { dim: None, period }
+    }
+}
+
+impl fmt::Display for Grouping {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.dim {
+            Some(dim) => write!(f, "{dim}={}", self.period),
+            None => write!(f, "{}", self.period),
+        }
+    }
+}
+
+impl FromStr for Grouping {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        let (dim, period) = text.rsplit_once('=').map_or((None, text), |it| (Some(it.0), it.1));
+        Ok(Self { dim: dim.map(String::from), period: period.to_ascii_lowercase().parse()? })
+    }
+}
+
+impl From<Grouping> for String {
+    fn from(grouping: Grouping) -> Self {
+        grouping.to_string()
+    }
+}
+
+impl TryFrom<String> for Grouping {
+    type Error = Refusal;
+
+    fn try_from(text: String) -> Result<Self, Refusal> {
+        text.parse()
     }
 }
 

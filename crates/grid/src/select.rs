@@ -5,6 +5,7 @@ use std::{cmp::Ordering, ops::Range};
 use crate::{
     Isel, Labels, Refusal, Request, Sel, Times, Wanted,
     geometry::{bisect, length},
+    integers::Quarters,
     refusal::list,
     time::Instant,
 };
@@ -103,22 +104,32 @@ impl Search<'_> {
 
     /// The index of the label that is closest to `label`. A tie goes to the greater, as in pandas.
     fn nearest(&self, label: &str) -> Result<u64, Refusal> {
-        let excess: Box<dyn Fn(u64) -> f64> = match self.labels {
-            Labels::Numbers { values, single_precision } => {
+        let by_excess = |excess: &dyn Fn(u64) -> i128| {
+            self.indices.clone().min_by_key(|&index| (excess(index).abs(), -excess(index)))
+        };
+        let closest = match self.labels {
+            Labels::Integers(values) => {
+                let wanted = self.quarters(label)?;
+                by_excess(&|index| values.excess(index, wanted))
+            }
+            Labels::Floats { values, single_precision } => {
                 let number = self.number(label, *single_precision)?;
-                Box::new(move |index| values[index as usize] - number)
+                self.indices.clone().min_by(|a, b| {
+                    let [a, b] = [a, b].map(|index| values[*index as usize] - number);
+                    a.abs().total_cmp(&b.abs()).then(b.total_cmp(&a))
+                })
             }
             Labels::Times(times) => {
                 let instant = self.instants(label, times)?.start;
-                Box::new(move |index| (times.instant(index) - instant) as f64)
+                by_excess(&|index| times.instant(index) - instant)
             }
             Labels::Text(_) => return Err(self.refuse("text has no nearest", &self.what_exists())),
         };
-        let closer = |a: &u64, b: &u64| {
-            let (a, b) = (excess(*a), excess(*b));
-            a.abs().total_cmp(&b.abs()).then(b.total_cmp(&a))
-        };
-        Ok(self.indices.clone().min_by(closer).unwrap_or(self.indices.start))
+        Ok(closest.unwrap_or(self.indices.start))
+    }
+
+    fn quarters(&self, label: &str) -> Result<Quarters, Refusal> {
+        Quarters::parse(label).ok_or_else(|| self.unreadable(label, "a number"))
     }
 
     fn number(&self, label: &str, single_precision: bool) -> Result<f64, Refusal> {
@@ -138,7 +149,11 @@ impl Search<'_> {
 
     fn comparison<'a>(&'a self, label: &'a str) -> Result<Comparison<'a>, Refusal> {
         Ok(match self.labels {
-            Labels::Numbers { values, single_precision } => {
+            Labels::Integers(values) => {
+                let wanted = self.quarters(label)?;
+                Box::new(move |index| Some(values.excess(index, wanted).cmp(&0)))
+            }
+            Labels::Floats { values, single_precision } => {
                 let number = self.number(label, *single_precision)?;
                 Box::new(move |index| values[index as usize].partial_cmp(&number))
             }
@@ -160,7 +175,8 @@ impl Search<'_> {
         let step = |index: u64| {
             let at = index as usize;
             match self.labels {
-                Labels::Numbers { values, .. } => values[at - 1].partial_cmp(&values[at]),
+                Labels::Integers(values) => Some(values.get(index - 1).cmp(&values.get(index))),
+                Labels::Floats { values, .. } => values[at - 1].partial_cmp(&values[at]),
                 Labels::Text(values) => Some(values[at - 1].cmp(&values[at])),
                 Labels::Times(times) => Some(times.instant(index - 1).cmp(&times.instant(index))),
             }

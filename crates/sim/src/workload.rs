@@ -112,7 +112,7 @@ impl Workload {
             isel: vec![Isel { dim: "time".into(), start: None, stop: Some(self.hours as i64) }],
             chunks,
             reduce: self.reduce.iter().cloned().collect(),
-            by: self.by.filter(|_| self.reduce.is_some()),
+            by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),
             codec: self.codec,
             ..Request::default()
         };

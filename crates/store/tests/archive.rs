@@ -77,7 +77,7 @@ async fn coordinates_are_told_from_data_and_decoded() {
     assert_eq!(time_label(&archive, 1), "2000-03-01 00:00");
     let lat = &dataset.labels["lat"];
     assert!(
-        matches!(lat, Labels::Numbers { values, single_precision: true } if values == &[0.5, -0.5])
+        matches!(lat, Labels::Floats { values, single_precision: true } if values == &[0.5, -0.5])
     );
 }
 

@@ -2,7 +2,7 @@
 
 use clap::Args;
 use gridshift_grid::{
-    AbsentChunks, ChunkRule, Codec, CountRules, Isel, Layout, Method, MinCount, Op, Period,
+    AbsentChunks, ChunkRule, Codec, CountRules, Grouping, Isel, Layout, Method, MinCount, Op,
     Request, Sel,
 };
 
@@ -25,9 +25,10 @@ pub struct RequestArgs {
     /// read [default: a plain rechunk]
     #[arg(long, value_name = "OP")]
     reduce: Vec<Op>,
-    /// Reduce each year, month or day [default: the whole selection]
-    #[arg(long, value_name = "PERIOD")]
-    by: Option<Period>,
+    /// Reduce each year, month or day. Among several dimensions of dates, name one: issued=year
+    /// [default: the whole selection]
+    #[arg(long, value_name = "[DIM=]PERIOD")]
+    by: Option<Grouping>,
     /// The dimensions to reduce [default: time]
     #[arg(long, value_name = "DIM,...", value_delimiter = ',')]
     over: Vec<String>,

@@ -121,7 +121,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
         sel: vec![format!("time={years}").parse().unwrap()],
         chunks: ["time=year", "lat=75", "lon=75"].map(|rule| rule.parse().unwrap()).into(),
         reduce: vec!["quantile:0.9".parse().unwrap()],
-        by: Some(Period::Year),
+        by: Some(Period::Year.into()),
         ..Request::default()
     };
     let archive = gridshift_store::Archive::open(&source, &request).await.unwrap();

@@ -45,13 +45,16 @@ pub(super) fn variables<'a>(
 
 /// The axis that `--by`, periods in `--chunks` and the default of `--over` refer to.
 ///
-/// It is the one labelled with dates. Among several, such as a forecast's start and validity, the
-/// request may single one out; failing that, the name decides.
+/// It is the one that `--by` names, or else the one labelled with dates. Among several, such as a
+/// forecast's start and validity, other options may single one out; failing that, the name decides.
 pub(super) fn time_axis(
     dataset: &Dataset,
     request: &Request,
     variable: &Variable,
 ) -> Option<usize> {
+    if let Some(named) = request.grouped_dim() {
+        return variable.dims.iter().position(|dim| dim == named);
+    }
     let in_periods = |dim: &String| {
         request
             .chunks
@@ -70,7 +73,7 @@ fn named_dims(request: &Request) -> impl Iterator<Item = &String> {
     let selected = request.sel.iter().map(|sel| &sel.dim);
     let sliced = request.isel.iter().map(|isel| &isel.dim);
     let chunked = request.chunks.iter().map(|rule| &rule.dim);
-    selected.chain(sliced).chain(chunked).chain(&request.over)
+    selected.chain(sliced).chain(chunked).chain(&request.over).chain(request.grouped_dim())
 }
 
 fn suits(dataset: &Dataset, request: &Request, variable: &Variable) -> bool {

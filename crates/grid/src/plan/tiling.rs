@@ -50,8 +50,8 @@ pub(super) struct Tiling {
     pub groups: Option<Groups>,
     /// The period that its groups, or else its tiles, follow.
     pub period: Option<Period>,
-    /// The start of each group, if they are periods.
-    pub period_starts: Option<Vec<f64>>,
+    /// The start of each group and the end of the last, if they are periods.
+    pub period_edges: Option<Vec<i64>>,
     /// Whether each tile goes to a Zarr group of its own.
     pub splits_parts: bool,
     /// Result chunks in a tile: 1, unless tiles have been fused.
@@ -121,8 +121,8 @@ fn lengthen_series(asks: &[Ask], tilings: &mut [Tiling], element_bytes: u64) {
 impl Ask<'_> {
     fn tile(&self, request: &Request) -> Result<Tiling, Refusal> {
         let len = length(&self.selection);
-        match (self.role, request.by, self.size) {
-            (Role::Grouped, Some(by), _) => self.grouped(by),
+        match (self.role, &request.by, self.size) {
+            (Role::Grouped, Some(by), _) => self.grouped(by.period),
             (Role::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, request),
             (Role::Kept, _, size) => {
                 let step = match size {
@@ -174,7 +174,7 @@ impl Ask<'_> {
         let per_tile = per_tile.clamp(1, cuts.count());
         Ok(Tiling {
             period: Some(by),
-            period_starts: Some(numbers.map(|number| times.raw_start(by, number)).collect()),
+            period_edges: Some(times.edges(by, &numbers)),
             ..Tiling::reduced(Groups { cuts, per_tile })
         })
     }
@@ -224,7 +224,7 @@ impl Tiling {
             tiles,
             groups: None,
             period: None,
-            period_starts: None,
+            period_edges: None,
             splits_parts: false,
             chunks_per_tile: 1,
         }

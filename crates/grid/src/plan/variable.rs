@@ -52,9 +52,9 @@ pub struct VariablePlan {
     pub encoding: Encoding,
     /// What becomes of each axis.
     pub roles: Vec<Role>,
-    /// If an axis is grouped, the start of each period in the time coordinate's own units. Periods
-    /// without times are included, as in xarray's `resample`.
-    pub period_starts: Option<Vec<f64>>,
+    /// If an axis is grouped, the start of each period and then the end of the last, in
+    /// [`crate::PERIOD_UNITS`]. Periods without times are included, as in xarray's `resample`.
+    pub period_edges: Option<Vec<i64>>,
     /// Its share of each Zarr group.
     pub parts: Vec<Part>,
     /// Whether the labels of each axis are numbers that rise.
@@ -105,7 +105,7 @@ impl VariablePlan {
             selection: Region(axes.iter().map(|axis| axis.selection.clone()).collect()),
             encoding: variable.encoding.clone(),
             roles,
-            period_starts: axes[order[0]].tiling.period_starts.take(),
+            period_edges: axes[order[0]].tiling.period_edges.take(),
             parts: Vec::new(),
             ascending: variable.dims.iter().map(|dim| dataset.ascends(dim)).collect(),
             axes,

@@ -44,6 +44,11 @@ impl Calendar {
         found.map(|(_, calendar)| *calendar)
     }
 
+    /// Whether xarray tries pandas on times of this calendar, before it turns to cftime.
+    pub fn suits_pandas(self) -> bool {
+        matches!(self, Self::Standard | Self::Gregorian)
+    }
+
     /// The number of `date`, if this calendar has such a day.
     pub fn day_number(self, date: Date) -> Option<i64> {
         if !(1..=12).contains(&date.month) {

@@ -1,6 +1,7 @@
 //! Time coordinates: numbers, in some unit since some date, in some calendar.
 
 mod calendar;
+mod epoch;
 mod parse;
 mod series;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::series::RawTimes;
 use self::{
     calendar::{Calendar, Date},
+    epoch::Epoch,
     series::{Series, Value},
 };
 use crate::{Cuts, Period, Refusal, geometry::bisect, refusal::list};
@@ -26,6 +28,10 @@ const DAY: Instant = 24 * HOUR;
 
 /// A million years. Anything further from the epoch is a fill value or a mistake.
 const FURTHEST: f64 = 366e6 * DAY as f64;
+
+/// The CF units in which periods are labelled and bounded. Every period starts at midnight, so in
+/// these it starts at a small whole number, which every reader decodes exactly.
+pub const PERIOD_UNITS: &str = "days since 1970-01-01";
 
 /// A time coordinate. It may be irregular. Dates are worked out only as they are asked for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,14 +53,13 @@ impl Times {
             let known = list(Calendar::NAMES.map(|(name, _)| name));
             refuse(format!("the calendar `{calendar}` is none of {known}"))
         })?;
-        let (unit, epoch) = units
+        let (unit_name, date) = units
             .split_once(" since ")
             .ok_or_else(|| refuse("they are not UNIT since DATE".into()))?;
-        let unit = parse::unit(unit.trim(), calendar)
-            .ok_or_else(|| refuse(format!("`{unit}` is no unit from days to nanoseconds")))?;
-        let epoch = parse::instants(epoch, calendar)
-            .ok_or_else(|| refuse(format!("`{epoch}` is not a date of its calendar")))?
-            .start;
+        let unit = parse::unit(unit_name.trim(), calendar)
+            .ok_or_else(|| refuse(format!("`{unit_name}` is no unit from days to nanoseconds")))?;
+        let Epoch { instant: epoch, needs_pandas } =
+            Epoch::parse(date, calendar).map_err(refuse)?;
 
         let mut times = Self { raw: Series::new(raw), calendar, epoch, unit, is_datetime64: false };
         let mut offsets = 0.0_f64..0.0;
@@ -65,7 +70,11 @@ impl Times {
             }
             offsets = offsets.start.min(offset)..offsets.end.max(offset);
         }
-        times.is_datetime64 = times.fits_datetime64(&offsets);
+        times.is_datetime64 =
+            parse::is_spelled_out(unit_name.trim()) && times.fits_datetime64(&offsets);
+        if needs_pandas && !times.is_datetime64 {
+            return Err(refuse(Epoch::ambiguous(date)));
+        }
         Ok(times)
     }
 
@@ -130,10 +139,11 @@ impl Times {
         }))
     }
 
-    /// The start of a period, in the coordinate's own units.
-    pub(crate) fn raw_start(&self, period: Period, number: i64) -> f64 {
-        let offset = self.start_of(period, number) - self.epoch;
-        (offset / self.unit) as f64 + (offset % self.unit) as f64 / self.unit as f64
+    /// The start of each of these periods and the end of the last, in [`PERIOD_UNITS`].
+    pub(crate) fn edges(&self, period: Period, numbers: &Range<i64>) -> Vec<i64> {
+        let origin = self.calendar.first_day(Period::Year, 1970);
+        let edge = |number| self.calendar.first_day(period, number) - origin;
+        (numbers.start..=numbers.end).map(edge).collect()
     }
 
     /// How many whole `inner` periods the `outer` period with this `number` holds.
@@ -163,8 +173,7 @@ impl Times {
     fn fits_datetime64(&self, offsets: &Range<f64>) -> bool {
         let epoch = (self.epoch - self.start_of(Period::Year, 1970)) as f64;
         let all = [offsets.start, offsets.end, epoch + offsets.start, epoch + offsets.end];
-        matches!(self.calendar, Calendar::Standard | Calendar::Gregorian)
-            && all.iter().all(|nanos| nanos.abs() < i64::MAX as f64)
+        self.calendar.suits_pandas() && all.iter().all(|nanos| nanos.abs() < i64::MAX as f64)
     }
 }
 

@@ -28,6 +28,13 @@ pub(super) fn unit(name: &str, calendar: Calendar) -> Option<Instant> {
     })
 }
 
+/// Whether xarray knows this unit by itself. It leaves abbreviations to cftime.
+pub(super) fn is_spelled_out(unit: &str) -> bool {
+    let unit = unit.to_ascii_lowercase();
+    let singular = unit.strip_suffix('s').unwrap_or(&unit);
+    matches!(singular, "day" | "hour" | "minute") || singular.ends_with("second")
+}
+
 /// All the instants, in UTC, that a date stands for: `2019` is a year, `2019-03-01T06` an hour.
 pub(super) fn instants(text: &str, calendar: Calendar) -> Option<Range<Instant>> {
     let mut rest = Cursor(text.trim());
@@ -89,12 +96,12 @@ impl<'a> Cursor<'a> {
     fn zone(&mut self) -> Option<Instant> {
         self.skip(&[' ']);
         let names = ["UTC", "utc", "GMT", "Z", "z"];
-        self.0 = names.iter().find_map(|name| self.0.strip_prefix(name)).unwrap_or(self.0);
-        if self.0.is_empty() {
+        if self.0.is_empty() || names.contains(&self.0) {
+            self.0 = "";
             return Some(0);
         }
         let sign = if self.0.starts_with('-') { -1 } else { 1 };
-        self.skip(&['-', '+']);
+        self.0 = self.0.strip_prefix(['-', '+'])?;
         let hours = self.number(if self.count_digits() == 3 { 1 } else { 2 })?;
         let minutes = if self.skip(&[':']) || self.at_digit() { self.number(2)? } else { 0 };
         (hours < 24 && minutes < 60).then(|| Instant::from(sign * (hours * 60 + minutes)) * MINUTE)

@@ -23,9 +23,8 @@ fn dates_and_month_starts_are_those_of_cftime() {
 
         let dataset = labelled(source(&[("time", 1, 1)]), "time", Labels::Times(times));
         let plan = plan(&dataset, "--by month --reduce sum").unwrap();
-        let start = plan.variables()[0].period_starts.as_ref().unwrap()[0];
-        let expected: f64 = month.parse().unwrap();
-        assert!((start - expected).abs() <= 1e-15 * expected.abs(), "{start} in {row:?}");
+        let start = plan.variables()[0].period_edges.as_ref().unwrap()[0];
+        assert_eq!(start.to_string(), month, "{row:?}");
     }
 }
 
@@ -36,11 +35,11 @@ fn selections_are_those_of_xarray() {
         let len = values.clone().count() as u64;
         let labels = match kind {
             "str" => Labels::Text(values.map(String::from).collect()),
-            "float32" => Labels::Numbers {
+            "float32" => Labels::Floats {
                 values: values.map(|value| value.parse::<f32>().unwrap().into()).collect(),
                 single_precision: true,
             },
-            "float64" => Labels::Numbers {
+            "float64" => Labels::Floats {
                 values: values.map(|value| value.parse().unwrap()).collect(),
                 single_precision: false,
             },

@@ -226,7 +226,7 @@ proptest! {
         let Some(axis) = variable.roles.iter().position(|role| *role == Role::Grouped) else {
             return Ok(());
         };
-        let name = |index| dataset.times("time").unwrap().period_label(plan.request().by.unwrap(), index);
+        let name = |index| dataset.times("time").unwrap().period_label(plan.request().by.as_ref().unwrap().period, index);
         for sub in sub_shuffles(&plan) {
             for tile in (0..sub.tiles()).map(|tile| sub.tile(tile)) {
                 let (mut start, all) = (tile.region.0[axis].start, &variable.selection.0[axis]);

@@ -1,6 +1,6 @@
 //! Whole plans, whose numbers were checked by hand.
 
-use gridshift_grid::{Cuts, Dataset, Plan};
+use gridshift_grid::{Cuts, Dataset, Grouping, Period, Plan};
 
 use crate::sources::{archive, labelled, plan, source, times};
 
@@ -133,7 +133,7 @@ fn periods_without_times_are_tiles_without_inputs() {
         times([5, 65], "days since 2000-1-1", "360_day"),
     );
     let plan = plan(&dataset, "--by month --reduce mean").unwrap();
-    assert_eq!(plan.variables()[0].period_starts, Some(vec![0.0, 30.0, 60.0]));
+    assert_eq!(plan.variables()[0].period_edges, Some(vec![10_800, 10_830, 10_860, 10_890]));
     let first = plan.sub_shuffle(0);
     assert_eq!((first.tile(1).groups, first.inputs_of(1).count()), (vec![Some(vec![0])], 0));
 }
@@ -146,4 +146,12 @@ fn without_var_all_that_have_the_dimensions_are_planned() {
     let plan = plan(&dataset, "--reduce mean").unwrap();
     let labels: Vec<_> = plan.largest().into_iter().map(|sub| sub.label).collect();
     assert_eq!(labels, ["t2m", "tp"]);
+}
+
+#[test]
+fn a_grouping_is_stored_as_text_and_an_older_record_still_reads() {
+    let named: Grouping = "valid_time=month".parse().unwrap();
+    assert_eq!(serde_json::to_value(&named).unwrap(), "valid_time=month");
+    let older = serde_json::to_value(Period::Year).unwrap();
+    assert_eq!(serde_json::from_value::<Grouping>(older).unwrap(), Period::Year.into());
 }

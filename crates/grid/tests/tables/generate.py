@@ -3,7 +3,6 @@
 Run it with cftime and xarray installed: python crates/grid/tests/tables/generate.py
 """
 
-import datetime
 import itertools
 import random
 import warnings
@@ -41,7 +40,7 @@ def decode(values, units, calendar):
 
 
 def calendar_rows():
-    """Calendar, units, value, its date, and the start of its month in those units."""
+    """Calendar, units, value, its date, and the start of its month in days since 1970."""
     draw = random.Random(1)
     for calendar, (units, most) in itertools.product(CALENDARS, UNITS.items()):
         whole = [1, *(draw.randint(-most, most) for _ in range(3))]
@@ -49,8 +48,7 @@ def calendar_rows():
         for value in whole + fractions:
             date = cftime.num2date(value, units, calendar)
             month = date.replace(day=1, hour=0, minute=0, second=0, microsecond=0)
-            epoch, one = cftime.num2date([0, 1], units, calendar)
-            start = (month - epoch) / datetime.timedelta(seconds=1) / (one - epoch).total_seconds()
+            start = int(cftime.date2num(month, "days since 1970-01-01", calendar))
             if isinstance(value, float):
                 # xarray leaves only some floats to cftime, and rounds the others its own way.
                 date = decode([value], units, calendar).indexes["x"][0]

@@ -79,21 +79,15 @@ impl<'a> Selected<'a> {
     }
 }
 
-/// The starts of periods, in the units of the time `coordinate`, and in integers if it was.
-pub(super) fn period_starts(
-    coordinate: &Coordinate,
-    starts: &[f64],
+/// A coordinate of whole numbers. Its fill value is the one that xarray takes for a missing time.
+pub(super) fn integers(
+    dims: &[String],
+    shape: &[u64],
+    values: &[i64],
+    attributes: Attributes,
 ) -> Result<Encoded, ArrayError> {
-    let mut attributes = super::attributes::derived(&coordinate.attributes);
-    attributes.remove("bounds");
-    attributes.remove("climatology");
-    let was_float = coordinate.encoding.as_ref().is_some_and(|it| it.dtype.is_float());
-    if was_float || starts.iter().any(|start| start.fract() != 0.0) {
-        return floats(&coordinate.dims, starts, attributes);
-    }
-    let bytes: Vec<u8> = starts.iter().flat_map(|&start| (start as i64).to_ne_bytes()).collect();
-    let element = (data_type::int64(), FillValue::from(0_i64));
-    encode(&coordinate.dims, &[starts.len() as u64], element, bytes.into(), attributes)
+    let element = (data_type::int64(), FillValue::from(i64::MIN));
+    encode(dims, shape, element, bytemuck::cast_slice::<_, u8>(values).into(), attributes)
 }
 
 /// A coordinate along one dimension, or a scalar one if there are no `dims`.

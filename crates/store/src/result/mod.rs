@@ -18,6 +18,7 @@ pub(crate) mod compress;
 mod coordinates;
 mod encoder;
 mod outline;
+mod periods;
 mod shard;
 #[cfg(test)]
 mod tests;
@@ -47,7 +48,7 @@ pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {
         .map(|it| {
             let parts =
                 it.parts.iter().map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
-            (&it.name, &it.period_starts, parts.collect::<Vec<_>>())
+            (&it.name, &it.period_edges, parts.collect::<Vec<_>>())
         })
         .collect();
     let fingerprint = archive.fingerprint().to_string();
@@ -68,8 +69,19 @@ fn canonical_request(plan: &Plan) -> Request {
         absent_chunks: AbsentChunks::default(),
         ..plan.request().clone()
     };
+    if let Some(by) = &mut request.by {
+        by.dim = grouped_dim(plan);
+    }
     request.sel.sort_by(|a, b| a.dim.cmp(&b.dim));
     request.isel.sort_by(|a, b| a.dim.cmp(&b.dim));
     request.chunks.sort_by(|a, b| a.dim.cmp(&b.dim));
     request
+}
+
+/// The dimension that is grouped into periods, if it is the same in all variables.
+fn grouped_dim(plan: &Plan) -> Option<String> {
+    let axes = plan.variables().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
+    let mut grouped = axes.filter(|(_, role)| **role == Role::Grouped).map(|(dim, _)| dim);
+    let first = grouped.next()?;
+    grouped.all(|dim| dim == first).then(|| first.clone())
 }

@@ -9,6 +9,7 @@ use super::{
     array::ResultArray,
     attributes, canonical_request,
     coordinates::{self, Extent, Selected, failed},
+    periods,
     tree::Tree,
 };
 use crate::{Archive, Attributes, Coordinate, Copied, Location, Outline, Result};
@@ -25,7 +26,7 @@ pub async fn outline(
 ) -> Result<(Outline, Copied)> {
     let request = canonical_request(plan);
     let selection = extent(plan.variables().iter().map(|variable| (variable, &variable.selection)));
-    let inherited = attributes::of_group(archive.attributes(), &request);
+    let mut inherited = attributes::of_group(archive.attributes(), &request);
     let auxiliary = auxiliary_coordinates(archive);
     let (mut tree, mut selected, mut copied) =
         (Tree::default(), BTreeMap::new(), Copied::default());
@@ -40,8 +41,11 @@ pub async fn outline(
             let selected = selected.get_mut(name).expect("it has just been read");
             tree.add_coordinate(group.name, name, selected.within(&extent).map_err(failed(name))?)?;
         }
-        group.add_new_coordinates(&mut tree)?;
+        group.add_quantiles(&mut tree)?;
         group.add_arrays(&mut tree)?;
+        // What the group's `coordinates` names is to xarray a coordinate, and no data variable.
+        let bounds = group.add_periods(&mut tree)?;
+        attributes::add_coordinates(&mut inherited, bounds.iter().map(String::as_str));
         tree.add_group(name, inherited.clone());
     }
     tree.add_group("", root_attributes(inherited, plan));
@@ -92,15 +96,19 @@ impl<'a> Group<'a> {
         carried
     }
 
-    fn add_new_coordinates(&self, tree: &mut Tree) -> Result<()> {
-        let periods = self.members.iter().filter_map(|(variable, _)| {
+    /// Adds the coordinate of each dimension that is grouped, and returns the names of their bounds.
+    fn add_periods(&self, tree: &mut Tree) -> Result<Vec<String>> {
+        let grouped = self.members.iter().filter_map(|(variable, _)| {
             let axis = variable.roles.iter().position(|role| *role == Role::Grouped)?;
-            Some((&variable.dims[axis], variable.period_starts.as_ref()?))
+            Some((&variable.dims[axis], variable.period_edges.as_ref()?))
         });
-        for (dim, starts) in periods.collect::<BTreeMap<_, _>>() {
-            let time = coordinates::period_starts(&self.archive.coordinates()[dim], starts);
-            tree.add_coordinate(self.name, dim, time.map_err(failed(dim))?)?;
-        }
+        let add = |(dim, edges): (&String, &Vec<i64>)| {
+            periods::add(tree, self.name, dim, &self.archive.coordinates()[dim].attributes, edges)
+        };
+        grouped.collect::<BTreeMap<_, _>>().into_iter().map(add).collect()
+    }
+
+    fn add_quantiles(&self, tree: &mut Tree) -> Result<()> {
         if let Some(levels) = self.quantiles() {
             let dims = Vec::from_iter((levels.len() > 1).then(|| QUANTILE.to_owned()));
             let quantile = coordinates::floats(&dims, levels, Attributes::new());

@@ -118,7 +118,7 @@ async fn ragged_shards_read_back_in_every_codec() {
     for codec in ["none", "zstd", "gzip", "blosc", "blosc:zstd:9"] {
         let request = request("time=2019-11..2020-01", "lat=2 lon=1", "mean quantile:0.1,0.5,0.9");
         let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
-        let written = Written::new(&Request { by, codec, ..request }).await;
+        let written = Written::new(&Request { by: by.map(Into::into), codec, ..request }).await;
         assert!(!written.plan.variables()[0].parts[0].is_diced);
         assert_eq!(written.metadata("t2m_mean")["codecs"][0]["name"], "sharding_indexed");
         written.assert_in_place("t2m_mean", &[3, 41, 53]);
@@ -139,7 +139,7 @@ async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
     for codec in ["none", "zstd", "gzip", "blosc"].map(|it| it.parse().unwrap()) {
         let request = request("time=2019..2020", "lat=2 lon=1", "quantile:0.1,0.5,0.9");
         let written =
-            diced(Request { by: Some(Period::Year), codec, ..request }, &[3, 1, 2, 1]).await;
+            diced(Request { by: Some(Period::Year.into()), codec, ..request }, &[3, 1, 2, 1]).await;
         written.assert_in_place("t2m", &[3, 2, 41, 53]);
         written.assert_in_place("t2m_count", &[2, 41, 53]);
     }

@@ -34,6 +34,18 @@ impl Tree {
         }
     }
 
+    pub(super) fn has_array(&self, group: &str, name: &str) -> bool {
+        self.arrays.get(group).is_some_and(|arrays| arrays.contains_key(name))
+    }
+
+    /// The length along `dim` of each array of `group` that has this dimension.
+    pub(super) fn lengths_along(&self, group: &str, dim: &str) -> impl Iterator<Item = u64> {
+        self.arrays.get(group).into_iter().flat_map(BTreeMap::values).filter_map(move |array| {
+            let axis = array["dimension_names"].as_array()?.iter().position(|it| it == dim)?;
+            array["shape"][axis].as_u64()
+        })
+    }
+
     pub(super) fn add_coordinate(
         &mut self,
         group: &str,

@@ -1,7 +1,7 @@
 //! Reading a dimension's coordinate as labels.
 
 use gridshift_grid::{
-    ChunkSize, Dtype, Encoding, Labels, RawTimes, Refusal, Region, Request, Times,
+    ChunkSize, Dtype, Encoding, Integers, Labels, RawTimes, Refusal, Region, Request, Times,
 };
 use serde_json::Value;
 use zarrs::{
@@ -79,24 +79,39 @@ fn numeric(
     let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
     let floats = || numbers.clone().map(Number::float).collect();
     let Some(units) = text("units").filter(|units| units.contains("since")) else {
+        let signed = integers(numbers).map(Integers::Signed);
+        let exact = signed.or_else(|| integers(numbers).map(Integers::Unsigned));
         let single_precision = encoding.decoded == Dtype::F32;
-        return Ok(Labels::Numbers { values: floats(), single_precision });
+        let floats = || Labels::Floats { values: floats(), single_precision };
+        return Ok(exact.map_or_else(floats, Labels::Integers));
     };
-    let integers = numbers.clone().map(|number| match number {
-        Number::Integer(value) => i64::try_from(value).ok(),
-        Number::Float(_) => None,
-    });
+    let raw = match integers(numbers) {
+        Some(values) => RawTimes::Ints(values),
+        None if integers::<u64>(numbers).is_none() => RawTimes::Floats(floats()),
+        None => {
+            let problem = "some are above 2^63, which xarray cannot decode".into();
+            return Err(Refusal::Times { units: units.into(), problem });
+        }
+    };
+    Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)
+}
+
+/// The numbers as `T`, if all are integers that fit it.
+fn integers<T: TryFrom<i128>>(
+    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
+) -> Option<Vec<T>> {
     // A list that grew as it was filled would take up to twice the memory.
     let mut list = Vec::with_capacity(numbers.len());
-    list.extend(integers.map_while(|integer| integer));
-    let ints = Some(list).filter(|list| list.len() == numbers.len());
-    let raw = ints.map_or_else(|| RawTimes::Floats(floats()), RawTimes::Ints);
-    Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)
+    list.extend(numbers.clone().map_while(|number| match number {
+        Number::Integer(value) => T::try_from(value).ok(),
+        Number::Float(_) => None,
+    }));
+    Some(list).filter(|list| list.len() == numbers.len())
 }
 
 fn needs_times(request: &Request, dim: &str) -> bool {
     let mut rules = request.chunks.iter().filter(|rule| rule.dim == dim);
-    request.by.is_some()
+    request.by.is_some() && request.grouped_dim().is_none_or(|named| named == dim)
         || request.sel.iter().any(|sel| sel.dim == dim)
         || rules.any(|rule| matches!(rule.size, ChunkSize::Period(_)))
 }
