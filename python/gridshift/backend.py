@@ -72,6 +72,7 @@ def _check(location: str, partial: bool) -> None:
     if verdict["complete"] or partial:
         return
     lacking = [one["label"] for one in verdict["sub_shuffles"] if not one["published"]]
+    lacking = lacking or [f"a sound {finding['key']}" for finding in verdict["findings"]]
     raise IncompleteResult(
         f"{location} lacks {textwrap.shorten(', '.join(lacking), 200) or 'some metadata'}\n"
         "  Pass partial=True to read what is there. `gridshift verify` says how to complete it."

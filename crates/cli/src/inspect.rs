@@ -95,7 +95,7 @@ impl Describe {
 pub struct Verify {
     /// A result, complete or not
     dest: Location,
-    /// Check only that the manifests and their chunks are there, and read no chunk
+    /// Check only the metadata, and that every chunk is there with its length; read no chunk
     #[arg(long)]
     quick: bool,
 }

@@ -110,7 +110,7 @@ fn manifests() {
     let record = serde_json::to_vec(&sound).unwrap();
     let stored = |record: &[u8]| {
         let checksum = xxhash_rust::xxh3::xxh3_64(record);
-        [format!(r#"{{"format":1,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
+        [format!(r#"{{"format":2,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
             .concat()
     };
     assert_eq!(Manifest::decode(&stored(&record)), Ok(sound));

@@ -18,7 +18,8 @@ pub(crate) struct JobRecord {
     pub submission: Submission,
     /// Of the request and the source's metadata, as they were when DEST was claimed.
     pub request_hash: String,
-    pub claim: Claim,
+    /// Its right to write to DEST. A `--sink` job has none, and never touches DEST.
+    pub claim: Option<Claim>,
     /// The term that took it in, and its number in that term. A successor keeps this order.
     pub arrival: (u64, u64),
     /// Coordinators that were lost while the job ran, since it last committed something. From the
@@ -36,6 +37,7 @@ impl JobRecord {
             user: self.user.clone(),
             source: self.submission.source.to_string(),
             dest: self.submission.dest.to_string(),
+            sink: self.submission.sink,
             ..JobStatus::default()
         }
     }

@@ -22,7 +22,7 @@ pub struct Submission {
     pub request: Request,
     /// Whose share it counts against. Only an operator may say; a token says for itself.
     pub user: Option<String>,
-    /// For benchmarks: checksum the result's files, and store none.
+    /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.
     pub sink: bool,
     /// Whether readers may sieve by cut-offs. The answer is the same either way.
     pub cutoffs: bool,
@@ -65,6 +65,8 @@ pub struct JobStatus {
     pub source: String,
     /// Where it writes.
     pub dest: String,
+    /// Whether it is a benchmark that throws its result away, and writes nothing to `dest`.
+    pub sink: bool,
     /// Where it stands.
     pub state: JobState,
     /// While queued: 1 if it is next.

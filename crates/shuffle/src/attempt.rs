@@ -4,13 +4,10 @@ use std::sync::Arc;
 
 use gridshift_grid::{AbsentChunks, CountRules, Encoding, Method, Op, SubShuffle, Tile, fields};
 use gridshift_reduce::Kernel;
-use gridshift_store::{CacheKey, Claim, Location, ResultEncoder, SourceArray};
+use gridshift_store::{CacheKey, Claim, Location, RESULT_FORMAT, ResultEncoder, SourceArray};
 use serde::{Deserialize, Serialize};
 
 use crate::Sizing;
-
-/// Raise this with any change that alters the bytes of a result, so that none from before is reused.
-const RESULT_FORMAT: u32 = 2;
 
 /// Declares a random identifier that people see as 16 hex digits.
 #[macro_export]
@@ -178,10 +175,9 @@ pub struct Attempt {
     pub task: Task,
     /// Where to commit it.
     pub dest: Location,
-    /// The job's right to do so.
-    pub claim: Claim,
-    /// For benchmarks: checksum the result's files, and store none.
-    pub sink: bool,
+    /// The job's right to do so. A `--sink` job has none, so it cannot write to DEST: its files are
+    /// checksummed and thrown away.
+    pub claim: Option<Claim>,
     /// The coordinators and leaders that were lost under its job before it, to no avail.
     pub losses: u32,
     /// Whether it fills the cache, or draws on it.

@@ -5,10 +5,10 @@
 
 use std::convert::Infallible;
 
-use gridshift_store::Destination;
+use gridshift_store::{Claim, Destination};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Attempt, Scope};
+use crate::Scope;
 
 /// Writes of an intent or of staged files. The slot is looked at once, when this is dropped and
 /// the last of them has ended.
@@ -19,8 +19,7 @@ pub(crate) struct Writes<'a> {
 }
 
 impl<'a> Writes<'a> {
-    pub fn begin(scope: &'a Scope, attempt: &Attempt, dest: &'a Destination) -> Self {
-        let (claim, index) = (attempt.claim, attempt.task.sub_shuffle.index);
+    pub fn begin(scope: &'a Scope, dest: &'a Destination, claim: Claim, index: u64) -> Self {
         let (swept, (under_way, mut all_ended)) = (dest.clone(), mpsc::channel(1));
         scope.spawn_detached(async move {
             all_ended.recv().await;

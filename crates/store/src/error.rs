@@ -43,6 +43,18 @@ pub enum Error {
         dest: Location,
     },
 
+    /// DEST was written in a format that this version cannot verify or add to.
+    #[error(
+        "{dest} was written by another version of Gridshift: {difference}\n  \
+         Use that version, or write to a new DEST. xarray can still open this one."
+    )]
+    OtherFormat {
+        /// DEST.
+        dest: Location,
+        /// Its format and ours.
+        difference: String,
+    },
+
     /// The job has lost its right to commit.
     #[error("this job can commit nothing more to {dest}: {fence}")]
     Fenced {
@@ -61,6 +73,16 @@ pub enum Error {
         object: Location,
         /// What is wrong with it.
         problem: String,
+    },
+
+    /// The metadata or a coordinate of a result that is to be resumed is not as it was written.
+    #[error(
+        "{object} is damaged: it no longer describes the result's chunks\n  \
+         Remove that file and run the same command again, which writes it anew."
+    )]
+    DamagedOutline {
+        /// The `zarr.json`, or the coordinate's chunk.
+        object: Location,
     },
 
     /// A coordinate of a result that is to be resumed differs from the source's.
@@ -125,6 +147,7 @@ impl Error {
             Self::BadLocation { .. }
                 | Self::Occupied { .. }
                 | Self::NoResult { .. }
+                | Self::OtherFormat { .. }
                 | Self::Refused(_)
                 | Self::Source(SourceError::NotZarr(_) | SourceError::Unsupported { .. })
         )

@@ -31,7 +31,7 @@ pub use commit::{
 };
 pub use error::{Error, Fence, Result};
 pub use location::Location;
-pub use result::{ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
+pub use result::{RESULT_FORMAT, ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
 pub use source::{
     Archive, Attributes, Coordinate, Copied, Source, SourceArray, SourceError, SynthOptions,
     Synthetic, write_synthetic,

@@ -42,7 +42,7 @@ pub struct Run {
     /// Whose share of the cluster to use; only whoever started the cluster may choose
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
-    /// For benchmarks: checksum the result's chunks, and store none of them
+    /// For benchmarks: compute the result and throw it away. DEST is neither read nor written
     #[arg(long)]
     sink: bool,
     /// For benchmarks: send every value of a quantile, and not only those that can matter

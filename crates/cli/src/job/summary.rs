@@ -46,6 +46,9 @@ pub fn state_name(state: JobState) -> &'static str {
 fn summary(status: &JobStatus) -> String {
     let (state, wall) = (state_name(status.state), time(status.wall_s));
     match status.state {
+        JobState::Committed if status.sink => {
+            format!("computed in {wall}, and stored nothing (--sink)\n{}", costs(status))
+        }
         JobState::Committed => format!("committed {} in {wall}\n{}", status.dest, costs(status)),
         JobState::Queued | JobState::Running => {
             format!("job {} has been {state} for {wall}: {}", status.id, situation(status))
@@ -73,9 +76,11 @@ fn costs(status: &JobStatus) -> String {
         ),
         ("sent", size(status.bytes_sent).to_string()),
         ("spilled", size(status.bytes_spilled).to_string()),
-        ("written", size(status.bytes_written).to_string()),
+        (if status.sink { "discarded" } else { "written" }, size(status.bytes_written).to_string()),
     ];
-    rows.extend(opening(&status.dest, &status.groups));
+    if !status.sink {
+        rows.extend(opening(&status.dest, &status.groups));
+    }
     table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }
 

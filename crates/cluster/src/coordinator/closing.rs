@@ -39,11 +39,14 @@ impl Coordinator {
         let status = self.decide(|scheduler, now| {
             let job = scheduler.jobs.get_mut(&id)?;
             // What an earlier job left in DEST counts only once a leader has checked its inputs.
-            let is_current = |it: &Manifest| {
-                record.claim.generation == 0 || it.job == id.0 || job.has_committed(it.sub_shuffle)
+            let is_first = record.claim.is_some_and(|claim| claim.generation == 0);
+            let is_current =
+                |it: &Manifest| is_first || it.job == id.0 || job.has_committed(it.sub_shuffle);
+            let is_whole = if record.submission.sink {
+                job.uncommitted() == 0
+            } else {
+                manifests.len() as u64 == job.sub_shuffles() && manifests.iter().all(is_current)
             };
-            let is_whole =
-                manifests.len() as u64 == job.sub_shuffles() && manifests.iter().all(is_current);
             job.found.clear();
             for manifest in &manifests {
                 // What the job spent on these is counted already, from its leaders' progress.
@@ -77,13 +80,14 @@ impl Coordinator {
         &self,
         record: &JobRecord,
     ) -> (Vec<Manifest>, gridshift_store::Result<()>) {
+        let Some(claim) = record.claim else { return (Vec::new(), Ok(())) };
         let location = &record.submission.dest;
         let dest = match self.destination(location) {
             Ok(dest) => dest,
             Err(error) => return (Vec::new(), Err(error)),
         };
         let doing = || format!("reading the records in {location}");
-        let closed = panics::as_error(dest.close(record.claim), doing).await;
+        let closed = panics::as_error(dest.close(claim), doing).await;
         if closed.is_err() {
             self.yield_if_denied(std::slice::from_ref(location)).await;
         }
@@ -91,7 +95,7 @@ impl Coordinator {
             Ok(manifests) => (manifests, Ok(())),
             Err(error) if error.is_transient() => (Vec::new(), Err(error)),
             Err(error) => {
-                let manifests = panics::as_error(dest.manifests_of(record.claim), doing).await;
+                let manifests = panics::as_error(dest.manifests_of(claim), doing).await;
                 (manifests.unwrap_or_default(), Err(error))
             }
         }

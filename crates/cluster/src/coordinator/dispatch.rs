@@ -215,7 +215,6 @@ impl Scheduler {
             task,
             dest: record.submission.dest.clone(),
             claim: record.claim,
-            sink: record.submission.sink,
             losses: record.losses.max(leaders_lost),
             reuse,
             sizing,

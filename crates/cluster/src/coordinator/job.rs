@@ -309,7 +309,9 @@ impl Job {
         let committed = list(&mut self.committed.iter().copied(), self.committed.len() as u64);
         let mut missing = (0..self.sub_shuffles()).filter(|index| !self.committed.contains(index));
         match self.uncommitted() {
-            _ if self.committed.is_empty() => "Nothing is committed.".to_owned(),
+            _ if self.committed.is_empty() || self.record.submission.sink => {
+                "Nothing is committed.".to_owned()
+            }
             0 => format!("{committed} committed."),
             count => format!("{committed} committed; {} not.", list(&mut missing, count)),
         }

@@ -62,7 +62,7 @@ impl Coordinator {
     /// Only a hint, so a slow DEST is not waited for: leaders would find them too, in their turn.
     async fn find_manifests(&self, job: &Job) -> Option<BTreeSet<u64>> {
         let dest = self.destination(&job.record.submission.dest).ok()?;
-        let listing = panics::catch_async(dest.committed_sub_shuffles(job.record.claim));
+        let listing = panics::catch_async(dest.committed_sub_shuffles(job.record.claim?));
         let mut found = timeout(self.silence / 4, listing).await.ok()?.ok()?.ok()?;
         found.retain(|&index| index < job.sub_shuffles());
         Some(found)

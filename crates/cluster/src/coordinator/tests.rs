@@ -140,7 +140,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
             reuse: true,
         },
         request_hash: String::new(),
-        claim: Claim { id, generation: 0 },
+        claim: Some(Claim { id, generation: 0 }),
         arrival: (1, id),
         losses: 0,
         has_alibi: false,

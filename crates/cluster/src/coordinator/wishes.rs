@@ -243,7 +243,9 @@ impl Coordinator {
         let blueprint = Arc::new(Blueprint::decode(&blueprint)?);
         let request_hash = format!("{hash:032x}");
         let destination = self.destination(dest)?;
-        for (running, claim) in self.jobs_like(dest, &request_hash) {
+        let joinable =
+            if submission.sink { Vec::new() } else { self.jobs_like(dest, &request_hash) };
+        for (running, claim) in joinable {
             // One that has lost its claim is about to fail, and has just not found out yet.
             if destination.is_open_to(claim).await? {
                 return Ok(running);
@@ -256,7 +258,11 @@ impl Coordinator {
         self.make_room(&caller, id, &user, blueprint.held_bytes)?;
         self.check_budgets(&blueprint).await?;
 
-        let claim = destination.claim(hash, &outline, id.0).await?;
+        let claim = if submission.sink {
+            None
+        } else {
+            Some(destination.claim(hash, &outline, id.0).await?)
+        };
         let arrival = (self.term, self.intake.arrivals.fetch_add(1, Relaxed));
         let record = JobRecord {
             id,
@@ -324,7 +330,7 @@ impl Coordinator {
             let records = open.map(|job| &job.record);
             let alike =
                 records.filter(|r| r.submission.dest == *dest && r.request_hash == request_hash);
-            alike.map(|record| (record.id, record.claim)).collect()
+            alike.filter_map(|record| Some((record.id, record.claim?))).collect()
         });
         found.unwrap_or_default()
     }

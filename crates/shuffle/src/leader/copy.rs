@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::fields;
-use gridshift_store::{CacheKey, Costs, Destination, Manifest, ResultFile, Staged, Version};
+use gridshift_store::{CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version};
 
 use super::Outcome;
 use crate::{Attempt, Scope, site::Site, slot::Writes};
@@ -18,6 +18,7 @@ pub(super) struct Copyist<'a> {
     pub scope: &'a Scope,
     pub attempt: &'a Attempt,
     pub dest: &'a Destination,
+    pub claim: Claim,
 }
 
 impl Copyist<'_> {
@@ -39,10 +40,13 @@ impl Copyist<'_> {
         });
         let entry = &entry.ok_or(Outcome::Missed)?;
 
-        let writes = &Writes::begin(self.scope, self.attempt, self.dest);
+        let (claim, index) = (self.claim, task.sub_shuffle.index);
+        let writes = &Writes::begin(self.scope, self.dest, claim, index);
         let copy = |number: usize| async move {
             let (len, checksum) = entry.files[number];
-            let room = memory.reserve(len).await;
+            // The store allocates the bytes. An empty buffer holds their room, so that the buffer
+            // pool counts it and lets go of as much idle memory.
+            let room = self.site.budgets.recycler.buffer(memory.reserve(len).await, 0);
             let bytes = cache.file(entry, number).await.ok_or(Outcome::Missed)?;
             let shard = task.sub_shuffle.shard((number / fields) as u32);
             let key = task.encoder.key(number % fields, &shard);
@@ -52,7 +56,6 @@ impl Copyist<'_> {
             if file.checksum != checksum {
                 return Err(Outcome::Missed);
             }
-            let (claim, index) = (self.attempt.claim, task.sub_shuffle.index);
             let stage = |dest: Destination| async move {
                 let _room = room;
                 dest.stage(claim, index, write_id, file).await

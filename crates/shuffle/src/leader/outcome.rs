@@ -1,6 +1,6 @@
 //! What a leader tells the coordinator.
 
-use gridshift_store::{Costs, Counts};
+use gridshift_store::{Costs, Counts, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Wait};
@@ -55,6 +55,15 @@ pub enum Outcome {
     Stalled(String),
     /// The job cannot succeed.
     Failed(String),
+}
+
+impl Outcome {
+    /// The outcome of a term that ended with `manifest`, whose result takes `kept_bytes` in the cache.
+    pub(super) fn of(manifest: &Manifest, kept_bytes: Option<u64>) -> Self {
+        let &Manifest { job, counts, costs, .. } = manifest;
+        let valid_by_period = manifest.valid_by_period.clone();
+        Self::Committed { job, counts, valid_by_period, costs, kept_bytes }
+    }
 }
 
 impl From<gridshift_store::Error> for Outcome {

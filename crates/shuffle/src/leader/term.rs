@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use gridshift_store::{Committed, Destination, Manifest, Slot, Version};
+use gridshift_store::{Claim, Committed, Destination, Manifest, Slot, Version};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -123,13 +123,17 @@ impl Term {
     ) -> Result<Outcome, Outcome> {
         let (attempt, host) = (&*self.attempt, self.scope.host());
         let sub_shuffle = &attempt.task.sub_shuffle;
-        let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone());
         let source = host.source(&attempt.task.source, attempt.task.absent_chunks)?;
         let inputs = Inputs { source, sub_shuffle, memory: &self.site.budgets.memory };
 
-        let (claim, index) = (attempt.claim, sub_shuffle.index);
+        let Some(claim) = attempt.claim else {
+            let manifest = self.compute(&inputs, &mut decided).await?;
+            return Ok(Outcome::of(&manifest, None));
+        };
+        let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone());
+        let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
-        let slot = Writes::begin(&self.scope, attempt, &dest).add(open).await?;
+        let slot = Writes::begin(&self.scope, &dest, claim, index).add(open).await?;
         let (committed, kept_bytes) = match (slot, attempt.reuse) {
             // The leader that wrote it has checked the inputs for this very job.
             (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
@@ -142,22 +146,29 @@ impl Term {
             (Slot::Open, Reuse::Found) => return Err(Outcome::Missed),
             (Slot::Open, Reuse::Copy(key)) => {
                 let copyist =
-                    Copyist { site: &self.site, scope: &self.scope, attempt, dest: &dest };
+                    Copyist { site: &self.site, scope: &self.scope, attempt, dest: &dest, claim };
                 let manifest = copyist.stage(key, inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_premises(&inputs).await?;
-                (dest.commit(attempt.claim, manifest).await?, None)
+                (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
-                self.take_office().await;
-                let (receipts, versions) = self.shuffle(&inputs, &mut decided).await?;
-                self.commit(&dest, self.seal(receipts, versions).await?).await?
+                self.commit(&dest, claim, self.compute(&inputs, &mut decided).await?).await?
             }
         };
         dest.publish(&committed).await?;
-        let &Manifest { job, counts, costs, .. } = committed.manifest();
-        let valid_by_period = committed.manifest().valid_by_period.clone();
-        Ok(Outcome::Committed { job, counts, valid_by_period, costs, kept_bytes })
+        Ok(Outcome::of(committed.manifest(), kept_bytes))
+    }
+
+    /// Leads the gang through the shuffle, and seals its receipts.
+    async fn compute(
+        self: &Arc<Self>,
+        inputs: &Inputs<'_>,
+        decided: &mut mpsc::UnboundedReceiver<Action>,
+    ) -> Result<Manifest, Outcome> {
+        self.take_office().await;
+        let (receipts, versions) = self.shuffle(inputs, decided).await?;
+        self.seal(receipts, versions).await
     }
 
     /// Starts the state machine and its clock.
@@ -271,14 +282,14 @@ impl Term {
     async fn commit(
         &self,
         dest: &Destination,
+        claim: Claim,
         manifest: Manifest,
     ) -> Result<(Committed, Option<u64>), Outcome> {
         let keeping = async {
             let Reuse::Keep(key) = self.attempt.reuse else { return None };
             self.site.cache.keep_entry(key, &manifest).await
         };
-        let (committed, kept_bytes) =
-            futures::join!(dest.commit(self.attempt.claim, manifest.clone()), keeping);
+        let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), keeping);
         Ok((committed?, kept_bytes))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use gridshift_grid::{Field, Tile};
-use gridshift_store::{ResultEncoder, ResultFile, Staged};
+use gridshift_store::{Claim, ResultEncoder, ResultFile, Staged};
 use gridshift_timing::Activity;
 
 use super::{HeldShard, loss::Loss};
@@ -120,9 +120,10 @@ pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<HeldShard>) -> Result<Rec
     drop(turn);
 
     let written_bytes: u64 = files.iter().map(|file| file.bytes.len() as u64).sum();
-    if !desk.attempt.sink {
+    if let Some(claim) = desk.attempt.claim {
         let _waiting = desk.timer.waiting(Activity::Committing);
-        let storing = join(put(desk, tenure, files.clone()), keep(desk, receipt.shard, &files));
+        let storing =
+            join(put(desk, claim, tenure, files.clone()), keep(desk, receipt.shard, &files));
         receipt.files = desk.outbox.wait(Wait::Store, storing).await.0?;
     }
     desk.outbox.notes().costs.bytes_written += written_bytes;
@@ -132,11 +133,12 @@ pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<HeldShard>) -> Result<Rec
 /// Stages `files`. A tenure finishes each shard once, so its number makes their names unique.
 async fn put(
     desk: &Desk,
+    claim: Claim,
     tenure: u64,
     files: Vec<ResultFile>,
 ) -> gridshift_store::Result<Vec<Staged>> {
-    let (claim, index) = (desk.attempt.claim, desk.sub_shuffle().index);
-    let writes = Writes::begin(&desk.scope, &desk.attempt, &desk.dest);
+    let index = desk.sub_shuffle().index;
+    let writes = Writes::begin(&desk.scope, &desk.dest, claim, index);
     let stage =
         |file| writes.add(move |dest| async move { dest.stage(claim, index, tenure, file).await });
     join_all(files.into_iter().map(stage)).await.into_iter().collect()

@@ -6,12 +6,13 @@ use object_store::{ListResult, path::Path};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Destination, ResultFile, Staged,
+    Destination, Flaw, ResultFile, Staged,
+    contents::Contents,
     layout::{self, BOOKKEEPING},
     objects::{IN_FLIGHT, each},
     record,
 };
-use crate::{Error, Fence, Result, error::Trouble};
+use crate::{Error, Fence, RESULT_FORMAT, Result, error::Trouble};
 
 /// A job's right to write to a DEST.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,15 +38,10 @@ pub struct Outline {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Holder {
     pub id: u64,
+    /// The [`RESULT_FORMAT`] of the engine that began the result.
+    result_format: u32,
     request_hash: u128,
     pub description: String,
-}
-
-/// What a whole result consists of, so that it can be verified without its source.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Contents {
-    pub labels: Vec<String>,
-    pub metadata: Vec<String>,
 }
 
 /// Makes the bookkeeping an empty group, which says that there is nothing to list in it.
@@ -64,16 +60,14 @@ impl Destination {
             Some(id) => (id, true),
             None => (self.create_claim(request_hash, outline, job).await?, false),
         };
+        let (contents, contents_key) = (Contents::of(outline), layout::contents(id));
         if resumed {
-            self.check_coordinates(outline).await?;
+            self.check_outline(id, &contents).await?;
         }
-        let metadata = outline.objects.iter().map(|(key, _)| key.clone()).collect();
-        let contents = record::encode(&Contents { labels: outline.labels.clone(), metadata });
-        let contents_key = layout::contents(id);
         let (claim, staged, _) = try_join!(
             self.take_generation(id, job, resumed),
             self.stage_outline(id, job, outline, resumed),
-            self.objects.create(&contents_key, contents),
+            self.objects.create(&contents_key, record::encode(&contents)),
         )?;
 
         // Like chunks, the outline is staged first: a job that stalls from here on, until DEST has
@@ -95,7 +89,18 @@ impl Destination {
     }
 
     pub(super) async fn holder(&self) -> Result<Option<Holder>> {
-        self.objects.read_record(&layout::claim()).await
+        let held = self.objects.read(&layout::claim(), u64::MAX).await?;
+        held.map(|held| self.decode_holder(&held)).transpose()
+    }
+
+    /// The claim is the first record that anyone reads, so its format stands for all of DEST.
+    fn decode_holder(&self, bytes: &[u8]) -> Result<Holder> {
+        match record::other_format(bytes) {
+            Some(difference) => {
+                Err(Error::OtherFormat { dest: self.location().clone(), difference })
+            }
+            None => self.objects.decode(&layout::claim(), bytes),
+        }
     }
 
     /// Fails if DEST was wiped since the claim `id` was made.
@@ -147,12 +152,23 @@ impl Destination {
 
     async fn create_claim(&self, request_hash: u128, outline: &Outline, job: u64) -> Result<u64> {
         let key = layout::claim();
-        let ours = Holder { id: job, request_hash, description: outline.description.clone() };
+        let ours = Holder {
+            id: job,
+            result_format: RESULT_FORMAT,
+            request_hash,
+            description: outline.description.clone(),
+        };
         let held = self.objects.create(&key, record::encode(&ours)).await?;
-        self.join(&self.objects.decode(&key, &held)?, request_hash)
+        self.join(&self.decode_holder(&held)?, request_hash)
     }
 
     fn join(&self, holder: &Holder, request_hash: u128) -> Result<u64> {
+        if holder.result_format != RESULT_FORMAT {
+            let theirs = holder.result_format;
+            let difference =
+                format!("it has result format {theirs}, and this one writes {RESULT_FORMAT}");
+            return Err(Error::OtherFormat { dest: self.location().clone(), difference });
+        }
         if holder.request_hash == request_hash {
             return Ok(holder.id);
         }
@@ -166,17 +182,22 @@ impl Destination {
         Error::Occupied { dest: self.location().clone(), problem }
     }
 
-    /// Fails if DEST has other coordinates than the source has now. Their values are no part of the
-    /// request's hash, and chunks under old labels would be a wrong answer.
-    async fn check_coordinates(&self, outline: &Outline) -> Result<()> {
-        let checks = each(&outline.objects, IN_FLIGHT, |(key, bytes)| async move {
-            let key = self.zarr_key(key)?;
-            if key.filename() == Some("zarr.json") || self.objects.may_hold(&key, bytes).await? {
-                return Ok(());
+    /// Fails unless a job that would write `ours` may add chunks to the result of the claim `id`.
+    /// Coordinates' values are no part of the request's hash, and chunks under old labels, or under
+    /// damaged metadata, would be a wrong answer. What is absent is no obstacle: it is written again.
+    async fn check_outline(&self, id: u64, ours: &Contents) -> Result<()> {
+        let key = layout::contents(id);
+        let theirs = self.objects.create(&key, record::encode(ours)).await?;
+        if let Some(key) = ours.difference(&self.objects.decode(&key, &theirs)?) {
+            return Err(Error::Relabelled { object: self.location().join(key) });
+        }
+        let findings = self.audit_outline(ours, true).await?;
+        match findings.iter().find(|finding| finding.flaw == Flaw::Damaged) {
+            Some(damaged) => {
+                Err(Error::DamagedOutline { object: self.location().join(&damaged.key) })
             }
-            Err(Error::Relabelled { object: self.objects.name(&key) })
-        });
-        checks.await.map(drop)
+            None => Ok(()),
+        }
     }
 
     /// The generation that `job` already has, or else the first free one.
@@ -187,7 +208,8 @@ impl Destination {
             let listing = self.objects.list(&layout::generations(id)).await?;
             let count = listing.objects.iter().filter(|o| o.location.extension().is_none()).count();
             let keys: Vec<Path> = (0..count as u32).map(|g| layout::generation(id, g)).collect();
-            let is_ours = |key| self.objects.read(key).map_ok(|job| job.as_ref() == Some(&ours));
+            let is_ours =
+                |key| self.objects.read(key, u64::MAX).map_ok(|job| job.as_ref() == Some(&ours));
             let taken = each(&keys, IN_FLIGHT, is_ours).await?;
             generation = taken.iter().position(|&is_ours| is_ours).unwrap_or(count);
         }

@@ -25,6 +25,8 @@
 
 mod claim;
 mod close;
+mod contents;
+mod document;
 mod layout;
 mod manifest;
 mod objects;
@@ -38,6 +40,7 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 
+pub(crate) use self::document::DOCUMENT_NAME;
 use self::objects::Objects;
 pub use self::{
     claim::{Claim, Outline},

@@ -59,11 +59,11 @@ impl Objects {
         self.location.as_path().is_some()
     }
 
-    /// The object's content, if it exists.
-    pub async fn read(&self, key: &Path) -> Result<Option<Bytes>> {
+    /// The object's content, if it exists. One of more than `max_bytes` counts as damaged.
+    pub async fn read(&self, key: &Path, max_bytes: u64) -> Result<Option<Bytes>> {
         let read = || async {
             let Some(object) = found(self.store.get(key).await)? else { return Ok(None) };
-            if object.meta.size > self.record_bytes {
+            if object.meta.size > max_bytes.min(self.record_bytes) {
                 return Ok(Some(None));
             }
             let _room = self.reading.acquire_many(object.meta.size as u32).await;
@@ -73,18 +73,8 @@ impl Objects {
         content.map(|bytes| bytes.ok_or_else(|| self.damaged(key, "it is too large"))).transpose()
     }
 
-    /// Whether the object is absent, or has just these `bytes`.
-    pub async fn may_hold(&self, key: &Path, bytes: &[u8]) -> Result<bool> {
-        let len = bytes.len() as u64;
-        let compare = || async {
-            let Some(object) = found(self.store.get(key).await)? else { return Ok(true) };
-            Ok(object.meta.size == len && object.bytes().await? == bytes)
-        };
-        self.retry("read", key, len, compare).await
-    }
-
     pub async fn read_record<T: DeserializeOwned>(&self, key: &Path) -> Result<Option<T>> {
-        self.read(key).await?.map(|bytes| self.decode(key, &bytes)).transpose()
+        self.read(key, u64::MAX).await?.map(|bytes| self.decode(key, &bytes)).transpose()
     }
 
     pub fn decode<T: DeserializeOwned>(&self, key: &Path, bytes: &[u8]) -> Result<T> {
@@ -160,7 +150,7 @@ impl Objects {
         if self.retry("write", key, bytes.len() as u64, create).await? {
             return Ok(bytes);
         }
-        let (held, _) = futures::try_join!(self.read(key), self.durable_len(key))?;
+        let (held, _) = futures::try_join!(self.read(key, u64::MAX), self.durable_len(key))?;
         held.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
     }
 

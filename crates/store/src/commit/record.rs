@@ -11,7 +11,14 @@ pub(super) const MOST_RECORD_BYTES: u64 = 1 << 30;
 /// The limit in a user's DEST, where a record may be anything that they have put there.
 pub(super) const MOST_CONFINED_RECORD_BYTES: u64 = 32 << 20;
 
-const FORMAT: u32 = 1;
+/// The version of every record in DEST and in the cache. Raise it with any change to their fields.
+const FORMAT: u32 = 2;
+
+/// The one field that a record of any version has.
+#[derive(Deserialize)]
+struct Header {
+    format: u32,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<'a> {
@@ -28,13 +35,20 @@ pub(crate) fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(&envelope).expect("records are plain data").into()
 }
 
+/// Says how `bytes` differ in version, if they are a record that another version of Gridshift wrote.
+pub(super) fn other_format(bytes: &[u8]) -> Option<String> {
+    let Header { format } = serde_json::from_slice(bytes).ok()?;
+    (format != FORMAT)
+        .then(|| format!("it has record format {format}, and this one reads {FORMAT}"))
+}
+
 /// JSON declares no lengths, so what this allocates is in proportion to `bytes`.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    let Envelope { format, checksum, record } =
-        serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-    if format != FORMAT {
-        return Err(format!("it has format {format}, and this Gridshift reads {FORMAT}"));
+    if let Some(difference) = other_format(bytes) {
+        return Err(format!("another version of Gridshift wrote it: {difference}"));
     }
+    let Envelope { checksum, record, .. } =
+        serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
     if checksum != xxh3_64(record.get().as_bytes()) {
         return Err("its checksum does not match".to_owned());
     }

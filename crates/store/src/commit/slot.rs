@@ -131,7 +131,7 @@ impl Destination {
     }
 
     pub(super) async fn read_slot(&self, slot: SlotId) -> Result<Content> {
-        let held = self.objects.read(&slot.record()).await?;
+        let held = self.objects.read(&slot.record(), u64::MAX).await?;
         held.map_or(Ok(Content::Nothing), |held| self.interpret(slot, &held))
     }
 

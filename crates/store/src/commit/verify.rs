@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     Counts, Destination, Staged,
-    claim::Contents,
+    contents::Contents,
     layout::{self, SlotId},
     objects::{IN_FLIGHT, each, share_of},
 };
@@ -66,7 +66,7 @@ pub enum Flaw {
     Unpublished,
     /// It is neither at its key nor in staging.
     Lost,
-    /// Its length or checksum is wrong.
+    /// Its length or checksum is wrong, or it is metadata that describes other data.
     Damaged,
 }
 
@@ -86,11 +86,12 @@ struct Audit {
 }
 
 impl Destination {
-    /// Compares DEST with its manifests: presence and lengths, and if `deep` checksums too.
+    /// Compares DEST with its records: all metadata, the presence and length of every chunk, and if
+    /// `deep` their checksums too.
     pub async fn verify(&self, deep: bool) -> Result<Verdict> {
         let unclaimed = || Error::NoResult { dest: self.location().clone() };
         let holder = self.holder().await?.ok_or_else(unclaimed)?;
-        let (Contents { labels, .. }, findings) = self.audit_outline(holder.id).await?;
+        let (labels, findings) = self.audit_contents(holder.id, deep).await?;
         let slots = self.committed_slots(holder.id).await?;
         let width = share_of(slots.len());
         let audits = each(&slots, IN_FLIGHT, |&slot| self.audit(slot, deep, width)).await?;
@@ -121,20 +122,17 @@ impl Destination {
         Ok(Verdict { complete, deep, description, sub_shuffles, missing, findings, files, counts })
     }
 
-    /// Metadata only has to be there: people may add attributes to it.
-    async fn audit_outline(&self, id: u64) -> Result<(Contents, Vec<Finding>)> {
-        let unpublished = |key: &str| Finding { key: key.to_owned(), flaw: Flaw::Unpublished };
+    /// The labels of all sub-shuffles, and what is wrong with the metadata and the coordinates.
+    async fn audit_contents(&self, id: u64, deep: bool) -> Result<(Vec<String>, Vec<Finding>)> {
         let key = layout::contents(id);
         let Some(contents) = self.objects.read_record::<Contents>(&key).await? else {
-            let nothing = Contents { labels: Vec::new(), metadata: Vec::new() };
-            return Ok((nothing, vec![unpublished(key.as_ref())]));
+            return Ok((
+                Vec::new(),
+                vec![Finding { key: key.to_string(), flaw: Flaw::Unpublished }],
+            ));
         };
-        let findings = each(&contents.metadata, IN_FLIGHT, |key| async {
-            let len = self.objects.len(&self.zarr_key(key)?).await?;
-            Ok(len.is_none().then(|| unpublished(key)))
-        });
-        let findings = findings.await?.into_iter().flatten().collect();
-        Ok((contents, findings))
+        let findings = self.audit_outline(&contents, deep).await?;
+        Ok((contents.labels, findings))
     }
 
     async fn audit(&self, slot: SlotId, deep: bool, width: usize) -> Result<Audit> {

@@ -40,6 +40,13 @@ use crate::{Archive, Location};
 /// The name of the coordinate that holds the Q of `quantile:Q`.
 const QUANTILE: &str = "quantile";
 
+/// The root's attribute that names the dimensions along which its groups are joined again.
+pub(crate) const SPLIT: &str = "split_into_groups";
+
+/// Raise this with any change that alters the bytes of a result. A DEST that was begun in another
+/// format is not resumed, and a cached result in another format is not reused.
+pub const RESULT_FORMAT: u32 = 3;
+
 /// Equal for two jobs only if one may resume the other: they write the same files, and number
 /// their sub-shuffles alike.
 pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use gridshift_grid::{Op, Part, Plan, Region, Role, VariablePlan};
 
 use super::{
-    QUANTILE,
+    QUANTILE, SPLIT,
     array::ResultArray,
     attributes, canonical_request,
     coordinates::{self, Extent, Selected, failed},
@@ -13,9 +13,6 @@ use super::{
     tree::Tree,
 };
 use crate::{Archive, Attributes, Coordinate, Copied, Location, Outline, Result};
-
-/// The root's attribute that names the dimensions along which its groups are joined again.
-const SPLIT: &str = "split_into_groups";
 
 /// The metadata and the coordinates of the result of `plan`, and the premises of those that were
 /// read from the source for it.

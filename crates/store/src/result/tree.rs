@@ -7,7 +7,7 @@ use gridshift_grid::Refusal;
 use serde_json::{Value, json};
 
 use super::{attributes::prune_references, coordinates::Encoded};
-use crate::{Attributes, location::key_in};
+use crate::{Attributes, BOOKKEEPING, commit::DOCUMENT_NAME, location::key_in};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
 #[derive(Default)]
@@ -24,6 +24,11 @@ impl Tree {
     }
 
     pub fn add_array(&mut self, group: &str, name: &str, metadata: Value) -> Result<(), Refusal> {
+        // A lone array is named after its folder, which may be called anything.
+        if [BOOKKEEPING, DOCUMENT_NAME, ".", ".."].contains(&name) {
+            let problem = "has a name that a result cannot give to an array";
+            return Err(Refusal::variable(name, problem, "rename it in the source"));
+        }
         match self.arrays.entry(group.into()).or_default().insert(name.into(), metadata) {
             None => Ok(()),
             Some(_) => Err(Refusal::variable(
@@ -92,7 +97,7 @@ impl Tree {
 }
 
 fn document(node: &str, metadata: &Value) -> (String, Bytes) {
-    (key_in(node, "zarr.json"), metadata.to_string().into())
+    (key_in(node, DOCUMENT_NAME), metadata.to_string().into())
 }
 
 fn group_metadata(attributes: &Attributes, below: &BTreeMap<String, Value>) -> Value {

@@ -11,7 +11,7 @@ const FILL_VALUE: &str = "_FillValue";
 const MISSING_VALUE: &str = "missing_value";
 
 /// The attributes that say what stored numbers stand for.
-pub(super) const DECODING: [&str; 8] = [
+pub(crate) const DECODING: [&str; 8] = [
     FILL_VALUE,
     MISSING_VALUE,
     "scale_factor",

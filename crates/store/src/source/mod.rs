@@ -31,7 +31,7 @@ use async_trait::async_trait;
 use gridshift_grid::{AbsentChunks, Input, Region};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::conventions::masked_value;
+pub(crate) use self::conventions::{DECODING, masked_value};
 pub use self::{
     archive::{Archive, Coordinate},
     error::SourceError,

@@ -10,8 +10,13 @@ pub const OTHER_REQUEST: u128 = 2;
 pub const SUB_SHUFFLES: u64 = 2;
 const FILES: u64 = 2;
 
+/// The metadata of an array, with an attribute that changes nothing about its values.
+pub fn document(note: impl std::fmt::Display) -> String {
+    format!(r#"{{"zarr_format":3,"node_type":"array","attributes":{{"note":"{note}"}}}}"#)
+}
+
 pub fn outline(request: u128) -> Outline {
-    let object = |key: &str| (key.to_owned(), format!("{key} of {request}").into());
+    let object = |key: &str| (key.to_owned(), document(request).into());
     Outline {
         objects: vec![object("t2m/zarr.json"), object("zarr.json")],
         labels: (0..SUB_SHUFFLES).map(label).collect(),

@@ -42,7 +42,7 @@ proptest! {
         let sound = versions.len().is_multiple_of(16) && !versions.contains(['g', 'é']);
         for (record, sound) in [(record.to_string(), sound), ("[".repeat(depth) + &"]".repeat(depth), false)] {
             let checksum = xxh3_64(record.as_bytes());
-            let stored = format!(r#"{{"format":1,"checksum":{checksum},"record":{record}}}"#);
+            let stored = format!(r#"{{"format":2,"checksum":{checksum},"record":{record}}}"#);
             prop_assert_eq!(Manifest::decode(stored.as_bytes()).is_ok(), sound);
         }
     }
