@@ -40,6 +40,7 @@ lint: .venv/.tested .tools/bin/cargo-deny
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
+	.venv/bin/python crates/sim/mutants.py --check
 	.tools/bin/cargo-deny --locked check licenses
 
 test-rust: .tools/bin/versitygw

@@ -43,3 +43,4 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [039](039-samples-first.md) The owner that never got its cut-offs made
 - [040](040-second-reads.md) Bytes served twice, and what a lost node costs
 - [043](043-what-passes-for-a-result.md) What passes for a result
+- [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes

@@ -157,6 +157,37 @@ def test_lost_coordinators_count_only_against_the_job_that_ran(new_cluster, arch
     assert cluster.wait(queued)["state"] == "committed"
 
 
+def test_graceful_restarts_of_the_coordinator_fail_no_job(new_cluster, tmp_path):
+    cluster, endless = new_cluster(1, "--threads=1"), "synth://?years=1980..2024&grid=3000x3000"
+    job = cluster.submit(endless, tmp_path / "result", "--by=year", "--reduce=max")
+
+    def has_read_or_ended() -> bool:
+        status = cluster.status(job)
+        return status["bytes_read"] or status["state"] == "failed"
+
+    for _ in range(14):
+        wait_until(has_read_or_ended, "the job to be read")
+        cluster.nodes[-1].terminate()
+        cluster.nodes[-1].wait()
+        cluster.add(1, "--threads=1")
+
+    wait_until(has_read_or_ended, "the job to be read")
+    assert cluster.status(job)["state"] == "running"
+
+
+def test_a_job_is_accepted_while_the_only_large_node_restarts(new_cluster, tmp_path):
+    cluster = new_cluster(1, "--memory=40MiB")
+    cluster.add(1, "--memory=1GiB", "--threads=1")
+    cluster.nodes[-1].terminate()
+    cluster.nodes[-1].wait()
+
+    large_chunks = "synth://?years=2019&grid=3000x3000"
+    job = cluster.submit(large_chunks, tmp_path / "result", "--isel=time=:2", "--reduce=max")
+    wait_until(lambda: "large enough" in (cluster.status(job)["waiting_for"] or ""), "it to wait")
+    cluster.add(1, "--memory=1GiB", "--threads=1")
+    assert cluster.wait(job)["state"] == "committed"
+
+
 def test_a_node_that_missed_a_takeover_still_leaves_a_cluster_that_was_shut_down(new_cluster):
     cluster = new_cluster(3, *SMALL)
     first = coordinator(cluster)

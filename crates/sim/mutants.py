@@ -2,6 +2,9 @@
 
 Takes one safeguard at a time out of a copy of the engine, and runs the seeds of `make test` on it.
 Says which checkers caught it, and fails if none did.
+
+That takes a build and a thousand seeds for each. With --check, which `make test` runs, it only
+makes sure that each mutant still applies to the source, so that none goes out of date unseen.
 """
 
 import collections
@@ -42,6 +45,12 @@ MUTANTS = {
             let ours = manifest.encode();""",
         ),
     ],
+    "clean-exit-charged-to-the-job": [
+        ("cluster/src/coordinator/scheduler.rs", "if how != Departure::Left {", "if true {"),
+    ],
+    "clean-exit-charged-to-the-input": [
+        ("shuffle/src/leader/mod.rs", "seat.is_leaving = true;", "seat.is_leaving = false;"),
+    ],
     "sweep-without-abort": [
         (
             "store/src/commit/close.rs",
@@ -61,15 +70,21 @@ def copy_workspace(copy: Path) -> None:
         shutil.copy(ROOT / file, copy)
 
 
+def mutated(edits: list[tuple[str, str, str]]) -> dict[str, str]:
+    """The new text of each file that `edits` change. Exits if one of them no longer applies."""
+    texts = {name: (ROOT / "crates" / name).read_text() for name, _, _ in edits}
+    for name, old, new in edits:
+        if texts[name].count(old) != 1:
+            sys.exit(f"{name} does not hold {old!r} exactly once: bring the mutant up to date")
+        texts[name] = texts[name].replace(old, new)
+    return texts
+
+
 def catches(copy: Path, edits: list[tuple[str, str, str]]) -> collections.Counter[str]:
     """How many seeds broke each promise."""
     copy_workspace(copy)
-    for name, old, new in edits:
-        file = copy / "crates" / name
-        text = file.read_text()
-        if text.count(old) != 1:
-            sys.exit(f"{name} does not hold {old!r} exactly once: bring the mutant up to date")
-        file.write_text(text.replace(old, new))
+    for name, text in mutated(edits).items():
+        (copy / "crates" / name).write_text(text)
     cargo = ["cargo", "run", "--quiet", "-p", "gridshift-sim", "--target-dir", TARGET]
     run = subprocess.run([*cargo, SEEDS], cwd=copy, capture_output=True, text=True, check=False)
     if "seeds broke a promise" not in run.stdout:
@@ -78,6 +93,10 @@ def catches(copy: Path, edits: list[tuple[str, str, str]]) -> collections.Counte
 
 
 def main() -> None:
+    for edits in MUTANTS.values():
+        mutated(edits)
+    if sys.argv[1:] == ["--check"]:
+        return
     survivors = []
     with tempfile.TemporaryDirectory() as copy:
         for name in sys.argv[1:] or MUTANTS:

@@ -7,13 +7,13 @@
 //!   closing/JOB        why it is ending early
 //!   ended/JOB          how it ended
 //!   cache/KEY/         a result that is kept for reuse, and may be lost
-//!   trails/JOB.…       what is being read, for a job under which nodes keep dying
+//!   crash-markers/     what is being read, for a job under which nodes keep dying
 //! ```
 
 use std::{sync::Arc, time::SystemTime};
 
 use gridshift_shuffle::Host;
-use gridshift_store::{Cache, Location, Trails};
+use gridshift_store::{Cache, CrashMarkers, Location};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -24,14 +24,14 @@ pub(crate) struct Folder {
     pub store: Arc<dyn ObjectStore>,
     pub location: Location,
     pub cache: Cache,
-    pub trails: Trails,
+    pub crash_markers: CrashMarkers,
 }
 
 impl Folder {
     pub fn open(host: &dyn Host, location: &Location) -> Result<Self, Error> {
         let cache = Cache::new(host.store(&location.join("cache"))?);
-        let trails = Trails::new(host.store(&location.join("trails"))?);
-        Ok(Self { store: host.store(location)?, location: location.clone(), cache, trails })
+        let crash_markers = CrashMarkers::new(host.store(&location.join("crash-markers"))?);
+        Ok(Self { store: host.store(location)?, location: location.clone(), cache, crash_markers })
     }
 
     fn error(&self, key: &str, reason: &dyn ToString) -> Error {

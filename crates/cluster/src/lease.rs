@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeSet, io, time::Duration};
 
-use gridshift_shuffle::{NodeId, Peer};
+use gridshift_shuffle::{Capacity, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -25,6 +25,10 @@ pub(crate) struct Lease {
     pub renewals: u64,
     /// How many nodes a successor should expect to hear from.
     pub nodes: usize,
+    /// The sizes of the largest nodes seen lately. A successor waits for those too, before it
+    /// says that a job fits no node.
+    #[serde(default)]
+    pub largest_nodes: Vec<Capacity>,
     pub state: LeaseState,
 }
 
@@ -70,6 +74,7 @@ impl Lease {
             holder: me.clone(),
             renewals: 0,
             nodes: held.map_or(0, |last| last.nodes.saturating_sub(1)),
+            largest_nodes: held.map(|last| last.largest_nodes.clone()).unwrap_or_default(),
             state: LeaseState::Held,
         };
         folder.create(&key(lease.term), &lease).await?;
@@ -79,6 +84,12 @@ impl Lease {
     pub async fn renew(&mut self, folder: &Folder) -> Result<(), Error> {
         self.renewals += 1;
         folder.write(&key(self.term), self).await
+    }
+
+    /// Whether the holder of `term` gave its lease up, as it does on a clean exit.
+    pub async fn was_given_up(folder: &Folder, term: u64) -> Result<bool, Error> {
+        let lease: Option<Self> = folder.read(&key(term)).await?;
+        Ok(lease.is_some_and(|lease| lease.state != LeaseState::Held))
     }
 
     pub async fn is_superseded(folder: &Folder, term: u64) -> Result<bool, Error> {
@@ -182,7 +193,7 @@ impl Vigil {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_store::{Cache, Trails};
+    use gridshift_store::{Cache, CrashMarkers};
     use object_store::memory::InMemory;
 
     use super::*;
@@ -190,8 +201,8 @@ mod tests {
     #[tokio::test]
     async fn nobody_pleads_against_a_successor_before_trying_it() {
         let store = std::sync::Arc::new(InMemory::new());
-        let (cache, trails) = (Cache::new(store.clone()), Trails::new(store.clone()));
-        let folder = Folder { store, location: "/cluster".parse().unwrap(), cache, trails };
+        let (cache, crash_markers) = (Cache::new(store.clone()), CrashMarkers::new(store.clone()));
+        let folder = Folder { store, location: "/cluster".parse().unwrap(), cache, crash_markers };
         let (holder, me) = (Peer { id: NodeId(1), address: "".into() }, NodeId(2));
         let first = Lease::contest(&folder, None, &holder).await.unwrap().unwrap();
         let second = Lease { term: first.term + 1, ..first.clone() };

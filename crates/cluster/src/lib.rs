@@ -30,6 +30,7 @@ mod page;
 mod protocol;
 mod quota;
 mod records;
+mod retry_budget;
 mod scratch;
 mod status;
 mod transport;

@@ -77,6 +77,8 @@ pub struct Node {
     coordinator: Mutex<Option<Arc<Coordinator>>>,
     /// The last orders, and the lease of who gave them.
     orders: Mutex<Option<(Lease, Vec<Assignment>)>>,
+    /// The lease of the coordinator that it last sent a heartbeat to, and so must tell if it leaves.
+    reported_to: Mutex<Option<Lease>>,
 }
 
 /// Why a node stopped following a coordinator.
@@ -115,7 +117,7 @@ impl Node {
             capacity,
             silence,
             folder.cache.clone(),
-            folder.trails.clone(),
+            folder.crash_markers.clone(),
         );
         Ok(Arc::new(Self {
             scope,
@@ -128,6 +130,7 @@ impl Node {
             crew,
             coordinator: Mutex::default(),
             orders: Mutex::default(),
+            reported_to: Mutex::default(),
         }))
     }
 
@@ -135,11 +138,12 @@ impl Node {
     /// says that it is leaving.
     pub async fn run(&self, leave: &CancellationToken) {
         let shut_down = leave.run_until_cancelled(self.take_part()).await.is_some();
-        self.crew.obey(&[], &[]);
+        // Leaders first: once the coordinator knows, they would take this node for crashed.
+        self.crew.leave(if shut_down { Duration::ZERO } else { self.silence / 8 }).await;
         let coordinator = self.coordinator.lock().clone();
         let farewell = async {
-            let last = self.orders.lock().take();
-            if let Some((lease, _)) = last {
+            let last = self.reported_to.lock().take();
+            if let Some(lease) = last {
                 let heartbeat = Heartbeat { leaving: true, ..self.heartbeat(&lease) };
                 heartbeat
                     .ask(self.scope.host(), &lease.holder.address, self.silence / 8)
@@ -150,7 +154,7 @@ impl Node {
                 coordinator.retire().await;
             }
         };
-        timeout(if shut_down { 2 * self.silence } else { self.silence / 4 }, farewell).await.ok();
+        timeout(if shut_down { 2 * self.silence } else { self.silence / 2 }, farewell).await.ok();
         self.ended.cancel();
     }
 
@@ -250,6 +254,7 @@ impl Node {
             if let Err(absence) = self.greet(address, is_missed).await {
                 return Ok(Parting::Unanswered(absence));
             }
+            *self.reported_to.lock() = Some(lease.clone());
             loop {
                 let heartbeat = self.heartbeat(lease);
                 let Some((directive, respite)) =

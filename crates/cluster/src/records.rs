@@ -5,7 +5,10 @@ use std::time::Duration;
 use gridshift_store::Claim;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, JobId, JobState, JobStatus, Submission, blueprint::Blueprint, folder::Folder};
+use crate::{
+    Error, JobId, JobState, JobStatus, Submission, blueprint::Blueprint, folder::Folder,
+    retry_budget::RetryBudget,
+};
 
 /// How many endings the folder keeps.
 const ENDINGS_KEPT: usize = 1000;
@@ -22,11 +25,13 @@ pub(crate) struct JobRecord {
     pub claim: Option<Claim>,
     /// The term that took it in, and its number in that term. A successor keeps this order.
     pub arrival: (u64, u64),
-    /// Coordinators that were lost while the job ran, since it last committed something. From the
-    /// first of those on, also the leaders lost in a row by its unluckiest sub-shuffle.
-    pub losses: u32,
-    /// It has had no gang since the last takeover, and so cannot be to blame for the next.
-    pub has_alibi: bool,
+    /// What its failures have cost so far.
+    #[serde(default)]
+    pub retries: RetryBudget,
+    /// The term of the coordinator under which it runs, and whose crash it would be charged for.
+    /// `None` if it has only waited since the last takeover.
+    #[serde(default)]
+    pub running_in_term: Option<u64>,
 }
 
 impl JobRecord {

@@ -178,8 +178,6 @@ pub struct Attempt {
     /// The job's right to do so. A `--sink` job has none, so it cannot write to DEST: its files are
     /// checksummed and thrown away.
     pub claim: Option<Claim>,
-    /// The coordinators and leaders that were lost under its job before it, to no avail.
-    pub losses: u32,
     /// Whether it fills the cache, or draws on it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
@@ -195,6 +193,8 @@ pub struct Assignment {
     pub leader: Peer,
     /// How many led it before.
     pub epoch: u32,
+    /// How much of its retry budget the sub-shuffle has spent.
+    pub retries_spent: u32,
     /// Its place in line for each node's cores: lower goes first.
     pub rank: u32,
     /// The gang. Only the leader is told.

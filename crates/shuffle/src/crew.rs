@@ -8,10 +8,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_store::{Cache, Trails};
+use futures::future::join_all;
+use gridshift_store::{Cache, CrashMarkers};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::DropGuard;
 
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     leader::Term,
     link::{self, Body, Cutoffs, Receiver},
     member::Member,
-    protocol::{Listen, Report},
+    protocol::{Leaving, Listen, Report},
     site::Site,
 };
 
@@ -82,9 +83,9 @@ impl Crew {
         capacity: Capacity,
         silence: Duration,
         cache: Cache,
-        trails: Trails,
+        crash_markers: CrashMarkers,
     ) -> Self {
-        let site = Arc::new(Site::new(me, capacity, silence, cache, trails));
+        let site = Arc::new(Site::new(me, capacity, silence, cache, crash_markers));
         let idle = site.clone();
         scope.spawn(async move {
             loop {
@@ -129,6 +130,20 @@ impl Crew {
                 None => {}
             }
         }
+    }
+
+    /// Drops all work before a clean exit. Within `deadline`, tells the leaders so and removes this
+    /// node's crash markers, so that no input is blamed for the exit.
+    pub async fn leave(&self, deadline: Duration) {
+        let posts = std::mem::take(&mut *self.posts.lock());
+        let leaders =
+            posts.into_iter().filter_map(|(id, post)| Some((id, post.member?.0.leader())));
+        let notices = join_all(leaders.map(|(attempt, leader)| async move {
+            let leaving = Leaving { attempt, node: self.site.me.id };
+            leaving.ask(self.scope.host(), &leader.address, deadline).await.ok();
+        }));
+        self.site.open_markers.close();
+        let _ = futures::join!(notices, timeout(deadline, self.site.open_markers.wait()));
     }
 
     fn enlist(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> Post {
@@ -190,6 +205,10 @@ impl Crew {
         let term = |attempt| Some(self.posts.lock().get(&attempt)?.term.as_ref()?.0.clone());
         if let Some(report) = Report::recognise(request) {
             return Some(Report::reply(&async { term(report.attempt)?.hear(report).await }.await));
+        }
+        if let Some(Leaving { attempt, node }) = Leaving::recognise(request) {
+            term(attempt).inspect(|term| term.on_leaving(node));
+            return Some(Leaving::reply(&()));
         }
         let Listen { attempt, node } = Listen::recognise(request)?;
         Some(Listen::reply(&async { term(attempt)?.listen(node).await }.await))

@@ -63,7 +63,8 @@ fn control_messages() {
     let tenure =
         Tenure { number: 2, owner, backing: Backing::Scratch, sieve: true, shards: vec![3] };
     let routes = Some(Routes { edition: 4, tenures: vec![tenure] }.into());
-    let reads = vec![Read { batch: 5, shards: Some([3].into()), repair: true, wary: true }];
+    let reads =
+        vec![Read { batch: 5, shards: Some([3].into()), repair: true, needs_crash_marker: true }];
     let (outlook, speed) = (Outlook::Reads, Some(Speed::USUAL));
     let orders = Report::reply(&Some(Orders { routes, reads, outlook, speed, term: 6 }));
     // Any message starts with its names, and zeros then stand for an empty rest.

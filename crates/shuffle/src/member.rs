@@ -52,6 +52,11 @@ struct Conversation {
 }
 
 impl Member {
+    /// The leader that this member reports to.
+    pub fn leader(&self) -> Peer {
+        self.leader.borrow().0.clone()
+    }
+
     pub fn start(
         site: Arc<Site>,
         scope: Scope,

@@ -61,8 +61,8 @@ pub(crate) struct Read {
     /// Something was lost, so read no more of the batch than those shards need. Until then a job
     /// reads just what its plan says.
     pub repair: bool,
-    /// Nodes keep dying, so leave a trail.
-    pub wary: bool,
+    /// Nodes keep dying under this job, so the reader must write a crash marker first.
+    pub needs_crash_marker: bool,
 }
 
 /// Why a member cannot go on.
@@ -184,4 +184,17 @@ pub(crate) struct Listen {
 impl Question for Listen {
     const TOPIC: u8 = 2;
     type Answer = Option<bool>;
+}
+
+/// Tells a leader that a member is about to exit cleanly, so that the inputs it was reading are
+/// not suspected of having killed it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Leaving {
+    pub attempt: AttemptId,
+    pub node: NodeId,
+}
+
+impl Question for Leaving {
+    const TOPIC: u8 = 3;
+    type Answer = ();
 }

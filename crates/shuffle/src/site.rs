@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, io, time::Duration};
 
-use gridshift_store::{Cache, Trails};
+use gridshift_store::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio_util::task::TaskTracker;
 
 use crate::{Capacity, NodeId, Peer, budget::Budgets, drag::Drag, link::Links, speed::Repute};
 
@@ -19,7 +20,9 @@ pub(crate) struct Site {
     pub repute: Repute,
     pub recorder: Recorder,
     pub cache: Cache,
-    pub trails: Trails,
+    pub crash_markers: CrashMarkers,
+    /// One task for each crash marker of this node that has yet to be removed.
+    pub open_markers: TaskTracker,
     /// Signals something that the coordinator should hear at once.
     pub news: Notify,
     refusing: Mutex<BTreeSet<NodeId>>,
@@ -31,7 +34,7 @@ impl Site {
         capacity: Capacity,
         silence: Duration,
         cache: Cache,
-        trails: Trails,
+        crash_markers: CrashMarkers,
     ) -> Self {
         Self {
             me,
@@ -42,7 +45,8 @@ impl Site {
             repute: Repute::default(),
             recorder: Recorder::new(capacity.threads),
             cache,
-            trails,
+            crash_markers,
+            open_markers: TaskTracker::new(),
             news: Notify::new(),
             refusing: Mutex::default(),
         }

@@ -20,6 +20,7 @@ use crate::{
 pub(crate) struct Disk {
     world: Arc<World>,
     pid: Pid,
+    budget_bytes: u64,
     /// The lengths of its files, holes included.
     used_bytes: AtomicU64,
 }
@@ -30,8 +31,8 @@ struct File {
 }
 
 impl Disk {
-    pub fn new(world: Arc<World>, pid: Pid) -> Arc<Self> {
-        Arc::new(Self { world, pid, used_bytes: AtomicU64::default() })
+    pub fn new(world: Arc<World>, pid: Pid, budget_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { world, pid, budget_bytes, used_bytes: AtomicU64::default() })
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -50,7 +51,7 @@ impl Disk {
 
     fn grow(&self, bytes: u64) {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let budget = self.world.scenario.capacity.scratch_bytes;
+        let budget = self.budget_bytes;
         if used > budget {
             self.world.violate(Promise::Budgets, format!("{used} bytes of spill pass {budget}"));
         }

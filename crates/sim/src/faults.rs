@@ -44,6 +44,8 @@ pub enum Whom {
     Coordinator,
     /// One that is neither of those two, if there is one.
     Member,
+    /// The one with the most memory.
+    Largest,
     /// A third of the nodes.
     Third,
     /// Every node.
@@ -138,6 +140,22 @@ pub struct Fault {
 }
 
 impl Fault {
+    /// Graceful restarts in the middle of reads: more of them than a retry budget allows crashes.
+    pub(crate) fn draw_rolling_restart(rng: &mut impl Rng) -> Vec<Self> {
+        use Whom as W;
+        let whom = pick(rng, [W::Actor, W::Leader, W::Coordinator, W::Largest, W::Third, W::All]);
+        let restarts = (0..rng.random_range(14..24)).map(|_| {
+            let delay = Duration::from_millis(rng.random_range(0..20));
+            Self {
+                when: When { phase: Phase::Reading, skip: rng.random_range(0..3), delay },
+                whom,
+                harm: Harm::Terminate,
+                lasting: Duration::from_millis(rng.random_range(10..2000)),
+            }
+        });
+        restarts.collect()
+    }
+
     pub(crate) fn draw(rng: &mut impl Rng) -> Self {
         use Phase as P;
         use Whom as W;

@@ -34,6 +34,7 @@ mod places;
 mod process;
 mod run;
 mod scenario;
+mod shortages;
 mod source;
 mod strike;
 mod traps;

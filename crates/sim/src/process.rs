@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Nameplate, Node, Sharing};
 use gridshift_grid::AbsentChunks;
-use gridshift_shuffle::{Host, NodeId, Peer, SpillFile, Stream};
+use gridshift_shuffle::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_store::{Location, Source, SourceArray, Synthetic};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -65,6 +65,8 @@ pub(crate) struct Process {
     pub fleet: Arc<Fleet>,
     pub world: Arc<World>,
     pub pid: Pid,
+    /// Its budgets and threads. A client makes no use of them.
+    pub size: Capacity,
     pub disk: Arc<Disk>,
     /// Stands for SIGTERM.
     pub leave: CancellationToken,
@@ -76,29 +78,23 @@ pub(crate) struct Process {
 
 impl Process {
     pub fn client(fleet: &Arc<Fleet>) -> Arc<Self> {
-        Self::new(fleet, |_| None)
+        Self::new(fleet, fleet.world.scenario.capacity, |_| None)
     }
 
     /// Starts a node, at a new address unless one is given.
-    pub fn node(fleet: &Arc<Fleet>, address: Option<Arc<str>>) {
-        let process = Self::new(fleet, |pid| address.or(Some(format!("p{pid}").into())));
+    pub fn node(fleet: &Arc<Fleet>, size: Capacity, address: Option<Arc<str>>) {
+        let process = Self::new(fleet, size, |pid| address.or(Some(format!("p{pid}").into())));
         let world = &fleet.world;
         let (pid, address) = (process.pid, process.address.clone().unwrap_or_default());
-        world.add_node(pid);
+        world.add_node(pid, size);
         // The high digits say which process it is, and the low ones make the order arbitrary.
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         tracing::info!(pid, %address, "a node starts");
         let peer = Peer { id, address: address.clone() };
-        let cores = world.scenario.capacity.threads;
+        let cores = size.threads;
         let nameplate = Nameplate { peer, host: address.to_string(), cores, pid };
-        let node = Node::new(
-            process.clone(),
-            &cluster(),
-            nameplate,
-            world.scenario.capacity,
-            SILENCE,
-            Sharing::default(),
-        );
+        let node =
+            Node::new(process.clone(), &cluster(), nameplate, size, SILENCE, Sharing::default());
         let node = node.expect("the simulated store always opens");
         fleet.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
@@ -107,13 +103,17 @@ impl Process {
         });
     }
 
-    fn new(fleet: &Arc<Fleet>, address: impl FnOnce(Pid) -> Option<Arc<str>>) -> Arc<Self> {
+    fn new(
+        fleet: &Arc<Fleet>,
+        size: Capacity,
+        address: impl FnOnce(Pid) -> Option<Arc<str>>,
+    ) -> Arc<Self> {
         let mut processes = fleet.processes.lock();
         let pid = processes.len() as Pid + 1;
         let (leave, working) = Default::default();
         let (fleet, world, address) = (fleet.clone(), fleet.world.clone(), address(pid));
-        let disk = Disk::new(world.clone(), pid);
-        let process = Arc::new(Self { fleet, world, pid, disk, leave, address, working });
+        let disk = Disk::new(world.clone(), pid, size.scratch_bytes);
+        let process = Arc::new(Self { fleet, world, pid, size, disk, leave, address, working });
         processes.push(process.clone());
         process
     }
@@ -130,17 +130,21 @@ impl Process {
 
     /// Starts another node in the stead of this one, on its port if that has come free.
     pub fn replace_after(&self, delay: Duration) {
-        let Self { fleet, world, address, .. } = self.clone();
+        let Self { fleet, world, size, address, .. } = self.clone();
         self.world.spawn(NATURE, async move {
             sleep(delay).await;
-            Self::node(&fleet, address.filter(|at| fleet.network.is_free(at) && world.one_in(2)));
+            Self::node(
+                &fleet,
+                size,
+                address.filter(|at| fleet.network.is_free(at) && world.one_in(2)),
+            );
         });
     }
 
     /// Lets the time pass that half a piece of blocking work takes.
     async fn toil(&self) {
         let scenario = &self.world.scenario;
-        let sharers = self.working.load(Relaxed).div_ceil(scenario.capacity.threads);
+        let sharers = self.working.load(Relaxed).div_ceil(self.size.threads);
         let slowness = if self.world.has(Condition::Slow(self.pid)) { 10 } else { 1 };
         self.world.lag(scenario.work_ms * u64::from(sharers * slowness)).await;
     }

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Errand, Promise, Quirk, Scenario, Violation,
+    Errand, Harm, Promise, Quirk, Scenario, Violation,
     auditor::Objects,
     condition::NATURE,
     log,
@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_mins(5);
 /// What the engine says when it gives a node up.
 const ALARMS: [&str; 4] =
     ["fell silent", "work is moved", "no longer coordinates", "a frame was not delivered"];
+/// What it says when it holds a failure against a job or an input. A clean exit is none.
+const CHARGES: [&str; 2] = ["a retry budget is charged", "a reader has crashed"];
 /// What it says when the kernel or the seal has caught what should never have come so far.
 const SECOND_LINES: [&str; 4] =
     ["counted twice", "elements received are not", "the parcels lack", "malformed parcel"];
@@ -120,15 +122,20 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())
 /// The course of a run: faults and errands side by side, then calm, then a look at what is left.
 async fn unfold(fleet: Arc<Fleet>) {
     let (world, scenario) = (&fleet.world, &fleet.world.scenario);
-    (0..scenario.nodes).for_each(|_| Process::node(&fleet, None));
+    scenario.sizes().for_each(|size| Process::node(&fleet, size, None));
     fleet.data.iter().for_each(|data| world.spawn(NATURE, data.clone().change()));
     let users: Vec<_> = scenario.errands.iter().map(|&errand| User::new(&fleet, errand)).collect();
 
     let (done, calm) = (CancellationToken::new(), CancellationToken::new());
     let faults = join_all(scenario.faults.iter().map(|fault| fault.strike(fleet.clone())));
+    let series = async {
+        for fault in &scenario.series {
+            fault.strike(fleet.clone()).await;
+        }
+    };
     let storm = async {
         let disarm = timeout(STORMY_FOR, done.cancelled()).map(|_| world.traps.disarm());
-        futures::join!(faults, disarm);
+        futures::join!(faults, series, disarm);
         calm.cancel();
         sleep(PATIENCE).await;
     };
@@ -183,7 +190,11 @@ async fn check_tidiness(fleet: &Fleet, users: &[User]) -> Result<(), Violation> 
 fn check_log(scenario: &Scenario, report: &Report) -> Result<(), Violation> {
     let is_deadly = scenario.workloads.iter().any(|w| w.quirk == Some(Quirk::Deadly));
     let is_calm = !is_deadly && !report.log.contains("FAULT");
+    let mut faults = scenario.faults.iter().chain(&scenario.series);
+    let is_graceful =
+        !is_deadly && faults.all(|it| matches!(it.harm, Harm::Terminate | Harm::Join));
     let alarms = SECOND_LINES.iter().chain(ALARMS.iter().filter(|_| is_calm));
+    let alarms = alarms.chain(CHARGES.iter().filter(|_| is_calm || is_graceful));
     let alarm = report.log.lines().find(|line| alarms.clone().any(|alarm| line.contains(alarm)));
     Promise::NoFalseAlarm.demand(alarm.is_none(), || alarm.unwrap_or_default().trim().to_owned())
 }
@@ -221,6 +232,8 @@ fn refer(
         work_ms: 1,
         errands: vec![Errand { start: Duration::ZERO, workload, interruption: None }],
         faults: Vec::new(),
+        series: Vec::new(),
+        other_sizes: Vec::new(),
         ..scenario.clone()
     };
     let Remains { report, manifests, mut successes } = live(&alone, data.clone(), |end| end());

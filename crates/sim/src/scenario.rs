@@ -12,6 +12,9 @@ use crate::{Fault, Workload, chance::pick};
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
+/// The engine never asks for less memory than this, so a node with less may fit no job.
+const MIN_SUFFICIENT_BYTES: u64 = 16 * MIB;
+
 /// A cluster, its users, and what goes wrong.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
@@ -19,8 +22,10 @@ pub struct Scenario {
     pub seed: u64,
     /// At the start.
     pub nodes: usize,
-    /// Of each node.
+    /// Of each node, but for those in `other_sizes`. Every workload fits it.
     pub capacity: Capacity,
+    /// The sizes of the nodes that are unlike the rest. There are fewer of them than `nodes`.
+    pub other_sizes: Vec<Capacity>,
     /// The mean time that a piece of blocking work takes on a core of its own.
     pub work_ms: u64,
     /// The longest that a packet takes, without a fault.
@@ -33,6 +38,8 @@ pub struct Scenario {
     pub errands: Vec<Errand>,
     /// In no order.
     pub faults: Vec<Fault>,
+    /// Faults that strike one after the other, each once the last is mended: a rolling restart.
+    pub series: Vec<Fault>,
 }
 
 /// What one user does.
@@ -66,6 +73,7 @@ impl Scenario {
             seed,
             nodes: 6,
             capacity: Capacity { memory_bytes: 0, scratch_bytes: 64 * MIB, threads: 1 },
+            other_sizes: Vec::new(),
             work_ms: 20,
             wire_ms: 1,
             store_ms: 5,
@@ -76,6 +84,7 @@ impl Scenario {
                 interruption: None,
             }],
             faults: Vec::new(),
+            series: Vec::new(),
         }
         .with_spare_memory(0)
     }
@@ -86,28 +95,62 @@ impl Scenario {
         let (mut workloads, users) = (Vec::new(), pick(rng, [1, 1, 1, 2, 3]));
         let errands = (0..users).map(|_| draw_errand(rng, &mut workloads)).collect();
         let faults = pick(rng, [0, 1, 1, 2, 3, 4, 6, 9]);
-        Self {
+        let mut scenario = Self {
             seed,
             nodes: pick(rng, [1, 2, 3, 3, 4, 5, 6, 8]),
-            capacity: Capacity {
-                memory_bytes: 0,
-                scratch_bytes: pick(rng, [0, 700 * KIB, 2 * MIB, 64 * MIB, 64 * MIB]),
-                threads: pick(rng, [1, 1, 2, 4]),
-            },
+            capacity: draw_size(rng),
+            other_sizes: Vec::new(),
             work_ms: pick(rng, [1, 5, 20, 80, 200]),
             wire_ms: pick(rng, [1, 1, 5, 20]),
             store_ms: pick(rng, [1, 10, 40]),
             workloads,
             errands,
             faults: (0..faults).map(|_| Fault::draw(rng)).collect(),
+            series: Vec::new(),
         }
-        .with_spare_memory(pick(rng, [0, 0, 300 * KIB, MIB, 4 * MIB, 48 * MIB]))
+        .with_spare_memory(draw_spare_bytes(rng));
+        if rng.random_ratio(1, 3) {
+            let others = rng.random_range(scenario.nodes / 2..scenario.nodes);
+            scenario.other_sizes = (0..others).map(|_| scenario.draw_other_size(rng)).collect();
+        }
+        if rng.random_ratio(1, 6) {
+            scenario.series = Fault::draw_rolling_restart(rng);
+            scenario.faults.truncate(pick(rng, [0, 1, 9]));
+        }
+        scenario
+    }
+
+    /// A node with other threads and scratch, and half of the time too little memory for some jobs.
+    fn draw_other_size(&self, rng: &mut impl Rng) -> Capacity {
+        let size = draw_size(rng);
+        let memory_bytes = if rng.random() {
+            12 * MIB + pick(rng, [500 * KIB, MIB, 2 * MIB])
+        } else {
+            self.least_memory_bytes(size) + draw_spare_bytes(rng)
+        };
+        Capacity { memory_bytes, ..size }
+    }
+
+    /// The size of each node at the start.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = Capacity> {
+        self.other_sizes.iter().copied().chain(std::iter::repeat(self.capacity)).take(self.nodes)
+    }
+
+    /// Whether a node of this `size` is sure to fit every workload.
+    pub(crate) fn is_sufficient(size: Capacity) -> bool {
+        size.memory_bytes >= MIN_SUFFICIENT_BYTES
     }
 
     /// Gives each node so much more memory than the least that the engine asks for.
     #[must_use]
     pub fn with_spare_memory(mut self, spare_bytes: u64) -> Self {
-        let Capacity { scratch_bytes, threads, .. } = self.capacity;
+        self.capacity.memory_bytes = self.least_memory_bytes(self.capacity) + spare_bytes;
+        self
+    }
+
+    /// The memory that every workload fits in, with the threads and scratch of `size`.
+    fn least_memory_bytes(&self, size: Capacity) -> u64 {
+        let Capacity { scratch_bytes, threads, .. } = size;
         let roomy = NodeOptions {
             memory_bytes: 1 << 30,
             scratch_bytes,
@@ -121,9 +164,21 @@ impl Scenario {
                 estimate.expect("every workload can be planned").least_memory_bytes
             })
         });
-        self.capacity.memory_bytes = least.max().unwrap_or(0) + spare_bytes;
-        self
+        least.max().unwrap_or(0)
     }
+}
+
+/// A node's scratch and threads. Its memory is left to be decided.
+fn draw_size(rng: &mut impl Rng) -> Capacity {
+    Capacity {
+        memory_bytes: 0,
+        scratch_bytes: pick(rng, [0, 700 * KIB, 2 * MIB, 64 * MIB, 64 * MIB]),
+        threads: pick(rng, [1, 1, 2, 4]),
+    }
+}
+
+fn draw_spare_bytes(rng: &mut impl Rng) -> u64 {
+    pick(rng, [0, 0, 300 * KIB, MIB, 4 * MIB, 48 * MIB])
 }
 
 fn draw_errand(rng: &mut impl Rng, workloads: &mut Vec<Workload>) -> Errand {

@@ -1,6 +1,6 @@
 //! How a fault strikes a running fleet, and is mended.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use tokio::time::sleep;
 
@@ -45,6 +45,10 @@ impl Fault {
                 nodes.sort_by_key(|node| [roles.leader, roles.coordinator].contains(&node.pid));
                 nodes.truncate(1);
             }
+            Whom::Largest => {
+                nodes.sort_by_key(|node| Reverse(node.size.memory_bytes));
+                nodes.truncate(1);
+            }
             Whom::Third => nodes.truncate(nodes.len().div_ceil(3)),
             Whom::All => {}
         }
@@ -69,7 +73,7 @@ impl Fault {
                 vec![]
             }
             Harm::Join => {
-                Process::node(&victim.fleet, None);
+                Process::node(&victim.fleet, victim.size, None);
                 vec![]
             }
             Harm::Pause => vec![C::Paused(pid)],

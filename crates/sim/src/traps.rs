@@ -1,5 +1,7 @@
 //! The faults that wait for their moment, and which node has which role.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -8,6 +10,7 @@ use crate::{Phase, When, condition::Pid};
 #[derive(Default)]
 pub(crate) struct Traps {
     waiting: Mutex<Vec<(When, oneshot::Sender<Pid>)>>,
+    is_disarmed: AtomicBool,
     pub roles: Mutex<Roles>,
 }
 
@@ -21,7 +24,9 @@ pub(crate) struct Roles {
 impl Traps {
     pub fn set(&self, when: When) -> oneshot::Receiver<Pid> {
         let (trap, sprung) = oneshot::channel();
-        self.waiting.lock().push((when, trap));
+        if !self.is_disarmed.load(Relaxed) {
+            self.waiting.lock().push((when, trap));
+        }
         sprung
     }
 
@@ -55,6 +60,7 @@ impl Traps {
 
     /// Calls off the faults that have not struck.
     pub fn disarm(&self) {
+        self.is_disarmed.store(true, Relaxed);
         self.waiting.lock().clear();
     }
 }

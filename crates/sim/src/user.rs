@@ -134,6 +134,9 @@ impl User {
             || says(&[PANIC_MESSAGE]) && quirk == Some(Quirk::Panics)
             || says(&["was removed", "lost since"]) && self.wipes()
             || says(&["be reached", "not reach", "after another was lost"]) && world.was_stranded()
+            || says(&["no node that is left"])
+                && world.shortages.lock().excuse_failure(world.now())
+            || says(&["no plan fits"]) && world.shortages.lock().excuse_refusal(world.now())
             || says(&["scratch"]) && world.was_stranded() && world.has_had_a_bad_disk();
         if !is_excused {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));

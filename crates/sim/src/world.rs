@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_shuffle::Capacity;
 use parking_lot::Mutex;
 use rand::{
     RngExt, SeedableRng,
@@ -27,6 +28,7 @@ use crate::{
     condition::{Condition, Pid},
     executor::Executor,
     log,
+    shortages::Shortages,
     traps::Traps,
 };
 
@@ -39,6 +41,10 @@ pub(crate) struct World {
     pub traps: Traps,
     /// Every node that there ever was.
     nodes: Mutex<Vec<Pid>>,
+    /// Those of them that may be too small for a job.
+    small_nodes: Mutex<Vec<Pid>>,
+    /// The times when no node was to be had that is sure to fit every job.
+    pub shortages: Mutex<Shortages>,
     began: Instant,
     rng: Mutex<Xoshiro256PlusPlus>,
     /// How many faults uphold each. Those that are over stay, with none.
@@ -56,6 +62,8 @@ impl World {
             executor: Executor::default(),
             traps: Traps::default(),
             nodes: Mutex::default(),
+            small_nodes: Mutex::default(),
+            shortages: Mutex::default(),
             conditions: Mutex::default(),
             mended: Notify::new(),
             stranded: AtomicBool::default(),
@@ -64,7 +72,7 @@ impl World {
         })
     }
 
-    fn now(&self) -> Duration {
+    pub fn now(&self) -> Duration {
         self.began.elapsed()
     }
 
@@ -117,7 +125,31 @@ impl World {
 
     pub fn impose(&self, condition: Condition) {
         *self.conditions.lock().entry(condition).or_default() += 1;
+        self.take_stock();
+    }
+
+    /// Notes what may excuse a failed job, now that a node or a condition has come or gone.
+    fn take_stock(&self) {
         self.stranded.fetch_or(self.is_stranded(), Relaxed);
+        let is_short = !self.small_nodes.lock().is_empty()
+            && self.sufficient_nodes().into_iter().all(|node| self.is_out_of_touch(node));
+        self.shortages.lock().note(self.now(), is_short);
+    }
+
+    /// The live nodes that are sure to fit every job.
+    fn sufficient_nodes(&self) -> Vec<Pid> {
+        self.nodes().into_iter().filter(|pid| !self.small_nodes.lock().contains(pid)).collect()
+    }
+
+    /// Whether the coordinator may be unable to hear from `node`.
+    fn is_out_of_touch(&self, node: Pid) -> bool {
+        use Condition as C;
+        self.conditions.lock().iter().filter(|&(_, &faults)| faults > 0).any(|(&it, _)| match it {
+            C::Paused(pid) | C::Mute(pid) | C::Deaf(pid) | C::NoStore(pid) => pid == node,
+            C::Cut(from, to) => from == node || to == node,
+            C::StoreGone => true,
+            _ => false,
+        })
     }
 
     /// Whether there has been a time when nodes ran, and none of them could have finished a job.
@@ -140,7 +172,7 @@ impl World {
             cuts.into_iter().any(|cut| self.has(cut))
                 || disks.iter().any(|disk| self.conditions.lock().contains_key(disk))
         };
-        let mut running = self.nodes();
+        let mut running = self.sufficient_nodes();
         running.retain(|&node| !self.has(C::Paused(node)));
         self.has(C::StoreGone)
             || self.has(C::DestGone)
@@ -157,7 +189,7 @@ impl World {
             self.mended.notify_waiters();
         }
         // Only now, since no time passes between the first node's waking and the last's.
-        self.stranded.fetch_or(self.is_stranded(), Relaxed);
+        self.take_stock();
     }
 
     /// Waits until none of `conditions` holds.
@@ -171,8 +203,12 @@ impl World {
         }
     }
 
-    pub fn add_node(&self, pid: Pid) {
+    pub fn add_node(&self, pid: Pid, size: Capacity) {
         self.nodes.lock().push(pid);
+        if !Scenario::is_sufficient(size) {
+            self.small_nodes.lock().push(pid);
+        }
+        self.take_stock();
     }
 
     /// The nodes that are alive, oldest first.

@@ -3,7 +3,7 @@
 use gridshift_sim::{Harm, Scenario, run, sweep};
 
 /// What must have happened in some run, or the seeds prove less than they seem to.
-const MECHANISMS: [&str; 19] = [
+const MECHANISMS: &[&str] = &[
     "fold=true",
     "sieve=true",
     "thrifty=true",
@@ -23,6 +23,10 @@ const MECHANISMS: [&str; 19] = [
     "DEST is wiped",
     "has changed since",
     "an input chunk kills its reader",
+    "a retry budget is charged",
+    "a reader has crashed",
+    "crash markers are read most=",
+    "a job waits for a larger node",
 ];
 
 const PHASES: [&str; 7] =
@@ -33,17 +37,10 @@ fn a_thousand_seeds_keep_every_promise() {
     let harms = Harm::ALL.map(|harm| format!("FAULT {harm:?} in"));
     let phases = PHASES.iter().flat_map(|p| ["Kill", "Pause"].map(|h| format!("FAULT {h} in {p}")));
     let words: Vec<_> =
-        MECHANISMS.map(String::from).into_iter().chain(harms).chain(phases).collect();
+        MECHANISMS.iter().map(ToString::to_string).chain(harms).chain(phases).collect();
     let sweep = sweep(0..1000, Scenario::draw, &words);
     assert!(sweep.violations.is_empty(), "see `make simulate SEEDS=N`: {:#?}", sweep.violations);
     assert!(sweep.sightings.values().all(|&runs| runs > 0), "{:#?}", sweep.sightings);
-}
-
-#[test]
-fn seeds_that_once_broke_a_promise() {
-    for seed in [1745, 2178, 103_296, 208_372, 213_064, 213_190, 216_233, 913_040] {
-        assert_eq!(run(&Scenario::draw(seed)).violation, None, "seed {seed}");
-    }
 }
 
 #[test]

@@ -5,8 +5,8 @@
 //! ```
 //!
 //! `source` reads input chunks, `result` says what the result's files hold, and `commit` makes them
-//! visible. `cache` keeps results for the next job that asks, and `trails` what dead readers were
-//! reading. All reach a folder or S3 through a [`Location`].
+//! visible. `cache` keeps results for the next job that asks, and `crash_markers` what dead
+//! readers were reading. All reach a folder or S3 through a [`Location`].
 //!
 //! **Invariant.** No chunk is at a Zarr key before its manifest is durable, and a published chunk
 //! never changes.
@@ -14,6 +14,7 @@
 mod blosc;
 mod cache;
 mod commit;
+mod crash_markers;
 mod error;
 mod files;
 mod location;
@@ -21,7 +22,6 @@ pub mod panics;
 mod result;
 mod sighting;
 mod source;
-mod trails;
 mod version;
 
 pub use cache::{Cache, CacheEntry, CacheKey};
@@ -29,6 +29,7 @@ pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Finding, Flaw, Manifest, Outline,
     ResultFile, Slot, Staged, SubShuffleVerdict, Verdict,
 };
+pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result};
 pub use location::Location;
 pub use result::{RESULT_FORMAT, ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
@@ -36,5 +37,4 @@ pub use source::{
     Archive, Attributes, Coordinate, Copied, Source, SourceArray, SourceError, SynthOptions,
     Synthetic, write_synthetic,
 };
-pub use trails::Trails;
 pub use version::Version;

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::{Attempt, AttemptId, NodeId, Peer, Progress, Reuse, Standing};
+use gridshift_shuffle::{Attempt, AttemptId, Capacity, NodeId, Peer, Progress, Reuse, Standing};
 use gridshift_store::CacheKey;
 use tokio::time::Instant;
 
 use super::{
     admission::{Booking, Offer},
+    departures::is_as_large,
     machines::Machines,
     pace::Pulse,
 };
@@ -103,6 +104,11 @@ impl Census {
             times_shunned: 0,
         };
         self.nodes.insert(node.nameplate.peer.id, node).is_none()
+    }
+
+    /// The sizes of the live nodes.
+    pub fn sizes(&self) -> Vec<Capacity> {
+        self.nodes.values().map(|node| node.standing.capacity).collect()
     }
 
     pub fn silent(&self, now: Instant, silence: Duration) -> Vec<NodeId> {
@@ -252,15 +258,23 @@ impl Census {
     }
 
     /// The nodes that may join a gang. A large cluster spares its coordinator, and if it can afford
-    /// to, the whole machine: a busy owner holds up all of its gang.
+    /// to, the whole machine: a busy owner holds up all of its gang. No node is spared that is
+    /// larger than all the rest, since a job may fit no other.
     fn candidates(&self, coordinator: NodeId) -> impl Iterator<Item = (&NodeId, &LiveNode)> {
         let spared = self.nodes.get(&coordinator).filter(|_| self.nodes.len() >= CROWD);
         let machine = spared.map(|node| node.machine).filter(|&machine| {
             let on_it = self.nodes.values().filter(|it| it.machine == machine).count();
             SPARES_ONE_IN * on_it <= self.nodes.len()
         });
+        let could_spare = move |id: NodeId, node: &LiveNode| {
+            spared.is_some() && id == coordinator || Some(node.machine) == machine
+        };
         self.nodes.iter().filter(move |&(&id, node)| {
-            let is_spared = spared.is_some() && id == coordinator || Some(node.machine) == machine;
+            let stands_in = |(&id, other): (&NodeId, &LiveNode)| {
+                !could_spare(id, other)
+                    && is_as_large(other.standing.capacity, node.standing.capacity)
+            };
+            let is_spared = could_spare(id, node) && self.nodes.iter().any(stands_in);
             node.shunned_until.is_none() && !node.pulse.is_doubted && !is_spared
         })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_store::{Manifest, panics};
 
-use super::Coordinator;
+use super::{Coordinator, job::Job};
 use crate::{
     Error, JobId, JobState, JobStatus,
     lease::Lease,
@@ -25,9 +25,12 @@ impl Coordinator {
 
     /// Makes sure that nothing more of a job commits, and only then says how it ended.
     pub(super) async fn close(self: Arc<Self>, id: JobId) {
-        let job =
-            self.view(|s| s.jobs.get(&id).map(|job| (job.record.clone(), job.ending.clone())));
-        let Some((record, Some(mut why))) = job.flatten() else { return };
+        let copy = |job: &Job| (job.record.clone(), job.ending.clone(), job.saving.clone());
+        let job = self.view(|scheduler| scheduler.jobs.get(&id).map(copy));
+        let Some((record, Some(mut why), saving)) = job.flatten() else { return };
+        if let Some(error) = why.1.take() {
+            why.1 = Some(self.date_chunk(id, error).await);
+        }
         if why.0 != JobState::Committed {
             // A coordinator that was replaced while it slept must not fence its successor's job.
             self.insist(|| self.confirm_office()).await;
@@ -69,9 +72,23 @@ impl Coordinator {
             })
         });
         if let Some(status) = status.flatten() {
+            // A save that is still under way would bring the record back after its removal.
+            let _saved = saving.lock().await;
             self.record_ending(status).await;
         }
         self.decide(|scheduler, _| scheduler.jobs.remove(&id));
+    }
+
+    /// Adds its time to the input chunk that the `error` of the job `id` names. The search goes
+    /// through all inputs, so it is kept off the scheduler's lock and the async threads.
+    async fn date_chunk(&self, id: JobId, error: String) -> String {
+        let copy = |job: &Job| Some((job.blueprint.clone(), job.failed_attempt.clone()?));
+        let failed = self.view(|scheduler| scheduler.jobs.get(&id).and_then(copy));
+        let Some((blueprint, attempt)) = failed.flatten() else { return error };
+        let date = move || {
+            panics::catch(|| blueprint.date_chunk(&attempt.task, error.clone())).unwrap_or(error)
+        };
+        self.scope.blocking(date).await
     }
 
     /// The job's manifests, and whether it is fenced and they are published. One that cannot be

@@ -12,15 +12,17 @@ use tokio::time::Instant;
 
 use super::{
     admission::{Booking, Held, Offer, choose_gang, least_busy},
+    departures::MAX_ABSENCE_SILENCES,
     fitting::Fitting,
-    job::Job,
     scheduler::Scheduler,
     shelf::Keepsake,
+    sizings::SizingState,
 };
 use crate::{Error, JobId, JobState};
 
-/// A job that no live node is large enough for fails after this many silences.
-const UNFIT_FOR: u32 = 10;
+/// A job that no live node is large enough for fails after this many silences, unless a larger
+/// node is expected back.
+const MAX_UNFIT_SILENCES: u32 = 10;
 
 /// No gang is sought for a job that stands behind this many that found none. So the length of the
 /// queue hardly adds to the cost of a round.
@@ -125,10 +127,8 @@ impl Scheduler {
                     return Some(held);
                 }
                 self.shelf.touch(key);
-            } else if round.tries == 0 {
-                return Some(Held::Turn);
-            } else if let Err(held) = self.shuffle(round.now, id, index, keepsake, place) {
-                round.tries -= usize::from(held != Held::Unfit);
+            } else if let Err(held) = self.shuffle(round, id, index, keepsake, place) {
+                round.tries = round.tries.saturating_sub(usize::from(held != Held::Unfit));
                 return Some(held);
             }
         }
@@ -153,79 +153,105 @@ impl Scheduler {
     /// Starts one sub-shuffle on a gang.
     fn shuffle(
         &mut self,
-        now: Instant,
+        round: &mut Round,
         id: JobId,
         index: u64,
         keepsake: Option<Keepsake>,
         place: usize,
     ) -> Result<(), Held> {
-        let (job, offers) = (&self.jobs[&id], self.census.offers(place, self.me));
-        let favoured = job.least_tried(index, offers.clone());
-        if !favoured.iter().any(Offer::has_cores) {
-            return Err(Held::Turn);
-        }
-        let kept = self.fittings.remove(&id).filter(|f| f.task.sub_shuffle.index == index);
-        let fitting = kept.unwrap_or_else(|| match Fitting::new(job, index, &favoured) {
-            // A node that has failed is better than none.
-            Fitting { sizing: None, .. } if favoured.len() < offers.len() => {
-                Fitting::new(job, index, &offers)
-            }
-            fitting => fitting,
-        });
-        match self.find_gang(id, &fitting, offers) {
-            Ok((gang, sizing)) => {
-                self.unfit_since.remove(&id);
-                let reuse = keepsake
-                    .filter(|&it| self.shelf.reserve(it, |key| self.census.uses(key)))
-                    .map_or(Reuse::Never, |keepsake| Reuse::Keep(keepsake.key));
-                let attempt = self.attempt(id, fitting.task, sizing, reuse);
-                self.census.start(attempt, &gang, fitting.appetite, place, self.me);
-                self.withdraw_alibi(id);
-                Ok(())
-            }
-            Err(held) => {
-                self.fittings.insert(id, fitting);
-                self.limit_wait(now, id, held);
-                Err(held)
-            }
-        }
+        let found = self.find_gang(round, id, index, place);
+        self.limit_wait(round.now, id, found.as_ref().is_err_and(|&held| held == Held::Unfit));
+        let gang = found?;
+        let Some(Fitting { task, appetite, sizing: Some(sizing) }) = self.sizings.forget(id) else {
+            unreachable!("a gang is found only for a sub-shuffle that is sized");
+        };
+        let reuse = keepsake
+            .filter(|&it| self.shelf.reserve(it, |key| self.census.uses(key)))
+            .map_or(Reuse::Never, |keepsake| Reuse::Keep(keepsake.key));
+        let attempt = self.attempt(id, task, sizing, reuse);
+        self.census.start(attempt, &gang, appetite, place, self.me);
+        Ok(())
     }
 
     fn find_gang(
-        &self,
+        &mut self,
+        round: &mut Round,
         id: JobId,
-        fitting: &Fitting,
-        mut offers: Vec<Offer>,
-    ) -> Result<(Vec<NodeId>, Sizing), Held> {
-        let sizing = fitting.sizing.clone().ok_or(Held::Unfit)?;
+        index: u64,
+        place: usize,
+    ) -> Result<Vec<NodeId>, Held> {
+        // A job that fits no node is sized even out of its turn, so that its deadline is lifted as
+        // soon as a node that is large enough has come.
+        let (job, is_unfit) = (&self.jobs[&id], self.unfit_since.contains_key(&id));
+        if round.tries == 0 && !is_unfit {
+            return Err(Held::Turn);
+        }
+        let mut offers = self.census.offers(place, self.me);
+        let favoured = job.least_tried(index, offers.clone());
+        let has_turn = round.tries > 0 && favoured.iter().any(Offer::has_cores);
+        if !has_turn && !is_unfit || offers.is_empty() {
+            return Err(Held::Turn);
+        }
+        let fitting = match self
+            .sizings
+            .get(round.now, job.sizing_request(index, offers.clone(), favoured))
+        {
+            SizingState::Ready(fitting) => fitting,
+            _ if is_unfit => return Err(Held::Unfit),
+            SizingState::Soon => {
+                round.tries = 0;
+                return Err(Held::Turn);
+            }
+            SizingState::Later => return Err(Held::Turn),
+        };
+        let sizing = fitting.sizing.as_ref().ok_or(Held::Unfit)?;
+        if !has_turn {
+            return Err(Held::Turn);
+        }
         offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
-        let offers = self.jobs[&id].least_tried(fitting.task.sub_shuffle.index, offers);
         let is_running = self.census.of_job(id).any(|running| !running.is_copy());
-        let leaves_room = is_running || self.jobs[&id].uncommitted() > SHORT_SUB_SHUFFLES;
-        Ok((choose_gang(&sizing, fitting.appetite, offers, leaves_room)?, sizing))
+        let leaves_room = is_running || job.uncommitted() > SHORT_SUB_SHUFFLES;
+        choose_gang(sizing, fitting.appetite, job.least_tried(index, offers), leaves_room)
+    }
+
+    /// A compute thread has sized the next sub-shuffle of the job `id`, or has failed to.
+    pub fn on_sized(&mut self, now: Instant, id: JobId, fitting: Result<Fitting, String>) {
+        let fitting = fitting.map_err(|why| self.end(id, JobState::Failed, Some(why))).ok();
+        let is_open = self.jobs.get(&id).is_some_and(|job| job.ending.is_none());
+        self.sizings.finish(id, fitting.filter(|_| is_open));
+        self.schedule(now);
     }
 
     fn attempt(&mut self, id: JobId, task: Task, sizing: Sizing, reuse: Reuse) -> Attempt {
         self.next_attempt = self.next_attempt.wrapping_add(1);
-        let Job { record, setbacks, .. } = &self.jobs[&id];
-        let leaders_lost = setbacks.get(&task.sub_shuffle.index).map_or(0, |it| it.leaders_lost);
+        let record = &self.jobs[&id].record;
         Attempt {
             id: AttemptId(self.next_attempt),
             job: id.0,
             task,
             dest: record.submission.dest.clone(),
             claim: record.claim,
-            losses: record.losses.max(leaders_lost),
             reuse,
             sizing,
         }
     }
 
     /// A job may wait for its turn or for room without limit, but not for a larger node.
-    fn limit_wait(&mut self, now: Instant, id: JobId, held: Held) {
-        if held != Held::Unfit {
+    fn limit_wait(&mut self, now: Instant, id: JobId, is_unfit: bool) {
+        if !is_unfit {
             self.unfit_since.remove(&id);
-        } else if now - *self.unfit_since.entry(id).or_insert(now) > UNFIT_FOR * self.silence {
+            return;
+        }
+        let since = self.unfit_since.entry(id).or_insert_with(|| {
+            tracing::debug!(job = %id, "a job waits for a larger node");
+            now
+        });
+        let waited = now - *since;
+        // A large node that has just come back is no longer awaited, and not yet in the sizing.
+        let is_hopeless = waited > MAX_UNFIT_SILENCES * self.silence
+            && self.sizings.is_current(id)
+            && self.departures.awaited(&self.census.sizes()).is_empty();
+        if is_hopeless || waited > MAX_ABSENCE_SILENCES * self.silence {
             let why = self.census.failed_disks().unwrap_or(Error::NoNodeFits);
             self.end(id, JobState::Failed, Some(why.to_string()));
         }

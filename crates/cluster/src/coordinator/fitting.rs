@@ -1,14 +1,43 @@
 //! How wide a gang a sub-shuffle would like, and which nodes it is sized for.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
 
-use super::{
-    admission::{Offer, seats},
-    job::Job,
+use super::admission::{Offer, seats};
+use crate::{
+    JobId,
+    blueprint::Blueprint,
+    width::{NARROW, Prospects},
 };
-use crate::width::{NARROW, Prospects};
+
+/// All that is needed to size a sub-shuffle without the scheduler.
+pub(super) struct SizingRequest {
+    pub job: JobId,
+    pub blueprint: Arc<Blueprint>,
+    pub index: u64,
+    /// How many sub-shuffles the job has left.
+    pub uncommitted: u64,
+    /// Whether readers may filter by cut-offs.
+    pub cutoffs: bool,
+    /// Every node that may join a gang.
+    pub offers: Vec<Offer>,
+    /// Those of the `offers` that have failed least often as this sub-shuffle's leaders.
+    pub favoured: Vec<Offer>,
+}
+
+impl SizingRequest {
+    /// Sizes the sub-shuffle. This goes through every tile several times, and can take seconds.
+    pub fn run(&self) -> Fitting {
+        match Fitting::new(self, &self.favoured) {
+            // A node that has failed is better than none.
+            Fitting { sizing: None, .. } if self.favoured.len() < self.offers.len() => {
+                Fitting::new(self, &self.offers)
+            }
+            fitting => fitting,
+        }
+    }
+}
 
 /// A sub-shuffle that is cut to fit the cluster, and waits for its gang.
 pub(super) struct Fitting {
@@ -20,9 +49,10 @@ pub(super) struct Fitting {
 }
 
 impl Fitting {
-    /// Cuts a sub-shuffle of `job` for the smallest of the `offers` that can take it.
-    pub fn new(job: &Job, index: u64, offers: &[Offer]) -> Self {
-        let (task, cutoffs) = (job.task(index), job.record.submission.cutoffs);
+    /// Cuts the requested sub-shuffle for the smallest of the `offers` that can take it.
+    fn new(request: &SizingRequest, offers: &[Offer]) -> Self {
+        let &SizingRequest { ref blueprint, index, uncommitted, cutoffs, .. } = request;
+        let task = blueprint.task(blueprint.plan.sub_shuffle(index));
         let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
         let ranked = |key: fn(&Capacity) -> u64, share: f64| {
             let mut values: Vec<u64> = nodes.iter().map(key).collect();
@@ -40,8 +70,8 @@ impl Fitting {
         let prospects = Prospects {
             seats: (seats(offers).round() as u64).max(NARROW.min(nodes.len() as u64)),
             node: node_at(0.0),
-            sub_shuffles: job.sub_shuffles(),
-            uncommitted: job.uncommitted(),
+            sub_shuffles: blueprint.plan.sub_shuffles(),
+            uncommitted,
         };
         let mut appetite = prospects.gang_width(&task);
         if prospects.seats < nodes.len() as u64 {
@@ -55,7 +85,7 @@ impl Fitting {
             let cut = |width: u32| {
                 let width = width.min(nodes.len() as u32).max(1);
                 let gang = Gang { width, node, cutoffs, is_on_one_machine };
-                let sizing = Sizing::new(&task, job.blueprint.source(&task), gang);
+                let sizing = Sizing::new(&task, blueprint.source(&task), gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
             let (owners, sizing) = cut(appetite)?;

@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::{NodeId, Progress, Task};
+use gridshift_shuffle::{Attempt, NodeId, Progress, Task};
 use gridshift_store::{CacheKey, Costs, Counts};
 use tokio::time::Instant;
 
 use super::{
     admission::{Held, Offer},
+    fitting::SizingRequest,
     shelf::{Keepsake, Shelf},
 };
 use crate::{JobState, JobStatus, blueprint::Blueprint, records::JobRecord};
@@ -24,9 +25,11 @@ const SPARSE_BELOW: f64 = 0.95;
 
 pub(super) struct Job {
     pub record: JobRecord,
-    /// Its record in the folder still has an alibi. Until that is withdrawn, no node is given a
-    /// gang's work, since that might kill this coordinator first.
-    pub is_cleared_on_file: bool,
+    /// Whether the saved record says that the job is running. Until it does, no node is given the
+    /// job's work, which might crash this coordinator before the job could be charged for it.
+    pub is_saved_as_running: bool,
+    /// Held while the record is saved, so that an older copy cannot overwrite a newer one.
+    pub saving: Arc<tokio::sync::Mutex<()>>,
     pub blueprint: Arc<Blueprint>,
     /// When it came to this coordinator.
     since: Instant,
@@ -44,34 +47,28 @@ pub(super) struct Job {
     /// Those whose manifests a new coordinator has seen, until a leader has confirmed them.
     pub found: BTreeSet<u64>,
     reused: u64,
-    /// By sub-shuffle.
-    pub setbacks: BTreeMap<u64, Setbacks>,
+    /// For each sub-shuffle, how often each live node has failed as its leader. A node that cannot
+    /// work is always idle, so it would otherwise be chosen again and again.
+    pub failed_leaders: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     /// By variable and period.
     periods: BTreeMap<(usize, String), Counts>,
     counts: Counts,
     costs: Costs,
     /// Set when it is decided how the job ends.
     pub ending: Option<(JobState, Option<String>)>,
+    /// The attempt whose error ends the job. That error may name one of the attempt's inputs.
+    pub failed_attempt: Option<Arc<Attempt>>,
     /// What keeps its next sub-shuffle from being admitted.
     pub held: Option<Held>,
     /// Until it begins: 1 if no job that has not begun goes before it.
     pub queue_place: Option<u32>,
 }
 
-/// The leaders and gangs that a sub-shuffle has worn out.
-#[derive(Default)]
-pub(super) struct Setbacks {
-    pub weight: u32,
-    pub leaders_lost: u32,
-    /// How often each has failed. A node that cannot work is always idle, so it would be chosen
-    /// again and again.
-    pub leaders: BTreeMap<NodeId, u32>,
-}
-
 impl Job {
     pub fn new(now: Instant, age: Duration, record: JobRecord, blueprint: Arc<Blueprint>) -> Self {
         Self {
-            is_cleared_on_file: record.has_alibi,
+            is_saved_as_running: record.running_in_term.is_some(),
+            saving: Arc::default(),
             record,
             blueprint,
             since: now,
@@ -83,11 +80,12 @@ impl Job {
             committed: BTreeSet::new(),
             found: BTreeSet::new(),
             reused: 0,
-            setbacks: BTreeMap::new(),
+            failed_leaders: BTreeMap::new(),
             periods: BTreeMap::new(),
             counts: Counts::default(),
             costs: Costs::default(),
             ending: None,
+            failed_attempt: None,
             held: None,
             queue_place: None,
         }
@@ -150,6 +148,24 @@ impl Job {
         self.blueprint.task(self.blueprint.plan.sub_shuffle(index))
     }
 
+    /// Asks for sub-shuffle `index` to be sized for the `favoured` nodes, or else for all `offers`.
+    pub fn sizing_request(
+        &self,
+        index: u64,
+        offers: Vec<Offer>,
+        favoured: Vec<Offer>,
+    ) -> SizingRequest {
+        SizingRequest {
+            job: self.record.id,
+            blueprint: self.blueprint.clone(),
+            index,
+            uncommitted: self.uncommitted(),
+            cutoffs: self.record.submission.cutoffs,
+            offers,
+            favoured,
+        }
+    }
+
     /// `None` if the sub-shuffle is not shared with other jobs.
     pub fn keepsake(&mut self, index: u64, cache: &Shelf) -> Option<Keepsake> {
         let submission = &self.record.submission;
@@ -173,22 +189,16 @@ impl Job {
 
     /// The `offers` of nodes that have failed least often as leaders of a sub-shuffle.
     pub fn least_tried(&self, index: u64, mut offers: Vec<Offer>) -> Vec<Offer> {
-        let failed = self.setbacks.get(&index).map(|setbacks| &setbacks.leaders);
+        let failed = self.failed_leaders.get(&index);
         let failures = |offer: &Offer| failed.and_then(|failed| failed.get(&offer.id));
         let least = offers.iter().map(failures).min().flatten();
         offers.retain(|offer| failures(offer) == least);
         offers
     }
 
-    /// Counts a leader that a sub-shuffle has lost, and says whether the record has changed. Those
-    /// of several sub-shuffles may be lost at one blow, so only a new highest count goes there.
-    pub fn lose_leader(&mut self, index: u64) -> bool {
-        let most = self.setbacks.values().map(|it| it.leaders_lost).max().unwrap_or(0);
-        let lost = &mut self.setbacks.entry(index).or_default().leaders_lost;
-        *lost += 1;
-        let counts = *lost > most && self.record.losses > 0;
-        self.record.losses += u32::from(counts);
-        counts
+    /// Whether nodes must not be given its work yet: see [`Self::is_saved_as_running`].
+    pub fn awaits_save(&self) -> bool {
+        self.record.running_in_term.is_some() && !self.is_saved_as_running
     }
 
     /// An attempt is over without a manifest.
@@ -210,7 +220,7 @@ impl Job {
             self.counts += counts;
             self.costs += costs.unwrap_or_default();
             self.reused += u64::from(costs.is_none());
-            self.setbacks.remove(&index);
+            self.failed_leaders.remove(&index);
             self.found.remove(&index);
         }
     }

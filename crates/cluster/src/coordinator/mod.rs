@@ -15,9 +15,10 @@
 //! | `wishes` | A client's submission is checked, planned and recorded. |
 //! | `priority` | The job gets its place in line. |
 //! | `dispatch` | Its next sub-shuffle follows another job's, is copied, or waits for a gang. |
-//! | `fitting` | It is sized for as many nodes as [`crate::width`] advises. |
+//! | `fitting` | It is sized for as many nodes as [`crate::width`] advises, on another thread (`sizings`). |
 //! | `admission` | Those nodes are chosen. |
 //! | `outcomes` | The leader reports a commit, or is replaced. |
+//! | `retries` | A failure is charged to the job's retry budget. |
 //! | `closing` | DEST is fenced, and the ending recorded. |
 //!
 //! Meanwhile `census` keeps track of nodes and attempts, `job` of one job, and `shelf` of the cache.
@@ -26,9 +27,11 @@
 
 mod admission;
 mod atlas;
+mod budget_check;
 mod census;
 mod closing;
 mod denial;
+mod departures;
 mod dispatch;
 mod fitting;
 mod job;
@@ -38,8 +41,10 @@ mod outcomes;
 mod pace;
 mod priority;
 mod recovery;
+mod retries;
 mod scheduler;
 mod shelf;
+mod sizings;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -63,6 +68,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(crate) use self::atlas::Map;
 use self::{
+    departures::Departure,
+    fitting::SizingRequest,
     scheduler::{Action, Scheduler, TICKS_A_SILENCE},
     wishes::Intake,
 };
@@ -83,6 +90,8 @@ pub(crate) struct Coordinator {
     term: u64,
     me: Peer,
     silence: Duration,
+    /// When it took office.
+    started: Instant,
     /// Set once the job records are read.
     scheduler: OnceLock<Mutex<Scheduler>>,
     ready: CancellationToken,
@@ -116,6 +125,7 @@ impl Coordinator {
             term: lease.term,
             me: lease.holder.clone(),
             silence,
+            started: Instant::now(),
             scheduler: OnceLock::new(),
             ready: CancellationToken::new(),
             retiring: CancellationToken::new(),
@@ -126,7 +136,7 @@ impl Coordinator {
             job_ended: Notify::new(),
             atlas: atlas::Atlas::default(),
         });
-        coordinator.scope.spawn(coordinator.clone().keep_time(lease.nodes, sharing));
+        coordinator.scope.spawn(coordinator.clone().keep_time(lease.clone(), sharing));
         coordinator.scope.spawn(coordinator.clone().keep_tidy(lease.clone()));
         coordinator.scope.spawn(coordinator.clone().keep_lease(lease));
         coordinator
@@ -173,11 +183,22 @@ impl Coordinator {
                 Action::Refile(job) => self.scope.spawn(self.clone().refile(job)),
             }
         }
+        for request in scheduler.sizings.to_start.drain(..) {
+            self.scope.spawn(self.clone().size(request));
+        }
         for key in scheduler.shelf.evicted.drain(..) {
             let cache = self.folder.cache.clone();
             self.scope.spawn(async move { cache.evict(key).await });
         }
         Some(answer)
+    }
+
+    /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
+    async fn size(self: Arc<Self>, request: SizingRequest) {
+        let job = request.job;
+        let fitting = self.scope.blocking(move || panics::catch(|| request.run())).await;
+        let fitting = fitting.map_err(|panic| panic.into_error("sizing the job").to_string());
+        self.decide(|scheduler, now| scheduler.on_sized(now, job, fitting));
     }
 
     /// A node whose port refuses, or is now another's, is not waited for.
@@ -187,7 +208,7 @@ impl Coordinator {
             Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
         };
         if is_gone {
-            self.decide(|scheduler, now| scheduler.on_loss(now, peer.id, "is gone"));
+            self.decide(|scheduler, now| scheduler.on_loss(now, peer.id, Departure::Gone));
         }
     }
 
@@ -203,14 +224,15 @@ impl Coordinator {
         }
     }
 
-    async fn keep_time(self: Arc<Self>, nodes_expected: usize, sharing: Sharing) {
+    async fn keep_time(self: Arc<Self>, lease: Lease, sharing: Sharing) {
         let jobs = self.insist(|| self.recover_jobs()).await;
         // If this is too slow, the next tidying will bring it.
         let stock = timeout(self.silence / 4, self.folder.cache.stock()).await;
         let (now, seed) = (Instant::now(), self.scope.host().random());
-        let mut scheduler = Scheduler::new(now, self.me.id, self.silence, sharing, seed);
+        let mut scheduler = Scheduler::new(now, self.me.id, self.term, self.silence, sharing, seed);
+        scheduler.departures.expect(now, lease.largest_nodes);
         scheduler.on_stock(stock.ok().flatten().unwrap_or_default());
-        scheduler.take_over(now, jobs, nodes_expected);
+        scheduler.take_over(now, jobs, lease.nodes);
         self.scheduler.get_or_init(|| Mutex::new(scheduler));
         self.ready.cancel();
         loop {
@@ -228,7 +250,7 @@ impl Coordinator {
             let tidied = futures::try_join!(lease.tidy(&self.folder), records::tidy(&self.folder));
             tracing::debug!(?tidied, "tidied the cluster folder");
             let is_open = |job| self.view(|s| s.jobs.contains_key(&JobId(job))) != Some(false);
-            timeout(15 * self.silence, self.folder.trails.tidy(is_open)).await.ok();
+            timeout(15 * self.silence, self.folder.crash_markers.tidy(is_open)).await.ok();
             if let Ok(Some(stock)) = timeout(15 * self.silence, self.folder.cache.stock()).await {
                 self.decide(|scheduler, _| scheduler.on_stock(stock));
             }

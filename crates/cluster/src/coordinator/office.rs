@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Coordinator;
+use super::{Coordinator, fitting::largest};
 use crate::{
     Error,
     lease::{Lease, LeaseState},
@@ -64,6 +64,8 @@ impl Coordinator {
         }
         self.view(|scheduler| {
             lease.nodes = scheduler.nodes_expected();
+            let live = scheduler.census.sizes();
+            lease.largest_nodes = largest(&[scheduler.departures.awaited(&live), live].concat());
             if scheduler.is_cut_off(Instant::now(), &pleaders) {
                 *self.cut_off.lock() = Some(Instant::now());
                 (lease.nodes, lease.state) = (pleaders.len() + 1, LeaseState::Resigned);

@@ -4,14 +4,7 @@ use gridshift_shuffle::{AttemptId, Leadership, NodeId, Outcome, Reuse};
 use tokio::time::Instant;
 
 use super::scheduler::{Action, Scheduler};
-use crate::{JobId, JobState};
-
-/// A sub-shuffle fails its job once its setbacks weigh this much.
-const SETBACKS_BORNE: u32 = 16;
-/// The weight of a leader that is lost, or denied by the store.
-const LOSS: u32 = 1;
-/// The weight of a leader or a gang that gives up, which has usually tried for half a minute.
-const GIVING_UP: u32 = 4;
+use crate::{JobState, retry_budget::Failure};
 
 impl Scheduler {
     /// Takes in what the node `id` says as the leader of `attempt`, unless it has been replaced.
@@ -21,6 +14,11 @@ impl Scheduler {
             return;
         }
         let before = std::mem::replace(&mut running.progress, said.progress);
+        // A gang that is not first in line reads whenever those ahead of it have nothing to read.
+        if !running.is_copy() && before.done > 0.0 && said.progress.done > before.done {
+            let job = running.job();
+            self.mark_running(job);
+        }
         if let Some(slow) = said.progress.slow.filter(|&slow| before.slow != Some(slow)) {
             self.census.shun(now, slow, self.silence);
         }
@@ -30,29 +28,18 @@ impl Scheduler {
         }
     }
 
+    /// Finds new leaders for attempts that have lost theirs. A crash has been charged already.
     pub fn replace_lost_leaders(&mut self) {
         let running = self.census.running.iter();
         let leaderless = running.filter(|(_, running)| !running.gang.contains(&running.leader.id));
         for attempt in leaderless.map(|(&attempt, _)| attempt).collect::<Vec<_>>() {
-            let Some(running) = self.census.running.get(&attempt) else { continue };
-            let (id, index) = (running.job(), running.index());
-            let Some(job) = self.jobs.get_mut(&id) else { continue };
-            let is_again = job.setbacks.contains_key(&index);
-            let who = if is_again { "one leader after another" } else { "its leader" };
-            let why = format!("{who} was lost\n  Check the nodes' logs and memory limits.");
-            // Setbacks start again with each coordinator, and a deadly input kills those too.
-            let is_inherited = job.record.losses > 0;
-            if job.lose_leader(index) {
-                self.actions.push(Action::Refile(id));
-            }
-            self.replace_leader(attempt, if is_inherited { 2 * LOSS } else { LOSS }, &why);
+            self.replace_leader(attempt);
         }
     }
 
     fn on_outcome(&mut self, attempt: AttemptId, outcome: Outcome) {
         let running = &self.census.running[&attempt];
         let (id, index, reuse) = (running.job(), running.index(), running.attempt.reuse);
-        let leader = running.leader.id;
         match outcome {
             Outcome::Committed { job: writer, counts, valid_by_period, costs, kept_bytes } => {
                 if let (Reuse::Keep(key), Some(bytes)) = (reuse, kept_bytes) {
@@ -63,9 +50,11 @@ impl Scheduler {
                 job.commit(index, counts, &valid_by_period, Some(costs).filter(|_| writer == id.0));
                 if worked {
                     self.shares.serve(id, &job.record.user, job.sub_shuffle_work_bytes());
-                    if std::mem::take(&mut job.record.losses) > 0 {
-                        self.actions.push(Action::Refile(id));
-                    }
+                }
+                let before = job.record.retries.clone();
+                job.record.retries.on_commit(index, worked);
+                if job.record.retries != before {
+                    self.actions.push(Action::Refile(id));
                 }
             }
             Outcome::Missed => {
@@ -76,18 +65,37 @@ impl Scheduler {
                 }
                 self.give_back(attempt);
             }
-            Outcome::Resigned(why) => self.replace_leader(attempt, GIVING_UP, &why),
-            Outcome::Denied(why) => self.replace_leader(attempt, LOSS, &why),
-            Outcome::Stalled(why) => {
-                self.give_back(attempt);
-                self.set_back(id, index, leader, GIVING_UP, &why);
+            Outcome::Resigned(why) => {
+                self.retry(attempt, Self::replace_leader, Failure::GaveUp, &why);
             }
+            Outcome::Denied(why) => {
+                self.retry(attempt, Self::replace_leader, Failure::Denied, &why);
+            }
+            Outcome::Stalled(why) => self.retry(attempt, Self::give_back, Failure::GaveUp, &why),
             Outcome::Failed(why) => {
-                let Some(job) = self.jobs.get(&id) else { return };
-                let why = job.blueprint.date_chunk(&running.attempt.task, why);
+                let Some(job) = self.jobs.get_mut(&id) else { return };
+                job.failed_attempt = Some(running.attempt.clone());
                 self.end(id, JobState::Failed, Some(why));
             }
         }
+    }
+
+    /// Answers a `failure` that the leader of `attempt` has reported with a `remedy`, and charges it.
+    fn retry(
+        &mut self,
+        attempt: AttemptId,
+        remedy: fn(&mut Self, AttemptId),
+        failure: Failure,
+        why: &str,
+    ) {
+        let running = &self.census.running[&attempt];
+        let (id, index, leader) = (running.job(), running.index(), running.leader.id);
+        if let Some(job) = self.jobs.get_mut(&id) {
+            *job.failed_leaders.entry(index).or_default().entry(leader).or_default() += 1;
+        }
+        tracing::debug!(%leader, "a leader has failed");
+        remedy(self, attempt);
+        self.charge(id, index, failure, why);
     }
 
     fn give_back(&mut self, attempt: AttemptId) {
@@ -98,25 +106,11 @@ impl Scheduler {
         }
     }
 
-    fn set_back(&mut self, id: JobId, index: u64, leader: NodeId, weight: u32, why: &str) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        let setbacks = job.setbacks.entry(index).or_default();
-        setbacks.weight += weight;
-        *setbacks.leaders.entry(leader).or_default() += 1;
-        if setbacks.weight >= SETBACKS_BORNE {
-            return self.end(id, JobState::Failed, Some(why.to_owned()));
-        }
-        let label = job.blueprint.plan.sub_shuffle(index).label;
-        let why = why.lines().next().unwrap_or_default();
-        self.census.note_fault(format!("job {id}, {label}: {why}"));
-    }
-
-    fn replace_leader(&mut self, attempt: AttemptId, weight: u32, why: &str) {
+    fn replace_leader(&mut self, attempt: AttemptId) {
         let Some(running) = self.census.running.get(&attempt) else { return };
-        let (job, index, leader) = (running.job(), running.index(), running.leader.id);
-        let setbacks = self.jobs.get(&job).and_then(|job| job.setbacks.get(&index));
-        let has_failed =
-            |id| id == leader || setbacks.is_some_and(|it| it.leaders.contains_key(&id));
+        let job = self.jobs.get(&running.job());
+        let failed = job.and_then(|job| job.failed_leaders.get(&running.index()));
+        let has_failed = |id| failed.is_some_and(|failed| failed.contains_key(&id));
         let untried: Vec<_> = running.gang.iter().copied().filter(|&id| !has_failed(id)).collect();
         match (self.census.leader_for(&untried, self.me), self.census.running.get_mut(&attempt)) {
             (Some(successor), Some(running)) => {
@@ -125,6 +119,5 @@ impl Scheduler {
             }
             _ => self.give_back(attempt),
         }
-        self.set_back(job, index, leader, weight, why);
     }
 }

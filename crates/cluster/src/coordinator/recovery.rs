@@ -6,15 +6,13 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use gridshift_store::panics;
 use tokio::time::{Instant, timeout};
 
-use super::{
-    Coordinator,
-    job::Job,
-    takeover::{DEADLY, LOSSES_BORNE},
-};
+use super::{Coordinator, job::Job};
 use crate::{
     Error, JobId, JobState, JobStatus,
     blueprint::Blueprint,
+    lease::Lease,
     records::{self, Filed, JobRecord},
+    retry_budget::COORDINATORS_LOST,
 };
 
 const RECOVERED_AT_ONCE: usize = 16;
@@ -38,11 +36,9 @@ impl Coordinator {
     ) -> Result<Option<Job>, Error> {
         let filed = records::open_job(&self.folder, id).await?;
         let Some(Filed { mut record, age, blueprint }) = filed else { return Ok(None) };
-        record.losses += u32::from(!record.has_alibi);
-        record.has_alibi = record.losses <= LOSSES_BORNE;
-        // Even ending it has failed so often that its very plan may be what kills.
-        let blueprint = if record.losses > 2 * LOSSES_BORNE {
-            Err(Error::Failed(DEADLY.to_owned()))
+        self.charge_for_takeover(&mut record).await?;
+        let blueprint = if record.retries.is_far_overspent() {
+            Err(Error::Failed(COORDINATORS_LOST.to_owned()))
         } else {
             Blueprint::decode(&blueprint)
         };
@@ -57,6 +53,21 @@ impl Coordinator {
         let (saved, found) = futures::join!(saving, self.find_manifests(&job));
         job.found = found.unwrap_or_default();
         saved.map(|()| Some(job))
+    }
+
+    /// Charges a job that was running under a coordinator which crashed. One that gave up its
+    /// lease, as on a clean exit, costs nothing.
+    async fn charge_for_takeover(&self, record: &mut JobRecord) -> Result<(), Error> {
+        // This coordinator's own term is there if it has had to start its recovery again.
+        if let Some(term) = record.running_in_term.take().filter(|&term| term != self.term)
+            && !Lease::was_given_up(&self.folder, term).await?
+        {
+            tracing::debug!(job = %record.id, term, "a retry budget is charged for a coordinator");
+            record.retries.charge_coordinator_crash();
+        }
+        // The job is about to be ended, and even that may crash this coordinator.
+        record.running_in_term = record.retries.is_exhausted().then_some(self.term);
+        Ok(())
     }
 
     /// Only a hint, so a slow DEST is not waited for: leaders would find them too, in their turn.
@@ -79,14 +90,20 @@ impl Coordinator {
         self.record_ending(status).await;
     }
 
+    /// Saves the record of the job `id`, which has changed.
     pub(super) async fn refile(self: Arc<Self>, id: JobId) {
+        let Some(Some(saving)) = self.view(|s| s.jobs.get(&id).map(|job| job.saving.clone()))
+        else {
+            return;
+        };
+        let _alone = saving.lock().await;
         let copy = |job: &Job| (job.record.clone(), job.blueprint.clone(), job.age(Instant::now()));
         let save = || async {
-            let job = self.view(|scheduler| scheduler.jobs.get(&id).map(copy)).flatten();
-            let Some((record, blueprint, age)) = job else { return Ok(()) };
+            let job = self.view(|s| s.jobs.get(&id).filter(|job| job.ending.is_none()).map(copy));
+            let Some(Some((record, blueprint, age))) = job else { return Ok(()) };
             record.save(&self.folder, &blueprint, age).await?;
-            if !record.has_alibi {
-                self.decide(|scheduler, _| scheduler.on_alibi_withdrawn(id));
+            if record.running_in_term.is_some() {
+                self.decide(|scheduler, _| scheduler.on_saved_as_running(id));
             }
             Ok(())
         };

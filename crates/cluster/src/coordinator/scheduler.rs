@@ -15,11 +15,12 @@ use tokio::time::Instant;
 
 use super::{
     census::Census,
-    fitting::Fitting,
+    departures::{Departure, Departures},
     job::Job,
     pace::{Pulse, SENTRIES, respite},
     priority::{Claimant, Shares},
     shelf::Shelf,
+    sizings::Sizings,
 };
 use crate::{
     JobId, JobState, JobStatus, Queueing, Sharing,
@@ -36,7 +37,7 @@ pub(super) enum Action {
     Probe(Peer),
     /// Fence the job in DEST, and record its ending.
     Close(JobId),
-    /// Save the job's record, whose losses or alibi have changed.
+    /// Save the job's record, which has changed.
     Refile(JobId),
 }
 
@@ -49,6 +50,8 @@ pub(super) struct Settling {
 
 pub(super) struct Scheduler {
     pub me: NodeId,
+    /// The term of this coordinator's lease.
+    pub term: u64,
     pub silence: Duration,
     queueing: Queueing,
     /// Attempt ids count up from a random number.
@@ -63,18 +66,27 @@ pub(super) struct Scheduler {
     pub shelf: Shelf,
     /// The jobs that are not ending, first to last.
     pub order: Vec<JobId>,
-    /// Each job's next sub-shuffle.
-    pub fittings: BTreeMap<JobId, Fitting>,
-    /// Since when no node has been large enough for it.
+    /// Each job's next sub-shuffle, sized for the nodes.
+    pub sizings: Sizings,
+    pub departures: Departures,
+    /// The jobs that no live node is large enough for, and since when.
     pub unfit_since: BTreeMap<JobId, Instant>,
     pub shutting_down: bool,
     pub actions: Vec<Action>,
 }
 
 impl Scheduler {
-    pub fn new(now: Instant, me: NodeId, silence: Duration, sharing: Sharing, seed: u64) -> Self {
+    pub fn new(
+        now: Instant,
+        me: NodeId,
+        term: u64,
+        silence: Duration,
+        sharing: Sharing,
+        seed: u64,
+    ) -> Self {
         Self {
             me,
+            term,
             silence,
             queueing: sharing.queueing,
             next_attempt: seed,
@@ -86,7 +98,8 @@ impl Scheduler {
             shares: Shares::default(),
             shelf: Shelf::new(sharing.cache_bytes),
             order: Vec::new(),
-            fittings: BTreeMap::new(),
+            sizings: Sizings::default(),
+            departures: Departures::new(silence),
             unfit_since: BTreeMap::new(),
             shutting_down: false,
             actions: Vec::new(),
@@ -110,7 +123,10 @@ impl Scheduler {
         let Heartbeat { node, mut standing, inherited, leaving } = heartbeat;
         let id = node.peer.id;
         if leaving {
-            self.on_loss(now, id, "left");
+            self.on_loss(now, id, Departure::Left);
+        }
+        // A heartbeat can be overtaken by the one that says that its node is leaving.
+        if self.departures.has_left(id) {
             return Directive::CarryOn;
         }
         let refusing = standing.refusing.iter().filter_map(|id| self.census.nodes.get(id));
@@ -119,7 +135,6 @@ impl Scheduler {
         let is_new = self.census.hear(now, node, standing);
         if is_new {
             self.last_arrival = Pulse::after(now, Duration::ZERO);
-            self.fittings.clear();
         }
         if self.shutting_down {
             return Directive::ShutDown;
@@ -178,11 +193,12 @@ impl Scheduler {
             node.pulse.hasten(soon);
         }
         for id in self.census.silent(now, self.silence) {
-            self.on_loss(now, id, "fell silent");
+            self.on_loss(now, id, Departure::FellSilent);
         }
         // Slow nodes are better than none, or than none that is large enough.
         let are_needed = !self.unfit_since.is_empty() || self.census.shuns_all();
         self.census.pardon((!are_needed).then_some(now));
+        self.departures.expire(now);
         self.settle(now);
         self.schedule(now);
     }
@@ -201,15 +217,19 @@ impl Scheduler {
         }
     }
 
-    pub fn on_loss(&mut self, now: Instant, id: NodeId, how: &str) {
+    pub fn on_loss(&mut self, now: Instant, id: NodeId, how: Departure) {
         if !self.shutting_down {
             self.census.doubt_neighbours(now, id);
         }
+        let size = self.census.nodes.get(&id).map(|node| node.standing.capacity);
+        self.departures.note(now, id, size, how);
         let Some(node) = self.census.remove(id) else { return };
         if !self.shutting_down {
             self.census
                 .note_fault(format!("node {id} (process {} on {}) {how}", node.pid, node.host));
-            self.fittings.clear();
+            if how != Departure::Left {
+                self.charge_crash_of(id);
+            }
             self.schedule(now);
         }
     }
@@ -224,7 +244,7 @@ impl Scheduler {
         }
         self.order.retain(|&job| job != id);
         self.shares.leave(id);
-        self.fittings.remove(&id);
+        self.sizings.forget(id);
         self.unfit_since.remove(&id);
         self.actions.push(Action::Close(id));
     }
@@ -244,15 +264,17 @@ impl Scheduler {
         let census = &self.census;
         let attempts = census.nodes[&id].attempts.iter().map(|attempt| &census.running[attempt]);
         let attempts = attempts.filter(|running| {
-            let is_held = self.jobs.get(&running.job()).is_some_and(|job| job.is_cleared_on_file);
+            let is_held = self.jobs.get(&running.job()).is_some_and(Job::awaits_save);
             !is_held || running.is_copy() || known.contains(&running.attempt.id)
         });
         let assignments = attempts.clone().map(|running| {
             let gang = running.gang.iter().filter(|_| running.leader.id == id);
+            let job = self.jobs.get(&running.job());
             Assignment {
                 attempt: running.attempt.id,
                 leader: running.leader.clone(),
                 epoch: running.epoch,
+                retries_spent: job.map_or(0, |job| job.record.retries.spent(running.index())),
                 rank: running.rank,
                 gang: gang.map(|member| census.nodes[member].nameplate.peer.clone()).collect(),
             }
@@ -273,6 +295,7 @@ impl Scheduler {
         }
         self.replace_lost_leaders();
         self.dispatch(now);
+        self.mark_running_jobs();
     }
 
     fn order_jobs(&mut self) {

@@ -8,41 +8,20 @@ use tokio::time::Instant;
 use super::{
     census::Running,
     job::Job,
-    scheduler::{Action, Scheduler, Settling},
+    scheduler::{Scheduler, Settling},
 };
-use crate::{JobId, JobState, width::Prospects};
-
-/// A job under which more than this many coordinators and leaders were lost, with nothing committed
-/// in between, is taken to be what kills them.
-pub(super) const LOSSES_BORNE: u32 = 12;
-pub(super) const DEADLY: &str = "one coordinator after another was lost while this job ran, and it \
-                                 got nowhere\n  Check the nodes' logs and memory limits.";
+use crate::{JobId, JobState, retry_budget::COORDINATORS_LOST, width::Prospects};
 
 impl Scheduler {
     /// Takes over `jobs`, from a coordinator that had so many other nodes.
     pub fn take_over(&mut self, now: Instant, jobs: Vec<Job>, nodes: usize) {
         self.settling =
             (!jobs.is_empty()).then_some(Settling { until: now + self.silence / 2, nodes });
-        let deadly = jobs.iter().filter(|job| job.record.losses > LOSSES_BORNE);
-        let deadly: Vec<_> = deadly.map(|job| job.record.id).collect();
+        let exhausted = jobs.iter().filter(|job| job.record.retries.is_exhausted());
+        let exhausted: Vec<_> = exhausted.map(|job| job.record.id).collect();
         self.on_jobs(now, jobs);
-        for id in deadly {
-            self.end(id, JobState::Failed, Some(DEADLY.to_owned()));
-        }
-    }
-
-    /// The job `id` has a gang, so the loss of this coordinator would count against it.
-    pub fn withdraw_alibi(&mut self, id: JobId) {
-        if self.jobs.get_mut(&id).is_some_and(|job| std::mem::take(&mut job.record.has_alibi)) {
-            self.actions.push(Action::Refile(id));
-        }
-    }
-
-    /// The folder says so too, and its gangs may begin.
-    pub fn on_alibi_withdrawn(&mut self, id: JobId) {
-        if self.jobs.get_mut(&id).is_some_and(|job| std::mem::take(&mut job.is_cleared_on_file)) {
-            let gangs: Vec<_> = self.census.of_job(id).flat_map(|it| it.gang.clone()).collect();
-            self.census.to_ring.extend(gangs);
+        for id in exhausted {
+            self.end(id, JobState::Failed, Some(COORDINATORS_LOST.to_owned()));
         }
     }
 
@@ -54,9 +33,11 @@ impl Scheduler {
         is_new: bool,
         inherited: Vec<(Arc<Attempt>, Assignment)>,
     ) {
+        if inherited.is_empty() {
+            return;
+        }
         // A thousand nodes take a while to shake hands.
         if let Some(Settling { until, .. }) = &mut self.settling
-            && !inherited.is_empty()
             && is_new
         {
             *until = (*until).max(now + self.silence / 8);
@@ -67,6 +48,7 @@ impl Scheduler {
                 self.inherit(id, attempt, told);
             }
         }
+        self.mark_running_jobs();
     }
 
     /// Ends the wait for nodes, if it is over.
@@ -86,9 +68,6 @@ impl Scheduler {
         let has_rival = self.census.of_job(job).any(|r| r.index() == index && r.attempt.id != id);
         if has_rival || !self.jobs.get(&job).is_some_and(is_wanted) {
             return;
-        }
-        if !attempt.reuse.needs_no_gang() {
-            self.withdraw_alibi(job);
         }
         if !self.census.running.contains_key(&id) {
             let prospects = Prospects::alone(self.census.nodes[&node].standing.capacity);

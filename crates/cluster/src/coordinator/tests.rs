@@ -1,5 +1,8 @@
 //! How the scheduler shares a cluster, with nodes that do as they are told in no time.
 
+mod retries;
+mod unequal_nodes;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_grid::{Period, Request};
@@ -12,6 +15,7 @@ use tokio::time::Instant;
 use super::{
     admission::Held,
     census::Running,
+    departures::Departure,
     job::Job,
     pace::SENTRIES,
     scheduler::{Action, Scheduler, TICKS_A_SILENCE},
@@ -21,6 +25,7 @@ use crate::{
     blueprint::Blueprint,
     protocol::{Directive, Heartbeat},
     records::JobRecord,
+    retry_budget::RetryBudget,
 };
 
 const NODES: u64 = 4;
@@ -44,7 +49,7 @@ impl Cluster {
     /// On machines of one core.
     fn of(queueing: Queueing, nodes: u64, per_machine: u64, node: Capacity) -> Self {
         let sharing = Sharing { queueing, ..Sharing::default() };
-        let scheduler = Scheduler::new(Instant::now(), NodeId(0), SILENCE, sharing, 0);
+        let scheduler = Scheduler::new(Instant::now(), NodeId(0), 1, SILENCE, sharing, 0);
         let mut cluster = Self { scheduler, per_machine, node, ended: Vec::new(), shuffles: 0 };
         for node in 0..nodes {
             cluster.beat(NodeId(node), Vec::new());
@@ -64,11 +69,23 @@ impl Cluster {
         let host = (id.0 / self.per_machine).to_string();
         let node = Nameplate { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
         let heartbeat = Heartbeat { node, standing, inherited: Vec::new(), leaving: false };
-        self.scheduler.on_heartbeat(Instant::now(), heartbeat)
+        let directive = self.scheduler.on_heartbeat(Instant::now(), heartbeat);
+        finish_sizings(&mut self.scheduler);
+        directive
+    }
+
+    fn add(&mut self, jobs: impl IntoIterator<Item = Job>) {
+        self.scheduler.on_jobs(Instant::now(), jobs);
+        finish_sizings(&mut self.scheduler);
+    }
+
+    fn lose(&mut self, node: NodeId, how: Departure) {
+        self.scheduler.on_loss(Instant::now(), node, how);
+        finish_sizings(&mut self.scheduler);
     }
 
     async fn submit(&mut self, id: u64, user: &str, variable: u64, years: &str) {
-        self.scheduler.on_jobs(Instant::now(), [job(id, user, variable, years).await]);
+        self.add([job(id, user, variable, years).await]);
     }
 
     /// The attempt that the nodes give their cores to.
@@ -111,6 +128,13 @@ impl Cluster {
     }
 }
 
+/// Works out the sizings that `scheduler` asks for, as its compute threads would.
+fn finish_sizings(scheduler: &mut Scheduler) {
+    while let Some(request) = scheduler.sizings.to_start.pop() {
+        scheduler.on_sized(Instant::now(), request.job, Ok(request.run()));
+    }
+}
+
 async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {
     job_on("300x600", id, user, variable, years).await
 }
@@ -142,8 +166,8 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
         request_hash: String::new(),
         claim: Some(Claim { id, generation: 0 }),
         arrival: (1, id),
-        losses: 0,
-        has_alibi: false,
+        retries: RetryBudget::default(),
+        running_in_term: None,
     };
     Job::new(Instant::now(), Duration::ZERO, record, Arc::new(blueprint))
 }
@@ -193,7 +217,7 @@ async fn a_cancelled_job_leaves_its_year_to_one_of_its_followers() {
         cluster.submit(id, "ada", 1, "2020..2020").await;
     }
     cluster.scheduler.end(JobId(1), JobState::Cancelled, None);
-    cluster.scheduler.on_jobs(Instant::now(), []);
+    cluster.add([]);
     cluster.drain();
     assert_eq!((cluster.ended.len(), cluster.shuffles), (4, 1));
 }
@@ -205,17 +229,17 @@ async fn two_thousand_jobs_queue_in_order_and_few_are_ever_looked_into() {
     for id in 0..2000 {
         jobs.push(job(id, &format!("user{}", id % 40), id % 1500, "2020..2020").await);
     }
-    cluster.scheduler.on_jobs(Instant::now(), jobs);
+    cluster.add(jobs);
     let statuses = cluster.scheduler.statuses(Instant::now());
     let places: Vec<_> = statuses.iter().filter_map(|job| job.queue_place).collect();
     assert!(places.len() > 1990 && places.iter().copied().eq(1..=places.len() as u32));
 
     while let Some(first) = cluster.first() {
         cluster.commit(first.attempt.id);
-        assert!(cluster.scheduler.fittings.len() + cluster.scheduler.census.running.len() < 40);
+        assert!(cluster.scheduler.sizings.count() + cluster.scheduler.census.running.len() < 40);
     }
     assert_eq!((cluster.ended.len(), cluster.shuffles), (2000, 1500));
-    assert!(cluster.scheduler.order.is_empty() && cluster.scheduler.fittings.is_empty());
+    assert!(cluster.scheduler.order.is_empty() && cluster.scheduler.sizings.count() == 0);
 }
 
 #[tokio::test]
@@ -224,7 +248,7 @@ async fn crowded_machines_run_few_narrow_gangs_that_are_spread_over_all_of_them(
     for (years, at_once, widths) in [("1980..2024", 6..=8, 30..=45), ("2019..2020", 2..=2, 62..=63)]
     {
         let mut cluster = Cluster::of(Queueing::Fair, 1000, 8, node);
-        cluster.scheduler.on_jobs(Instant::now(), [job_on("1000x2000", 1, "ada", 1, years).await]);
+        cluster.add([job_on("1000x2000", 1, "ada", 1, years).await]);
         let running = &cluster.scheduler.census.running;
         assert!(at_once.contains(&running.len()), "{} gangs", running.len());
         let mut used = BTreeSet::new();
@@ -245,9 +269,11 @@ async fn two_years_that_end_together_on_crowded_machines_let_in_one_more() {
     let node = Capacity { memory_bytes: 300 << 20, scratch_bytes: 2 << 30, threads: 1 };
     let mut scheduler = Cluster::of(Queueing::Fair, 160, 10, node).scheduler;
     scheduler.on_jobs(Instant::now(), [job_on("1000x2000", 1, "ada", 1, "1980..1989").await]);
+    finish_sizings(&mut scheduler);
     for (done, at_once) in [(0.9, 2), (1.0, 3)] {
         scheduler.census.running.values_mut().for_each(|running| running.progress.done = done);
         scheduler.schedule(Instant::now());
+        finish_sizings(&mut scheduler);
         assert_eq!(scheduler.census.running.len(), at_once);
     }
 }
@@ -261,7 +287,7 @@ async fn resting_nodes_are_called_up_and_left_out_when_a_neighbour_is_lost() {
     assert!(beats_per_s < 150.0);
     assert_eq!(scheduler.census.silent(now + 2 * SILENCE, SILENCE).len(), SENTRIES);
 
-    scheduler.on_loss(now, NodeId(80), "is gone");
+    scheduler.on_loss(now, NodeId(80), Departure::Gone);
     let offers = scheduler.census.offers(0, scheduler.me);
     assert!(offers.len() == 984 && offers.iter().all(|offer| offer.id.0 / 8 != 10));
     assert!((81..88).all(|id| scheduler.census.to_ring.contains(&NodeId(id))));
@@ -282,24 +308,6 @@ async fn a_successor_is_as_much_more_patient_as_it_is_slower() {
             assert_eq!(scheduler.settling.is_none(), ticks >= TICKS_A_SILENCE / 2);
             assert_eq!(scheduler.census.nodes.is_empty(), ticks > TICKS_A_SILENCE);
         }
-    }
-}
-
-#[tokio::test]
-async fn a_job_that_has_already_cost_a_coordinator_bears_fewer_lost_leaders() {
-    for (takeovers, borne) in [(0, 16), (1, 8)] {
-        let mut cluster = Cluster::new(Queueing::Fair);
-        let mut job = job(1, "ada", 1, "2020..2020").await;
-        job.record.losses = takeovers;
-        cluster.scheduler.on_jobs(Instant::now(), [job]);
-        let mut lost = 0;
-        while !cluster.scheduler.actions.contains(&Action::Close(JobId(1))) {
-            let leader = cluster.first().unwrap().leader.id;
-            cluster.beat(NodeId(NODES + lost), Vec::new());
-            cluster.scheduler.on_loss(Instant::now(), leader, "died");
-            lost += 1;
-        }
-        assert_eq!(lost, borne);
     }
 }
 
@@ -335,28 +343,12 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
 }
 
 #[tokio::test]
-async fn a_gang_is_told_nothing_while_the_folder_has_its_jobs_alibi() {
-    let Job { record, blueprint, .. } = job(1, "ada", 1, "2020..2020").await;
-    let record = JobRecord { has_alibi: true, ..record };
-    let mut cluster = Cluster::new(Queueing::Fair);
-    let now = Instant::now();
-    cluster.scheduler.on_jobs(now, [Job::new(now, Duration::ZERO, record, blueprint)]);
-    assert_eq!(cluster.scheduler.actions, [Action::Refile(JobId(1))]);
-
-    let leader = cluster.first().unwrap().leader.id;
-    let has_work = |directive| matches!(directive, Directive::Work(work, _) if !work.is_empty());
-    assert!(!has_work(cluster.beat(leader, Vec::new())));
-    cluster.scheduler.on_alibi_withdrawn(JobId(1));
-    assert!(has_work(cluster.beat(leader, Vec::new())));
-}
-
-#[tokio::test]
 async fn what_a_successor_finds_committed_passes_the_queue() {
     let mut cluster = Cluster::new(Queueing::Arrival);
     cluster.submit(1, "ada", 1, "1980..2024").await;
     let mut behind = job(2, "bo", 2, "2015..2020").await;
     behind.found = [0, 1, 4].into();
-    cluster.scheduler.on_jobs(Instant::now(), [behind]);
+    cluster.add([behind]);
 
     let attempts = cluster.scheduler.census.of_job(JobId(2));
     let attempts: Vec<_> = attempts.map(|it| (it.index(), it.attempt.reuse)).collect();

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Coordinator, fitting::largest, job::Job};
+use super::{Coordinator, job::Job};
 use crate::{
     Caller, ClusterStatus, Error, JobId, JobState, JobStatus, Permitted, Policy, Submission,
     access::OPERATOR,
@@ -28,6 +28,7 @@ use crate::{
     protocol::{Reply, Wish},
     quota::Quota,
     records::{self, JobRecord},
+    retry_budget::RetryBudget,
 };
 
 /// How long a wish is held before the client is told to ask again.
@@ -271,8 +272,8 @@ impl Coordinator {
             request_hash,
             claim,
             arrival,
-            losses: 0,
-            has_alibi: false,
+            retries: RetryBudget::default(),
+            running_in_term: self.starts_at_once().then_some(self.term),
         };
         record.save(&self.folder, &blueprint, submitted.elapsed()).await?;
         // A successor that began before the record was saved has not seen it. The client asks it.
@@ -335,29 +336,13 @@ impl Coordinator {
         found.unwrap_or_default()
     }
 
-    /// Refuses a job that not even the largest nodes can take part in.
-    async fn check_budgets(&self, blueprint: &Arc<Blueprint>) -> Result<(), Error> {
-        let (nodes, failed_disks) = loop {
-            let seen = self.view(|scheduler| {
-                let nodes = scheduler.census.nodes.values();
-                let nodes: Vec<_> = nodes.map(|node| node.standing.capacity).collect();
-                (nodes, scheduler.census.failed_disks())
-            });
-            match seen.filter(|(nodes, _)| !nodes.is_empty()) {
-                Some(seen) => break seen,
-                None => sleep(self.silence / 256).await,
-            }
-        };
-        let blueprint = blueprint.clone();
-        let check = move || {
-            let fits = |node| blueprint.estimate(nodes.len(), node).map(drop);
-            largest(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
-        };
-        self.scope.blocking(check).await.map_err(|error| match error {
-            Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => {
-                failed_disks.unwrap_or(error)
-            }
-            error => error,
-        })
+    /// Whether a new job would wait for nothing. Its first record can then say that it is running,
+    /// which saves a second write before its work begins.
+    fn starts_at_once(&self) -> bool {
+        let is_idle = self.view(|scheduler| {
+            scheduler.order.is_empty()
+                && scheduler.departures.awaited(&scheduler.census.sizes()).is_empty()
+        });
+        is_idle == Some(true)
     }
 }

@@ -14,10 +14,10 @@ mod copy;
 mod deal;
 mod inputs;
 mod outcome;
+mod poison;
 mod premises;
 mod reads;
 mod roster;
-mod suspects;
 mod tenures;
 mod term;
 
@@ -31,7 +31,7 @@ use gridshift_store::Costs;
 use tokio::time::Instant;
 
 pub(crate) use self::term::Term;
-use self::{deal::Weight, roster::Roster, suspects::Suspects, tenures::Pass};
+use self::{deal::Weight, poison::PoisonTracker, roster::Roster, tenures::Pass};
 pub use self::{
     outcome::{Leadership, Outcome, Progress},
     premises::Rereading,
@@ -64,7 +64,7 @@ enum Action {
     /// The job cannot succeed.
     Fail(String),
     /// Reading one of these batches kills nodes.
-    Deadly(Vec<u32>),
+    Poisoned(Vec<u32>),
     /// This gang cannot do it.
     Stall(String),
     /// This leader cannot do it.
@@ -114,7 +114,7 @@ struct Leader {
     missed: BTreeSet<u32>,
     /// Of every member that there ever was.
     costs: BTreeMap<u64, Costs>,
-    suspects: Suspects,
+    poison: PoisonTracker,
     pass: Pass,
     actions: Vec<Action>,
 }
@@ -127,7 +127,7 @@ impl Leader {
         silence: Duration,
         epoch: u32,
         weights: Vec<Weight>,
-        suspects: Suspects,
+        poison: PoisonTracker,
     ) -> Self {
         Self {
             term,
@@ -144,7 +144,7 @@ impl Leader {
             receipts: BTreeMap::new(),
             missed: BTreeSet::new(),
             costs: BTreeMap::new(),
-            suspects,
+            poison,
             pass: Pass::new(now, 0),
             actions: Vec::new(),
         }
@@ -152,12 +152,22 @@ impl Leader {
 
     fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
         let gone = self.roster.seats().iter().filter(|seat| !gang.contains(&seat.peer));
-        gone.flat_map(|seat| seat.reading.keys()).for_each(|&batch| self.suspects.charge(batch));
-        if let Some(batches) = self.suspects.deadly() {
-            self.end(Action::Deadly(batches));
+        for &batch in gone.filter(|seat| !seat.is_leaving).flat_map(|seat| seat.reading.keys()) {
+            tracing::debug!(batch, "a reader has crashed with a batch");
+            self.poison.charge(batch);
+        }
+        if let Some(batches) = self.poison.poisoned() {
+            self.end(Action::Poisoned(batches));
         }
         self.roster.set_gang(now, gang);
         self.advance(now);
+    }
+
+    /// The member `node` is about to exit cleanly.
+    fn on_leaving(&mut self, node: NodeId) {
+        if let Some(seat) = self.roster.seat(node) {
+            seat.is_leaving = true;
+        }
     }
 
     fn on_report(&mut self, now: Instant, mut report: Report) -> Option<Orders> {

@@ -89,14 +89,15 @@ impl Leader {
         };
         let wanted = seat.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         let owned: usize = self.routes.tenures.iter().map(|tenure| tenure.shards.len()).sum();
-        let batches = std::iter::from_fn(|| self.suspects.pick(queue));
+        let batches = std::iter::from_fn(|| self.poison.pick(queue));
         let reads = batches.take(wanted.saturating_sub(seat.reading.len()).min(fair_share));
         let reads = reads.map(|batch| {
             seat.reading.insert(batch, now);
             let lacking = || lacks.iter().filter(move |lack| lack.batches.contains(batch));
             let is_partial = lacking().map(|lack| lack.shards.len()).sum::<usize>() < owned;
             let shards = is_partial.then(|| lacking().flat_map(|l| l.shards.clone()).collect());
-            Read { batch, shards, repair: self.repairing, wary: self.suspects.is_wary }
+            let needs_crash_marker = self.poison.needs_crash_markers;
+            Read { batch, shards, repair: self.repairing, needs_crash_marker }
         });
         reads.collect()
     }

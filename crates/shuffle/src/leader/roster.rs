@@ -42,6 +42,8 @@ pub(super) struct Seat {
     pub audit: Option<(u64, Audit)>,
     /// The batches that it has been given, and when.
     pub reading: BTreeMap<u32, Instant>,
+    /// It has said that it is exiting cleanly, so its going is no crash.
+    pub is_leaving: bool,
     heard: Instant,
     silent: bool,
     bench: Option<Bench>,
@@ -103,6 +105,7 @@ impl Roster {
                 report: None,
                 audit: None,
                 reading: BTreeMap::new(),
+                is_leaving: false,
                 heard: now,
                 silent: false,
                 bench: None,
@@ -180,7 +183,7 @@ impl Roster {
 
     /// Whether it is more likely that the leader is cut off than that its gang is.
     pub fn is_isolated(&self) -> bool {
-        let silent = self.seats.iter().filter(|seat| seat.silent).count();
+        let silent = self.seats.iter().filter(|seat| seat.silent && !seat.is_leaving).count();
         2 * silent > self.seats.len()
     }
 

@@ -154,6 +154,8 @@ impl Leader {
                 for &owner in owners {
                     self.roster.bench_as_slow(owner);
                 }
+            } else if now - half_done > self.silence.max(half_done - *began) {
+                tracing::debug!(owners = owners.len(), "late owners are still waited for");
             }
         }
     }

@@ -11,8 +11,8 @@ use tokio::{
 };
 
 use super::{
-    Action, Leader, Leadership, Outcome, Progress, Suspects, Weight, copy::Copyist, inputs::Inputs,
-    premises, suspects::accuse,
+    Action, Leader, Leadership, Outcome, PoisonTracker, Progress, Weight, copy::Copyist,
+    inputs::Inputs, poison::accuse, premises,
 };
 use crate::{
     Assignment, Attempt, Bells, NodeId, Peer, Reuse, Scope, Sizing, Wait,
@@ -28,6 +28,8 @@ pub(crate) struct Term {
     scope: Scope,
     attempt: Arc<Attempt>,
     epoch: u32,
+    /// How much of its retry budget the sub-shuffle had spent when this term began.
+    retries_spent: u32,
     gang: watch::Sender<Vec<Peer>>,
     /// Set once the slot is known to be open. Until then, reports wait.
     leader: watch::Sender<Option<Arc<Mutex<Leader>>>>,
@@ -47,6 +49,7 @@ impl Term {
         let (actions, decided) = mpsc::unbounded_channel();
         let term = Arc::new(Self {
             epoch: assignment.epoch,
+            retries_spent: assignment.retries_spent,
             gang: watch::Sender::new(assignment.gang.clone()),
             leader: watch::Sender::default(),
             bells: Bells::default(),
@@ -78,6 +81,11 @@ impl Term {
             self.gang.send_replace(gang.to_vec());
             self.decide(|leader, now| leader.on_gang(now, gang));
         }
+    }
+
+    /// The member `node` is about to exit cleanly.
+    pub fn on_leaving(&self, node: NodeId) {
+        self.decide(|leader, _| leader.on_leaving(node));
     }
 
     fn progress(&self) -> Progress {
@@ -178,11 +186,11 @@ impl Term {
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
         tracing::debug!(label, self.epoch, gang, batches, fold, sieve, thrifty, "this node leads");
         let weights = self.scope.blocking(move || weigh(&attempt)).await;
-        let suspects = self.suspects().await;
+        let poison = self.poison_tracker().await;
         let (now, silence) = (Instant::now(), self.site.silence);
         // Never 0, which is the term of a member that has heard no leader.
         let (me, term) = (self.site.me.id, self.scope.host().random() | 1);
-        let leader = Leader::new(now, me, term, silence, self.epoch, weights, suspects);
+        let leader = Leader::new(now, me, term, silence, self.epoch, weights, poison);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let term = self.clone();
@@ -194,21 +202,22 @@ impl Term {
         });
     }
 
-    /// What the trails say of earlier readers, if they may have left any.
-    async fn suspects(&self) -> Suspects {
+    /// Starts from what the crash markers say of earlier readers, if they may have left any.
+    async fn poison_tracker(&self) -> PoisonTracker {
         let attempt = self.attempt.clone();
-        let mut suspects = Suspects::after(attempt.losses + self.epoch);
-        if suspects.is_wary {
-            let left =
-                self.site.trails.left_by((attempt.job, attempt.task.sub_shuffle.index)).await;
+        let mut poison = PoisonTracker::after(self.retries_spent);
+        if poison.needs_crash_markers {
+            let id = (attempt.job, attempt.task.sub_shuffle.index);
+            let left = self.site.crash_markers.left_by(id).await;
+            tracing::debug!(most = left.values().max(), "crash markers are read");
             let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
             for (input, readers) in left {
                 if let Some(batch) = batches.of(input) {
-                    suspects.inherit(batch, readers);
+                    poison.inherit(batch, readers);
                 }
             }
         }
-        suspects
+        poison
     }
 
     /// Waits for every receipt. Looks at the inputs' versions as reading starts and as it ends.
@@ -252,7 +261,7 @@ impl Term {
             Action::Fail(message) => Outcome::Failed(message),
             Action::Stall(message) => Outcome::Stalled(message),
             Action::Resign => Outcome::Resigned("a leader could not reach its gang".into()),
-            Action::Deadly(worst) => {
+            Action::Poisoned(worst) => {
                 let batches = Batches::new(&self.attempt);
                 let suspects = worst.into_iter().flat_map(|batch| batches.inputs(batch));
                 Outcome::Failed(accuse(&suspects.map(|&it| inputs.name(it)).collect::<Vec<_>>()))

@@ -9,6 +9,7 @@
 //! A reader makes no promise that its frames arrive. Owners know what they lack.
 
 mod batch;
+mod crash_marker;
 mod dock;
 mod sieves;
 
@@ -109,7 +110,7 @@ impl Reader {
         let room = desk.timer.wait(Activity::Memory, desk.reading.take(sizing.reading_bytes)).await;
 
         let mut routes = self.routes.borrow().clone();
-        let reading = self.read_warily(read.clone(), routes.clone(), room);
+        let reading = self.read_batch(read.clone(), routes.clone(), room);
         let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(reading)).await?;
         // If an owner was lost meanwhile, this spares its heirs a second read.
         let newest = self.routes.borrow().clone();
@@ -137,22 +138,22 @@ impl Reader {
         Ok(())
     }
 
-    /// Reads a batch, and leaves a trail meanwhile if the leader wants one.
-    async fn read_warily(
+    /// Reads a batch, with a crash marker meanwhile if the leader wants one.
+    async fn read_batch(
         self: &Arc<Self>,
         read: Read,
         routes: Arc<Routes>,
         room: Room,
     ) -> gridshift_store::Result<Batch> {
-        let (desk, reader, Read { batch, wary, .. }) = (&self.desk, self.clone(), &read);
-        let (inputs, wary) = (desk.batches.inputs(*batch), *wary);
+        let (desk, reader) = (&self.desk, self.clone());
+        let Read { batch, needs_crash_marker, .. } = read;
         let reading = desk
             .compute(Activity::Filtering, move || Batch::read(&reader.desk, &read, &routes, room));
-        if !wary {
-            return reading.await;
+        if needs_crash_marker {
+            crash_marker::during(desk, batch, reading).await
+        } else {
+            reading.await
         }
-        let quarry = (desk.attempt.job, desk.sub_shuffle().index);
-        desk.site.trails.during(quarry, desk.scope.host().random(), inputs, reading).await
     }
 
     /// A frame that is waiting for `tenure`, or a new one once there is room.

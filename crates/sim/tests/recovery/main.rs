@@ -3,11 +3,17 @@
 //! A seed's meaning shifts with every change to the engine's timing, so each bug is kept as the
 //! faults that bring it about. All times are simulated.
 
+mod busy_nodes;
+mod poison;
+mod restarts;
+
 use std::time::Duration;
 
-use gridshift_grid::{Op, Period};
+use gridshift_grid::{Codec, Op, Period};
+use gridshift_shuffle::Capacity;
 use gridshift_sim::{
-    Fault, Harm, Interruption, Pattern, Phase, Quirk, Report, Scenario, When, Whom, Workload, run,
+    Errand, Fault, Harm, Interruption, Pattern, Phase, Quirk, Report, Scenario, When, Whom,
+    Workload, run,
 };
 use rayon::prelude::*;
 
@@ -41,16 +47,87 @@ fn cancelling(after_ms: u64, mut scenario: Scenario) -> Scenario {
 /// Runs `scenario` under several seeds. Its faults must strike, no promise may break, and `holds`
 /// must be true of each run.
 fn check(scenario: &Scenario, holds: impl Fn(&Report) -> bool) {
+    checked_runs(scenario, holds);
+}
+
+/// The same, and what the scenario is about must have `occurred` in at least one run.
+fn check_when(
+    scenario: &Scenario,
+    occurred: impl Fn(&Report) -> bool,
+    holds: impl Fn(&Report) -> bool,
+) {
+    assert!(
+        checked_runs(scenario, holds).iter().any(occurred),
+        "it never occurred in {scenario:?}"
+    );
+}
+
+fn checked_runs(scenario: &Scenario, holds: impl Fn(&Report) -> bool) -> Vec<Report> {
     let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
-    for (seed, report) in runs.collect::<Vec<_>>().iter().enumerate() {
-        let struck = report.times_s("FAULT").len() == scenario.faults.len();
+    let runs: Vec<_> = runs.collect();
+    for (seed, report) in runs.iter().enumerate() {
+        let struck = report.times_s("FAULT").len() == scenario.faults.len() + scenario.series.len();
         let Report { violation, log, reads, carried_bytes, .. } = report;
         assert!(
             violation.is_none() && struck && holds(report),
             "seed {seed} of {scenario:?}\n{log}\n{violation:?}, {reads} reads, {carried_bytes} bytes"
         );
     }
+    runs
 }
+
+/// So many one-thread nodes with this scratch and spare memory, on which work takes long. Each of
+/// `starts` is a user: after how many milliseconds they submit which of the `workloads`.
+fn slow_cluster(
+    (nodes, scratch_bytes, spare_bytes): (usize, u64, u64),
+    (wire_ms, store_ms): (u64, u64),
+    workloads: &[Workload],
+    starts: &[(u64, usize)],
+) -> Scenario {
+    let errand = |&(start_ms, workload)| Errand {
+        start: Duration::from_millis(start_ms),
+        workload,
+        interruption: None,
+    };
+    let calm = Scenario::calm(0, workloads[0].clone());
+    Scenario {
+        nodes,
+        capacity: Capacity { scratch_bytes, ..calm.capacity },
+        work_ms: 200,
+        wire_ms,
+        store_ms,
+        workloads: workloads.to_vec(),
+        errands: starts.iter().map(errand).collect(),
+        ..calm
+    }
+    .with_spare_memory(spare_bytes)
+}
+
+/// `workload` on other data: so many `hours` of a `grid` with this `pattern`, cut into such `tile`s.
+fn shaped(
+    workload: Workload,
+    hours: u64,
+    grid: (u64, u64),
+    tile: (u64, u64),
+    pattern: Pattern,
+) -> Workload {
+    Workload { hours, grid, tile, pattern, ..workload }
+}
+
+fn quantile(q: f64) -> Workload {
+    Workload::of(Some(Op::Quantile(vec![q])))
+}
+
+fn compressed(workload: Workload) -> Workload {
+    Workload { codec: Codec::Zstd(1), ..workload }
+}
+
+fn reused(workload: Workload) -> Workload {
+    Workload { reuse: true, ..workload }
+}
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
 
 /// The seconds from the first fault until `words` are said.
 fn wait_s(report: &Report, words: &str) -> f64 {
@@ -121,13 +198,6 @@ fn owners_that_are_merely_busy_keep_theirs() {
 }
 
 #[test]
-fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
-    for seed in [1745, 2178, 103_296] {
-        check(&Scenario::draw(seed), |report| !report.log.contains("work is moved"));
-    }
-}
-
-#[test]
 fn nodes_that_join_are_used() {
     let joined = scenario(long(), &[fault(Whom::All, Harm::Join, (Phase::Reading, 0), 1)]);
     let end_s = |report: &Report| report.times_s("hears Committed")[0];
@@ -191,63 +261,15 @@ fn a_lost_machine_is_given_up_sooner_than_a_coordinator_that_may_only_be_starved
     check(&many_days(Harm::Pause), |report| takeover_s(report) > 6.0);
 }
 
-#[test]
-fn an_input_that_kills_its_readers_fails_the_job() {
-    let deadly = Workload { quirk: Some(Quirk::Deadly), ..p90() };
-    check(&scenario(deadly, &[]), |report| !commits_at_once(report));
-}
-
-#[test]
-fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
-    let panics = scenario(Workload { quirk: Some(Quirk::Panics), ..p90() }, &[]);
-    check(&panics, |report| {
-        report.times_s("internal error while computing").len() == 1
-            && report.times_s("a node starts").len() == panics.nodes
-            && report.times_s("hears Committed").len() == 1
-    });
-}
-
-/// The evidence misleads in about one run of a thousand. Accusing one batch alone did in one of five.
-#[test]
-fn the_deadly_input_is_among_those_accused() {
-    let deadly = Workload { quirk: Some(Quirk::Deadly), ..p90() };
-    let culprit = format!("t2m/c/{}/0/0", deadly.hours / 2);
-    let reports: Vec<_> =
-        (0..32).into_par_iter().map(|seed| run(&Scenario::calm(seed, deadly.clone()))).collect();
-    let lines = reports.iter().flat_map(|report| report.log.lines());
-    let accusations: Vec<_> = lines.filter(|line| line.contains("one of these kills")).collect();
-    let wrong = accusations.iter().filter(|line| !line.contains(&culprit)).count();
-    assert!(accusations.len() > 16 && wrong <= 1, "{wrong} of {}", accusations.len());
-}
-
-/// On a small, slow cluster each successor died before it had lost enough leaders to give up.
-#[test]
-fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
-    for seed in [101_837, 103_517] {
-        let deadly = Scenario { faults: Vec::new(), ..Scenario::draw(seed) };
-        check(&deadly, |report| report.times_s("hears Failed")[0] < 300.0);
-    }
-}
-
-/// On these it takes up to half a minute to read as far as that input, and it kills all who know.
-#[test]
-fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
-    for seed in [208_372, 213_064, 213_190, 216_233] {
-        let mut deadly = Scenario { faults: Vec::new(), ..Scenario::draw(seed) };
-        deadly.errands.retain(|it| deadly.workloads[it.workload].quirk == Some(Quirk::Deadly));
-        check(&deadly, |report| {
-            report.times_s("node after node died").first().is_some_and(|&ended_s| ended_s < 180.0)
-        });
-    }
-}
-
 /// Its tiles do not fit in memory, and all disks fail while all nodes are paused.
 #[test]
 fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
-    let runs =
-        (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..Scenario::draw(304_856) }));
-    let reports: Vec<_> = runs.collect();
-    assert!(reports.iter().all(|report| report.violation.is_none()));
+    let paused = fault(Whom::All, Harm::Pause, (Phase::Reading, 0), 2);
+    let mut failed = fault(Whom::All, Harm::FailDisk, (Phase::Reading, 0), 1);
+    failed.when.delay = Duration::from_millis(1500);
+    let one_tile = Workload { tile: (24, 36), ..long() };
+    let woken = Scenario { nodes: 2, ..scenario(one_tile, &[paused, failed]) };
+    check_when(&woken, |report| report.log.contains("scratch disks have failed"), |_| true);
 }
 
 #[test]

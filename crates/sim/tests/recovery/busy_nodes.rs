@@ -1,0 +1,52 @@
+//! Nodes that are wrongly taken for the cause of a delay or a failure.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+/// Several sub-shuffles share slow nodes, so some owners finish long after the others.
+#[test]
+fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
+    use Pattern::{Noise, Rain, Sparse, Trend};
+    let by_month = |workload| Workload { by: Some(Period::Month), ..workload };
+    let low = || reused(compressed(quantile(0.02)));
+    let restored = Quirk::Restored(Duration::from_millis(1283), Duration::from_millis(548));
+    let two_jobs = [
+        shaped(reused(rechunk()), 2183, (15, 32), (8, 8), Trend),
+        shaped(low(), 766, (14, 24), (11, 7), Sparse),
+    ];
+    let three_jobs = [
+        shaped(low(), 1071, (22, 27), (12, 15), Sparse),
+        shaped(
+            Workload { quirk: Some(restored), ..compressed(rechunk()) },
+            1770,
+            (12, 28),
+            (7, 10),
+            Rain,
+        ),
+        shaped(by_month(compressed(Workload::of(Some(Op::Median)))), 1165, (19, 25), (9, 11), Rain),
+    ];
+    let months = [shaped(by_month(reused(p90())), 1983, (16, 36), (8, 16), Noise)];
+    let scenarios = [
+        slow_cluster((8, 2 * MIB, 4 * MIB), (1, 40), &two_jobs, &[(930, 0), (100, 1)]),
+        slow_cluster((8, 0, 48 * MIB), (20, 1), &three_jobs, &[(438, 0), (20, 1), (86, 2)]),
+        slow_cluster((4, 64 * MIB, 4 * MIB), (5, 10), &months, &[(548, 0), (822, 0), (795, 0)]),
+    ];
+    let keeps_shards = |report: &Report| !report.log.contains("work is moved");
+    let runs: Vec<_> = scenarios.iter().flat_map(|it| checked_runs(it, keeps_shards)).collect();
+    assert!(runs.iter().any(|report| report.log.contains("late owners are still waited for")));
+}
+
+/// One of two nodes cannot be called, and the other fails once as leader too. The first used to
+/// lead every further attempt, until the job failed.
+#[test]
+fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
+    let walled = fault(Whom::Member, Harm::Wall, (Phase::Claiming, 0), 200);
+    let no_store = fault(Whom::Coordinator, Harm::DestGone, (Phase::Opening, 1), 40);
+    let both_failed = |report: &Report| {
+        let leaders = report.log.lines().filter_map(|it| it.split_once("a leader has failed"));
+        leaders.map(|(_, leader)| leader).collect::<BTreeSet<_>>().len() == 2
+    };
+    let two_nodes = Scenario { nodes: 2, ..scenario(p90(), &[walled, no_store]) };
+    check_when(&two_nodes, both_failed, commits_at_once);
+}
