@@ -44,3 +44,4 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [040](040-second-reads.md) Bytes served twice, and what a lost node costs
 - [043](043-what-passes-for-a-result.md) What passes for a result
 - [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes
+- [049](049-preemption.md) Long jobs yield

@@ -31,7 +31,9 @@ def progress_bar(wanted: bool | None) -> Iterator[Callable[[JobStatus], None]]:
 
 def _caption(status: JobStatus) -> str:
     if status.state == "queued":
-        return f"queued, in place {status.queue_place}" if status.queue_place else "queued"
+        place = f", in place {status.queue_place}" if status.queue_place else ""
+        cause = f", waiting for {status.waiting_for}" if status.waiting_for else ""
+        return f"queued{place}{cause}"
     parts = [f"{status.sub_shuffles_committed}/{status.sub_shuffles} committed"]
     if status.state != "running":
         ending = "done" if status.state == "committed" else status.state

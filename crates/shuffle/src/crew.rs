@@ -120,7 +120,7 @@ impl Crew {
             let leads = assignment.leader.id == self.site.me.id;
             post.term.take_if(|(term, _)| !leads || term.epoch() != assignment.epoch);
             match &post.term {
-                Some((term, _)) => term.set_gang(&assignment.gang),
+                Some((term, _)) => term.reassign(assignment),
                 None if leads => {
                     let (scope, guard) = post.scope.0.child();
                     let term =

@@ -8,9 +8,9 @@ use gridshift_store::{Destination, Source};
 use gridshift_timing::{Activity, Timer};
 
 use crate::{
-    Attempt, Scope, Sizing,
+    Attempt, Scope, Sizing, Wait,
     batches::Batches,
-    budget::{Allowance, Buffer, Rank, Room},
+    budget::{Allowance, Buffer, Rank, Room, Turn},
     outbox::Outbox,
     site::Site,
 };
@@ -49,14 +49,17 @@ impl Desk {
         attempt: Arc<Attempt>,
     ) -> gridshift_store::Result<Self> {
         let (task, sizing) = (&attempt.task, &attempt.sizing);
-        let reserving = site.budgets.memory.reserve(sizing.ration_bytes());
+        let reserving = site.budgets.memory_queue.reserve(sizing.ration_bytes(), &rank);
         let mut rations = timer.wait(Activity::Memory, reserving).await;
         let mut allowance = |bytes| Allowance::new(rations.split(bytes));
+        let short_job_bytes = site.budgets.capacity.short_job_bytes();
+        // A folded batch can give its memory back, so it need leave none free.
+        let reading_headroom_bytes = if sizing.fold { 0 } else { short_job_bytes };
         Ok(Self {
-            reading: allowance(sizing.reading_bytes),
+            reading: allowance(sizing.reading_bytes).leaving(reading_headroom_bytes),
             outbound: allowance(sizing.frame_room_bytes()),
             inbound: allowance(sizing.frame_room_bytes()),
-            finishing: allowance(sizing.finishing_bytes),
+            finishing: allowance(sizing.finishing_bytes).leaving(short_job_bytes),
             _ledger: site.budgets.recycler.buffer(rations, 0),
             batches: Batches::new(&attempt),
             kernel: task.kernel(sizing.is_on_one_machine),
@@ -80,6 +83,20 @@ impl Desk {
     ) -> T {
         let timer = self.timer.clone();
         self.scope.blocking(move || timer.run(activity, work)).await
+    }
+
+    /// Waits until no attempt ahead in line has batches left for this node.
+    pub async fn give_way(&self) {
+        self.queue(self.site.budgets.precedence.give_way(&self.rank)).await;
+    }
+
+    /// Waits for a turn at the cores.
+    pub async fn turn(&self) -> Turn {
+        self.queue(self.site.budgets.turns.take(&self.rank)).await
+    }
+
+    async fn queue<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.outbox.wait(Wait::OtherJobs, self.timer.wait(Activity::Queue, wait)).await
     }
 
     pub fn sub_shuffle(&self) -> &SubShuffle {

@@ -67,7 +67,7 @@ impl Member {
             number: scope.host().random(),
             leader: watch::Sender::new((assignment.leader.clone(), assignment.epoch)),
             reports: AtomicU64::new(1),
-            rank: Rank::default(),
+            rank: Rank::new(attempt.job, assignment.rank),
             outbox: Arc::default(),
             timer: site.recorder.timer(attempt.job, &attempt.task.sub_shuffle.label, None),
             roles: OnceLock::new(),
@@ -181,11 +181,11 @@ impl Member {
 
     /// Tells the node's other attempts what to give way to.
     fn expect(&self, outlook: Outlook) {
-        let (precedence, Attempt { id, job, .. }) = (&self.site.budgets.precedence, &*self.attempt);
+        let (precedence, id) = (&self.site.budgets.precedence, self.attempt.id);
         match outlook {
-            Outlook::Reads => precedence.reads(*id, *job, &self.rank),
-            Outlook::Finishing => precedence.finishes(*id),
-            Outlook::Nothing => precedence.waive(*id),
+            Outlook::Reads => precedence.reads(id, &self.rank),
+            Outlook::Finishing => precedence.finishes(id),
+            Outlook::Nothing => precedence.waive(id),
         }
     }
 
@@ -193,6 +193,8 @@ impl Member {
         let (budgets, owner) = (&self.site.budgets, self.owner());
         let held_elements = owner.map_or(0, |owner| owner.held_elements());
         let scratch_fault = budgets.scratch_fault();
+        let is_behind_another_job = budgets.precedence.is_behind_another_job(&self.rank)
+            || budgets.turns.is_held_ahead_of(&self.rank);
         let notes = self.outbox.notes();
         let scratch_bytes = if scratch_fault.is_some() { 0 } else { budgets.scratch.free() };
         Report {
@@ -205,7 +207,10 @@ impl Member {
             audit: conversation.unheard_audit.clone(),
             needs_audit: notes.needs_audit,
             receipts: notes.receipts[conversation.receipts_heard..].to_vec(),
-            space: owner.map(|_| Space::within(scratch_bytes, budgets.memory.free())),
+            space: owner.map(|_| {
+                let free = Space { scratch_bytes, memory_bytes: budgets.memory.free() };
+                self.attempt.sizing.space_in(free, budgets.capacity)
+            }),
             threads: budgets.capacity.threads,
             speed: self.site.repute.speed(),
             reading: notes.reading.clone(),
@@ -213,7 +218,7 @@ impl Member {
             cannot_reach: notes.cannot_reach.clone(),
             trouble: notes.trouble.clone(),
             scratch_fault,
-            waiting_for: notes.waiting_for(),
+            waiting_for: notes.waiting_for(is_behind_another_job),
             held_elements,
             held_up_by: self.site.drag.culprits(),
             costs: notes.costs,

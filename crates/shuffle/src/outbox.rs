@@ -73,9 +73,12 @@ impl Outbox {
 }
 
 impl Notes {
-    pub fn waiting_for(&self) -> Option<Wait> {
+    /// A wait for the cores is shown only if the member `is_behind_another_job`. Otherwise it waits
+    /// for its own job, which is at work.
+    pub fn waiting_for(&self, is_behind_another_job: bool) -> Option<Wait> {
         let long = self.waits.values().filter(|(_, since)| since.elapsed() > WORTH_SHOWING);
-        long.map(|&(wait, _)| wait).min()
+        let waits = long.map(|&(wait, _)| wait);
+        waits.filter(|&wait| wait != Wait::OtherJobs || is_behind_another_job).min()
     }
 }
 

@@ -88,6 +88,8 @@ pub enum Wait {
     Disk,
     /// A member waits for memory.
     Memory,
+    /// Jobs that are ahead in line have the cores.
+    OtherJobs,
     /// Frames wait for credit.
     Network,
     /// Inputs are being fetched, or results stored.
@@ -100,6 +102,7 @@ impl fmt::Display for Wait {
             Self::Scratch => "scratch space",
             Self::Disk => "a scratch disk",
             Self::Memory => "memory",
+            Self::OtherJobs => "jobs that go first",
             Self::Network => "the network",
             Self::Store => "the store",
         })

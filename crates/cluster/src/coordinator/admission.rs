@@ -17,6 +17,9 @@ const ENOUGH_SEATS: f64 = 0.749;
 pub(super) struct Booking {
     pub ration_bytes: u64,
     pub room_bytes: u64,
+    /// The most of that room that it takes in memory, if scratch is short. For the rest it reads
+    /// its inputs in several passes.
+    pub max_in_memory_bytes: u64,
     /// The share of the node's cores that it can keep busy.
     pub load: f64,
 }
@@ -25,9 +28,12 @@ impl Booking {
     pub fn of(sizing: &Sizing, width: usize, node: Capacity) -> Self {
         let turns = width.max(1) as f64 * f64::from(node.turns());
         let share_bytes = sizing.total_bytes.div_ceil(width.max(1) as u64);
+        let room_bytes = (share_bytes + sizing.shard_bytes).min(sizing.total_bytes);
+        let space = sizing.space_on(node);
         Self {
+            max_in_memory_bytes: space.map_or(room_bytes, |it| it.memory_bytes.min(room_bytes)),
             ration_bytes: sizing.ration_bytes(),
-            room_bytes: (share_bytes + sizing.shard_bytes).min(sizing.total_bytes),
+            room_bytes,
             load: (f64::from(sizing.batches) / turns).min(1.0),
         }
     }
@@ -37,6 +43,7 @@ impl std::ops::AddAssign for Booking {
     fn add_assign(&mut self, other: Self) {
         self.ration_bytes += other.ration_bytes;
         self.room_bytes += other.room_bytes;
+        self.max_in_memory_bytes += other.max_in_memory_bytes;
         self.load += other.load;
     }
 }
@@ -71,7 +78,7 @@ impl Offer {
         let (memory_bytes, scratch_bytes) =
             (self.capacity.usable_bytes(), self.capacity.scratch_bytes);
         let in_memory_bytes =
-            if all.room_bytes <= part(scratch_bytes) { 0 } else { all.room_bytes };
+            if all.room_bytes <= part(scratch_bytes) { 0 } else { all.max_in_memory_bytes };
         self.booked.ration_bytes == 0 || all.ration_bytes + in_memory_bytes <= part(memory_bytes)
     }
 }

@@ -29,6 +29,8 @@ const MAX_UNFIT_SILENCES: u32 = 10;
 const HELD_JOBS_PASSED: usize = 8;
 
 const COPIES_PER_NODE: usize = 4;
+/// Beyond those, for jobs that would otherwise wait for the copies of a job behind them.
+const EXTRA_COPIES_PER_NODE: usize = 4;
 
 /// Only a job with no more than this many left, and none running, may take the last of the room.
 const SHORT_SUB_SHUFFLES: u64 = 4;
@@ -38,14 +40,14 @@ struct Round {
     now: Instant,
     /// How many more jobs may fail to find a gang.
     tries: usize,
+    /// How many copies are running.
     copies: usize,
 }
 
 impl Scheduler {
     /// Admits what fits, and ranks all that runs.
     pub(super) fn dispatch(&mut self, now: Instant) {
-        let copying = self.census.running.values().filter(|running| running.is_copy()).count();
-        let copies = (COPIES_PER_NODE * self.census.nodes.len()).saturating_sub(copying);
+        let copies = self.census.running.values().filter(|running| running.is_copy()).count();
         let mut round = Round { now, tries: HELD_JOBS_PASSED, copies };
         self.census.running.values_mut().for_each(|running| running.place = usize::MAX);
 
@@ -143,7 +145,17 @@ impl Scheduler {
         reuse: Reuse,
         place: usize,
     ) -> Result<(), Held> {
-        round.copies = round.copies.checked_sub(1).ok_or(Held::Turn)?;
+        let is_below = |per_node: usize| round.copies < per_node * self.census.nodes.len();
+        let overtakes = || {
+            self.census.of_job(id).next().is_none()
+                && self.census.running.values().any(|it| it.is_copy() && it.place > place)
+        };
+        let may_start = is_below(COPIES_PER_NODE)
+            || is_below(COPIES_PER_NODE + EXTRA_COPIES_PER_NODE) && overtakes();
+        if !may_start {
+            return Err(Held::Turn);
+        }
+        round.copies += 1;
         let node = self.census.copyist().ok_or(Held::Turn)?;
         let attempt = self.attempt(id, self.jobs[&id].task(index), Sizing::default(), reuse);
         self.census.start(attempt, &[node], 1, place, self.me);

@@ -30,6 +30,10 @@ use crate::{
 /// How often the state machine is told the time, if this process keeps up.
 pub(super) const TICKS_A_SILENCE: u32 = 32;
 
+/// The share of a sub-shuffle's work that counts as done once it is read. Finishing its tiles is
+/// the rest, so a long job does not go before short ones while it does that.
+const READING_SHARE: f64 = 0.75;
+
 /// What the scheduler wants done.
 #[derive(Debug, PartialEq)]
 pub(super) enum Action {
@@ -303,7 +307,8 @@ impl Scheduler {
         let claimants = open.map(|(&id, job)| {
             let under_way: f64 = self.census.of_job(id).map(|running| running.progress.done).sum();
             let sub_shuffle_bytes = job.sub_shuffle_work_bytes();
-            let remaining_bytes = (job.uncommitted() as f64 - under_way) * sub_shuffle_bytes;
+            let remaining_bytes =
+                (job.uncommitted() as f64 - READING_SHARE * under_way) * sub_shuffle_bytes;
             Claimant { id, user: &job.record.user, remaining_bytes, sub_shuffle_bytes }
         });
         self.order = self.shares.order(claimants.collect(), self.queueing);

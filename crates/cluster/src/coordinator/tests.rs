@@ -199,6 +199,26 @@ async fn long_jobs_leave_room_for_a_short_one_to_begin_at_once() {
 }
 
 #[tokio::test]
+async fn a_long_job_that_finishes_its_tiles_stays_behind_a_tiny_one() {
+    let mut cluster = Cluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "2019..2019").await;
+    cluster.scheduler.census.running.values_mut().for_each(|it| it.progress.done = 1.0);
+    cluster.scheduler.on_jobs(Instant::now(), [job_on("4x4", 2, "bo", 2, "2019..2019").await]);
+    assert_eq!(cluster.first().unwrap().job(), JobId(2));
+}
+
+#[tokio::test]
+async fn a_short_repeat_does_not_wait_for_the_copies_of_a_long_one() {
+    let mut cluster = Cluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "1980..2024").await;
+    cluster.drain();
+    cluster.submit(2, "ada", 1, "1980..2024").await;
+    assert_eq!(cluster.scheduler.jobs[&JobId(2)].held, Some(Held::Turn));
+    cluster.submit(3, "bo", 1, "2024..2024").await;
+    assert_eq!(cluster.first().unwrap().job(), JobId(3));
+}
+
+#[tokio::test]
 async fn a_follower_lends_its_place_to_the_year_that_it_waits_for() {
     let mut cluster = Cluster::new(Queueing::Fair);
     cluster.submit(1, "ada", 1, "1980..2024").await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use super::{Budgets, Capacity, MIB, Room};
+use super::{Budgets, Capacity, MIB, Rank, Room};
 
 /// What a child is given at first: enough to plan from the hours of 45 years.
 pub(crate) const CHILD_BYTES: u64 = 16 * MIB;
@@ -30,7 +30,9 @@ pub(crate) struct Lodging<'a> {
 impl Budgets {
     /// Sets `bytes` aside, unless those beyond [`CHILD_BYTES`] cannot be had with this `patience`.
     pub async fn lodge(&self, bytes: u64, patience: Duration) -> Option<Lodging<'_>> {
-        let extra = timeout(patience, self.memory.reserve(bytes - CHILD_BYTES)).await.ok()?;
+        let first = Rank::default();
+        let extra = self.memory_queue.reserve(bytes - CHILD_BYTES, &first);
+        let extra = timeout(patience, extra).await.ok()?;
         let pooled = async {
             if let Some(room) = self.spare_room(CHILD_BYTES) {
                 return room;

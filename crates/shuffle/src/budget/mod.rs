@@ -15,6 +15,7 @@
 
 mod buffer;
 mod lodging;
+mod memory_queue;
 mod pool;
 mod precedence;
 mod turns;
@@ -28,12 +29,15 @@ use tokio::{sync::Semaphore, time::Instant};
 pub(crate) use self::{
     buffer::{Buffer, Recycler, footprint},
     lodging::CHILD_BYTES,
+    memory_queue::MemoryQueue,
     pool::{Allowance, Pool, Room},
     precedence::Precedence,
-    turns::{Rank, Turns},
+    turns::{Rank, Turn, Turns},
 };
 
 const MIB: u64 = 1 << 20;
+
+const MAX_SHORT_JOB_BYTES: u64 = 128 * MIB;
 
 /// How long a scratch disk that failed is left alone.
 const SCRATCH_QUARANTINE: Duration = Duration::from_mins(1);
@@ -60,6 +64,12 @@ impl Capacity {
         (24 * MIB + self.memory_bytes / 10).min(self.memory_bytes / 2).clamp(12 * MIB, 512 * MIB)
     }
 
+    /// The memory that long-lived reservations leave free if they can, so that a small job can
+    /// start beside them: shards that are held in memory, batches, and tiles being finished.
+    pub(crate) fn short_job_bytes(&self) -> u64 {
+        (self.usable_bytes() / 16).min(MAX_SHORT_JOB_BYTES)
+    }
+
     /// How many batches or shards are worked on at once: a spare one hides the wait for the store.
     pub fn turns(&self) -> u32 {
         self.threads + self.threads.div_ceil(8)
@@ -84,18 +94,12 @@ pub struct Space {
     pub memory_bytes: u64,
 }
 
-impl Space {
-    /// The room for shards in so many free bytes.
-    pub(crate) fn within(scratch_bytes: u64, memory_bytes: u64) -> Self {
-        // A buffer's footprint is up to an eighth more than its length.
-        Self { scratch_bytes, memory_bytes: memory_bytes / 9 * 8 }
-    }
-}
-
 /// One node's budgets.
 pub(crate) struct Budgets {
     pub capacity: Capacity,
     pub memory: Pool,
+    /// For reservations from `memory` that a job cannot start without.
+    pub memory_queue: MemoryQueue,
     pub scratch: Pool,
     pub recycler: Arc<Recycler>,
     pub turns: Turns,
@@ -121,9 +125,11 @@ struct Others {
 
 impl Budgets {
     pub fn new(capacity: Capacity) -> Self {
+        let memory = Pool::new(capacity.usable_bytes());
         Self {
             capacity,
-            memory: Pool::new(capacity.usable_bytes()),
+            memory_queue: MemoryQueue::new(memory.clone()),
+            memory,
             scratch: Pool::new(capacity.scratch_bytes),
             recycler: Arc::new(Recycler::new(capacity.usable_bytes())),
             turns: Turns::new(capacity.turns()),

@@ -144,11 +144,28 @@ impl Drop for Room {
 pub(crate) struct Allowance {
     ration: Pool,
     shared: Pool,
+    /// What borrowing leaves free.
+    headroom_bytes: u64,
 }
 
 impl Allowance {
     pub fn new(ration: Room) -> Self {
-        Self { shared: ration.pool.clone(), ration: ration.into_pool() }
+        Self { shared: ration.pool.clone(), ration: ration.into_pool(), headroom_bytes: 0 }
+    }
+
+    /// The same, but it borrows only what leaves `headroom_bytes` free.
+    pub fn leaving(self, headroom_bytes: u64) -> Self {
+        Self { headroom_bytes, ..self }
+    }
+
+    /// Whether `room`, which was taken from here, lies outside the ration.
+    pub fn is_borrowed(&self, room: &Room) -> bool {
+        Arc::ptr_eq(&room.pool.0, &self.shared.0)
+    }
+
+    /// Takes `bytes` if they are free now.
+    pub fn try_take(&self, bytes: u64) -> Option<Room> {
+        self.ration.take(bytes, 0).or_else(|| self.shared.borrow(bytes, self.headroom_bytes))
     }
 
     /// Waits for `bytes`, which the ration must be able to hold.
@@ -159,7 +176,7 @@ impl Allowance {
 
     /// Waits for `bytes`, but settles for the size of the ration.
     pub async fn take_up_to(&self, bytes: u64) -> Room {
-        let take = |bytes| self.ration.take(bytes, 0).or_else(|| self.shared.borrow(bytes, 0));
+        let take = |bytes| self.try_take(bytes);
         self.shared
             .wait_for(|| take(bytes).or_else(|| take(bytes.min(self.ration.capacity()))))
             .await

@@ -30,7 +30,6 @@ const FINISH_ONE_IN: u32 = 3;
 pub(crate) struct Precedence(watch::Sender<BTreeMap<AttemptId, Right>>);
 
 struct Right {
-    job: u64,
     rank: Rank,
     stage: Stage,
 }
@@ -43,12 +42,12 @@ enum Stage {
 
 impl Precedence {
     /// The leader of `attempt` has more batches for this node.
-    pub fn reads(&self, attempt: AttemptId, job: u64, rank: &Rank) {
+    pub fn reads(&self, attempt: AttemptId, rank: &Rank) {
         self.0.send_if_modified(|rights| {
             let is_new = !rights.get(&attempt).is_some_and(Right::is_reading);
             if is_new {
                 let stage = Stage::Reading { since: Instant::now() };
-                rights.insert(attempt, Right { job, rank: rank.clone(), stage });
+                rights.insert(attempt, Right { rank: rank.clone(), stage });
             }
             is_new
         });
@@ -74,11 +73,16 @@ impl Precedence {
         self.0.send_modify(|_| {});
     }
 
-    /// Waits until an attempt of this `job` and `rank` may read.
-    pub async fn give_way(&self, job: u64, rank: &Rank) {
+    /// Whether an attempt of this `rank` must give way to another job's.
+    pub fn is_behind_another_job(&self, rank: &Rank) -> bool {
+        self.0.borrow().values().any(|it| it.rank.preempts(rank) && it.before(rank).is_some())
+    }
+
+    /// Waits until an attempt of this `rank` may read.
+    pub async fn give_way(&self, rank: &Rank) {
         let mut rights = self.0.subscribe();
         loop {
-            let awaited = rights.borrow_and_update().values().find_map(|it| it.before(job, rank));
+            let awaited = rights.borrow_and_update().values().find_map(|it| it.before(rank));
             match awaited {
                 Some(Stage::Reading { .. }) => drop(rights.changed().await),
                 Some(Stage::Finishing { until }) => drop(timeout_at(until, rights.changed()).await),
@@ -93,11 +97,11 @@ impl Right {
         matches!(self.stage, Stage::Reading { .. })
     }
 
-    /// Its stage, if an attempt of this `job` and `rank` must wait for that.
-    fn before(&self, job: u64, rank: &Rank) -> Option<Stage> {
+    /// Its stage, if an attempt of this `rank` must wait for that.
+    fn before(&self, rank: &Rank) -> Option<Stage> {
         let holds = match self.stage {
             Stage::Reading { .. } => true,
-            Stage::Finishing { until } => self.job != job && Instant::now() < until,
+            Stage::Finishing { until } => !self.rank.is_same_job(rank) && Instant::now() < until,
         };
         (holds && self.rank.get() < rank.get()).then_some(self.stage)
     }
@@ -115,14 +119,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_another_job_waits_for_a_finish_and_not_for_long() {
         let (first, its_job, other_job) = (AttemptId(7), 1, 2);
-        let (reading, rank) = (Duration::from_secs(9), Rank::default());
-        rank.set(1);
+        let reading = Duration::from_secs(9);
         for (job, is_sealed, waited_s) in
             [(its_job, false, 0), (other_job, false, 3), (other_job, true, 0)]
         {
             let precedence = Precedence::default();
-            precedence.reads(first, its_job, &Rank::default());
-            let mut later = pin!(precedence.give_way(job, &rank));
+            precedence.reads(first, &Rank::new(its_job, 0));
+            let rank = Rank::new(job, 1);
+            let mut later = pin!(precedence.give_way(&rank));
             sleep(reading).await;
             assert!(poll!(&mut later).is_pending());
 

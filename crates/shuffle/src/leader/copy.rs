@@ -5,7 +5,7 @@ use gridshift_grid::fields;
 use gridshift_store::{CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version};
 
 use super::Outcome;
-use crate::{Attempt, Scope, site::Site, slot::Writes};
+use crate::{Attempt, Scope, budget::Rank, site::Site, slot::Writes};
 
 /// Each of them also waits for its memory.
 const FILES_IN_FLIGHT: usize = 128;
@@ -19,6 +19,7 @@ pub(super) struct Copyist<'a> {
     pub attempt: &'a Attempt,
     pub dest: &'a Destination,
     pub claim: Claim,
+    pub rank: &'a Rank,
 }
 
 impl Copyist<'_> {
@@ -44,9 +45,10 @@ impl Copyist<'_> {
         let writes = &Writes::begin(self.scope, self.dest, claim, index);
         let copy = |number: usize| async move {
             let (len, checksum) = entry.files[number];
+            let room = self.site.budgets.memory_queue.reserve(len, self.rank).await;
             // The store allocates the bytes. An empty buffer holds their room, so that the buffer
             // pool counts it and lets go of as much idle memory.
-            let room = self.site.budgets.recycler.buffer(memory.reserve(len).await, 0);
+            let room = self.site.budgets.recycler.buffer(room, 0);
             let bytes = cache.file(entry, number).await.ok_or(Outcome::Missed)?;
             let shard = task.sub_shuffle.shard((number / fields) as u32);
             let key = task.encoder.key(number % fields, &shard);

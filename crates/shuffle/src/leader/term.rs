@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Assignment, Attempt, Bells, NodeId, Peer, Reuse, Scope, Sizing, Wait,
     batches::Batches,
+    budget::Rank,
     protocol::{Orders, Report},
     receipts::{Receipt, seal},
     site::Site,
@@ -30,6 +31,8 @@ pub(crate) struct Term {
     epoch: u32,
     /// How much of its retry budget the sub-shuffle had spent when this term began.
     retries_spent: u32,
+    /// A copy from the cache waits for its memory with this.
+    rank: Rank,
     gang: watch::Sender<Vec<Peer>>,
     /// Set once the slot is known to be open. Until then, reports wait.
     leader: watch::Sender<Option<Arc<Mutex<Leader>>>>,
@@ -50,6 +53,7 @@ impl Term {
         let term = Arc::new(Self {
             epoch: assignment.epoch,
             retries_spent: assignment.retries_spent,
+            rank: Rank::new(attempt.job, assignment.rank),
             gang: watch::Sender::new(assignment.gang.clone()),
             leader: watch::Sender::default(),
             bells: Bells::default(),
@@ -76,9 +80,10 @@ impl Term {
         self.gang.borrow().clone()
     }
 
-    pub fn set_gang(&self, gang: &[Peer]) {
-        if *self.gang.borrow() != gang {
-            self.gang.send_replace(gang.to_vec());
+    pub fn reassign(&self, Assignment { gang, rank, .. }: &Assignment) {
+        self.rank.set(*rank);
+        if *self.gang.borrow() != *gang {
+            self.gang.send_replace(gang.clone());
             self.decide(|leader, now| leader.on_gang(now, gang));
         }
     }
@@ -89,7 +94,9 @@ impl Term {
     }
 
     fn progress(&self) -> Progress {
-        let opening = Progress { waiting_for: Some(Wait::Store), ..Progress::default() };
+        let lacks_memory = self.site.budgets.memory_queue.has_request_of(&self.rank);
+        let wait = if lacks_memory { Wait::Memory } else { Wait::Store };
+        let opening = Progress { waiting_for: Some(wait), ..Progress::default() };
         self.decide(|leader, _| leader.progress()).unwrap_or(opening)
     }
 
@@ -153,8 +160,8 @@ impl Term {
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::Missed),
             (Slot::Open, Reuse::Copy(key)) => {
-                let copyist =
-                    Copyist { site: &self.site, scope: &self.scope, attempt, dest: &dest, claim };
+                let Self { site, scope, rank, .. } = &**self;
+                let copyist = Copyist { site, scope, attempt, dest: &dest, claim, rank };
                 let manifest = copyist.stage(key, inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_premises(&inputs).await?;

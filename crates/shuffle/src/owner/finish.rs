@@ -110,7 +110,7 @@ impl FileBuffer {
 
 /// Finishes every tile of a complete shard, and stages its files.
 pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<HeldShard>) -> Result<Receipt, Loss> {
-    let turn = desk.timer.wait(Activity::Queue, desk.site.budgets.turns.take(&desk.rank)).await;
+    let turn = desk.turn().await;
     let (at, held) = (desk.clone(), shard.clone());
     let wanted_bytes = desk.scope.blocking(move || wanted_bytes(&at, &held)).await;
     let room = desk.timer.wait(Activity::Memory, desk.finishing.take_up_to(wanted_bytes)).await;

@@ -30,6 +30,11 @@ pub(super) struct Batch {
     parcel: Buffer,
     /// Where the cut-offs of each parcel's tile are restored.
     cutoffs: Buffer,
+    /// The inputs to read, and how many of them have been.
+    inputs: Vec<u32>,
+    inputs_read: usize,
+    /// In a repair, the part of them that is needed.
+    wanted: Option<Region>,
     /// In the order of sending, which keeps each owner's parcels together.
     debts: Vec<Debt>,
     paid: usize,
@@ -55,36 +60,46 @@ struct Debt {
 }
 
 impl Batch {
-    /// Reads the inputs of a batch, and folds them if the attempt does.
-    pub fn read(
-        desk: &Desk,
-        read: &Read,
-        routes: &Routes,
-        mut room: Room,
-    ) -> gridshift_store::Result<Self> {
+    /// A batch of which nothing is read yet.
+    pub fn new(desk: &Desk, read: &Read, routes: &Routes, mut room: Room) -> Self {
         let (sizing, recycler) = (desk.sizing(), &desk.site.budgets.recycler);
-        let (numbers, debts) = debts(desk, read, routes);
+        let (inputs, debts) = debts(desk, read, routes);
+        let inputs = if debts.is_empty() { Vec::new() } else { inputs };
         let wanted = read.repair.then(|| hull(desk, &debts)).flatten();
         let parcel = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
         let cutoffs = recycler.carve(&mut room, sizing.cutoff_bytes);
         let step = sizing.read_inputs as usize;
         let buffer = recycler.buffer(room, step * sizing.stride_bytes as usize);
         let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer };
-        let mut batch = Self { contents, parcel, cutoffs, debts, paid: 0 };
-        if batch.debts.is_empty() {
-            return Ok(batch);
-        }
-        for (round, numbers) in numbers.chunks(step).enumerate() {
-            batch.contents.read(desk, numbers, wanted.as_ref())?;
-            if sizing.fold {
-                for debt in &mut batch.debts {
-                    let chunks = batch.contents.chunks(desk, debt, round * step);
-                    let tile = || desk.kernel.fold(&desk.sub_shuffle().tile(debt.tile));
-                    debt.fold.get_or_insert_with(tile).add(&chunks);
-                }
+        Self { contents, parcel, cutoffs, inputs, inputs_read: 0, wanted, debts, paid: 0 }
+    }
+
+    /// Reads as many inputs as fit in memory, and folds them if the attempt does. Unless it does,
+    /// one round reads them all.
+    pub fn read_round(&mut self, desk: &Desk) -> gridshift_store::Result<()> {
+        let (sizing, first) = (desk.sizing(), self.inputs_read);
+        let Some(numbers) = self.inputs[first..].chunks(sizing.read_inputs as usize).next() else {
+            return Ok(());
+        };
+        self.contents.read(desk, numbers, self.wanted.as_ref())?;
+        self.inputs_read += numbers.len();
+        if sizing.fold {
+            for debt in &mut self.debts {
+                let chunks = self.contents.chunks(desk, debt, first);
+                let tile = || desk.kernel.fold(&desk.sub_shuffle().tile(debt.tile));
+                debt.fold.get_or_insert_with(tile).add(&chunks);
             }
         }
-        Ok(batch)
+        Ok(())
+    }
+
+    /// From 0 to 1, which means that no round is left.
+    pub fn share_read(&self) -> f64 {
+        if self.inputs.is_empty() {
+            1.0
+        } else {
+            self.inputs_read as f64 / self.inputs.len() as f64
+        }
     }
 
     /// Works out its debts anew, if all its inputs are in memory and whole. Says whether it has.
@@ -109,7 +124,7 @@ impl Batch {
         routes: &Routes,
         frame: &mut Frame,
     ) {
-        let Self { contents, parcel, cutoffs, debts, paid } = self;
+        let Self { contents, parcel, cutoffs, debts, paid, .. } = self;
         let (batch, owed_to) = (contents.batch, debts[*paid].tenure);
         let tenure = &routes.tenures[owed_to];
         // On one machine a reduction gains no time by it, and expands whole tiles into more memory.

@@ -11,21 +11,20 @@
 mod batch;
 mod crash_marker;
 mod dock;
+mod preemption;
 mod sieves;
 
 use std::sync::Arc;
 
 use gridshift_timing::Activity;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::{
-    batch::Batch,
     dock::{Dock, Shipment, Ticket},
     sieves::Sieves,
 };
 use crate::{
     Peer, Wait,
-    budget::Room,
     desk::Desk,
     frame::{Frame, Header},
     owner::Owner,
@@ -40,6 +39,8 @@ pub(crate) struct Reader {
     /// `None` if there was no room to keep cut-offs.
     sieves: Option<Sieves>,
     dock: Dock,
+    /// One permit for each batch in memory. Paused batches hold no turn, so turns do not limit them.
+    in_memory: Semaphore,
 }
 
 impl Reader {
@@ -53,7 +54,9 @@ impl Reader {
         };
         let room = budgets.memory.take(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
         let sieves = room.map(|room| Sieves::new(budgets.recycler.buffer(room, 0)));
-        Self { desk, owner, routes: watch::Sender::default(), sieves, dock: Dock::default() }
+        let in_memory = Semaphore::new(budgets.capacity.turns() as usize);
+        let (routes, dock) = Default::default();
+        Self { desk, owner, routes, sieves, dock, in_memory }
     }
 
     pub fn follow(&self, routes: Arc<Routes>) {
@@ -76,8 +79,7 @@ impl Reader {
 
     async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
-        let giving_way = budgets.precedence.give_way(desk.attempt.job, &desk.rank);
-        desk.timer.wait(Activity::Queue, giving_way).await;
+        desk.give_way().await;
         self.dock.expect(ticket.batch);
         if let Err(error) = self.read_and_pack(read, &ticket).await {
             desk.outbox.give_up(error);
@@ -104,14 +106,8 @@ impl Reader {
         ticket: &Arc<Ticket>,
     ) -> gridshift_store::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
-        let _turn =
-            desk.timer.wait(Activity::Queue, desk.site.budgets.turns.take(&desk.rank)).await;
-        // Not shown as a wait: an earlier batch has the room, and shows what it is held up by.
-        let room = desk.timer.wait(Activity::Memory, desk.reading.take(sizing.reading_bytes)).await;
-
-        let mut routes = self.routes.borrow().clone();
-        let reading = self.read_batch(read.clone(), routes.clone(), room);
-        let mut batch = desk.outbox.wait(Wait::Store, desk.site.drag.during(reading)).await?;
+        let _in_memory = desk.timer.wait(Activity::Queue, self.in_memory.acquire()).await;
+        let (mut batch, mut routes, _turn) = self.read_batch(&read).await?;
         // If an owner was lost meanwhile, this spares its heirs a second read.
         let newest = self.routes.borrow().clone();
         if newest.tenures != routes.tenures && batch.reroute(desk, &read, &newest) {
@@ -136,24 +132,6 @@ impl Reader {
             }
         }
         Ok(())
-    }
-
-    /// Reads a batch, with a crash marker meanwhile if the leader wants one.
-    async fn read_batch(
-        self: &Arc<Self>,
-        read: Read,
-        routes: Arc<Routes>,
-        room: Room,
-    ) -> gridshift_store::Result<Batch> {
-        let (desk, reader) = (&self.desk, self.clone());
-        let Read { batch, needs_crash_marker, .. } = read;
-        let reading = desk
-            .compute(Activity::Filtering, move || Batch::read(&reader.desk, &read, &routes, room));
-        if needs_crash_marker {
-            crash_marker::during(desk, batch, reading).await
-        } else {
-            reading.await
-        }
     }
 
     /// A frame that is waiting for `tenure`, or a new one once there is room.

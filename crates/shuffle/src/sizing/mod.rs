@@ -143,9 +143,23 @@ impl Sizing {
 
     /// What an otherwise idle `node` has left for shards, if that is enough for any one of them.
     pub fn space_on(&self, node: Capacity) -> Option<Space> {
-        let free_bytes = node.usable_bytes().checked_sub(self.ration_bytes())?;
-        let space = Space::within(node.scratch_bytes, free_bytes);
-        (space.scratch_bytes.max(space.memory_bytes) >= self.shard_bytes).then_some(space)
+        let memory_bytes = node.usable_bytes().checked_sub(self.ration_bytes())?;
+        let space = self.space_in(Space { scratch_bytes: node.scratch_bytes, memory_bytes }, node);
+        Some(space).filter(|&space| self.has_shard_room(space))
+    }
+
+    /// What shards may take of the `free` bytes of a `node`. They leave some memory for a small
+    /// job, unless none of them would then fit.
+    pub(crate) fn space_in(&self, free: Space, node: Capacity) -> Space {
+        // A buffer's footprint is up to an eighth more than its length.
+        let leaving =
+            |bytes| Space { memory_bytes: free.memory_bytes.saturating_sub(bytes) / 9 * 8, ..free };
+        let space = leaving(node.short_job_bytes());
+        if self.has_shard_room(space) { space } else { leaving(0) }
+    }
+
+    fn has_shard_room(&self, space: Space) -> bool {
+        space.scratch_bytes.max(space.memory_bytes) >= self.shard_bytes
     }
 
     /// How often the inputs must be read for every shard to have had room. `None` if none has.
