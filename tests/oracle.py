@@ -24,7 +24,7 @@ def open_zarr(path, **options) -> xr.Dataset:
 
 
 def exact_variance(values) -> Fraction:
-    exact = [Fraction(value) for value in values]
+    exact = [Fraction(value) for value in values.tolist()]
     mean = sum(exact) / len(exact)
     return sum((value - mean) ** 2 for value in exact) / len(exact)
 
@@ -37,11 +37,13 @@ def reduce_cell(values: np.ndarray, op: str, q: float | None, method: str) -> fl
         return 0.0 if op == "sum" and not is_empty_period else math.nan  # As `resample`.
     match op:
         case "quantile":
-            return np.quantile(values, q, method=method)
+            return np.quantile(values.astype("f8"), q, method=method)
+        case "median":
+            return np.median(values.astype("f8"))
         case "sum":
-            return math.fsum(values)
+            return math.fsum(values) if values.dtype.kind == "f" else float(sum(values.tolist()))
         case "mean":
-            return float(sum(map(Fraction, values)) / len(values))
+            return float(sum(map(Fraction, values.tolist())) / len(values))
         case "var":
             return float(exact_variance(values))
         case "std":
@@ -100,19 +102,24 @@ class Request:
         assert written.astype(native).tobytes() == stored.astype(native).tobytes()
 
     def _check_reduction(self, selected: xr.DataArray, result: xr.Dataset):
+        is_wide_integer = selected.dtype.kind in "iu" and selected.dtype.itemsize == 8
+        exact = selected.astype(selected.dtype if is_wide_integer else "f8").load()
         selected = selected.astype("f8").load()
         ops = [op for op in self.reduce if op != "count"]
         for text in (*ops, "count"):
             op, _, qs = text.partition(":")
             keeps_name = self.reduce == (text,)
             found = result[selected.name if keeps_name else f"{selected.name}_{op}"]
-            assert found.dtype == ("i8" if op == "count" else "f8")
+            expected_type = "i8" if op == "count" else "f8"
+            if op in ("min", "max") and self._expect(selected, "count", None).all():
+                expected_type = exact.dtype.newbyteorder("=")
+            assert found.dtype == expected_type
             quantiles = [float(q) for q in qs.split(",")] if qs else [None]
             if len(quantiles) > 1:
                 assert list(found["quantile"].values) == quantiles
             for place, q in enumerate(quantiles):
                 layer = found.isel(quantile=place) if len(quantiles) > 1 else found
-                assert_same(layer, self._expect(selected, op, q), TOLERANCES.get(op, 0))
+                assert_same(layer, self._expect(exact, op, q), TOLERANCES.get(op, 0))
 
     def _expect(self, selected: xr.DataArray, op: str, q: float | None) -> xr.DataArray:
         over = list(dict.fromkeys((*(self.over or ["time"]), *["time"] * bool(self.by))))
@@ -120,7 +127,8 @@ class Request:
         def reduce(part: xr.DataArray) -> xr.DataArray:
             kept = [dim for dim in part.dims if dim not in over]
             values = part.transpose(*kept, *over).values
-            cells = np.empty(values.shape[: len(kept)])
+            is_exact = op in ("min", "max") and values.size
+            cells = np.empty(values.shape[: len(kept)], values.dtype if is_exact else "f8")
             for cell in np.ndindex(cells.shape):
                 cells[cell] = reduce_cell(np.ravel(values[cell]), op, q, self.method)
             labels = {dim: part[dim].values for dim in kept if dim in part.coords}
@@ -141,7 +149,10 @@ def assert_same(found: xr.DataArray, expected: xr.DataArray, tolerance: float):
     for dim in expected.coords:
         np.testing.assert_array_equal(found[dim].values, expected[dim].values, err_msg=dim)
     values = found.transpose(*expected.dims).values
-    np.testing.assert_allclose(values, expected.values, rtol=tolerance, err_msg=str(found.name))
+    if tolerance:
+        np.testing.assert_allclose(values, expected.values, rtol=tolerance, err_msg=str(found.name))
+    else:
+        np.testing.assert_array_equal(values, expected.values, err_msg=str(found.name))
 
 
 def open_joined(dest, **options) -> xr.Dataset:

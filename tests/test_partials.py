@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 import pytest
+import zarr
 
 from archives import chunk_path, synthetic, weather, write
 from oracle import Request, open_zarr
@@ -59,20 +60,37 @@ def test_tails_with_ceilings_under_the_least_memory_and_a_lost_node(tmp_path, ne
     request.check(source, tmp_path / "out")
 
 
-def test_sums_that_cancel_are_exact_however_they_are_grouped(tmp_path):
-    days = weather(steps=365, grid=(4, 6)).astype("f8")
+def test_partial_sums_that_cancel_are_exact_however_they_are_merged(tmp_path):
+    days = weather(steps=3650, grid=(4, 6)).astype("f8")
     random = np.random.default_rng(1)
-    huge = random.normal(size=(150, 4, 6)) * 10.0 ** random.integers(0, 140, (150, 4, 6))
-    tiny = random.choice([5e-324, -0.0, 0.0, 1e-300, 0.1, np.nan], (65, 4, 6))
+    huge = random.normal(size=(1500, 4, 6)) * 10.0 ** random.integers(0, 140, (1500, 4, 6))
+    tiny = random.choice([5e-324, -0.0, 0.0, 1e-300, 0.1, np.nan], (650, 4, 6))
     days["t2m"].values = random.permuted(np.concatenate([huge, -huge, tiny]), axis=0)
-    request = Request(reduce=("sum", "mean", "var", "min", "median"), by="year")
+    # No quantile is asked for, since then readers would send values, and no partial sums.
+    request = Request(reduce=("sum", "mean", "var", "min"), over=("time", "lat", "lon"))
     hashes = []
-    for nodes, steps in [(1, 365), (3, 7), (8, 1)]:
+    for nodes, steps in [(1, 3650), (3, 70), (8, 10)]:
         source, dest = write(days, tmp_path / f"in{nodes}", {"time": steps}), tmp_path / f"{nodes}"
-        gridshift("run", source, dest, *request, f"--nodes={nodes}", "--threads=2")
-        request.check(source, dest)
+        outcome = gridshift("run", source, dest, *request, f"--nodes={nodes}", "--threads=2")
         hashes.append(chunk_hashes(dest))
+        if nodes > 1:  # Random values do not compress to a tenth, so partial sums were sent.
+            assert 0 < outcome["bytes_sent"] < 0.1 * outcome["bytes_read"]
     assert hashes[0] == hashes[1] == hashes[2]
+    request.check(source, dest)
+
+
+@pytest.mark.parametrize(("side", "share"), [(20, 0.3), (600, 1.0)])
+def test_a_plan_counts_on_cutoffs_only_if_they_fit_a_frame(tmp_path, side, share):
+    zarr.open_group(tmp_path / "in", mode="w").create_array(
+        "t2m",
+        shape=(8760, 600, 600),
+        chunks=(1, 20, 20),
+        dtype="f4",
+        dimension_names=["time", "lat", "lon"],
+    )
+    request = Request(reduce=("quantile:0.9",), chunks={"lat": side, "lon": side})
+    plan = gridshift("plan", tmp_path / "in", *request, "--nodes=4", "--memory=8GiB", "--threads=2")
+    assert plan["bytes_sent"] / plan["bytes_read"] == pytest.approx(share)
 
 
 def find_counts(document):

@@ -37,6 +37,11 @@ impl Dtype {
         matches!(self, Self::F16 | Self::F32 | Self::F64)
     }
 
+    /// Whether it has values that `float64` would round.
+    pub fn is_wide_integer(self) -> bool {
+        matches!(self, Self::I64 | Self::U64)
+    }
+
     /// The type that its bits are read as, under CF's attribute `_Unsigned`.
     #[must_use]
     pub fn with_unsigned(self, unsigned: Option<bool>) -> Self {
@@ -66,6 +71,9 @@ pub struct Encoding {
     pub decoded: Dtype,
     /// CF `_Unsigned`.
     pub unsigned: Option<bool>,
+    /// The type in which `min` and `max` are written: `float64`, or for values that it cannot
+    /// hold, a 64-bit integer type (journal 042).
+    pub extreme_type: Dtype,
 }
 
 impl Encoding {
@@ -77,7 +85,9 @@ impl Encoding {
             Dtype::F64 => f64::NAN.to_bits(),
             _ => 0,
         };
-        let missing = Vec::new();
-        Self { dtype, fill, missing, scale: None, offset: None, decoded: dtype, unsigned: None }
+        let extreme_type = if dtype.is_wide_integer() { dtype } else { Dtype::F64 };
+        let (missing, decoded) = (Vec::new(), dtype);
+        let (scale, offset, unsigned) = (None, None, None);
+        Self { dtype, fill, missing, scale, offset, decoded, unsigned, extreme_type }
     }
 }

@@ -28,11 +28,15 @@ pub fn fields(reduce: &[Op], encoding: &Encoding) -> Vec<Field> {
     if reduce.is_empty() {
         return vec![Field { suffix: "", dtype: encoding.dtype, layers: 1, fill: encoding.fill }];
     }
-    let answers = reduce.iter().filter(|op| **op != Op::Count).map(|op| Field {
-        suffix: op.name(),
-        dtype: Dtype::F64,
-        layers: if let Op::Quantile(levels) = op { levels.len() as u64 } else { 1 },
-        fill: f64::NAN.to_bits(),
+    let answers = reduce.iter().filter(|op| **op != Op::Count).map(|op| {
+        let (dtype, fill) = match (op, encoding.extreme_type) {
+            // The least integer is also NumPy's NaT.
+            (Op::Min | Op::Max, Dtype::I64) => (Dtype::I64, i64::MIN as u64),
+            (Op::Min | Op::Max, Dtype::U64) => (Dtype::U64, u64::MAX),
+            _ => (Dtype::F64, f64::NAN.to_bits()),
+        };
+        let layers = if let Op::Quantile(levels) = op { levels.len() as u64 } else { 1 };
+        Field { suffix: op.name(), dtype, layers, fill }
     });
     let count =
         Field { suffix: Op::Count.name(), dtype: Dtype::I64, layers: 1, fill: -1_i64 as u64 };

@@ -129,23 +129,28 @@ impl Decoder {
         }));
     }
 
-    /// What [`values`](Self::values) rounded away from 64-bit integers. Other types have nothing.
-    pub fn residues<'a>(&self, stored: &[u8], residues: &'a mut [f64]) -> &'a [f64] {
-        fn fill<'a, T: Stored + AsPrimitive<i128>>(
-            stored: &[u8],
-            residues: &'a mut [f64],
-        ) -> &'a [f64] {
-            for (residue, element) in residues.iter_mut().zip(unaligned::<T>(stored)) {
-                let (exact, rounded): (i128, f64) = (element.as_(), element.as_());
-                *residue = (exact - rounded as i128) as f64;
+    /// Whether values are 64-bit integers, and so have [`residues`](Self::residues).
+    pub fn is_wide_integer(&self) -> bool {
+        self.dtype.is_wide_integer() && self.decoded.is_wide_integer()
+    }
+
+    /// What the `rounded` [`values`](Self::values) lack of 64-bit integers: 0 where they are
+    /// masked. Other types have nothing.
+    pub fn residues<'a>(&self, stored: &[u8], rounded: &[f64], out: &'a mut [f64]) -> &'a [f64] {
+        fn fill<T: Stored + AsPrimitive<i128>>(stored: &[u8], rounded: &[f64], out: &mut [f64]) {
+            for ((residue, element), &rounded) in
+                out.iter_mut().zip(unaligned::<T>(stored)).zip(rounded)
+            {
+                let exact: i128 = element.as_();
+                *residue = if rounded.is_nan() { 0.0 } else { (exact - rounded as i128) as f64 };
             }
-            residues
         }
-        match (self.dtype, self.decoded) {
-            (Dtype::I64, Dtype::I64 | Dtype::U64) => fill::<i64>(stored, residues),
-            (Dtype::U64, Dtype::I64 | Dtype::U64) => fill::<u64>(stored, residues),
-            _ => &[],
+        match self.dtype {
+            _ if !self.is_wide_integer() => return &[],
+            Dtype::I64 => fill::<i64>(stored, rounded, out),
+            _ => fill::<u64>(stored, rounded, out),
         }
+        out
     }
 
     pub fn count_valid(&self, stored: &[u8]) -> u64 {

@@ -34,6 +34,20 @@ pub enum Error {
         /// Elements in the parcels.
         received: u64,
     },
+    /// An integer answer does not fit the result's type. No other node would do better.
+    #[error(
+        "the {op} {value} cannot be written exactly as {dtype}. The extremes of integers are \
+         float64 if the result needs NaN: select a range with no empty period, and give no \
+         --min-count"
+    )]
+    Inexact {
+        /// The reduction's name.
+        op: &'static str,
+        /// The exact answer.
+        value: i128,
+        /// The result's type.
+        dtype: gridshift_grid::Dtype,
+    },
     /// See [`Kernel::merged_bound`](crate::Kernel::merged_bound).
     #[error("these parcels do not merge into the space given; keep them as they are")]
     Unmergeable,

@@ -6,10 +6,11 @@ use gridshift_grid::{CountRules, Encoding, Field, Method, Op, Tile, fields};
 
 use crate::{
     Chunk, Cover, Error, Fold, InstructionSet, Packed, Parcels, abridge,
+    algorithm::Algorithm,
     batch::Batch,
     cells::Cells,
     decode::Decoder,
-    fold::{Folding, Reduction},
+    fold::Folding,
     ledger::Ledger,
     output::{Output, fill},
     pack::{self, Packer},
@@ -42,14 +43,22 @@ pub struct Kernel {
 impl Kernel {
     /// With no ops, a rechunk.
     pub fn new(encoding: &Encoding, reduce: &[Op], method: Method) -> Kernel {
-        let ops: Vec<&Op> = reduce.iter().filter(|&op| *op != Op::Count).collect();
-        let mut quantiles = Quantiles::new(&ops, method);
-        let mut folding = Folding::default();
-        for (field, op) in ops.into_iter().enumerate() {
-            if !quantiles.as_mut().is_some_and(|quantiles| quantiles.adopt(field, op)) {
-                folding.0.extend(Reduction::of(op).map(|reduction| (field, reduction)));
+        let is_wide_integer = Decoder::new(encoding, false).is_wide_integer();
+        let (mut folds, mut selections) = (Vec::new(), Vec::new());
+        for op in reduce {
+            let field = folds.len() + selections.len();
+            match Algorithm::of(op, method, is_wide_integer) {
+                Algorithm::Count => {}
+                Algorithm::Fold(reduction) => folds.push((field, op, reduction)),
+                Algorithm::Select(levels, method) => selections.push((field, levels, method)),
             }
         }
+        let mut quantiles = Quantiles::new(&selections);
+        // Selection works in `f64`, so it would round the extremes of 64-bit integers.
+        if let Some(quantiles) = quantiles.as_mut().filter(|_| !is_wide_integer) {
+            folds.retain(|(field, op, _)| !quantiles.adopt(*field, op));
+        }
+        let folding = Folding(folds.into_iter().map(|(field, _, it)| (field, it)).collect());
         let must_count = !reduce.is_empty() && quantiles.is_none();
         let descending = quantiles.as_ref().is_some_and(|quantiles| quantiles.are_low);
         Kernel {
@@ -276,10 +285,10 @@ impl Kernel {
         if self.folding.is_none() && self.quantiles.is_none() {
             return rechunk::assemble(&self.decoder, &cells, &mut ledger, out[0]);
         }
-        let mut output = Output::new(&cells, out);
+        let mut output = Output::new(&cells, &self.fields, out);
         if let Some(folding) = &self.folding {
             folding.for_each_slab(&self.decoder, &cells, &mut ledger, room_bytes, |slab| {
-                slab.finish(folding, &cells, &mut output);
+                slab.finish(folding, &cells, &mut output)?;
                 if self.quantiles.is_none() {
                     slab.counts().for_each(|(cell, count)| output.set_count(cell, count));
                 }
@@ -290,7 +299,7 @@ impl Kernel {
             selection.finish(&mut ledger, &mut output)?;
         }
         if self.count_rules != CountRules::default() {
-            output.obey(self.count_rules, &self.fields);
+            output.obey(self.count_rules);
         }
         Ok(output.valid)
     }

@@ -27,6 +27,7 @@
 
 mod abridge;
 mod account;
+mod algorithm;
 mod batch;
 mod cells;
 mod cover;

@@ -1,24 +1,51 @@
 //! The result chunks of a reduction: one for each op, and last the count.
 
-use gridshift_grid::{CountRules, Field, MinCount, Op};
+use gridshift_grid::{CountRules, Dtype, Field, MinCount, Op};
 
-use crate::cells::Cells;
+use crate::{Error, cells::Cells};
+
+/// What a reduction gives for one cell.
+pub(crate) enum Answer {
+    Float(f64),
+    /// An integer, which must be written exactly.
+    Integer(i128),
+}
+
+impl Answer {
+    pub const NONE: Self = Self::Float(f64::NAN);
+}
 
 pub(crate) struct Output<'a, 'b> {
     cells: &'a Cells,
-    fields: &'a mut [&'b mut [u8]],
+    fields: &'a [Field],
+    /// One for each field.
+    chunks: &'a mut [&'b mut [u8]],
     /// The sum of the counts written so far.
     pub valid: u64,
 }
 
 impl<'a, 'b> Output<'a, 'b> {
-    pub fn new(cells: &'a Cells, fields: &'a mut [&'b mut [u8]]) -> Self {
-        Output { cells, fields, valid: 0 }
+    pub fn new(cells: &'a Cells, fields: &'a [Field], chunks: &'a mut [&'b mut [u8]]) -> Self {
+        Output { cells, fields, chunks, valid: 0 }
     }
 
+    /// Any NaN is written as the field's fill value. It is the only float that an integer field takes.
     pub fn set(&mut self, field: usize, layer: usize, cell: usize, value: f64) {
-        let value = if value.is_nan() { f64::NAN } else { value };
-        *self.slot(field, layer, cell) = value.to_ne_bytes();
+        debug_assert!(value.is_nan() || self.fields[field].dtype == Dtype::F64);
+        let bits = if value.is_nan() { self.fields[field].fill } else { value.to_bits() };
+        *self.slot(field, layer, cell) = bits.to_ne_bytes();
+    }
+
+    /// Fails rather than round.
+    pub fn set_integer(&mut self, field: usize, cell: usize, value: i128) -> Result<(), Error> {
+        let Field { dtype, suffix, .. } = self.fields[field];
+        let exact = match dtype {
+            Dtype::I64 => i64::try_from(value).ok().map(i64::to_ne_bytes),
+            Dtype::U64 => u64::try_from(value).ok().map(u64::to_ne_bytes),
+            _ => Some(value as f64).filter(|&it| it as i128 == value).map(f64::to_ne_bytes),
+        };
+        *self.slot(field, 0, cell) = exact.ok_or(Error::Inexact { op: suffix, value, dtype })?;
+        Ok(())
     }
 
     pub fn set_count(&mut self, cell: usize, count: u64) {
@@ -27,8 +54,8 @@ impl<'a, 'b> Output<'a, 'b> {
     }
 
     /// Corrects the answers by their counts, once all of `fields` are written.
-    pub fn obey(&mut self, rules: CountRules, fields: &[Field]) {
-        let counts = fields.len() - 1;
+    pub fn obey(&mut self, rules: CountRules) {
+        let (fields, counts) = (self.fields, self.fields.len() - 1);
         for cell in 0..self.cells.count {
             let count = u64::from_ne_bytes(*self.slot(counts, 0, cell));
             let needed = match rules.min_count {
@@ -54,7 +81,7 @@ impl<'a, 'b> Output<'a, 'b> {
 
     fn slot(&mut self, field: usize, layer: usize, cell: usize) -> &mut [u8; 8] {
         let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
-        &mut self.fields[field].as_chunks_mut().0[index]
+        &mut self.chunks[field].as_chunks_mut().0[index]
     }
 }
 

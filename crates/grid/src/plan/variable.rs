@@ -11,7 +11,8 @@ use super::{
     tiling::{self, Ask, Role, Tiling},
 };
 use crate::{
-    Cuts, Dataset, Encoding, Field, Refusal, Region, Request, Times, Variable, fields,
+    Cuts, Dataset, Dtype, Encoding, Field, MinCount, Refusal, Region, Request, Times, Variable,
+    fields,
     geometry::{length, product, total},
     lattice::{ravel, unravel},
     refusal::list,
@@ -96,14 +97,15 @@ impl VariablePlan {
         let mut order: Vec<_> = (0..asks.len()).collect();
         order.sort_by_key(|axis| time != Some(*axis));
         let mut axes = cut_axes(&asks, &variable.chunks, &tilings, &order);
-        let fields = fields(&request.reduce, &variable.encoding);
+        let encoding = encoding_for(&variable.encoding, request, &tilings);
+        let fields = fields(&request.reduce, &encoding);
         sharding::gather(&mut axes, order[0], &fields, element_bytes);
 
         let mut plan = Self {
             name: name.into(),
             dims: variable.dims.clone(),
             selection: Region(axes.iter().map(|axis| axis.selection.clone()).collect()),
-            encoding: variable.encoding.clone(),
+            encoding,
             roles,
             period_edges: axes[order[0]].tiling.period_edges.take(),
             parts: Vec::new(),
@@ -239,6 +241,17 @@ impl VariablePlan {
     fn volume(&self, measure: impl Fn(&Axis) -> u64) -> u64 {
         product(self.axes.iter().map(measure))
     }
+}
+
+/// The source's encoding, but with extremes in `float64` if the result needs NaN for an empty cell.
+/// Masked 64-bit integers are times, which have `NaT` for that. Plain integers have nothing.
+fn encoding_for(source: &Encoding, request: &Request, tilings: &[Tiling]) -> Encoding {
+    let mut groups = tilings.iter().filter_map(|tiling| tiling.groups.as_ref());
+    let may_have_empty_cells = groups.any(|groups| groups.cuts.lengths().any(|len| len == 0))
+        || matches!(request.count_rules.min_count, MinCount::AtLeast(2..));
+    let needs_nan = may_have_empty_cells && source.missing.is_empty();
+    let extreme_type = if needs_nan { Dtype::F64 } else { source.extreme_type };
+    Encoding { extreme_type, ..source.clone() }
 }
 
 /// Cuts the axes into spans. Each in `order` may use what those before it have left of

@@ -1,14 +1,14 @@
 //! What a reduction that folds must declare: `fold`, `merge` and `finish`.
 //!
-//! A new one is a file like `extreme.rs`, and a line in [`Reduction::of`].
+//! A new one needs a file like `extreme.rs`, and more: see "Adding a reduction" in
+//! `docs/architecture.md`.
 
-use gridshift_grid::Op;
 use serde::{Deserialize, Serialize};
 
-use super::{extreme, sum, variance};
 use crate::{
     Error,
     cells::Direction,
+    output::Answer,
     simd::{InstructionSet, vectorised},
 };
 
@@ -24,20 +24,6 @@ pub(crate) struct Reduction {
     pub(super) of_nothing: f64,
 }
 
-impl Reduction {
-    pub fn of(op: &Op) -> Option<Self> {
-        match op {
-            Op::Sum => Some(sum::SUM),
-            Op::Mean => Some(sum::MEAN),
-            Op::Var => Some(variance::VAR),
-            Op::Std => Some(variance::STD),
-            Op::Min => Some(extreme::MIN),
-            Op::Max => Some(extreme::MAX),
-            Op::Count | Op::Median | Op::Quantile(_) => None,
-        }
-    }
-}
-
 /// The state of one reduction in some cells. It must not depend on the order of folds and merges.
 pub(super) trait Accumulator: Send {
     fn fold(&mut self, values: &Values);
@@ -46,7 +32,7 @@ pub(super) trait Accumulator: Send {
     /// Takes what `encode` wrote from the start of `record`.
     fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error>;
     /// `count` is at least 1.
-    fn finish(&self, cell: usize, count: u64) -> f64;
+    fn finish(&self, cell: usize, count: u64) -> Answer;
 }
 
 /// The most that one cell takes, whatever its values.

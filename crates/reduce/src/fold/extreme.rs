@@ -1,10 +1,12 @@
-//! `min` and `max`, in the total order of keys.
+//! `min` and `max`, in the total order of keys, or for 64-bit integers in their own.
 
 use super::{Accumulator, CellBytes, Reduction, Values, put, take};
-use crate::{Error, key::Key};
+use crate::{Error, key::Key, output::Answer};
 
-pub(super) const MAX: Reduction = reduction::<0>();
-pub(super) const MIN: Reduction = reduction::<-1>();
+pub(crate) const MAX: Reduction = reduction::<0>();
+pub(crate) const MIN: Reduction = reduction::<-1>();
+pub(crate) const INTEGER_MAX: Reduction = integer_reduction::<0>();
+pub(crate) const INTEGER_MIN: Reduction = integer_reduction::<-1>();
 
 const fn reduction<const FLIP: i64>() -> Reduction {
     Reduction {
@@ -31,7 +33,41 @@ impl<const FLIP: i64> Accumulator for Extreme<FLIP> {
         Ok(())
     }
 
-    fn finish(&self, cell: usize, _count: u64) -> f64 {
-        (self.0[cell] ^ FLIP).element()
+    fn finish(&self, cell: usize, _count: u64) -> Answer {
+        Answer::Float((self.0[cell] ^ FLIP).element())
+    }
+}
+
+const fn integer_reduction<const FLIP: i128>() -> Reduction {
+    Reduction {
+        new: |cells| Box::new(IntegerExtreme::<FLIP>(vec![i128::MIN; cells])),
+        cell_bytes: |_| CellBytes { memory: 16, encoded: 16 },
+        of_nothing: f64::NAN,
+    }
+}
+
+/// The greatest integer of each cell, signed or not. A minimum flips their bits.
+struct IntegerExtreme<const FLIP: i128>(Vec<i128>);
+
+impl<const FLIP: i128> Accumulator for IntegerExtreme<FLIP> {
+    fn fold(&mut self, values: &Values) {
+        for ((cell, rounded), &residue) in values.each().zip(values.residues) {
+            if !rounded.is_nan() {
+                self.0[cell] = self.0[cell].max((rounded as i128 + residue as i128) ^ FLIP);
+            }
+        }
+    }
+
+    fn encode(&self, cell: usize, record: &mut Vec<u8>) {
+        put(&self.0[cell].to_ne_bytes(), record);
+    }
+
+    fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
+        self.0[cell] = self.0[cell].max(i128::from_ne_bytes(take(record)?));
+        Ok(())
+    }
+
+    fn finish(&self, cell: usize, _count: u64) -> Answer {
+        Answer::Integer(self.0[cell] ^ FLIP)
     }
 }

@@ -4,10 +4,10 @@
 
 mod accumulator;
 mod exact;
-mod extreme;
-mod sum;
+pub(crate) mod extreme;
+pub(crate) mod sum;
 mod total;
-mod variance;
+pub(crate) mod variance;
 
 use std::ops::Range;
 
@@ -21,7 +21,7 @@ use crate::{
     cover::word_of,
     decode::Decoder,
     ledger::Ledger,
-    output::Output,
+    output::{Answer, Output},
     parcel::{Body, Draft, Kind, Parcel, RUN},
 };
 
@@ -91,7 +91,7 @@ impl Slab {
         let len = stored.len() / decoder.element_bytes();
         let (rounded, residues) = self.decoded[..2 * len].split_at_mut(len);
         decoder.values(stored, rounded);
-        let residues = decoder.residues(stored, residues);
+        let residues = decoder.residues(stored, rounded, residues);
         let values = Values { isa: decoder.isa, cell, direction, rounded, residues };
         values.update(&mut self.counts, |count, value| {
             count.wrapping_add(u64::from(!value.is_nan()))
@@ -140,18 +140,27 @@ impl Slab {
         Some(len)
     }
 
-    pub fn finish(&self, folding: &Folding, cells: &Cells, output: &mut Output) {
+    pub fn finish(
+        &self,
+        folding: &Folding,
+        cells: &Cells,
+        output: &mut Output,
+    ) -> Result<(), Error> {
         for (cell, &count) in self.range.clone().zip(&self.counts) {
             for ((field, reduction), accumulator) in folding.0.iter().zip(&self.accumulators) {
-                let value = match count {
+                let answer = match count {
                     // As in xarray's resample, a period without any element has no sum, not even 0.
-                    0 if cells.rows_of(cell) == 0 => f64::NAN,
-                    0 => reduction.of_nothing,
+                    0 if cells.rows_of(cell) == 0 => Answer::NONE,
+                    0 => Answer::Float(reduction.of_nothing),
                     _ => accumulator.finish(cell - self.range.start, count),
                 };
-                output.set(*field, 0, cell, value);
+                match answer {
+                    Answer::Float(value) => output.set(*field, 0, cell, value),
+                    Answer::Integer(value) => output.set_integer(*field, cell, value)?,
+                }
             }
         }
+        Ok(())
     }
 
     /// Each cell, and its count of valid values.

@@ -1,10 +1,10 @@
 //! `sum` and `mean`: the exact sum, rounded once.
 
 use super::{Accumulator, Reduction, Values, exact::Sums};
-use crate::Error;
+use crate::{Error, output::Answer};
 
-pub(super) const SUM: Reduction = reduction::<false>();
-pub(super) const MEAN: Reduction = reduction::<true>();
+pub(crate) const SUM: Reduction = reduction::<false>();
+pub(crate) const MEAN: Reduction = reduction::<true>();
 
 const fn reduction<const IS_MEAN: bool>() -> Reduction {
     Reduction {
@@ -29,7 +29,7 @@ impl<const IS_MEAN: bool> Accumulator for Sum<IS_MEAN> {
         self.0.merge(cell, record)
     }
 
-    fn finish(&self, cell: usize, count: u64) -> f64 {
-        self.0.total(cell).divided_by(if IS_MEAN { count } else { 1 })
+    fn finish(&self, cell: usize, count: u64) -> Answer {
+        Answer::Float(self.0.total(cell).divided_by(if IS_MEAN { count } else { 1 }))
     }
 }

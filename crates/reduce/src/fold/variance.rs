@@ -3,10 +3,10 @@
 //! In floats that formula cancels ruinously. In integers it is exact.
 
 use super::{Accumulator, Reduction, Values, exact::Sums, total::Total};
-use crate::Error;
+use crate::{Error, output::Answer};
 
-pub(super) const VAR: Reduction = reduction::<false>();
-pub(super) const STD: Reduction = reduction::<true>();
+pub(crate) const VAR: Reduction = reduction::<false>();
+pub(crate) const STD: Reduction = reduction::<true>();
 
 const fn reduction<const IS_STD: bool>() -> Reduction {
     Reduction {
@@ -39,15 +39,15 @@ impl<const IS_STD: bool> Accumulator for Variance<IS_STD> {
         self.squares.merge(cell, record)
     }
 
-    fn finish(&self, cell: usize, count: u64) -> f64 {
+    fn finish(&self, cell: usize, count: u64) -> Answer {
         // The first of the two divisions truncates, so it gets bits to spare.
         const SPARE_BITS: i32 = 128;
         let (sum, squares) = (self.sums.total(cell), self.squares.total(cell));
-        let Some((s, q)) = sum.integer().zip(squares.integer()) else { return f64::NAN };
+        let Some((s, q)) = sum.integer().zip(squares.integer()) else { return Answer::NONE };
         let exponent = squares.exponent.min(2 * sum.exponent) - SPARE_BITS;
         let numerator = ((q * count) << (squares.exponent - exponent))
             - ((&s * &s) << (2 * sum.exponent - exponent));
         let variance = Total::from_integer(&(numerator / count), exponent).divided_by(count);
-        if IS_STD { variance.sqrt() } else { variance }
+        Answer::Float(if IS_STD { variance.sqrt() } else { variance })
     }
 }

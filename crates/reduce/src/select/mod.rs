@@ -66,15 +66,10 @@ pub(crate) struct Quantiles {
 }
 
 impl Quantiles {
-    /// `ops` has one op for each field. `None` if no op is a quantile.
-    pub fn new(ops: &[&Op], method: Method) -> Option<Self> {
+    /// From each field's quantiles and their method. `None` if there are none.
+    pub fn new(selections: &[(usize, &[f64], Option<Method>)]) -> Option<Self> {
         let mut statistics = Vec::new();
-        for (field, op) in ops.iter().enumerate() {
-            let (qs, method) = match op {
-                Op::Quantile(qs) => (qs.as_slice(), Some(method)),
-                Op::Median => (&[0.5][..], None),
-                _ => continue,
-            };
+        for &(field, qs, method) in selections {
             statistics.extend(qs.iter().enumerate().map(|(layer, &q)| Statistic {
                 field,
                 layer,

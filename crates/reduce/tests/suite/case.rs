@@ -138,7 +138,11 @@ pub fn encoding(rng: &mut StdRng) -> Encoding {
         .unwrap();
     let mut encoding = Encoding::plain(dtype);
     encoding.fill = truncate(rng.random(), dtype);
-    if rng.random() {
+    if dtype.is_wide_integer() && rng.random() {
+        // As with times, which stay integers when they are masked.
+        encoding.missing = vec![i64::MAX as u64 - 1];
+    } else if rng.random() {
+        encoding.extreme_type = F64;
         encoding.decoded =
             if dtype == F32 || dtype.bytes() <= 2 && rng.random() { F32 } else { F64 };
         encoding.missing = (0..rng.random_range(0..3))

@@ -72,6 +72,7 @@ def decodings():
             "offset": attrs.get("add_offset"),
             "decoded": name(decoded.dtype),
             "unsigned": json.loads(attrs.get("_Unsigned", "null")),
+            "extreme_type": "F64",
         }
         line = {"encoding": encoding, "stored": bits(stored, dtype), "expected": words(decoded)}
         yield {"decoded": line}

@@ -95,6 +95,14 @@ pub fn check(case: &Case, finished: &Finished) {
         assert_eq!(bits(fields.len() - 1, 0), last, "at {place:?}");
         for (field, op) in case.ops.iter().filter(|&op| *op != Op::Count).enumerate() {
             for layer in 0..fields[field].layers as usize {
+                if fields[field].dtype.is_wide_integer() {
+                    let integers = values.iter().filter_map(|it| Some(it.1.clone()? >> 1074));
+                    let extreme = if *op == Op::Min { integers.min() } else { integers.max() };
+                    let integer = |bits| stored(bits, &case.encoding).1.map(BigInt::from);
+                    let expected = extreme.or(integer(fields[field].fill));
+                    assert_eq!(integer(bits(field, layer)), expected, "{op:?} at {place:?}");
+                    continue;
+                }
                 let result = f64::from_bits(bits(field, layer));
                 let is_right = match op {
                     Op::Sum if values.is_empty() && !elements.is_empty() => is(result, 0.0),

@@ -220,6 +220,9 @@ impl Owner {
             Loss::Kernel(gridshift_reduce::Error::Missed) => {
                 desk.outbox.notes().missed.push(held.index);
             }
+            Loss::Kernel(error @ gridshift_reduce::Error::Inexact { .. }) => {
+                desk.outbox.give_up(Trouble { message: error.to_string(), local: false });
+            }
             Loss::Kernel(error) => {
                 let message = format!("the partials of shard {} are wrong: {error}", held.index);
                 desk.outbox.give_up(Trouble { message, local: true });

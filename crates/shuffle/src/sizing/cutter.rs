@@ -62,8 +62,19 @@ impl<'a> Cutter<'a> {
 
     /// Each part takes a modest share of `memory_bytes`, or the least that it can work in.
     pub fn cut(&self, memory_bytes: u64, thrifty: bool) -> Sizing {
+        let mut sizing = self.cut_readers(memory_bytes, thrifty, self.gang.cutoffs);
+        // Batches and estimates depend on sieving, so they are cut again if it cannot be done.
+        if sizing.cutoff_bytes > sizing.frame_bytes {
+            sizing = self.cut_readers(memory_bytes, thrifty, false);
+        }
+        self.cut_owners(&mut sizing, memory_bytes);
+        sizing
+    }
+
+    fn cut_readers(&self, memory_bytes: u64, thrifty: bool, may_sieve: bool) -> Sizing {
         let mut sizing = Sizing {
             thrifty,
+            sieve: may_sieve,
             is_on_one_machine: self.gang.is_on_one_machine,
             stride_bytes: self.chunk_bytes.next_multiple_of(64),
             piece_elements: self.task.sub_shuffle.largest_piece_elements(),
@@ -75,7 +86,6 @@ impl<'a> Cutter<'a> {
         }
         sizing.batches = sizing.batching.batches(self.inputs as u32);
         self.cut_frames(&mut sizing, memory_bytes);
-        self.cut_owners(&mut sizing, memory_bytes);
         sizing
     }
 
@@ -88,8 +98,7 @@ impl<'a> Cutter<'a> {
     fn cut_batches(&self, sizing: &mut Sizing, memory_bytes: u64) {
         let (width, turns) = (u64::from(self.gang.width), u64::from(self.gang.node.turns()));
         let first = self.task.sub_shuffle.tile(0);
-        sizing.sieve = self.gang.cutoffs
-            && self.most_pieces >= INPUTS_WORTH_SIEVING * width
+        sizing.sieve &= self.most_pieces >= INPUTS_WORTH_SIEVING * width
             && !self.kernel.cutoff_stages(&first, self.task.draws(&first, 0)).is_empty();
 
         // A batch should fill a frame for every owner, yet leave enough batches for every reader.
@@ -149,9 +158,8 @@ impl<'a> Cutter<'a> {
         sizing.frame_bytes = frame::longest(sizing.frame_target_bytes, parcel_bytes);
         sizing.squeeze = !sizing.fold && sizing.frame_bytes <= memory_bytes / 32;
         sizing.reading_bytes += if sizing.squeeze { footprint(sizing.frame_bytes) } else { 0 };
-        let cutoff_bytes = self.kernel.cutoff_bytes(&self.largest);
-        sizing.sieve &= cutoff_bytes <= sizing.frame_bytes;
         if sizing.sieve {
+            let cutoff_bytes = self.kernel.cutoff_bytes(&self.largest);
             sizing.cutoff_bytes = cutoff_bytes;
             sizing.reading_bytes += footprint(cutoff_bytes);
             let abridged_bytes = self.kernel.abridged_bytes(&self.largest);

@@ -13,7 +13,10 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{result::SPLIT, source::DECODING};
+use crate::{
+    result::SPLIT,
+    source::{DECODING, json},
+};
 
 /// The name of every array's and group's metadata.
 pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
@@ -29,7 +32,7 @@ pub(super) struct Document {
 impl Document {
     /// `None` if `bytes` are not the metadata of a Zarr v3 array or group.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let mut node: Node<Option<Consolidated>> = serde_json::from_slice(bytes).ok()?;
+        let mut node: Node<Option<Consolidated>> = json::parse(bytes).ok()?;
         let listed = node.consolidated_metadata.take().map(|it| it.metadata).unwrap_or_default();
         let consolidated = (node.node_type == NodeType::Group).then_some(listed);
         Some(Self { digest: node.digest(), consolidated })

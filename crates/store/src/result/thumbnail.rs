@@ -94,10 +94,11 @@ impl ThumbnailRecipe {
         let index: Vec<_> = cuts.iter().zip(&origin).map(|(cuts, &at)| cuts.chunk_at(at)).collect();
         let region = Region(cuts.iter().zip(&index).map(|(cuts, &at)| cuts.range(at)).collect());
         let is_rechunk = plan.request().reduce.is_empty();
+        let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
         Some(Self {
             name: array.name(),
             array: SourceArray::new(dest, array.path(), &array.metadata(Attributes::new())),
-            encoding: if is_rechunk { variable.encoding.clone() } else { Encoding::plain(dtype) },
+            encoding: if is_rechunk { variable.encoding.clone() } else { reduced },
             corner: (Input { index, region }, origin),
             rows,
             columns,

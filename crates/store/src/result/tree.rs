@@ -7,7 +7,9 @@ use gridshift_grid::Refusal;
 use serde_json::{Value, json};
 
 use super::{attributes::prune_references, coordinates::Encoded};
-use crate::{Attributes, BOOKKEEPING, commit::DOCUMENT_NAME, location::key_in};
+use crate::{
+    Attributes, BOOKKEEPING, commit::DOCUMENT_NAME, location::key_in, source::json::to_text,
+};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
 #[derive(Default)]
@@ -97,7 +99,7 @@ impl Tree {
 }
 
 fn document(node: &str, metadata: &Value) -> (String, Bytes) {
-    (key_in(node, DOCUMENT_NAME), metadata.to_string().into())
+    (key_in(node, DOCUMENT_NAME), to_text(metadata).into())
 }
 
 fn group_metadata(attributes: &Attributes, below: &BTreeMap<String, Value>) -> Value {

@@ -277,8 +277,7 @@ impl Member {
         let premise = Premise::of(&description);
         let Description { folder, object, metadata, dims, mut attributes, .. } = description;
         let unsupported = |problem| SourceError::unsupported(location.join(&folder), problem);
-        let fill_masks = matches!(&metadata, ArrayMetadata::V2(v2) if !v2.fill_value.is_null())
-            && attributes.get("dtype").is_none_or(|dtype| dtype != "bool");
+        let fill_masks = matches!(&metadata, ArrayMetadata::V2(v2) if !v2.fill_value.is_null());
         let storage: Arc<dyn AsyncReadableStorageTraits> =
             Arc::new(AsyncObjectStore::new(Arc::clone(store)));
         let array = match Array::new_with_metadata(storage, &format!("/{folder}"), metadata) {
@@ -299,7 +298,7 @@ impl Member {
             let fill = conventions::bits_of(array.fill_value().as_ne_bytes());
             conventions::encoding(dtype, fill, fill_masks, &mut attributes)
         });
-        let encoding = encoding.transpose().map_err(|it| SourceError::malformed(&object, it))?;
+        let encoding = encoding.transpose().map_err(unsupported)?;
         if is_coordinate {
             let coordinate = Coordinate { dims, array, attributes, encoding, premise };
             return Ok(Self::Coordinate(Box::new(coordinate)));

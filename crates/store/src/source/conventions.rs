@@ -10,6 +10,9 @@ use super::{Attributes, number::Number};
 const FILL_VALUE: &str = "_FillValue";
 const MISSING_VALUE: &str = "missing_value";
 
+/// Every element is compared with every masked value, so their number is limited.
+const MAX_MASKED_VALUES: usize = 256;
+
 /// The attributes that say what stored numbers stand for.
 pub(crate) const DECODING: [&str; 8] = [
     FILL_VALUE,
@@ -41,7 +44,11 @@ pub(super) fn encoding(
 ) -> Result<Encoding, String> {
     let fill_values =
         if fill_masks { vec![Number::of(dtype, fill)] } else { numbers(attributes, FILL_VALUE)? };
-    let missing_values = numbers(attributes, MISSING_VALUE)?;
+    if !dtype.is_float() && fill_values.iter().any(|it| it.float().fract().abs() > 0.0) {
+        // xarray truncates it in Zarr v3, and ignores it in v2.
+        return Err(format!("it holds integers, but its {FILL_VALUE} has a fraction"));
+    }
+    let missing_values = missing_values(attributes)?;
     let scale = numbers(attributes, "scale_factor")?.first().map(|number| number.float());
     let offset = numbers(attributes, "add_offset")?.first().map(|number| number.float());
     let unsigned = match attributes.get("_Unsigned").and_then(Value::as_str) {
@@ -53,14 +60,23 @@ pub(super) fn encoding(
 
     let mut missing: Vec<u64> = fill_values.iter().flat_map(|it| it.equals_in(dtype)).collect();
     missing.extend(fill_values.iter().chain(&missing_values).flat_map(|it| it.equals_in(viewed)));
+    let is_time = holds_times(attributes);
     // xarray writes NaT as the least integer, and names no fill value for it.
-    missing.extend((dtype == Dtype::I64 && holds_times(attributes)).then_some(i64::MIN as u64));
+    missing.extend((dtype == Dtype::I64 && is_time).then_some(i64::MIN as u64));
     missing.sort_unstable();
     missing.dedup();
+    if missing.len() > MAX_MASKED_VALUES {
+        return Err(format!("its {MISSING_VALUE} lists more than {MAX_MASKED_VALUES} values"));
+    }
+    if !missing.is_empty() && attributes.get("dtype").is_some_and(|it| it == "bool") {
+        return Err("it holds booleans and has a mask, which xarray would read as True".into());
+    }
 
-    let declared = !fill_values.is_empty() || !missing_values.is_empty();
-    let masked = fill_values.iter().chain(&missing_values).any(|number| !number.float().is_nan());
-    let decoded = match (scale.or(offset).is_some(), dtype.is_float()) {
+    let declared = !fill_values.is_empty() || attributes.contains_key(MISSING_VALUE);
+    let masked = fill_values.iter().chain(&missing_values).any(|number| !number.float().is_nan())
+        || has_text(attributes, MISSING_VALUE);
+    let is_packed = scale.or(offset).is_some();
+    let decoded = match (is_packed, dtype.is_float()) {
         // Packed floats whose only mask is NaN are scaled in their own precision.
         (true, true) if declared && !masked && dtype == Dtype::F16 => {
             return Err("it would be scaled in half precision".into());
@@ -69,21 +85,35 @@ pub(super) fn encoding(
         // JSON has no single precision, so xarray sees scale and offset as float64.
         (true, _) => Dtype::F64,
         (false, false) if masked && dtype.bytes() <= 2 => Dtype::F32,
-        (false, false) if masked => Dtype::F64,
+        // Masked times stay 64-bit integers, since they have NaT for what is missing.
+        (false, false) if masked && !(is_time && dtype.bytes() == 8) => Dtype::F64,
         (false, _) => viewed,
     };
+    let extreme_type = match decoded {
+        Dtype::U64 if is_time => Dtype::I64,
+        Dtype::I64 | Dtype::U64 => decoded,
+        _ => Dtype::F64,
+    };
 
-    restate_masks(attributes, dtype, &fill_values, &missing_values);
-    Ok(Encoding { dtype, fill, missing, scale, offset, decoded, unsigned })
+    restate_fill_value(attributes, dtype, &fill_values);
+    // A NaN masks nothing that is not missing anyway, but it can set the precision of scaling.
+    if attributes.get(MISSING_VALUE).is_some_and(Value::is_null) && !is_packed {
+        attributes.remove(MISSING_VALUE);
+    }
+    Ok(Encoding { dtype, fill, missing, scale, offset, decoded, unsigned, extreme_type })
 }
 
-/// Writes `_FillValue` and `missing_value` as xarray would in Zarr v3.
-fn restate_masks(
-    attributes: &mut Attributes,
-    dtype: Dtype,
-    fill_values: &[Number],
-    missing_values: &[Number],
-) {
+/// The numbers in `missing_value`. Text masks nothing in xarray, not even `"-9999"`, and it turns
+/// the numbers that are listed with it into text.
+fn missing_values(attributes: &Attributes) -> Result<Vec<Number>, String> {
+    if has_text(attributes, MISSING_VALUE) {
+        return Ok(Vec::new());
+    }
+    numbers(attributes, MISSING_VALUE)
+}
+
+/// Writes `_FillValue` as xarray would in Zarr v3.
+fn restate_fill_value(attributes: &mut Attributes, dtype: Dtype, fill_values: &[Number]) {
     match fill_values[..] {
         [value] if dtype.is_float() => {
             let text = BASE64_STANDARD.encode(value.float().to_le_bytes());
@@ -93,10 +123,6 @@ fn restate_masks(
             attributes.insert(FILL_VALUE.into(), serde_json::Number::from_i128(value).into());
         }
         _ => {}
-    }
-    // A NaN masks nothing that is not missing anyway, and JSON cannot carry it on.
-    if missing_values.iter().all(|number| number.float().is_nan()) {
-        attributes.remove(MISSING_VALUE);
     }
 }
 
@@ -129,15 +155,26 @@ pub(super) fn bits_of(element: &[u8]) -> u64 {
     }
 }
 
-/// The attribute `key`, which may be absent, one number or a list of them.
-fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<Number>, String> {
+/// The attribute `key`, which may be absent, one value or a list of them.
+fn values<'a>(attributes: &'a Attributes, key: &str) -> impl Iterator<Item = &'a Value> {
     let values = match attributes.get(key) {
-        None | Some(Value::Null) => &[],
+        None => &[],
         Some(Value::Array(values)) => values.as_slice(),
         Some(value) => std::slice::from_ref(value),
     };
-    let parse = |value| Number::parse(value).ok_or(format!("its {key} {value} is not a number"));
-    values.iter().map(parse).collect()
+    values.iter().filter(|value| !value.is_null())
+}
+
+fn has_text(attributes: &Attributes, key: &str) -> bool {
+    values(attributes, key).any(Value::is_string)
+}
+
+fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<Number>, String> {
+    let parse = |value: &Value| {
+        let number = value.as_str().map_or_else(|| Number::parse(value), Number::parse_text);
+        number.ok_or_else(|| format!("its {key} {value} is not a number"))
+    };
+    values(attributes, key).map(parse).collect()
 }
 
 /// Whether xarray decodes an array with these attributes to dates or to durations.

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
 use super::{
-    Attributes, SourceError, numcodecs,
+    Attributes, SourceError, json, numcodecs,
     objects::{Objects, Span, with_retries},
     retype,
 };
@@ -195,7 +195,7 @@ impl Documents<'_> {
             }
         });
         let (text, version) = text.await?;
-        let document = text.map(|text| serde_json::from_slice(&quote_non_finite(&text)));
+        let document = text.map(|text| json::parse(&text));
         Ok((document.transpose().map_err(|error| SourceError::malformed(&object, error))?, version))
     }
 
@@ -205,37 +205,9 @@ impl Documents<'_> {
     }
 }
 
-/// Python writes `NaN` and `Infinity` bare, which is not JSON. Zarr spells them as strings.
-fn quote_non_finite(mut text: &[u8]) -> Vec<u8> {
-    const WORDS: [&[u8]; 3] = [b"NaN", b"Infinity", b"-Infinity"];
-    let mut json = Vec::with_capacity(text.len());
-    let mut in_string = false;
-    while let Some(&byte) = text.first() {
-        let word = WORDS.iter().find(|word| !in_string && text.starts_with(word));
-        let len = word.map_or(if byte == b'\\' { text.len().min(2) } else { 1 }, |word| word.len());
-        let quote: &[u8] = if word.is_some() { b"\"" } else { b"" };
-        json.extend(quote.iter().chain(&text[..len]).chain(quote));
-        in_string ^= byte == b'"';
-        text = &text[len..];
-    }
-    json
-}
-
 /// Rewords what zarr-python writes and zarrs rejects, without changing what is read.
 fn simplify(array: &mut ArrayMetadataV2) {
     if array.dtype.to_string().get(1..2) == Some("U") && array.fill_value.is_null() {
         array.fill_value = "".into();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_bare_words_are_quoted() {
-        let text = br#"{"a": [NaN, -Infinity], "NaN \" Infinity \\": Infinity}"#;
-        let parsed: Value = serde_json::from_slice(&quote_non_finite(text)).unwrap();
-        assert_eq!(parsed, json!({"a": ["NaN", "-Infinity"], "NaN \" Infinity \\": "Infinity"}));
     }
 }

@@ -14,6 +14,7 @@ mod archive;
 mod conventions;
 mod cuts;
 mod error;
+pub(crate) mod json;
 mod labels;
 mod metadata;
 mod number;

@@ -61,11 +61,13 @@ fn dates(given: &Value, fill: &Value) -> Option<Retyped> {
 }
 
 fn booleans(given: &Value, fill: &Value) -> Option<Retyped> {
+    // In Zarr v2 the fill value masks. Booleans cannot be NaN, so those stay the numbers 0 and 1.
+    let is_masked = given == "|b1" && fill.is_boolean();
     (given == "|b1" || given == "bool").then(|| Retyped {
         v2: "|i1".into(),
         v3: "int8".into(),
         fill: fill.as_bool().map(u8::from).into(),
-        attributes: vec![("dtype", "bool".into())],
+        attributes: if is_masked { Vec::new() } else { vec![("dtype", "bool".into())] },
     })
 }
 

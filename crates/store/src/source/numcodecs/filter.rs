@@ -57,11 +57,15 @@ impl Filter {
         let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|it| stored.read(it));
         match rule {
             Rule::Cast => decoded.write(numbers),
-            Rule::Delta => decoded.write(numbers.scan(None, |sum: &mut Option<Number>, step| {
-                let step = step.cast(decoded.dtype);
-                *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(decoded.dtype)));
-                *sum
-            })),
+            Rule::Delta => {
+                // `np.cumsum(stored, out=decoded)` sums in a type that holds both.
+                let common = result_type(stored.dtype, decoded.dtype);
+                decoded.write(numbers.scan(None, |sum: &mut Option<Number>, step| {
+                    let step = step.cast(common);
+                    *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(common)));
+                    *sum
+                }))
+            }
             Rule::Scale { scale, offset } => {
                 // NumPy divides integers as float64, and floats in their own precision.
                 let precision = if stored.dtype.is_float() { stored.dtype } else { Dtype::F64 };
@@ -72,6 +76,20 @@ impl Filter {
             }
         }
     }
+}
+
+/// NumPy's `result_type`: the smallest type that holds the values of both, or else `float64`.
+fn result_type(a: Dtype, b: Dtype) -> Dtype {
+    use Dtype::{F16, F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
+    let is_signed = |it: Dtype| it.with_unsigned(Some(false)) == it;
+    let holds = |wide: Dtype, narrow: Dtype| match (wide.is_float(), narrow.is_float()) {
+        (false, true) => false,
+        (true, true) => wide.bytes() >= narrow.bytes(),
+        (false, false) if is_signed(wide) == is_signed(narrow) => wide.bytes() >= narrow.bytes(),
+        (_, false) => is_signed(wide) && wide.bytes() > narrow.bytes(),
+    };
+    let mut smallest_first = [U8, I8, U16, I16, U32, I32, U64, I64, F16, F32].into_iter();
+    smallest_first.find(|&it| holds(it, a) && holds(it, b)).unwrap_or(F64)
 }
 
 impl Element {

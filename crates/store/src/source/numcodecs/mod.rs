@@ -5,6 +5,7 @@
 //! steer an encoder may be anything.
 
 mod filter;
+mod fletcher32;
 mod plugin;
 
 use serde_json::{Value, json};
@@ -60,6 +61,7 @@ fn standardise_v3(codecs: &mut Vec<Value>) {
             "zlib" => ("numcodecs.zlib", json!({ "level": 1 })),
             "bz2" => ("numcodecs.bz2", json!({ "level": 1 })),
             "lz4" => (plugin::NAME, json!({ "codec": Numcodec::Lz4 })),
+            "fletcher32" => (plugin::NAME, json!({ "codec": Numcodec::Fletcher32 })),
             "crc32c" if given["location"] != "start" => ("crc32c", json!({})),
             "blosc" => {
                 let blocks = given["blocksize"].as_u64().unwrap_or(0);

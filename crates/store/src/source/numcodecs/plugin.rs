@@ -17,7 +17,7 @@ use zarrs::{
     plugin::{PluginCreateError, ZarrVersion, impl_extension_aliases},
 };
 
-use super::filter::Filter;
+use super::{filter::Filter, fletcher32};
 
 /// It is only ever seen in metadata that we have reworded.
 pub(super) const NAME: &str = "gridshift.numcodec";
@@ -33,13 +33,18 @@ inventory::submit! { CodecPluginV3::new::<Numcodec>() }
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Numcodec {
     Lz4,
+    Fletcher32,
     Filter(Filter),
 }
 
 impl Numcodec {
     /// The codec that numcodecs calls `id`, if it is one of ours.
     pub(super) fn parse(id: &str, settings: &Value) -> Option<Self> {
-        if id == "lz4" { Some(Self::Lz4) } else { Filter::parse(id, settings).map(Self::Filter) }
+        match id {
+            "lz4" => Some(Self::Lz4),
+            "fletcher32" => Some(Self::Fletcher32),
+            _ => Filter::parse(id, settings).map(Self::Filter),
+        }
     }
 
     fn from_configuration(settings: Option<&Configuration>) -> Result<Codec, PluginCreateError> {
@@ -111,6 +116,9 @@ impl BytesToBytesCodecTraits for Numcodec {
             (Self::Filter(filter), Some(bytes)) => {
                 BytesRepresentation::BoundedSize(filter.stored_bytes(bytes))
             }
+            (Self::Fletcher32, Some(bytes)) => {
+                BytesRepresentation::BoundedSize(bytes + fletcher32::CHECKSUM_BYTES as u64)
+            }
             _ => BytesRepresentation::UnboundedSize,
         }
     }
@@ -129,11 +137,20 @@ impl BytesToBytesCodecTraits for Numcodec {
         _: &BytesRepresentation,
         _: &CodecOptions,
     ) -> Result<ArrayBytesRaw<'a>, CodecError> {
-        if let Self::Filter(filter) = self {
-            return Ok(filter.undo(&bytes).into());
-        }
-        let mut decoded = vec![0; lz4_parts(&bytes)?.0.min(LZ4_BEST_RATIO * bytes.len())];
-        unlz4(&bytes, &mut decoded)?;
+        let decoded = match self {
+            Self::Filter(filter) => filter.undo(&bytes),
+            Self::Fletcher32 => {
+                let len = fletcher32::verify(&bytes).ok_or(CodecError::InvalidChecksum)?;
+                let mut data = bytes.into_owned();
+                data.truncate(len);
+                data
+            }
+            Self::Lz4 => {
+                let mut data = vec![0; lz4_parts(&bytes)?.0.min(LZ4_BEST_RATIO * bytes.len())];
+                unlz4(&bytes, &mut data)?;
+                data
+            }
+        };
         Ok(decoded.into())
     }
 }

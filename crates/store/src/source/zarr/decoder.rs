@@ -195,7 +195,9 @@ impl Layer {
     fn new(codec: &Arc<dyn BytesToBytesCodecTraits>) -> Result<Self, String> {
         match codec.as_any().downcast_ref() {
             Some(Numcodec::Lz4) => return Ok(Self::Compressor(Compressor::Lz4)),
-            Some(Numcodec::Filter(_)) => return Ok(Self::Filter(Arc::clone(codec))),
+            Some(Numcodec::Filter(_) | Numcodec::Fletcher32) => {
+                return Ok(Self::Filter(Arc::clone(codec)));
+            }
             None => {}
         }
         let settings = configuration(codec.as_ref());
@@ -212,7 +214,7 @@ impl Layer {
             "shuffle" if settings["elementsize"] == 0 => {
                 return Err("its shuffle filter has an elementsize of 0".into());
             }
-            "adler32" | "fletcher32" | "shuffle" => Self::Filter(Arc::clone(codec)),
+            "adler32" | "shuffle" => Self::Filter(Arc::clone(codec)),
             other => return Err(unknown(other)),
         })
     }

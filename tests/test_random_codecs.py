@@ -1,0 +1,89 @@
+"""Random codec chains: a rechunk must hold the very bits that zarr-python reads from the source.
+
+For a longer search, set GRIDSHIFT_EXAMPLES.
+"""
+
+import os
+import tempfile
+import warnings
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+from hypothesis import given, reject, settings
+from hypothesis import strategies as st
+
+from codec_chains import CHECKSUMS, StoredArray, in_v3, regions, stored_arrays
+from rig import files
+
+EXAMPLES = int(os.environ.get("GRIDSHIFT_EXAMPLES", 60))
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def rechunk(cluster, source: Path, array: StoredArray, region: tuple, *options) -> np.ndarray:
+    selection = [
+        f"--isel={dim}={it.start}:{it.stop}" for dim, it in zip(array.dims, region, strict=True)
+    ]
+    chunks = "--chunks=" + ",".join(f"{dim}=all" for dim in array.dims)
+    dest = Path(tempfile.mkdtemp(dir=source.parent), "out")
+    cluster.run(source, dest, *selection, chunks, "--codec=none", *options)
+    return zarr.open_array(dest / "x")[:]
+
+
+def bits(values: np.ndarray) -> np.ndarray:
+    return values.view(values.dtype.str[0] + f"u{values.itemsize}")
+
+
+@settings(max_examples=EXAMPLES)
+@given(array=stored_arrays(), empty_chunks=st.booleans(), data=st.data())
+def test_any_part_of_any_lossless_chain(cluster, array, empty_chunks, data):
+    whole = tuple(slice(0, length) for length in array.shape)
+    options = [] if empty_chunks else ["--absent-chunks=fill"]
+    with tempfile.TemporaryDirectory() as home:
+        source = array.write(Path(home, "in"), empty_chunks=empty_chunks)
+        expected = zarr.open_array(source / "x")[:]
+        for region in (whole, *(data.draw(regions(array.shape)) for _ in range(2))):
+            found = rechunk(cluster, source, array, region, *options)
+            assert found.dtype.name == expected.dtype.name
+            np.testing.assert_array_equal(bits(found), bits(expected[region]))
+
+
+@settings(max_examples=EXAMPLES)
+@given(array=stored_arrays(filter_counts=(1, 1, 2), chunk_bytes=(30, 500, 100_000)), data=st.data())
+def test_any_filters_that_change_values(cluster, array, data):
+    region = data.draw(regions(array.shape))
+    with tempfile.TemporaryDirectory() as home:
+        try:
+            source = array.write(Path(home, "in"))
+            with warnings.catch_warnings():
+                # What a float becomes in an integer that cannot hold it depends on the processor.
+                warnings.filterwarnings("error", "invalid value encountered in cast")
+                expected = zarr.open_array(source / "x")[region]
+        except (ValueError, KeyError, OverflowError, RuntimeWarning):
+            reject()  # zarr-python itself cannot write or read this chain.
+        # Equal as numbers, since NumPy does not fix which NaN its arithmetic gives.
+        np.testing.assert_array_equal(rechunk(cluster, source, array, region), expected)
+
+
+@settings(max_examples=EXAMPLES // 3)
+@given(checksum=CHECKSUMS, zarr_format=st.sampled_from([2, 3]), data=st.data())
+def test_a_checksum_passes_any_length_and_catches_any_flipped_bit(
+    cluster, checksum, zarr_format, data
+):
+    length = data.draw(st.integers(1, 9) | st.integers(700, 730) | st.integers(2**16 - 2, 2**18))
+    codec = in_v3(checksum) if zarr_format == 3 else checksum
+    options = {"zarr_format": zarr_format, "chunks": (length,), "compressors": [codec]}
+    array = StoredArray((length,), "u1", "noise", length, 0, options)
+    # All zeros and all ones are the two forms of zero in Fletcher's arithmetic.
+    values = data.draw(st.sampled_from([array.values(), *np.tile(np.uint8([[0], [255]]), length)]))
+    with tempfile.TemporaryDirectory() as home:
+        source = array.write(Path(home, "in"), values)
+        np.testing.assert_array_equal(rechunk(cluster, source, array, (slice(0, length),)), values)
+
+        [chunk] = (path for path in files(source) if path.name == "0")
+        stored = bytearray(chunk.read_bytes())
+        stored[data.draw(st.integers(-5, len(stored) - 1))] ^= 1 << data.draw(st.integers(0, 7))
+        chunk.write_bytes(stored)
+        assert "checksum" in cluster.run(source, Path(home, "out"), status=1)["error"]
