@@ -71,6 +71,11 @@ def test_the_fill_value_of_v2_booleans_masks(tmp_path, cluster, fill):
     check(cluster, store(tmp_path / "in", values, {}, zarr_format=2, fill=fill))
 
 
+def test_the_fill_value_of_v2_bytes_that_are_read_as_signed_masks(tmp_path, cluster):
+    values = np.array([[1, 200, 255]] * 3, "u1")
+    check(cluster, store(tmp_path / "in", values, {"_Unsigned": "false"}, zarr_format=2, fill=255))
+
+
 @pytest.mark.parametrize(
     ("attributes", "reason"),
     [

@@ -67,6 +67,34 @@ def test_any_filters_that_change_values(cluster, array, data):
         np.testing.assert_array_equal(rechunk(cluster, source, array, region), expected)
 
 
+ABOVE_A_TIE_OF_F2 = 1 + 2**-11 + 2**-40
+ABOVE_A_TIE_OF_F4 = 2**60 + 2**36 + 1
+
+
+@pytest.mark.parametrize(
+    ("name", "stored", "decoded", "elements"),
+    [
+        ("delta", "f8", "f4", [1e8, 3, 3, -1e8]),
+        ("delta", "f4", "i2", [0.5, 0.5, 0.5, 0.5]),
+        ("delta", "i4", "f4", [2**24, 1, 1, 1]),
+        ("delta", "i8", "u8", [2**53, 1, 1, 1]),
+        ("astype", "f8", "f2", [ABOVE_A_TIE_OF_F2]),
+        ("astype", "i8", "f4", [ABOVE_A_TIE_OF_F4]),
+    ],
+)
+def test_a_filter_rounds_where_numpy_does(tmp_path, cluster, name, stored, decoded, elements):
+    keys = ("astype", "dtype") if name == "delta" else ("encode_dtype", "decode_dtype")
+    codec = {"id": name, keys[0]: stored, keys[1]: decoded}
+    options = {"zarr_format": 2, "chunks": (len(elements),), "filters": [codec]}
+    array = StoredArray((len(elements),), decoded, "constant", 0, 0, options)
+    source = array.write(tmp_path / "in")
+    np.array(elements, stored).tofile(source / "x/0")
+
+    found = rechunk(cluster, source, array, (slice(0, len(elements)),))
+
+    np.testing.assert_array_equal(found, zarr.open_array(source / "x")[:])
+
+
 @settings(max_examples=EXAMPLES // 3)
 @given(checksum=CHECKSUMS, zarr_format=st.sampled_from([2, 3]), data=st.data())
 def test_a_checksum_passes_any_length_and_catches_any_flipped_bit(

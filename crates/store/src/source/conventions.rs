@@ -95,7 +95,9 @@ pub(super) fn encoding(
         _ => Dtype::F64,
     };
 
-    restate_fill_value(attributes, dtype, &fill_values);
+    // Under `_Unsigned: false`, xarray takes only a signed `_FillValue` from an attribute.
+    let as_signed = (fill_masks && unsigned == Some(false)).then(|| vec![Number::of(viewed, fill)]);
+    restate_fill_value(attributes, dtype, &as_signed.unwrap_or(fill_values));
     // A NaN masks nothing that is not missing anyway, but it can set the precision of scaling.
     if attributes.get(MISSING_VALUE).is_some_and(Value::is_null) && !is_packed {
         attributes.remove(MISSING_VALUE);

@@ -24,7 +24,7 @@ pub(super) fn standardise(array: &mut Attributes) {
             ("compressor", codec) => standardise_v2(codec),
             ("filters", Value::Array(filters)) => {
                 filters.retain(|filter| !only_rounds(filter["id"].as_str(), filter));
-                filters.iter_mut().for_each(standardise_v2);
+                filters.iter_mut().for_each(standardise_v2_filter);
             }
             _ => {}
         }
@@ -35,6 +35,21 @@ pub(super) fn standardise(array: &mut Attributes) {
 fn only_rounds(id: Option<&str>, settings: &Value) -> bool {
     let same_type = settings["astype"].is_null() || settings["astype"] == settings["dtype"];
     matches!(id, Some("bitround" | "quantize")) && same_type
+}
+
+fn standardise_v2_filter(codec: &mut Value) {
+    if codec["id"] == "blosc" {
+        // zarrs takes Blosc only as the compressor, but it is a filter if a checksum follows it.
+        *codec = json!({ "id": plugin::NAME, plugin::BLOSC: blosc_settings(codec) });
+    } else {
+        standardise_v2(codec);
+    }
+}
+
+/// The Zarr v3 settings that decode what numcodecs wrote. Each chunk's header has all the rest.
+fn blosc_settings(given: &Value) -> Value {
+    let block_bytes = given["blocksize"].as_u64().unwrap_or(0);
+    json!({ "cname": "lz4", "clevel": 1, "shuffle": "noshuffle", "blocksize": block_bytes })
 }
 
 fn standardise_v2(codec: &mut Value) {
@@ -63,11 +78,7 @@ fn standardise_v3(codecs: &mut Vec<Value>) {
             "lz4" => (plugin::NAME, json!({ "codec": Numcodec::Lz4 })),
             "fletcher32" => (plugin::NAME, json!({ "codec": Numcodec::Fletcher32 })),
             "crc32c" if given["location"] != "start" => ("crc32c", json!({})),
-            "blosc" => {
-                let blocks = given["blocksize"].as_u64().unwrap_or(0);
-                let settings = json!({ "cname": "lz4", "clevel": 1, "shuffle": "noshuffle", "blocksize": blocks });
-                ("blosc", settings)
-            }
+            "blosc" => ("blosc", blosc_settings(given)),
             _ => continue,
         };
         *codec = json!({ "name": name, "configuration": configuration });

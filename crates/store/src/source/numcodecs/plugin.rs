@@ -22,6 +22,9 @@ use super::{filter::Filter, fletcher32};
 /// It is only ever seen in metadata that we have reworded.
 pub(super) const NAME: &str = "gridshift.numcodec";
 
+/// The setting under which a Zarr v2 filter holds those of the standard Blosc codec.
+pub(super) const BLOSC: &str = "blosc";
+
 /// An LZ4 block is at most so many times shorter than what it holds.
 const LZ4_BEST_RATIO: usize = 255;
 
@@ -71,6 +74,10 @@ fn lz4_parts(bytes: &[u8]) -> io::Result<(usize, &[u8])> {
 
 impl CodecTraitsV2 for Numcodec {
     fn create(metadata: &MetadataV2) -> Result<Codec, PluginCreateError> {
+        if let Some(Value::Object(settings)) = metadata.configuration().get(BLOSC) {
+            let blosc = MetadataV3::new_with_configuration("blosc", settings.clone());
+            return Codec::from_metadata(&blosc);
+        }
         Self::from_configuration(Some(metadata.configuration()))
     }
 }
