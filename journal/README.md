@@ -44,4 +44,6 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [040](040-second-reads.md) Bytes served twice, and what a lost node costs
 - [043](043-what-passes-for-a-result.md) What passes for a result
 - [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes
+- [046](046-versions.md) Versions for the protocol and the stored formats
+- [047](047-damaged-and-full.md) A CLUSTER that is damaged, full, or without nodes
 - [049](049-preemption.md) Long jobs yield

@@ -1,6 +1,7 @@
 """A client that speaks to a node's port by itself, and so can say what the binary never would."""
 
 import contextlib
+import re
 import secrets
 import socket
 import ssl
@@ -10,8 +11,13 @@ from dataclasses import dataclass
 import h2.connection
 import h2.events
 
-CALLS, FRAMES = "h2", "gridshift-frames/1"
-OK, OUT_OF_RANGE, UNAUTHENTICATED = 0, 11, 16
+from rig.binary import ROOT
+
+_VERSIONS = (ROOT / "crates/cluster/src/versions.rs").read_text()
+(PROTOCOL,) = map(int, re.findall(r"PROTOCOL_VERSION: u32 = (\d+)", _VERSIONS))
+CALLS, FRAMES = "h2", f"gridshift-frames/{PROTOCOL}"
+METHOD = f"/gridshift.v{PROTOCOL}.Node/Call"
+OK, OUT_OF_RANGE, UNIMPLEMENTED, UNAUTHENTICATED = 0, 11, 12, 16
 
 # The first byte of a message says what it is, and the second which wish.
 PROBE, SUBMIT, STATUS, SHUT_DOWN = b"\x00", b"\x0d\x00", b"\x0d\x03", b"\x0d\x04"
@@ -55,10 +61,10 @@ class Answer:
 class Channel(contextlib.AbstractContextManager):
     """One gRPC connection."""
 
-    def __init__(self, address: str, token=None, identity=None):
+    def __init__(self, address: str, token=None, identity=None, method=METHOD):
         self.link, self.http = connect_tls(address, identity=identity), h2.connection.H2Connection()
         self.headers = [(":method", "POST"), (":scheme", "https"), (":authority", "gridshift")]
-        self.headers += [(":path", "/gridshift.Node/Call"), ("content-type", "application/grpc")]
+        self.headers += [(":path", method), ("content-type", "application/grpc")]
         self.headers += [("authorization", f"Bearer {token}")] if token else []
         self.http.initiate_connection()
 

@@ -7,7 +7,7 @@ use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
 use gridshift_store::{Archive, Copied, Location, ResultEncoder, Source, SourceArray};
 use serde::Serialize;
 
-use crate::{Error, NodeOptions, width::Prospects};
+use crate::{Error, NodeOptions, versions::PLAN_FORMAT, width::Prospects};
 
 /// Where nobody says how many nodes there are, one is assumed for this much of a sub-shuffle.
 const ASSUMED_NODE_BYTES: u64 = 64 << 30;
@@ -19,8 +19,8 @@ const PART_BYTES: u64 = 512;
 const SUB_SHUFFLE_BYTES: u64 = 64;
 const UNPACKED: u64 = 4;
 
-/// An encoded plan is good only for the program that made it.
-const EDITION: &str = env!("CARGO_PKG_VERSION");
+/// What an encoded plan holds, after its format's version.
+pub(crate) type StoredPlan = (Plan, Vec<SourceArray>);
 
 /// What is kept of a planned request while its job runs. Nothing in it grows with the chunks.
 pub(crate) struct Blueprint {
@@ -61,14 +61,21 @@ impl Blueprint {
 
     pub fn encode(&self) -> Vec<u8> {
         let arrays: Vec<_> = self.arrays.iter().map(|(array, _)| array).collect();
-        postcard::to_stdvec(&(EDITION, &self.plan, arrays)).expect("plans are plain data")
+        let version = PLAN_FORMAT.to_le_bytes().to_vec();
+        postcard::to_extend(&(&self.plan, arrays), version).expect("plans are plain data")
+    }
+
+    /// Whether `bytes` begin with the version of the format that [`Self::decode`] reads.
+    pub fn has_this_format(bytes: &[u8]) -> bool {
+        bytes.starts_with(&PLAN_FORMAT.to_le_bytes())
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        match postcard::from_bytes(bytes) {
-            Ok((EDITION, plan, arrays)) => Self::open(plan, arrays),
-            _ => Err(Error::Failed("the job was planned by another version of gridshift".into())),
-        }
+        let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
+        let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
+        let (plan, arrays) =
+            decoded.ok_or_else(|| Error::Failed("the job's plan cannot be read".into()))?;
+        Self::open(plan, arrays)
     }
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {

@@ -12,11 +12,13 @@ use gridshift_shuffle::{Bounds, Errand, Question, Rereading};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 
-use crate::drafting::Commission;
+use crate::{drafting::Commission, versions::PROTOCOL_VERSION};
 
 const DEADLINE: Duration = Duration::from_mins(1);
 /// How Rust ends a process that panics and unwinds.
 const PANICKED: i32 = 101;
+/// How a child ends that speaks another version of the protocol: `EX_PROTOCOL` of sysexits.h.
+const OTHER_PROTOCOL: i32 = 76;
 
 /// The subcommand under which this program calls [`run_errand`].
 pub const ERRAND: &str = "errand";
@@ -39,7 +41,8 @@ pub(crate) async fn ask(question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
         .stderr(Stdio::null())
         .kill_on_drop(true)
         .spawn()?;
-    let input = postcard::to_stdvec(&(bounds, question)).map_err(io::Error::other)?;
+    let input = postcard::to_extend(&(bounds, question), PROTOCOL_VERSION.to_le_bytes().to_vec());
+    let input = input.map_err(io::Error::other)?;
     let output = tokio::time::timeout(DEADLINE, async {
         child.stdin.take().expect("it was piped").write_all(&input).await?;
         child.wait_with_output().await
@@ -48,6 +51,9 @@ pub(crate) async fn ask(question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
     let signal = output.status.signal().and_then(Signal::from_named_raw);
     match (output.status.code(), signal) {
         (Some(0), _) => Ok(output.stdout.into()),
+        (Some(OTHER_PROTOCOL), _) => Err(io::Error::other(
+            "the program was replaced by another version while this node ran; restart the node",
+        )),
         (_, Some(Signal::KILL | Signal::XCPU)) => Err(ErrorKind::QuotaExceeded.into()),
         (None | Some(PANICKED), _) => Err(ErrorKind::OutOfMemory.into()),
         _ => Err(io::Error::other(format!("its process ended with {}", output.status))),
@@ -58,7 +64,10 @@ pub(crate) async fn ask(question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
 pub fn run_errand() -> io::Result<()> {
     let mut input = Vec::new();
     io::stdin().read_to_end(&mut input)?;
-    let (bounds, question) = postcard::from_bytes(&input).map_err(io::Error::other)?;
+    let Some(input) = input.strip_prefix(&PROTOCOL_VERSION.to_le_bytes()) else {
+        std::process::exit(OTHER_PROTOCOL);
+    };
+    let (bounds, question) = postcard::from_bytes(input).map_err(io::Error::other)?;
     limit_this_process(bounds)?;
     match Commission::recognise(question) {
         Some(commission) => answer(&commission),

@@ -6,7 +6,11 @@ use bytesize::ByteSize;
 use gridshift_shuffle::Capacity;
 use gridshift_store::Location;
 
-use crate::{JobId, NodeOptions};
+use crate::{
+    JobId, NodeOptions,
+    transport::USER_MESSAGE_BYTES,
+    versions::{PROTOCOL_VERSION, RELEASE},
+};
 
 /// An error of a node, a client or an operator's command.
 #[derive(Debug, thiserror::Error)]
@@ -155,6 +159,51 @@ pub enum Error {
         reason: String,
     },
 
+    /// The coordinator cannot do it now, for this reason, but may later.
+    #[error("the cluster answers, but {0}\n  Try again, or give a longer --patience.")]
+    Unavailable(String),
+
+    /// The cluster's nodes speak another version of the protocol, as these words say.
+    #[error(
+        "the cluster runs another version of gridshift: {0}\n  \
+         This is gridshift {RELEASE}, with protocol {PROTOCOL_VERSION}. Use the cluster's version, \
+         or upgrade it: `gridshift down` with the old version, and then `up` with the new."
+    )]
+    Incompatible(String),
+
+    /// The request is longer than a node reads from the holder of a token.
+    #[error(
+        "the request takes {}, and one that is made with a token may take {}\n  \
+         Name fewer variables or quantiles at a time.",
+        ByteSize(*.0),
+        ByteSize(USER_MESSAGE_BYTES as u64)
+    )]
+    RequestTooLarge(u64),
+
+    /// No node answers, and the holder of a token cannot write in the cluster's folder.
+    #[error(
+        "job {job} is not known to be cancelled, since no node answers: {reason}\n  \
+         It may go on when nodes are started. Cancel it then, or ask the operator, who needs no nodes."
+    )]
+    CancelNeedsNodes {
+        /// The job.
+        job: JobId,
+        /// The last try's error.
+        reason: String,
+    },
+
+    /// No node answers, and the client has recorded a cancel but could not fence DEST.
+    #[error(
+        "the cancel of job {job} is recorded, but its DEST could not be closed: {reason}\n  \
+         The next coordinator will end the job. Until then, work that has begun may still commit."
+    )]
+    CancelUnconfirmed {
+        /// The job.
+        job: JobId,
+        /// What stood in the way.
+        reason: String,
+    },
+
     /// The answer does not fit the question.
     #[error("the coordinator's answer makes no sense\n  Use the same version of gridshift as it.")]
     Misunderstood,
@@ -195,11 +244,16 @@ impl Error {
             | Self::PlanTooLarge { .. }
             | Self::NoSuchJob(_)
             | Self::Overloaded
+            | Self::Incompatible(_)
+            | Self::RequestTooLarge(_)
             | Self::Refused(_) => true,
             Self::ClusterFile { .. }
             | Self::NoNodeFits
             | Self::Failed(_)
             | Self::NoCoordinator { .. }
+            | Self::Unavailable(_)
+            | Self::CancelNeedsNodes { .. }
+            | Self::CancelUnconfirmed { .. }
             | Self::Misunderstood
             | Self::Listen { .. }
             | Self::Scratch { .. } => false,

@@ -6,18 +6,26 @@
 //!   jobs/JOB           acknowledged, and not yet ended; with its plan
 //!   closing/JOB        why it is ending early
 //!   ended/JOB          how it ended
+//!   damaged/…          copies of records that could not be read
 //!   cache/KEY/         a result that is kept for reuse, and may be lost
 //!   crash-markers/     what is being read, for a job under which nodes keep dying
 //! ```
+//!
+//! A store that fails gives an [`Error`], and is worth asking again. Bytes that are no record give
+//! an [`Unreadable`], and are not.
 
 use std::{sync::Arc, time::SystemTime};
 
+use bytes::Bytes;
 use gridshift_shuffle::Host;
-use gridshift_store::{Cache, CrashMarkers, Location};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, path::Path};
-use serde::{Serialize, de::DeserializeOwned};
+use gridshift_store::{Cache, CrashMarkers, Location, is_full};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use parking_lot::Mutex;
 
-use crate::Error;
+use crate::{
+    Error,
+    envelope::{self, Record, Unreadable},
+};
 
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -25,58 +33,118 @@ pub(crate) struct Folder {
     pub location: Location,
     pub cache: Cache,
     pub crash_markers: CrashMarkers,
+    /// What this process has found wrong in the folder, until a coordinator shows it in `status`.
+    pub faults: Arc<Mutex<Vec<String>>>,
 }
 
 impl Folder {
     pub fn open(host: &dyn Host, location: &Location) -> Result<Self, Error> {
         let cache = Cache::new(host.store(&location.join("cache"))?);
         let crash_markers = CrashMarkers::new(host.store(&location.join("crash-markers"))?);
-        Ok(Self { store: host.store(location)?, location: location.clone(), cache, crash_markers })
+        let (store, faults) = (host.store(location)?, Arc::default());
+        Ok(Self { store, location: location.clone(), cache, crash_markers, faults })
     }
 
     fn error(&self, key: &str, reason: &dyn ToString) -> Error {
         Error::cluster_file(&self.location, key, reason)
     }
 
-    pub async fn read<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
+    async fn read_bytes(&self, key: &str) -> Result<Option<Bytes>, Error> {
         match async { self.store.get(&key.into()).await?.bytes().await }.await {
-            Ok(json) => serde_json::from_slice(&json).map(Some).map_err(|e| self.error(key, &e)),
+            Ok(bytes) => Ok(Some(bytes)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(self.error(key, &error)),
         }
     }
 
-    pub async fn write(&self, key: &str, value: &(impl Serialize + Sync)) -> Result<(), Error> {
-        self.put(key, value, PutMode::Overwrite).await.map(drop)
+    /// `None` if it is absent. It is [`Unreadable`] only if two reads give the same bad bytes.
+    pub async fn read<T: Record>(&self, key: &str) -> Result<Option<Result<T, Unreadable>>, Error> {
+        let Some(bytes) = self.read_bytes(key).await? else { return Ok(None) };
+        let record = envelope::decode(&bytes);
+        if record.is_err() && self.read_bytes(key).await? != Some(bytes) {
+            return Err(self.error(key, &"it changed while it was read"));
+        }
+        Ok(Some(record))
     }
 
-    /// Writes `value`, or else returns what is there. That may be the same: the reply to an
-    /// earlier try may have been lost.
-    pub async fn create<T>(&self, key: &str, value: &T) -> Result<Option<T>, Error>
-    where
-        T: Serialize + DeserializeOwned + Sync,
-    {
-        if self.put(key, value, PutMode::Create).await? { Ok(None) } else { self.read(key).await }
+    /// Moves a record that is unreadable to `damaged/`, and then counts it as absent.
+    pub async fn read_or_set_aside<T: Record>(&self, key: &str) -> Result<Option<T>, Error> {
+        let problem = match self.read(key).await?.transpose() {
+            Ok(record) => return Ok(record),
+            Err(problem) => problem,
+        };
+        self.keep_copy(key, &problem).await;
+        self.store.delete(&key.into()).await.map_err(|error| self.error(key, &error))?;
+        Ok(None)
     }
 
-    /// False if `mode` kept it from being written.
-    async fn put(
-        &self,
-        key: &str,
-        value: &(impl Serialize + Sync),
-        mode: PutMode,
-    ) -> Result<bool, Error> {
-        let json = serde_json::to_vec(value).map_err(|error| self.error(key, &error))?;
-        match self.store.put_opts(&key.into(), json.into(), mode.into()).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(self.error(key, &error)),
+    /// Reports a record that is being given up, and tries to keep a copy of it in `damaged/`.
+    pub async fn keep_copy(&self, key: &str, problem: &(dyn std::fmt::Display + Sync)) {
+        let copy = format!("damaged/{}", key.replace('/', "-"));
+        let kept = match self.store.copy(&key.into(), &copy.as_str().into()).await {
+            Ok(()) => format!("it is kept as {copy}"),
+            Err(error) => format!("it could not be kept: {error}"),
+        };
+        self.report(format!("{key} was set aside: {problem}; {kept}"));
+    }
+
+    /// Leaves a fault for this node's coordinator to log, and to show in `status`.
+    pub fn report(&self, fault: String) {
+        self.faults.lock().push(fault);
+    }
+
+    pub async fn write(&self, key: &str, record: &impl Record) -> Result<(), Error> {
+        self.put(key, envelope::encode(record).into(), PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Writes an empty file, whose name says all.
+    pub async fn touch(&self, key: &str) -> Result<(), Error> {
+        self.put(key, PutPayload::new(), PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Put-if-absent. False if something is there.
+    pub async fn try_create(&self, key: &str, record: &impl Record) -> Result<bool, Error> {
+        self.put(key, envelope::encode(record).into(), PutMode::Create).await
+    }
+
+    /// Writes `record`, or else returns the readable one that is there. That may be the same: the
+    /// reply to an earlier try may have been lost.
+    pub async fn create<T: Record>(&self, key: &str, record: &T) -> Result<Option<T>, Error> {
+        for _ in 0..2 {
+            if self.try_create(key, record).await? {
+                return Ok(None);
+            }
+            if let Some(first) = self.read_or_set_aside(key).await? {
+                return Ok(Some(first));
+            }
+        }
+        Err(self.error(key, &"something that is no record has its name"))
+    }
+
+    /// False if `mode` kept it from being written. If the volume or the quota is full, the cache
+    /// gives way.
+    async fn put(&self, key: &str, payload: PutPayload, mode: PutMode) -> Result<bool, Error> {
+        loop {
+            match self.store.put_opts(&key.into(), payload.clone(), mode.clone().into()).await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+                Err(error) if is_full(&error) && self.cache.make_room().await => {
+                    tracing::warn!("CLUSTER is full, so results were evicted from its cache");
+                }
+                Err(error) => return Err(self.error(key, &error)),
+            }
         }
     }
 
     /// Tidies up. Nothing depends on it, so failures are ignored.
     pub async fn remove(&self, key: &str) {
         self.store.delete(&key.into()).await.ok();
+    }
+
+    /// What lies directly in `folder`, in any order.
+    pub async fn objects(&self, folder: &str) -> Result<Vec<ObjectMeta>, Error> {
+        let listed = self.store.list_with_delimiter(Some(&Path::from(folder))).await;
+        Ok(listed.map_err(|error| self.error(folder, &error))?.objects)
     }
 
     /// The names directly in `folder`, oldest first.
@@ -86,8 +154,7 @@ impl Folder {
 
     /// The same, and when each was written by the store's clock.
     pub async fn list(&self, folder: &str) -> Result<Vec<(String, SystemTime)>, Error> {
-        let listed = self.store.list_with_delimiter(Some(&Path::from(folder))).await;
-        let mut objects = listed.map_err(|error| self.error(folder, &error))?.objects;
+        let mut objects = self.objects(folder).await?;
         objects.sort_by_key(|object| object.last_modified);
         let entry =
             |it: &ObjectMeta| Some((it.location.filename()?.into(), it.last_modified.into()));

@@ -17,6 +17,7 @@ mod client;
 mod coordinator;
 mod drafting;
 mod drudges;
+mod envelope;
 mod error;
 mod folder;
 #[cfg(test)]
@@ -34,6 +35,7 @@ mod retry_budget;
 mod scratch;
 mod status;
 mod transport;
+mod versions;
 mod width;
 
 pub use access::{Caller, Permitted, Policy, Token, Tokens};

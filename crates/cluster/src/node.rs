@@ -21,7 +21,7 @@ use crate::{
     coordinator::Coordinator,
     folder::Folder,
     gauge,
-    lease::{Absence, Lease, LeaseState, Vigil},
+    lease::{Absence, Lease, LeaseState, UnusableLease, UnusableLeaseWatcher, Vigil},
     options::machine_cores,
     page::Page,
     protocol::{Directive, Heartbeat, Knock, Listen, Nameplate, Wish},
@@ -54,14 +54,14 @@ pub async fn run_node(
     // A task among the others, so that new connections are let in only as fast as there is time.
     let mut serving = JoinSet::new();
     serving.spawn(listener.serve(page.clone()));
-    tokio::select! {
+    let outcome = tokio::select! {
         never = page.observe() => match never {},
         never = gauge::watch(options.memory_bytes, weigh_in) => match never {},
-        () = node.run(&leave) => {}
-    }
+        outcome = node.run(&leave) => outcome,
+    };
     serving.shutdown().await;
     machine.remove_scratch();
-    Ok(())
+    outcome
 }
 
 /// A node on any [`Host`], real or simulated.
@@ -135,9 +135,10 @@ impl Node {
     }
 
     /// Takes part in the cluster until `leave` is cancelled or the cluster is shut down, and then
-    /// says that it is leaving.
-    pub async fn run(&self, leave: &CancellationToken) {
-        let shut_down = leave.run_until_cancelled(self.take_part()).await.is_some();
+    /// says that it is leaving. Fails if the cluster runs another version of the protocol.
+    pub async fn run(&self, leave: &CancellationToken) -> Result<(), Error> {
+        let outcome = leave.run_until_cancelled(self.take_part()).await;
+        let shut_down = matches!(outcome, Some(Ok(())));
         // Leaders first: once the coordinator knows, they would take this node for crashed.
         self.crew.leave(if shut_down { Duration::ZERO } else { self.silence / 8 }).await;
         let coordinator = self.coordinator.lock().clone();
@@ -156,6 +157,7 @@ impl Node {
         };
         timeout(if shut_down { 2 * self.silence } else { self.silence / 2 }, farewell).await.ok();
         self.ended.cancel();
+        outcome.unwrap_or(Ok(()))
     }
 
     pub(crate) fn address(&self) -> &str {
@@ -177,18 +179,30 @@ impl Node {
     }
 
     /// Follows one coordinator after another.
-    async fn take_part(&self) {
+    async fn take_part(&self) -> Result<(), Error> {
         let (mut vigil, mut is_newcomer) = (Vigil::default(), true);
         let mut answered = Answered { at: Instant::now(), respite: Duration::ZERO };
-        let mut pause = self.silence / 256;
+        let (mut pause, mut watcher) = (self.silence / 256, UnusableLeaseWatcher::default());
         loop {
-            match self.elect(&mut vigil, is_newcomer, answered.overdue()).await {
-                Ok(Some(lease)) if lease.state == LeaseState::ShutDown => return,
+            let elected = match Lease::newest(&self.folder).await.map(Option::transpose) {
+                Ok(Ok(newest)) => {
+                    watcher = UnusableLeaseWatcher::default();
+                    self.elect(newest, &mut vigil, is_newcomer, answered.overdue()).await
+                }
+                Ok(Err(unusable)) if unusable.is_shut_down && !is_newcomer => return Ok(()),
+                Ok(Err(unusable)) => {
+                    watcher.observe(&unusable)?;
+                    self.replace_if_vacant(&unusable, &watcher).await.map(|()| None)
+                }
+                Err(error) => Err(error),
+            };
+            match elected {
+                Ok(Some(lease)) if lease.state == LeaseState::ShutDown => return Ok(()),
                 Ok(Some(lease)) => {
                     let before = answered.at;
                     is_newcomer = false;
                     match self.follow(&lease, &mut vigil, &mut answered).await {
-                        Parting::ShutDown => return,
+                        Parting::ShutDown => return Ok(()),
                         Parting::Unanswered(absence) => vigil.miss(&lease, absence),
                     }
                     if answered.at != before {
@@ -208,15 +222,26 @@ impl Node {
         }
     }
 
-    /// The lease to follow. If it is vacant, this node tries for it.
+    async fn replace_if_vacant(
+        &self,
+        lease: &UnusableLease,
+        watcher: &UnusableLeaseWatcher,
+    ) -> Result<(), Error> {
+        if lease.is_shut_down || watcher.is_vacant(self.silence) {
+            lease.contest(&self.folder, &self.nameplate.peer).await?;
+        }
+        Ok(())
+    }
+
+    /// The lease to follow. If the newest, `lease`, is vacant, this node tries for it.
     async fn elect(
         &self,
+        mut lease: Option<Lease>,
         vigil: &mut Vigil,
         is_newcomer: bool,
         unanswered_for: Duration,
     ) -> Result<Option<Lease>, Error> {
         let (folder, me) = (&self.folder, &self.nameplate.peer);
-        let mut lease = Lease::newest(folder).await?;
         let abstains = self.coordinator.lock().as_ref().is_some_and(|old| old.was_cut_off_lately());
         match &lease {
             Some(last) if last.state == LeaseState::ShutDown && !is_newcomer => {}

@@ -101,6 +101,8 @@ pub(crate) enum Reply {
     Done,
     Refused(String),
     Failed(String),
+    /// The coordinator is held up, for this reason. Ask again, but not for ever.
+    Unavailable(String),
 }
 
 impl Question for Wish {
@@ -110,6 +112,9 @@ impl Question for Wish {
 
 impl From<crate::Error> for Reply {
     fn from(error: crate::Error) -> Self {
+        if let crate::Error::Unavailable(reason) = error {
+            return Self::Unavailable(reason);
+        }
         let reply = if error.is_refusal() { Self::Refused } else { Self::Failed };
         reply(error.to_string())
     }

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use gridshift_store::Claim;
+use gridshift_store::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, JobId, JobState, JobStatus, Submission, blueprint::Blueprint, folder::Folder,
+    Error, JobId, JobState, JobStatus, Submission,
+    blueprint::Blueprint,
+    envelope::{Record, Unreadable},
+    folder::Folder,
     retry_budget::RetryBudget,
+    versions::{CLOSING_FORMAT, ENDING_FORMAT, JOB_FORMAT},
 };
 
-/// How many endings the folder keeps.
+/// How many endings the folder keeps, and how many damaged records.
 const ENDINGS_KEPT: usize = 1000;
 
 /// A job that was acknowledged, and has not ended.
@@ -55,7 +59,7 @@ impl JobRecord {
         age: Duration,
     ) -> Result<(), Error> {
         let filed = Filed { record: self.clone(), age, blueprint: blueprint.encode() };
-        folder.write(&format!("jobs/{}", self.id), &filed).await
+        folder.write(&job_key(self.id), &filed).await
     }
 }
 
@@ -70,6 +74,80 @@ pub(crate) struct Filed {
     pub blueprint: Vec<u8>,
 }
 
+impl Record for Filed {
+    const FORMAT: u32 = JOB_FORMAT;
+    const MIN_FORMAT: u32 = JOB_FORMAT;
+}
+
+impl Record for (JobState, Option<String>) {
+    const FORMAT: u32 = CLOSING_FORMAT;
+}
+
+impl Record for JobStatus {
+    const FORMAT: u32 = ENDING_FORMAT;
+
+    fn flaw(&self) -> Option<&'static str> {
+        (!self.state.has_ended()).then_some("it names no ending")
+    }
+}
+
+/// The fields that a job's record has in every format, past and future. They are enough to fence
+/// the job's DEST, and to plan it again if its request can still be read.
+#[derive(Deserialize)]
+pub(crate) struct StableFields {
+    user: String,
+    pub submission: StableSubmission,
+    request_hash: String,
+    pub claim: Option<Claim>,
+    #[serde(default)]
+    arrival: (u64, u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StableSubmission {
+    source: Location,
+    pub dest: Location,
+    #[serde(flatten)]
+    rest: serde_json::Map<String, serde_json::Value>,
+}
+
+impl StableFields {
+    /// `None` for a damaged record, of which nothing is trusted.
+    pub fn of(unreadable: &Unreadable) -> Option<Self> {
+        let Unreadable::OtherFormat { record, .. } = unreadable else { return None };
+        serde_json::from_str(record.get()).ok()
+    }
+
+    /// A record in this release's format, if this release understands all of the submission.
+    pub fn to_record(&self, id: JobId) -> Option<JobRecord> {
+        let stored = serde_json::json!(self.submission);
+        let submission = Submission::deserialize(&stored).ok()?;
+        let claim = self.claim.filter(|_| !submission.sink);
+        let understood = serde_json::json!(submission);
+        self.submission.rest.keys().all(|option| understood.get(option).is_some()).then(|| {
+            JobRecord {
+                id,
+                user: self.user.clone(),
+                submission,
+                request_hash: self.request_hash.clone(),
+                claim,
+                arrival: self.arrival,
+                retries: RetryBudget::default(),
+                running_in_term: None,
+            }
+        })
+    }
+
+    pub fn blank_status(&self, id: JobId) -> JobStatus {
+        let (source, dest) = (self.submission.source.to_string(), self.submission.dest.to_string());
+        JobStatus { id, user: self.user.clone(), source, dest, ..JobStatus::default() }
+    }
+}
+
+pub(crate) fn job_key(job: JobId) -> String {
+    format!("jobs/{job}")
+}
+
 /// The jobs that have a record, and how long ago each was saved. Only the store's clock is used:
 /// this coordinator's lease, which it has just written, stands for the present.
 pub(crate) async fn filed_jobs(folder: &Folder) -> Result<Vec<(JobId, Duration)>, Error> {
@@ -80,8 +158,11 @@ pub(crate) async fn filed_jobs(folder: &Folder) -> Result<Vec<(JobId, Duration)>
 }
 
 /// The record of `job`, unless it has ended.
-pub(crate) async fn open_job(folder: &Folder, job: JobId) -> Result<Option<Filed>, Error> {
-    let key = format!("jobs/{job}");
+pub(crate) async fn open_job(
+    folder: &Folder,
+    job: JobId,
+) -> Result<Option<Result<Filed, Unreadable>>, Error> {
+    let key = job_key(job);
     let (filed, ending) = futures::try_join!(folder.read(&key), ending(folder, job))?;
     if ending.is_some() {
         forget(folder, job).await;
@@ -90,8 +171,19 @@ pub(crate) async fn open_job(folder: &Folder, job: JobId) -> Result<Option<Filed
     Ok(filed)
 }
 
+/// How `job` ended. An unreadable ending is set aside, so only the operator may call this.
 pub(crate) async fn ending(folder: &Folder, job: JobId) -> Result<Option<JobStatus>, Error> {
-    folder.read(&format!("ended/{job}")).await
+    folder.read_or_set_aside(&format!("ended/{job}")).await
+}
+
+/// How `job` ended, if that can be read. Writes nothing.
+pub(crate) async fn peek_at_ending(folder: &Folder, job: JobId) -> Option<JobStatus> {
+    folder.read(&format!("ended/{job}")).await.ok()??.ok()
+}
+
+/// The jobs that somebody has begun to end early.
+pub(crate) async fn closing_jobs(folder: &Folder) -> Result<Vec<JobId>, Error> {
+    Ok(folder.names("closing").await?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
 /// Records why a job ends early, before DEST is fenced. A successor that runs into that fence
@@ -112,13 +204,15 @@ pub(crate) async fn end(folder: &Folder, status: &JobStatus) -> Result<Option<Jo
 /// Removes the record of a job whose ending is recorded.
 pub(crate) async fn forget(folder: &Folder, job: JobId) {
     folder.remove(&format!("closing/{job}")).await;
-    folder.remove(&format!("jobs/{job}")).await;
+    folder.remove(&job_key(job)).await;
 }
 
-/// Removes the oldest endings.
+/// Removes the oldest endings, and the oldest damaged records.
 pub(crate) async fn tidy(folder: &Folder) -> Result<(), Error> {
-    for name in folder.names("ended").await?.iter().rev().skip(ENDINGS_KEPT) {
-        folder.remove(&format!("ended/{name}")).await;
+    for kind in ["ended", "damaged"] {
+        for name in folder.names(kind).await?.iter().rev().skip(ENDINGS_KEPT) {
+            folder.remove(&format!("{kind}/{name}")).await;
+        }
     }
     Ok(())
 }

@@ -56,6 +56,7 @@ impl JobState {
 
 /// All that there is to say about a job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct JobStatus {
     /// Its name.
     pub id: JobId,

@@ -98,7 +98,7 @@ impl Process {
         let node = node.expect("the simulated store always opens");
         fleet.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
-            node.run(&process.leave).await;
+            node.run(&process.leave).await.expect("all simulated nodes have one version");
             process.kill();
         });
     }

@@ -8,22 +8,29 @@
 //! Nothing here is synced, retried or trusted. An entry is checked against its own checksum and
 //! the inputs as they are now, and a file against the entry. So any of it may be lost, damaged,
 //! overwritten or deleted at any moment, and the answer is "not there".
+//!
+//! The cache shares its volume with the leases and the job records, and gives way to them. It leaves
+//! headroom, and since a quota cannot be seen coming, it also shrinks whenever a write finds no room.
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::{Counts, Manifest, Version, commit::record, files::Expendable};
+use crate::{Counts, Manifest, Version, commit::record, files::Expendable, is_full};
 
 /// A cache that is slower than this is done without. Writes get less time, since they hold up a
 /// job that gains nothing by them.
 const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 const READ_PATIENCE: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_S: u64 = 16 << 20;
+
+/// How long a node adds nothing to the cache after it has found the volume full.
+const PAUSE_WHEN_FULL: Duration = Duration::from_mins(1);
 
 const MOST_ENTRY_BYTES: u64 = 16 << 20;
 
@@ -61,12 +68,16 @@ impl CacheEntry {
 
 /// The cache of one cluster. On a file system, only the user that the nodes run as can enter it.
 #[derive(Clone, Debug)]
-pub struct Cache(Arc<dyn ObjectStore>);
+pub struct Cache {
+    store: Arc<dyn ObjectStore>,
+    /// When this process last found no room.
+    found_full: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Cache {
     /// `store` must be rooted at the cache's own folder.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self(store)
+        Self { store, found_full: Arc::default() }
     }
 
     /// Tries to keep the file that will have this `number` in the manifest.
@@ -106,7 +117,7 @@ impl Cache {
 
     /// The bytes under each key, finished or not, with the latest written first.
     pub async fn stock(&self) -> Option<Vec<(CacheKey, u64)>> {
-        let (mut objects, mut stock) = (self.0.list(None), BTreeMap::new());
+        let (mut objects, mut stock) = (self.store.list(None), BTreeMap::new());
         while let Some(object) = unless_failed(objects.try_next().await)? {
             let folder = object.location.parts().next()?;
             if let Ok(key) = u128::from_str_radix(folder.as_ref(), 16) {
@@ -122,22 +133,45 @@ impl Cache {
     /// Tries to delete all that is under `key`.
     pub async fn evict(&self, key: CacheKey) {
         let folder = Path::from(key.to_string());
-        let files = self.0.list(Some(&folder)).map_ok(|object| object.location);
-        self.0.delete_stream(files.boxed()).count().await;
-        unless_failed(self.0.delete(&folder).await);
+        let files = self.store.list(Some(&folder)).map_ok(|object| object.location);
+        self.store.delete_stream(files.boxed()).count().await;
+        unless_failed(self.store.delete(&folder).await);
+    }
+
+    /// Evicts the older half of the results, and pauses this process's writes to the cache. Needs
+    /// no free space and no coordinator. Returns whether anything was freed.
+    pub async fn make_room(&self) -> bool {
+        *self.found_full.lock() = Some(Instant::now());
+        let stock = self.stock().await.unwrap_or_default();
+        for (key, _) in stock[stock.len() / 2..].iter().rev() {
+            self.evict(*key).await;
+        }
+        self.stock().await.is_some_and(|left| left.len() < stock.len())
+    }
+
+    fn is_paused(&self) -> bool {
+        self.found_full.lock().is_some_and(|at| at.elapsed() < PAUSE_WHEN_FULL)
     }
 
     async fn write(&self, path: &Path, bytes: Bytes) -> Option<()> {
+        if self.is_paused() {
+            return None;
+        }
         let mut options = PutOptions::default();
         options.extensions.insert(Expendable);
         let patience = WRITE_PATIENCE + transfer_time(bytes.len() as u64);
-        let written = timeout(patience, self.0.put_opts(path, bytes.into(), options)).await;
-        unless_failed(unless_failed(written)?).map(drop)
+        let written = timeout(patience, self.store.put_opts(path, bytes.into(), options)).await;
+        let written = unless_failed(written)?;
+        if written.as_ref().is_err_and(is_full) && !self.is_paused() {
+            tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
+            timeout(WRITE_PATIENCE, self.make_room()).await.ok();
+        }
+        unless_failed(written).map(drop)
     }
 
     async fn read(&self, path: &Path, most_bytes: u64) -> Option<Bytes> {
         let read = async {
-            let object = unless_failed(self.0.get(path).await)?;
+            let object = unless_failed(self.store.get(path).await)?;
             let object = Some(object).filter(|object| object.meta.size <= most_bytes)?;
             unless_failed(object.bytes().await)
         };

@@ -232,6 +232,11 @@ impl Trouble {
     }
 }
 
+/// Whether a write failed because its volume or its quota is full.
+pub fn is_full(error: &object_store::Error) -> bool {
+    Trouble::of(error) == Trouble::Full
+}
+
 /// The operating system's error at the bottom of `error`, if there is one.
 pub(crate) fn io_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
     std::iter::successors(Some(error), |error| error.source())

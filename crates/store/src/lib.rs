@@ -30,7 +30,7 @@ pub use commit::{
     ResultFile, Slot, Staged, SubShuffleVerdict, Verdict,
 };
 pub use crash_markers::CrashMarkers;
-pub use error::{Error, Fence, Result};
+pub use error::{Error, Fence, Result, is_full};
 pub use location::Location;
 pub use result::{RESULT_FORMAT, ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
 pub use source::{

@@ -29,7 +29,7 @@ use crate::{
     units::count,
 };
 
-/// How long `down` waits for the nodes to end.
+/// How long `down` waits for the nodes to end, unless `--patience` is given.
 const TIME_TO_GO: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
@@ -109,9 +109,9 @@ pub struct Down {
 impl Down {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
         // Withdrawn first, or a host would restart the nodes as they stop.
-        let launches = Launch::all(&self.cluster).await?;
+        let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
         for launch in &launches {
-            launch.withdraw(&self.cluster).await?;
+            self.client.in_folder(&self.cluster, launch.withdraw(&self.cluster)).await?;
         }
         let stopped = self.stop_nodes().await;
         for launch in launches.iter().filter(|launch| launch.is_on_slurm()) {
@@ -135,8 +135,9 @@ impl Down {
         }
         let nodes = client.status().await?.nodes;
         client.shut_down().await?;
-        if timeout(TIME_TO_GO, join_all(nodes.iter().map(gone))).await.is_err() {
-            bail!("some nodes still run {TIME_TO_GO:?} after they were told to stop");
+        let patience = self.client.patience_or(TIME_TO_GO);
+        if timeout(patience, join_all(nodes.iter().map(gone))).await.is_err() {
+            bail!("some nodes still run {patience:?} after they were told to stop");
         }
         Ok(nodes.len())
     }

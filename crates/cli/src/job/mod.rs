@@ -23,6 +23,9 @@ use crate::{
     signals::stop_requested,
 };
 
+/// The status page's address is only a courtesy, and must not add a whole `--patience` to a wait.
+const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Args)]
 #[allow(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct Run {
@@ -137,7 +140,13 @@ pub struct Wait {
 impl Wait {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
         let client = self.client.to_follow(&self.cluster).await?;
-        let dest: Location = client.watch(self.job).await?.dest.parse()?;
+        let status = client.watch(self.job).await?;
+        if status.state.has_ended() && status.dest.is_empty() {
+            // Its record was lost, and with it the name of its DEST.
+            print_job(&status, output);
+            return Ok(Outcome::Failed);
+        }
+        let dest: Location = status.dest.parse()?;
         let ending = follow(&client, self.job, &CancellationToken::new(), output).await;
         conclude(ending, &dest, output).await
     }
@@ -162,7 +171,8 @@ impl Cancel {
 }
 
 async fn announce(client: &Client, job: JobId, output: Output) {
-    if let Some(page) = client.status().await.ok().and_then(|status| status.page) {
+    let status = tokio::time::timeout(PAGE_LOOKUP_TIMEOUT, client.status()).await;
+    if let Some(page) = status.ok().and_then(|status| status.ok()?.page) {
         output.note(format_args!("job {job}; status page: {page}"));
     }
 }

@@ -2,12 +2,16 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use clap::Args;
 use gridshift_cluster::Client;
 use gridshift_store::Location;
 
 use crate::output::Refused;
+
+const ASKING_PATIENCE: Duration = Duration::from_secs(15);
+/// One try gets this long, however little patience there is.
+const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 #[command(next_help_heading = "Reaching the cluster")]
@@ -26,7 +30,7 @@ pub struct ClientArgs {
 impl ClientArgs {
     /// A client for one question. It outwaits a change of coordinator.
     pub async fn to_ask(&self, cluster: &Location) -> Result<Client> {
-        self.connect(cluster, Duration::from_secs(15)).await
+        self.connect(cluster, ASKING_PATIENCE).await
     }
 
     /// A client that follows a job. It outwaits a restart of all nodes.
@@ -35,8 +39,23 @@ impl ClientArgs {
     }
 
     async fn connect(&self, cluster: &Location, usual_patience: Duration) -> Result<Client> {
-        let client = Client::connect(cluster, self.token()?).await?;
-        Ok(client.with_patience(self.patience.unwrap_or(usual_patience)))
+        let (token, patience) = (self.token()?, self.patience_or(usual_patience));
+        let client = within(patience, cluster, Client::connect(cluster, token)).await??;
+        Ok(client.with_patience(patience))
+    }
+
+    /// What `--patience` says, if it was given.
+    pub fn patience_or(&self, usual: Duration) -> Duration {
+        self.patience.unwrap_or(usual)
+    }
+
+    /// Awaits `work` in the folder `cluster`, which may hang, for as long as `--patience` allows.
+    pub async fn in_folder<T>(
+        &self,
+        cluster: &Location,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        within(self.patience_or(ASKING_PATIENCE), cluster, work).await?
     }
 
     fn token(&self) -> Result<Option<String>, Refused> {
@@ -48,4 +67,12 @@ impl ClientArgs {
             Err(error) => Err(Refused(format!("cannot read {}: {error}", path.display()))),
         }
     }
+}
+
+async fn within<F: Future>(patience: Duration, cluster: &Location, work: F) -> Result<F::Output> {
+    tokio::time::timeout(patience.max(MIN_TIMEOUT), work).await.map_err(|_| {
+        anyhow!(
+            "the folder {cluster} does not answer\n  Check its store, or give a longer --patience."
+        )
+    })
 }

@@ -27,7 +27,7 @@ pub(super) enum Kind {
 
 /// The folders of CLUSTER, and the rights that others do not get in each. Users must read the
 /// lease to find the coordinator. Records and logs would show them each other's work.
-const FOLDERS: [(&str, u32); 8] = [
+const FOLDERS: [(&str, u32); 9] = [
     ("", 0o022),
     ("lease", 0o022),
     ("pleas", 0o077),
@@ -35,6 +35,7 @@ const FOLDERS: [(&str, u32); 8] = [
     ("jobs", 0o077),
     ("closing", 0o077),
     ("ended", 0o077),
+    ("damaged", 0o077),
     ("logs", 0o077),
 ];
 const STICKY: u32 = 0o1000;

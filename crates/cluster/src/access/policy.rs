@@ -17,7 +17,10 @@ use super::{
     check_user_name,
     files::{self, Kind},
 };
-use crate::{Caller, Error};
+use crate::{
+    Caller, Error,
+    versions::{POLICY_FORMAT, RELEASE},
+};
 
 const FILE: &str = "policy.json";
 
@@ -35,6 +38,20 @@ struct Grants {
     write: BTreeMap<String, BTreeSet<Location>>,
 }
 
+impl Grants {
+    /// The file has no checksum, since the operator may edit it. Without a version it has format 1.
+    fn parse(json: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json)?;
+        let format = fields.remove("format").unwrap_or(1.into());
+        if format != POLICY_FORMAT {
+            return Err(
+                format!("it has format {format}, which gridshift {RELEASE} cannot read").into()
+            );
+        }
+        Ok(serde_json::from_value(fields.into())?)
+    }
+}
+
 /// The places that a job must use, instead of those that it asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "only these locations keep a user's job from following links"]
@@ -49,17 +66,25 @@ impl Policy {
     /// Reads the policy of `cluster`, whose store is `store`.
     pub async fn load(store: &dyn ObjectStore, cluster: &Location) -> Result<Self, Error> {
         let grants = match async { store.get(&FILE.into()).await?.bytes().await }.await {
-            Ok(json) => serde_json::from_slice(&json)
-                .map_err(|error| Error::cluster_file(cluster, FILE, &error))?,
+            Ok(json) => {
+                Grants::parse(&json).map_err(|error| Error::cluster_file(cluster, FILE, &error))?
+            }
             Err(object_store::Error::NotFound { .. }) => Grants::default(),
             Err(error) => return Err(Error::cluster_file(cluster, FILE, &error)),
         };
         Ok(Self { cluster: cluster.clone(), grants })
     }
 
+    /// A policy that allows users nothing.
+    pub(crate) fn empty(cluster: &Location) -> Self {
+        Self { cluster: cluster.clone(), grants: Grants::default() }
+    }
+
     /// Replaces the cluster's policy with this one, for the jobs that are submitted from now on.
     pub async fn save(&self) -> Result<(), Error> {
-        let json = serde_json::to_string_pretty(&self.grants)
+        let mut fields = serde_json::json!(self.grants);
+        fields["format"] = POLICY_FORMAT.into();
+        let json = serde_json::to_string_pretty(&fields)
             .map_err(|error| Error::cluster_file(&self.cluster, FILE, &error))?;
         files::write(&self.cluster, FILE, Kind::Public, json + "\n").await
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::{Manifest, panics};
+use gridshift_store::{Claim, Location, Manifest, panics};
 
 use super::{Coordinator, job::Job};
 use crate::{
@@ -97,8 +97,15 @@ impl Coordinator {
         &self,
         record: &JobRecord,
     ) -> (Vec<Manifest>, gridshift_store::Result<()>) {
-        let Some(claim) = record.claim else { return (Vec::new(), Ok(())) };
-        let location = &record.submission.dest;
+        self.fence_claim(&record.submission.dest, record.claim).await
+    }
+
+    pub(super) async fn fence_claim(
+        &self,
+        location: &Location,
+        claim: Option<Claim>,
+    ) -> (Vec<Manifest>, gridshift_store::Result<()>) {
+        let Some(claim) = claim else { return (Vec::new(), Ok(())) };
         let dest = match self.destination(location) {
             Ok(dest) => dest,
             Err(error) => return (Vec::new(), Err(error)),
@@ -132,8 +139,19 @@ impl Coordinator {
     }
 }
 
+/// How many sub-shuffles a fence has found committed, and a sentence that says so.
+pub(super) fn count_committed(
+    (manifests, fenced): (Vec<Manifest>, gridshift_store::Result<()>),
+) -> (u64, String) {
+    let count = manifests.len() as u64;
+    if fenced.is_err() && count == 0 {
+        return (0, "DEST could not be reached or read, so what is committed is not known.".into());
+    }
+    (count, format!("{count} sub-shuffles are committed."))
+}
+
 /// How a job ends that was meant to end in `state`, now that DEST has had its say.
-fn verdict(
+pub(super) fn verdict(
     state: JobState,
     error: Option<String>,
     is_whole: bool,

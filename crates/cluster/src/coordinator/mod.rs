@@ -23,7 +23,8 @@
 //!
 //! Meanwhile `census` keeps track of nodes and attempts, `job` of one job, and `shelf` of the cache.
 //! `office` holds the lease. A new holder reads the open jobs in `recovery`, and learns in `takeover`
-//! what is still running.
+//! what is still running. `upgrade` deals with records that it cannot read, and `offline_cancel` with
+//! a cancel that finds no coordinator.
 
 mod admission;
 mod atlas;
@@ -37,6 +38,7 @@ mod fitting;
 mod job;
 mod machines;
 mod office;
+mod offline_cancel;
 mod outcomes;
 mod pace;
 mod priority;
@@ -48,10 +50,11 @@ mod sizings;
 mod takeover;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod wishes;
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -66,7 +69,7 @@ use tokio::{
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-pub(crate) use self::atlas::Map;
+pub(crate) use self::{atlas::Map, offline_cancel::cancel_offline};
 use self::{
     departures::Departure,
     fitting::SizingRequest,
@@ -74,7 +77,7 @@ use self::{
     wishes::Intake,
 };
 use crate::{
-    Error, JobId, JobStatus, Sharing,
+    Error, JobId, JobState, JobStatus, Sharing,
     folder::Folder,
     lease::Lease,
     protocol::{Directive, Heartbeat},
@@ -95,6 +98,8 @@ pub(crate) struct Coordinator {
     /// Set once the job records are read.
     scheduler: OnceLock<Mutex<Scheduler>>,
     ready: CancellationToken,
+    /// Jobs whose recovery is slow, and goes on while the others are served.
+    recovering: Mutex<BTreeSet<JobId>>,
     retiring: CancellationToken,
     /// When it resigned because most nodes could not reach it, or a store denied it alone.
     cut_off: Mutex<Option<Instant>>,
@@ -128,6 +133,7 @@ impl Coordinator {
             started: Instant::now(),
             scheduler: OnceLock::new(),
             ready: CancellationToken::new(),
+            recovering: Mutex::default(),
             retiring: CancellationToken::new(),
             cut_off: Mutex::default(),
             bells: Bells::default(),
@@ -170,6 +176,9 @@ impl Coordinator {
     /// Gives the state machine an event, and carries out what it decides.
     fn decide<T>(self: &Arc<Self>, event: impl FnOnce(&mut Scheduler, Instant) -> T) -> Option<T> {
         let mut scheduler = self.scheduler.get()?.lock();
+        for fault in self.folder.faults.lock().drain(..) {
+            scheduler.census.note_fault(fault);
+        }
         let answer = panics::outside_boundary(|| event(&mut scheduler, Instant::now()));
         for node in std::mem::take(&mut scheduler.census.to_ring) {
             if scheduler.census.nodes.contains_key(&node) {
@@ -226,6 +235,9 @@ impl Coordinator {
 
     async fn keep_time(self: Arc<Self>, lease: Lease, sharing: Sharing) {
         let jobs = self.insist(|| self.recover_jobs()).await;
+        // If this is too slow, `follow_closings` will bring it.
+        let closing = self.insist(|| records::closing_jobs(&self.folder));
+        let closing = timeout(self.silence, closing).await.unwrap_or_default();
         // If this is too slow, the next tidying will bring it.
         let stock = timeout(self.silence / 4, self.folder.cache.stock()).await;
         let (now, seed) = (Instant::now(), self.scope.host().random());
@@ -233,8 +245,13 @@ impl Coordinator {
         scheduler.departures.expect(now, lease.largest_nodes);
         scheduler.on_stock(stock.ok().flatten().unwrap_or_default());
         scheduler.take_over(now, jobs, lease.nodes);
+        for id in closing {
+            // The reason that is recorded stands, whatever is given here.
+            scheduler.end(id, JobState::Cancelled, None);
+        }
         self.scheduler.get_or_init(|| Mutex::new(scheduler));
         self.ready.cancel();
+        self.scope.spawn(self.clone().follow_closings(self.silence / 2));
         loop {
             self.decide(Scheduler::on_tick);
             sleep(self.silence / TICKS_A_SILENCE).await;

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, future, stream};
 use gridshift_store::panics;
 use tokio::time::{Instant, timeout};
 
-use super::{Coordinator, job::Job};
+use super::{Coordinator, closing::count_committed, job::Job};
 use crate::{
     Error, JobId, JobState, JobStatus,
     blueprint::Blueprint,
@@ -19,13 +19,39 @@ const RECOVERED_AT_ONCE: usize = 16;
 
 impl Coordinator {
     /// The open jobs, oldest first. Those that cannot go on fail.
-    pub(super) async fn recover_jobs(&self) -> Result<Vec<Job>, Error> {
+    pub(super) async fn recover_jobs(self: &Arc<Self>) -> Result<Vec<Job>, Error> {
         let (filed, now) = (records::filed_jobs(&self.folder).await?, Instant::now());
-        let jobs = stream::iter(filed).map(|(id, since_saved)| self.recover(now, id, since_saved));
-        let jobs = jobs.buffered(RECOVERED_AT_ONCE).try_filter_map(future::ok);
-        let mut jobs: Vec<Job> = jobs.try_collect().await?;
+        let jobs = stream::iter(filed).map(|(id, since)| self.recover_or_defer(now, id, since));
+        let jobs = jobs.buffered(RECOVERED_AT_ONCE).filter_map(future::ready);
+        let mut jobs: Vec<Job> = jobs.collect().await;
         jobs.sort_by_key(|job| job.record.arrival);
         Ok(jobs)
+    }
+
+    /// A store that fails says nothing about a record, so its job is tried for as long as it takes.
+    /// But after a while that goes on in the background, so that one job cannot hold up all.
+    async fn recover_or_defer(
+        self: &Arc<Self>,
+        now: Instant,
+        id: JobId,
+        since_saved: Duration,
+    ) -> Option<Job> {
+        let this = self.clone();
+        let mut recovery =
+            Box::pin(async move { this.insist(|| this.recover(now, id, since_saved)).await });
+        if let Ok(job) = timeout(2 * self.silence, &mut recovery).await {
+            return job;
+        }
+        self.recovering.lock().insert(id);
+        self.folder.report(format!("job {id} is not recovered yet, and is still being tried"));
+        let this = self.clone();
+        self.scope.spawn(async move {
+            let job = recovery.await;
+            this.ready.cancelled().await;
+            this.decide(|scheduler, now| scheduler.on_jobs(now, job));
+            this.recovering.lock().remove(&id);
+        });
+        None
     }
 
     async fn recover(
@@ -34,13 +60,18 @@ impl Coordinator {
         id: JobId,
         since_saved: Duration,
     ) -> Result<Option<Job>, Error> {
-        let filed = records::open_job(&self.folder, id).await?;
+        let filed = match records::open_job(&self.folder, id).await?.transpose() {
+            Ok(filed) => filed,
+            Err(problem) => self.convert_or_fail(id, problem).await,
+        };
         let Some(Filed { mut record, age, blueprint }) = filed else { return Ok(None) };
-        self.charge_for_takeover(&mut record).await?;
+        self.charge_for_takeover(&mut record).await;
         let blueprint = if record.retries.is_far_overspent() {
             Err(Error::Failed(COORDINATORS_LOST.to_owned()))
-        } else {
+        } else if Blueprint::has_this_format(&blueprint) {
             Blueprint::decode(&blueprint)
+        } else {
+            self.plan_again(&record).await
         };
         let mut job = match blueprint {
             Ok(blueprint) => Job::new(now, age + since_saved, record, blueprint.into()),
@@ -57,17 +88,16 @@ impl Coordinator {
 
     /// Charges a job that was running under a coordinator which crashed. One that gave up its
     /// lease, as on a clean exit, costs nothing.
-    async fn charge_for_takeover(&self, record: &mut JobRecord) -> Result<(), Error> {
+    async fn charge_for_takeover(&self, record: &mut JobRecord) {
         // This coordinator's own term is there if it has had to start its recovery again.
         if let Some(term) = record.running_in_term.take().filter(|&term| term != self.term)
-            && !Lease::was_given_up(&self.folder, term).await?
+            && !Lease::was_given_up(&self.folder, term).await
         {
             tracing::debug!(job = %record.id, term, "a retry budget is charged for a coordinator");
             record.retries.charge_coordinator_crash();
         }
         // The job is about to be ended, and even that may crash this coordinator.
         record.running_in_term = record.retries.is_exhausted().then_some(self.term);
-        Ok(())
     }
 
     /// Only a hint, so a slow DEST is not waited for: leaders would find them too, in their turn.
@@ -80,11 +110,11 @@ impl Coordinator {
     }
 
     async fn abandon(&self, record: &JobRecord, error: &Error) {
-        let committed = self.fence(record).await.0.len();
+        let (committed, in_words) = count_committed(self.fence(record).await);
         let status = JobStatus {
             state: JobState::Failed,
-            error: Some(format!("{error}\n  {committed} sub-shuffles are committed.")),
-            sub_shuffles_committed: committed as u64,
+            error: Some(format!("{error}\n  {in_words}")),
+            sub_shuffles_committed: committed,
             ..record.blank_status()
         };
         self.record_ending(status).await;

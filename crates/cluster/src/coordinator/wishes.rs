@@ -101,6 +101,11 @@ impl Coordinator {
             }
         };
         let reply = self.scope.within(timeout(HELD_FOR, granting)).await?;
+        if reply.is_err() && !self.ready.is_cancelled() {
+            return Some(Reply::Unavailable(
+                "its coordinator is still reading the jobs' records".into(),
+            ));
+        }
         Some(reply.map_or(Reply::Pending, |reply| reply.unwrap_or_else(Reply::from)))
     }
 
@@ -129,6 +134,11 @@ impl Coordinator {
     }
 
     async fn find(self: &Arc<Self>, id: JobId) -> Result<Option<JobStatus>, Error> {
+        if self.recovering.lock().contains(&id) {
+            return Err(Error::Unavailable(format!(
+                "job {id} is not recovered yet; the coordinator's log says why"
+            )));
+        }
         let open = self.decide(|scheduler, now| scheduler.status(now, id)).flatten();
         let ended = self.ended.lock().iter().find(|job| job.id == id).cloned();
         match ended.or(open) {
@@ -207,8 +217,16 @@ impl Coordinator {
         if policy.is_err() {
             self.yield_if_denied(std::slice::from_ref(&self.folder.location)).await;
         }
+        let policy = match policy {
+            // The policy binds only users, so an unreadable one does not stop the operator.
+            Err(error) if caller == Caller::Operator => {
+                self.folder.report(format!("users cannot submit jobs: {error}"));
+                Policy::empty(&self.folder.location)
+            }
+            policy => policy?,
+        };
         let Permitted { source, dest } =
-            policy?.permit(&caller, &submission.source, &submission.dest).await?;
+            policy.permit(&caller, &submission.source, &submission.dest).await?;
         if known? {
             return Ok(id);
         }
@@ -292,7 +310,11 @@ impl Coordinator {
         Ok(id)
     }
 
-    async fn draft(&self, caller: &Caller, submission: &Submission) -> Result<Draft, Error> {
+    pub(super) async fn draft(
+        &self,
+        caller: &Caller,
+        submission: &Submission,
+    ) -> Result<Draft, Error> {
         let (source, request) = (submission.source.clone(), submission.request.clone());
         let quota = self.intake.quota.share_of(caller);
         Commission { source, request, quota }.place(&self.intake.errands, self.scope.host()).await

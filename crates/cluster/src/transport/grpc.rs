@@ -4,7 +4,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -25,14 +25,19 @@ use tonic::{
 };
 
 use super::Service;
-use crate::{Caller, Token};
+use crate::{
+    Caller, Token,
+    versions::{PROTOCOL_VERSION, RELEASE},
+};
 
 const ORIGIN: &str = "https://gridshift";
-const METHOD: &str = "/gridshift.Node/Call";
+/// The one method. Its package names the protocol's version, as is usual in gRPC.
+static METHOD: LazyLock<String> =
+    LazyLock::new(|| format!("/gridshift.v{PROTOCOL_VERSION}.Node/Call"));
 const BEARER: &str = "Bearer ";
 
 const OPERATOR_MESSAGE_BYTES: usize = 64 << 20;
-const USER_MESSAGE_BYTES: usize = 32 << 10;
+pub(crate) const USER_MESSAGE_BYTES: usize = 32 << 10;
 const OPERATOR_WINDOW_BYTES: u32 = 4 << 20;
 /// All that a connection can make a node buffer before its token is checked.
 const USER_WINDOW_BYTES: u32 = 64 << 10;
@@ -79,11 +84,12 @@ impl Channel {
         let send = tower::service_fn(move |request| self.0.send_request(request));
         let mut client = tonic::client::Grpc::with_origin(send, Uri::from_static(ORIGIN))
             .max_decoding_message_size(OPERATOR_MESSAGE_BYTES);
-        let answer = client.unary(request, PathAndQuery::from_static(METHOD), Verbatim).await;
+        let answer = client.unary(request, PathAndQuery::from_static(&METHOD), Verbatim).await;
         answer.map(tonic::Response::into_inner).map_err(|status| {
             let kind = match status.code() {
                 Code::Unauthenticated => ErrorKind::PermissionDenied,
                 Code::OutOfRange => ErrorKind::InvalidInput,
+                Code::Unimplemented => ErrorKind::Unsupported,
                 _ => ErrorKind::ConnectionAborted,
             };
             io::Error::new(kind, status.message())
@@ -139,8 +145,11 @@ async fn answer(
     Admitted { caller, mut turn }: Admitted,
     request: http::Request<Incoming>,
 ) -> http::Response<Body> {
-    if request.uri().path() != METHOD {
-        return Status::unimplemented("no such method").into_http();
+    if request.uri().path() != *METHOD {
+        let version = format!(
+            "the node runs gridshift {RELEASE}, and speaks only protocol {PROTOCOL_VERSION}"
+        );
+        return Status::unimplemented(version).into_http();
     }
     let message_bytes = match caller {
         Caller::Operator => OPERATOR_MESSAGE_BYTES,

@@ -175,7 +175,7 @@ impl Visit {
     ) -> io::Result<()> {
         let link = Box::new(self.door.tls.accept(Socket::new(tcp)?).await?);
         let (socket, session) = link.get_ref();
-        let chosen = |protocol: &Protocol| Some(protocol.alpn()) == session.alpn_protocol();
+        let chosen = |protocol: &Protocol| Some(&*protocol.alpn()) == session.alpn_protocol();
         let protocol = Protocol::ALL.into_iter().find(chosen);
         let protocol = protocol.ok_or_else(|| io::Error::other("it names no protocol"))?;
         socket.break_on_silence(protocol)?;

@@ -3,9 +3,12 @@
 //! ```text
 //!                    ┌─ ALPN "h2" ────────────► gRPC ─► Service::answer        operator or token
 //!           ┌─ TLS ──┤
-//!  first ───┤        └─ ALPN "gridshift-frames/1" ────► Service::serve_frames  operator only
+//!  first ───┤        └─ ALPN "gridshift-frames/N" ────► Service::serve_frames  operator only
 //!  byte     └─ plain HTTP ────────────────────────────► Service::serve_page    anyone
 //! ```
+//!
+//! N, and the gRPC method's name, hold the protocol's version. So nothing that another version
+//! sends is ever parsed.
 //!
 //! Until a connection has proved whose it is, it has a deadline and a seat in a bounded lobby.
 
@@ -26,8 +29,9 @@ use bytes::Bytes;
 use gridshift_shuffle::Stream;
 
 pub(crate) use self::dialer::Dialer;
+pub(crate) use self::grpc::USER_MESSAGE_BYTES;
 pub use self::listener::Listener;
-use crate::Caller;
+use crate::{Caller, versions::PROTOCOL_VERSION};
 
 /// How long either side waits for the other to prove who it is.
 const HANDSHAKE: Duration = Duration::from_secs(10);
@@ -57,10 +61,10 @@ enum Protocol {
 impl Protocol {
     const ALL: [Self; 2] = [Self::Calls, Self::Frames];
 
-    fn alpn(self) -> &'static [u8] {
+    fn alpn(self) -> Vec<u8> {
         match self {
-            Self::Calls => b"h2",
-            Self::Frames => b"gridshift-frames/1",
+            Self::Calls => b"h2".into(),
+            Self::Frames => format!("gridshift-frames/{PROTOCOL_VERSION}").into(),
         }
     }
 }

@@ -32,7 +32,7 @@ pub(super) fn acceptor(identity: &Identity) -> TlsAcceptor {
     let mut config = only_tls13(ServerConfig::builder_with_provider(provider()))
         .with_client_cert_verifier(Pinned::to(&identity.certificate))
         .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity.key.clone())));
-    config.alpn_protocols = Protocol::ALL.map(|protocol| protocol.alpn().to_vec()).into();
+    config.alpn_protocols = Protocol::ALL.map(Protocol::alpn).into();
     // A ticket left unread by a peer that only writes would turn its close into a reset.
     config.send_tls13_tickets = 0;
     Arc::new(config).into()
@@ -49,7 +49,7 @@ pub(super) fn connector(credentials: &Credentials, protocol: Protocol) -> TlsCon
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity.key.clone()))),
         Credentials::User { cluster, .. } => trusting(cluster).with_no_client_auth(),
     };
-    config.alpn_protocols = vec![protocol.alpn().to_vec()];
+    config.alpn_protocols = vec![protocol.alpn()];
     config.resumption = Resumption::disabled();
     Arc::new(config).into()
 }

@@ -7,7 +7,7 @@
 //!   shows. Deleting a folder's own key removes both, and never an object. Empty folders give
 //!   way to an object that is moved to their name.
 //! - Permissions follow the umask, and syncing takes time. A write to a [`Folder`] with
-//!   [`Expendable`] is private and is not synced.
+//!   [`Expendable`] is private, is not synced, and does not take the last of the volume.
 
 mod confined;
 mod entry;
@@ -28,7 +28,8 @@ const DEEPEST_KEY: u32 = 64;
 #[derive(Clone, Copy)]
 pub(crate) struct SyncFirst;
 
-/// An extension of a write: sync nothing, and first close the root folder to other users.
+/// An extension of a write: sync nothing, and first close the root folder to other users. It fails
+/// as if the volume were full if it would leave too little for the writes that matter.
 #[derive(Clone, Copy)]
 pub(crate) struct Expendable;
 

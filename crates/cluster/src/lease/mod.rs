@@ -4,16 +4,28 @@
 //! holder *and* the lease has stopped changing, so one node that is cut off deposes nobody. It
 //! leaves a plea instead, and a holder that has more pleas than nodes resigns.
 //!
+//! A lease that is unreadable, or of another protocol, still has a term in its name, and the
+//! listing shows when it changes. So the same rule holds for it: see [`unusable`].
+//!
 //! Time is only ever measured on one node's own clock, and safety does not rest on any of this:
 //! two coordinators waste work, and one manifest wins.
 
-use std::{collections::BTreeSet, io, time::Duration};
+mod unusable;
+
+use std::{collections::BTreeMap, io, time::Duration};
 
 use gridshift_shuffle::{Capacity, NodeId, Peer};
+use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Error, folder::Folder};
+pub(crate) use self::unusable::{UnusableLease, UnusableLeaseWatcher};
+use crate::{
+    Error,
+    envelope::{Record, UNVERSIONED_RELEASE},
+    folder::Folder,
+    versions::{LEASE_FORMAT, PROTOCOL_VERSION, RELEASE},
+};
 
 /// Old leases are kept for a while, so that a slow candidate cannot create one again.
 const TERMS_KEPT: u64 = 8;
@@ -30,6 +42,26 @@ pub(crate) struct Lease {
     #[serde(default)]
     pub largest_nodes: Vec<Capacity>,
     pub state: LeaseState,
+    /// The version of the protocol that the holder speaks.
+    #[serde(default = "unversioned_protocol")]
+    protocol: u32,
+    /// The holder's release, for messages.
+    #[serde(default = "unversioned_release")]
+    release: String,
+}
+
+fn unversioned_protocol() -> u32 {
+    1
+}
+
+fn unversioned_release() -> String {
+    UNVERSIONED_RELEASE.to_owned()
+}
+
+impl Record for Lease {
+    const FORMAT: u32 = LEASE_FORMAT;
+    const NOTICE_TO_UNVERSIONED: Option<&str> =
+        Some("THIS CLUSTER NEEDS GRIDSHIFT 0.2.0 OR NEWER. Upgrade this program.");
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +77,13 @@ fn key(term: u64) -> String {
     format!("lease/{term:010}")
 }
 
-async fn terms(folder: &Folder) -> Result<BTreeSet<u64>, Error> {
-    Ok(folder.names("lease").await?.iter().filter_map(|name| name.parse().ok()).collect())
+/// The leases by term. Files with other names are ignored.
+async fn terms(folder: &Folder) -> Result<BTreeMap<u64, ObjectMeta>, Error> {
+    let leases = folder.objects("lease").await?.into_iter().filter_map(|file| {
+        let term = file.location.filename()?.parse().ok()?;
+        (file.location.as_ref() == key(term) && term < u64::MAX).then_some((term, file))
+    });
+    Ok(leases.collect())
 }
 
 impl Lease {
@@ -55,30 +92,40 @@ impl Lease {
         silence / 8
     }
 
-    pub async fn newest(folder: &Folder) -> Result<Option<Self>, Error> {
-        match terms(folder).await?.last() {
-            Some(&term) => folder.read(&key(term)).await,
-            None => Ok(None),
+    /// `None` if no node has ever coordinated.
+    pub async fn newest(folder: &Folder) -> Result<Option<Result<Self, UnusableLease>>, Error> {
+        let Some((term, file)) = terms(folder).await?.pop_last() else { return Ok(None) };
+        Ok(Some(UnusableLease::check(term, file, folder.read(&key(term)).await)))
+    }
+
+    fn new(term: u64, holder: &Peer) -> Self {
+        let (holder, state) = (holder.clone(), LeaseState::Held);
+        let (protocol, release) = (PROTOCOL_VERSION, RELEASE.to_owned());
+        Self {
+            term,
+            holder,
+            renewals: 0,
+            nodes: 0,
+            largest_nodes: Vec::new(),
+            state,
+            protocol,
+            release,
         }
     }
 
-    /// Tries to succeed `last`, and returns the lease of whoever did.
+    /// Tries to succeed `last`, and returns the lease of whoever did, if it is usable.
     pub async fn contest(
         folder: &Folder,
         last: Option<&Self>,
         me: &Peer,
     ) -> Result<Option<Self>, Error> {
         let held = last.filter(|last| last.state != LeaseState::ShutDown);
-        let lease = Self {
-            term: last.map_or(1, |last| last.term + 1),
-            holder: me.clone(),
-            renewals: 0,
-            nodes: held.map_or(0, |last| last.nodes.saturating_sub(1)),
-            largest_nodes: held.map(|last| last.largest_nodes.clone()).unwrap_or_default(),
-            state: LeaseState::Held,
-        };
-        folder.create(&key(lease.term), &lease).await?;
-        Self::newest(folder).await
+        let nodes = held.map_or(0, |last| last.nodes.saturating_sub(1));
+        let largest_nodes = held.map(|last| last.largest_nodes.clone()).unwrap_or_default();
+        let lease =
+            Self { nodes, largest_nodes, ..Self::new(last.map_or(1, |last| last.term + 1), me) };
+        folder.try_create(&key(lease.term), &lease).await?;
+        Ok(Self::newest(folder).await?.and_then(Result::ok))
     }
 
     pub async fn renew(&mut self, folder: &Folder) -> Result<(), Error> {
@@ -86,14 +133,18 @@ impl Lease {
         folder.write(&key(self.term), self).await
     }
 
-    /// Whether the holder of `term` gave its lease up, as it does on a clean exit.
-    pub async fn was_given_up(folder: &Folder, term: u64) -> Result<bool, Error> {
-        let lease: Option<Self> = folder.read(&key(term)).await?;
-        Ok(lease.is_some_and(|lease| lease.state != LeaseState::Held))
+    /// Whether the holder of `term` gave its lease up, as it does on a clean exit. If the store will
+    /// not say, it is taken to have: a lease that cannot be read must not hold up a job.
+    pub async fn was_given_up(folder: &Folder, term: u64) -> bool {
+        match folder.read::<Self>(&key(term)).await {
+            Ok(Some(Ok(lease))) => lease.state != LeaseState::Held,
+            Ok(_) => false,
+            Err(_) => true,
+        }
     }
 
     pub async fn is_superseded(folder: &Folder, term: u64) -> Result<bool, Error> {
-        Ok(terms(folder).await?.last().is_some_and(|&newest| newest > term))
+        Ok(terms(folder).await?.keys().any(|&other| other > term))
     }
 
     fn plea(&self, node: NodeId) -> String {
@@ -108,7 +159,7 @@ impl Lease {
 
     /// Removes what earlier terms left behind.
     pub async fn tidy(&self, folder: &Folder) -> Result<(), Error> {
-        for &term in terms(folder).await?.range(..self.term.saturating_sub(TERMS_KEPT)) {
+        for (&term, _) in terms(folder).await?.range(..self.term.saturating_sub(TERMS_KEPT)) {
             folder.remove(&key(term)).await;
         }
         for name in folder.names("pleas").await? {
@@ -177,7 +228,7 @@ impl Vigil {
     pub async fn plead(&mut self, folder: &Folder, lease: &Lease, me: NodeId) -> Result<(), Error> {
         let plea = lease.plea(me);
         if self.absence(lease).is_some() && self.plea.as_ref() != Some(&plea) {
-            folder.write(&plea, &()).await?;
+            folder.touch(&plea).await?;
             self.plea = Some(plea);
         }
         Ok(())
@@ -202,7 +253,8 @@ mod tests {
     async fn nobody_pleads_against_a_successor_before_trying_it() {
         let store = std::sync::Arc::new(InMemory::new());
         let (cache, crash_markers) = (Cache::new(store.clone()), CrashMarkers::new(store.clone()));
-        let folder = Folder { store, location: "/cluster".parse().unwrap(), cache, crash_markers };
+        let (location, faults) = ("/cluster".parse().unwrap(), std::sync::Arc::default());
+        let folder = Folder { store, location, cache, crash_markers, faults };
         let (holder, me) = (Peer { id: NodeId(1), address: "".into() }, NodeId(2));
         let first = Lease::contest(&folder, None, &holder).await.unwrap().unwrap();
         let second = Lease { term: first.term + 1, ..first.clone() };

@@ -1,0 +1,29 @@
+//! The versions of the protocol, and of each format that is stored in CLUSTER.
+//!
+//! Each is checked before what it describes is parsed. Raise one with any change to the shape or
+//! the meaning of what it covers. Gridshift 0.1.0 wrote no versions, and counts as 1 throughout.
+
+/// This program's release. It is only ever shown to people, never compared.
+pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// Covers all messages between clients, nodes and a node's child processes, and the layout of
+/// frames and of the data in them. Only equal versions talk to each other.
+pub(crate) const PROTOCOL_VERSION: u32 = 2;
+
+/// Covers the encoded plan in a job's record. A job with another version is planned again.
+pub(crate) const PLAN_FORMAT: u32 = 2;
+
+/// Covers the rest of `jobs/JOB`. A job with another version is planned again, if it can be.
+pub(crate) const JOB_FORMAT: u32 = 2;
+
+/// Covers `lease/TERM`. Older formats are still read, so a new field needs a default.
+pub(crate) const LEASE_FORMAT: u32 = 2;
+
+/// Covers `closing/JOB`. Older formats are still read.
+pub(crate) const CLOSING_FORMAT: u32 = 2;
+
+/// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
+pub(crate) const ENDING_FORMAT: u32 = 2;
+
+/// Covers `policy.json`. With another version, users may do nothing.
+pub(crate) const POLICY_FORMAT: u32 = 1;
