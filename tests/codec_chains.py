@@ -1,6 +1,7 @@
-"""Hypothesis strategies for Zarr arrays with any chain of the codecs that Gridshift reads."""
+"""Zarr arrays with any chain of the codecs that Gridshift reads, and strategies that draw them."""
 
 import math
+import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -75,6 +76,21 @@ class StoredArray:
         )
         array[:] = self.values() if values is None else values
         return path
+
+
+def rechunk(cluster, source: Path, array: StoredArray, region: tuple, *options) -> np.ndarray:
+    """The elements in `region`, as Gridshift decodes them."""
+    selection = [
+        f"--isel={dim}={it.start}:{it.stop}" for dim, it in zip(array.dims, region, strict=True)
+    ]
+    chunks = "--chunks=" + ",".join(f"{dim}=all" for dim in array.dims)
+    dest = Path(tempfile.mkdtemp(dir=source.parent), "out")
+    cluster.run(source, dest, *selection, chunks, "--codec=none", *options)
+    return zarr.open_array(dest / "x")[:]
+
+
+def bits(values: np.ndarray) -> np.ndarray:
+    return values.view(values.dtype.str[0] + f"u{values.itemsize}")
 
 
 def numcodec(name: str, **settings) -> st.SearchStrategy[dict]:
@@ -201,7 +217,9 @@ def stored_arrays(draw, *, filter_counts=(0,), chunk_bytes=CHUNK_BYTES) -> Store
     filters = []
     for _ in range(draw(st.sampled_from(filter_counts))):
         codec, stored = draw(value_filter(stored, byte_orders))
-        filters.append(codec)
+        # numcodecs cannot round bits twice, since the first time leaves integers.
+        if not (filters and filters[-1]["id"] == codec["id"] == "bitround"):
+            filters.append(codec)
     codecs = draw(byte_codecs(zarr_format, int(stored[2])))
     options = {"zarr_format": zarr_format, "chunks": chunks}
     if zarr_format == 3:

@@ -13,6 +13,7 @@ from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
 from oracle import Request, assert_same, open_zarr
+from rig import gridshift
 
 EXAMPLES = int(os.environ.get("GRIDSHIFT_EXAMPLES", 60))
 DTYPES = ("f2", "f4", "f8", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8")
@@ -63,6 +64,7 @@ def check(cluster, source: Path):
 def test_missing_value_masks_what_it_does_in_xarray(tmp_path, cluster, missing_value):
     values = np.array([[1, 2, np.inf, -np.inf, 1e20]] * 3, "f4")
     check(cluster, store(tmp_path / "in", values, {"missing_value": missing_value}))
+    assert gridshift("verify", tmp_path / "copy")["complete"]
 
 
 @pytest.mark.parametrize("fill", [False, True, None])

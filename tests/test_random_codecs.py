@@ -14,26 +14,12 @@ import zarr
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
 
-from codec_chains import CHECKSUMS, StoredArray, in_v3, regions, stored_arrays
+from codec_chains import CHECKSUMS, StoredArray, bits, in_v3, rechunk, regions, stored_arrays
 from rig import files
 
 EXAMPLES = int(os.environ.get("GRIDSHIFT_EXAMPLES", 60))
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-
-def rechunk(cluster, source: Path, array: StoredArray, region: tuple, *options) -> np.ndarray:
-    selection = [
-        f"--isel={dim}={it.start}:{it.stop}" for dim, it in zip(array.dims, region, strict=True)
-    ]
-    chunks = "--chunks=" + ",".join(f"{dim}=all" for dim in array.dims)
-    dest = Path(tempfile.mkdtemp(dir=source.parent), "out")
-    cluster.run(source, dest, *selection, chunks, "--codec=none", *options)
-    return zarr.open_array(dest / "x")[:]
-
-
-def bits(values: np.ndarray) -> np.ndarray:
-    return values.view(values.dtype.str[0] + f"u{values.itemsize}")
 
 
 @settings(max_examples=EXAMPLES)
