@@ -13,7 +13,8 @@ use super::{Instant, calendar::Calendar, parse};
 
 const DATE: &str = "-?[0-9]{1,6}-[0-9]{1,2}-[0-9]{1,2}";
 const CLOCK: &str = "[0-9]{1,2}:[0-9]{1,2}";
-const ZONE: &str = "( ?(Z|z|UTC|utc|GMT|[+-][0-9]{1,2}(:?[0-9]{2})?))?";
+/// Three digits are left out: `+130` is 1:30 to cftime, and 13:00 to pandas.
+const ZONE: &str = "( ?(Z|z|UTC|utc|GMT|[+-]([0-9]{1,2}(:[0-9]{2})?|[0-9]{4})))?";
 
 /// A date, and then nothing but zeros: it does not matter how much of that a library reads.
 static MIDNIGHT: LazyLock<Regex> = LazyLock::new(|| {
@@ -30,9 +31,10 @@ static READ_BY_BOTH: LazyLock<Regex> = LazyLock::new(|| {
 static READ_BY_PANDAS: LazyLock<Regex> = LazyLock::new(|| {
     let month = "[0-9]{4}(-[0-9]{1,2})?";
     let day = "([0-9]{8}|[0-9]{4}-[0-9]{1,2}-[0-9]{1,2}|[0-9]{4}/[0-9]{1,2}/[0-9]{1,2})";
-    let clock =
-        format!(r"([0-9]{{2}}|[0-9]{{4}}|[0-9]{{6}}|{CLOCK}(:[0-9]{{1,2}}(\.[0-9]{{1,9}})?)?)");
-    whole_text(&format!("{month}|{day}((T| +){clock}{ZONE})?"))
+    let loose = format!("( +|T){CLOCK}(:[0-9]{{1,2}})?");
+    let strict = r"[T ][0-9]{2}([0-9]{2}|[0-9]{4}|:[0-9]{2}(:[0-9]{2}(\.[0-9]{1,9})?)?)?";
+    let zone = "(Z| ?[+-][0-9]{2}(:?[0-9]{2})?)?";
+    whole_text(&format!("{month}|{day}({loose}|{strict}{zone})?"))
 });
 
 /// xarray pads a short year with zeros only if there are no four digits in a row anywhere.

@@ -3,6 +3,7 @@
 mod calendar;
 mod epoch;
 mod parse;
+mod rounding;
 mod series;
 
 use std::ops::Range;
@@ -110,8 +111,10 @@ impl Times {
         self.epoch
             + match self.raw.get(index) {
                 Value::Int(value) => Instant::from(value) * self.unit,
-                Value::Float(_) if self.is_datetime64 => self.rough_offset(index) as Instant,
-                Value::Float(value) => round_as_cftime(value, self.unit),
+                Value::Float(_) if self.is_datetime64 || self.unit < MICROSECOND => {
+                    self.rough_offset(index) as Instant
+                }
+                Value::Float(value) => rounding::as_cftime(value, self.unit),
             }
     }
 
@@ -179,17 +182,4 @@ impl Times {
 
 fn day_of(instant: Instant) -> i64 {
     instant.div_euclid(DAY) as i64
-}
-
-/// cftime rounds to the microsecond, but snaps to a whole second that is a microsecond away.
-fn round_as_cftime(value: f64, unit: Instant) -> Instant {
-    let whole = value.floor() as Instant * unit;
-    let micros = (value - value.floor()) * (unit / MICROSECOND) as f64;
-    let with = |micros: f64| whole + micros as Instant * MICROSECOND;
-    let nearest = with(micros.round_ties_even());
-    match nearest.rem_euclid(SECOND) {
-        MICROSECOND if unit >= SECOND => with(micros.floor()),
-        past if unit >= SECOND && past == SECOND - MICROSECOND => with(micros.ceil()),
-        _ => nearest,
-    }
 }

@@ -74,6 +74,20 @@ fn nanoseconds_are_exact() {
 }
 
 #[test]
+fn floats_are_rounded_to_the_very_microsecond_of_cftime() {
+    for (value, unit, expected) in [
+        (-1.157_407_407_407_407_4e-11, "days", "2000-01-01 00:00"),
+        (1e-6, "seconds", "2000-01-01 00:00"),
+        (0.0005, "milliseconds", "2000-01-01 00:00:00.000001"),
+        (86_399_999_999.5, "microseconds", "2000-01-02 00:00"),
+    ] {
+        let units = format!("{unit} since 2000-01-01");
+        let times = Times::decode(RawTimes::Floats(vec![value]), &units, "noleap").unwrap();
+        assert_eq!(times.label(0), expected, "{value} {unit}");
+    }
+}
+
+#[test]
 fn what_is_no_time_is_refused() {
     let cases = [
         (0.0, "months since 2000-01-01", "standard", "`months` is no unit"),
@@ -81,6 +95,9 @@ fn what_is_no_time_is_refused() {
         (0.0, "days since 2000-02-29", "noleap", "not a date"),
         (0.0, "days since 1582-10-10", "standard", "not a date"),
         (0.0, "days since 0-1-1", "julian", "not a date"),
+        (0.0, "days since 2000-01-01 06:00+130", "standard", "another time"),
+        (0.0, "days since 2000-01-01 12 utc", "standard", "another time"),
+        (0.0, "days since 1-1-1 06:00 +0530", "standard", "another time"),
         (0.0, "days since 2000-01-01", "lunar", "none of standard, gregorian"),
         (f64::NAN, "days since 2000-01-01", "standard", "index 0"),
         (9.97e36, "days since 2000-01-01", "standard", "index 0"),

@@ -1,0 +1,46 @@
+//! Times that are stored as floats, rounded as cftime's `num2date` rounds them.
+//!
+//! A microsecond decides the day of a time that lies at midnight, so this is done to the bit.
+
+use super::{Instant, MICROSECOND, SECOND};
+
+/// cftime multiplies in `long double`, which on x86 has so many significant bits.
+const LONG_DOUBLE_BITS: i32 = 64;
+/// Shifting a `long double`'s bits right by this or by any more gives the same result.
+const MAX_SHIFT_BITS: i32 = 100;
+
+/// `value` of `unit`, to the nearest microsecond, or to a whole second that is less than a
+/// microsecond away. `unit` is a whole number of microseconds, and the time fits an [`Instant`].
+pub(super) fn as_cftime(value: f64, unit: Instant) -> Instant {
+    let (significand, exponent) = decompose(value);
+    let exact = significand * (unit / MICROSECOND);
+    let bits = (i128::BITS - exact.unsigned_abs().leading_zeros()) as i32;
+    let dropped = (bits - LONG_DOUBLE_BITS).max(0);
+    let (product, exponent) = (shift_to_even(exact, dropped), exponent + dropped);
+    if exponent >= 0 {
+        return (product << exponent) * MICROSECOND;
+    }
+    let shift = (-exponent).min(MAX_SHIFT_BITS);
+    let nearest = shift_to_even(product, shift) * MICROSECOND;
+    match nearest.rem_euclid(SECOND) {
+        MICROSECOND if unit >= SECOND => (product >> shift) * MICROSECOND,
+        past if unit >= SECOND && past == SECOND - MICROSECOND => {
+            -(-product >> shift) * MICROSECOND
+        }
+        _ => nearest,
+    }
+}
+
+/// The integers for which a finite `value` is `significand * 2^exponent`.
+fn decompose(value: f64) -> (i128, i32) {
+    let (biased, fraction) = (value.to_bits() >> 52 & 0x7ff, value.to_bits() & ((1 << 52) - 1));
+    let magnitude = i128::from(fraction | u64::from(biased > 0) << 52);
+    (if value < 0.0 { -magnitude } else { magnitude }, biased.max(1) as i32 - 1075)
+}
+
+/// `number / 2^bits`, to the nearest integer. A tie goes to the even one.
+fn shift_to_even(number: i128, bits: i32) -> i128 {
+    let floor = number >> bits;
+    let twice_the_rest = 2 * (number - (floor << bits));
+    floor + i128::from(twice_the_rest + (floor & 1) > 1 << bits)
+}
