@@ -64,6 +64,20 @@ def test_large_integers_select_exactly(cluster, tmp_path, dtype, first):
         assert one.to_zarr(tmp_path / str(method), cluster=cluster.location)["x"].item() == 3
 
 
+def test_the_nearest_unsigned_label_may_be_the_lesser(cluster, tmp_path, dest):
+    source = write(numbered("cell", np.array([2**63 + 5, 2**63 + 8], "u8")), tmp_path / "in", {})
+    cluster.run(source, dest, f"--sel=cell=nearest:{2**63 + 6}")
+    assert open_zarr(dest)["x"].values.tolist() == [0]
+
+
+def test_packed_labels_are_scaled_in_xarrays_precision(cluster, tmp_path, dest):
+    stored = numbered("depth", np.arange(20, dtype="f4"), {"scale_factor": 0.1})
+    source = write(stored, tmp_path / "in", {})
+    depths = open_zarr(source)["depth"].values
+    cluster.run(source, dest, f"--sel=depth={depths[3]!s}..{depths[9]!s}")
+    assert open_zarr(dest)["x"].values.tolist() == list(range(3, 10))
+
+
 @pytest.mark.parametrize("kind", [np.asarray, pd.Timestamp])
 def test_python_selects_times_to_the_nanosecond(cluster, tmp_path, dest, kind):
     times = np.datetime64("2019-03-01", "ns") + np.arange(-3, 4)

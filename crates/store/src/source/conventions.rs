@@ -136,6 +136,10 @@ pub(super) fn decode(encoding: &Encoding, bits: u64) -> Number {
     let stored = Number::of(encoding.dtype.with_unsigned(encoding.unsigned), bits);
     match (encoding.scale, encoding.offset) {
         (None, None) => stored,
+        (scale, offset) if encoding.decoded == Dtype::F32 => {
+            let scaled = stored.float() as f32 * scale.unwrap_or(1.0) as f32;
+            Number::Float((scaled + offset.unwrap_or(0.0) as f32).into())
+        }
         (scale, offset) => {
             Number::Float(stored.float() * scale.unwrap_or(1.0) + offset.unwrap_or(0.0))
         }
