@@ -42,6 +42,7 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [038](038-fewer-bytes.md) Fewer bytes, in fewer frames
 - [039](039-samples-first.md) The owner that never got its cut-offs made
 - [040](040-second-reads.md) Bytes served twice, and what a lost node costs
+- [041](041-exact-labels.md) Exact labels
 - [042](042-codecs-masks-and-wide-integers.md) Codecs, masks, and integers that float64 cannot hold
 - [043](043-what-passes-for-a-result.md) What passes for a result
 - [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes

@@ -76,12 +76,13 @@ pub(super) fn encoding(
     let masked = fill_values.iter().chain(&missing_values).any(|number| !number.float().is_nan())
         || has_text(attributes, MISSING_VALUE);
     let is_packed = scale.or(offset).is_some();
+    // Packed floats whose only mask is NaN are scaled in their own precision, unless they are times.
+    let keeps_precision = declared && !masked && !is_time && !has_duration_units(attributes);
     let decoded = match (is_packed, dtype.is_float()) {
-        // Packed floats whose only mask is NaN are scaled in their own precision.
-        (true, true) if declared && !masked && dtype == Dtype::F16 => {
+        (true, true) if keeps_precision && dtype == Dtype::F16 => {
             return Err("it would be scaled in half precision".into());
         }
-        (true, true) if declared && !masked => dtype,
+        (true, true) if keeps_precision => dtype,
         // JSON has no single precision, so xarray sees scale and offset as float64.
         (true, _) => Dtype::F64,
         (false, false) if masked && dtype.bytes() <= 2 => Dtype::F32,
@@ -189,6 +190,13 @@ fn holds_times(attributes: &Attributes) -> bool {
     text("units").contains(" since ") || text("dtype").starts_with("timedelta64")
 }
 
+/// Whether xarray takes the units for those of a duration, even if it leaves the numbers numbers.
+fn has_duration_units(attributes: &Attributes) -> bool {
+    const UNITS: [&str; 7] =
+        ["days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds"];
+    attributes.get("units").and_then(Value::as_str).is_some_and(|units| UNITS.contains(&units))
+}
+
 #[cfg(test)]
 mod tests {
     use Dtype::{F32, F64, I8, I16, I32, U8};
@@ -210,6 +218,7 @@ mod tests {
             (F32, json!({"_FillValue": "AAAAAICHw8A="}), vec![minus_9999], F32),
             (F32, json!({"_FillValue": 0}), vec![0, 1 << 31], F32),
             (F32, json!({"_FillValue": "NaN", "scale_factor": 2.0}), vec![], F32),
+            (F32, json!({"_FillValue": "NaN", "scale_factor": 2.0, "units": "days"}), vec![], F64),
             (F32, json!({"_FillValue": -9999, "scale_factor": 2.0}), vec![minus_9999], F64),
         ] {
             let found = encoding(dtype, 0, false, &mut attributes.as_object().unwrap().clone());
