@@ -1,5 +1,6 @@
 """Source archives, written by xarray and zarr-python as a user's would have been."""
 
+import json
 import warnings
 from pathlib import Path
 
@@ -39,6 +40,17 @@ def write(dataset: xr.Dataset, path: Path, chunks: dict, zarr_format=3, **encodi
             write_empty_chunks=True,
         )
     return path
+
+
+def repeat(archive: Path, times: int) -> Path:
+    """Lengthens a `t2m` of one file and no time labels, by giving that file more names."""
+    metadata = json.loads((archive / "t2m/zarr.json").read_text())
+    metadata["shape"][0] *= times
+    (archive / "t2m/zarr.json").write_text(json.dumps(metadata))
+    for step in range(1, times):
+        chunk_path(archive, step).parent.mkdir(parents=True)
+        chunk_path(archive, step).hardlink_to(chunk_path(archive, 0))
+    return archive
 
 
 def synthetic(years: str, grid: str, seed=7) -> str:

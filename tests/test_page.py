@@ -60,6 +60,8 @@ def test_it_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
     expect(card.locator("figcaption .clipped")).to_have_text(["2019", "2020"])
     colours = "it => new Set(it.getContext('2d').getImageData(0, 0, 60, 30).data).size"
     assert card.locator("canvas").first.evaluate(colours) > 50
+    expect(card.locator(".limit")).to_contain_text(f"Limited by {done['limit']['description']}")
+    expect(card.locator(".limit")).to_contain_text(done["limit"]["advice"])
 
     job = cluster.submit(ENDLESS, tmp_path / "endless.zarr", *MAIN_JOB, "--user=ada")
     card = tab.locator(f"#running #job-{job}")
@@ -231,6 +233,9 @@ def test_metrics_count_what_was_done_in_a_fixed_set_of_series(new_cluster, tmp_p
     assert after.keys() == before.keys()
     assert after["gridshift_jobs_ended_total committed"] == 1
     assert after["gridshift_read_bytes_total"] == done["bytes_read"]
+    for activity, seconds in done["time_s"].items():
+        assert after[f"gridshift_job_seconds_total {activity}"] == seconds
+        assert after[f"gridshift_jobs_limited {activity}"] == 0
     assert after["gridshift_memory_budget_bytes"] == 2 * 512 * 2**20
     other = metrics(others(status)[0]["address"])
     assert other["gridshift_node_coordinates"] == 0

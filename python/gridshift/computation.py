@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import shlex
 from typing import Literal, TypedDict, Unpack
 
@@ -55,6 +56,7 @@ class Computation:
         *,
         cluster: Cluster = None,
         progress: bool | None = None,
+        trace: str | os.PathLike[str] | None = None,
         **options: Unpack[Options],
     ) -> xr.Dataset:
         """Runs the job, and opens its result lazily. The same request again resumes.
@@ -70,32 +72,49 @@ class Computation:
             None starts nodes here, and stops them afterwards.
         progress
             Whether to show progress. By default, in a terminal and in a notebook.
+        trace
+            A local file for a timeline of all nodes, which https://ui.perfetto.dev opens.
 
         Raises
         ------
         RequestRefused, JobFailed, JobCancelled
         """
-        return self._start(store, cluster, options, detach=False).result(progress)
+        return self._start(store, cluster, options, trace, detach=False).result(progress)
 
     def submit(
-        self, store: Location, *, cluster: Cluster = None, **options: Unpack[Options]
+        self,
+        store: Location,
+        *,
+        cluster: Cluster = None,
+        trace: str | os.PathLike[str] | None = None,
+        **options: Unpack[Options],
     ) -> Job:
         """Starts the job of `to_zarr`, and returns once it is recorded.
 
         On a cluster the job goes on when Python ends. With `cluster=None` it ends with Python.
+        So does a job with a `trace`, since this process writes the file.
         """
-        return self._start(store, cluster, options, detach=True)
+        return self._start(store, cluster, options, trace, detach=True)
 
-    def _start(self, store: Location, cluster: Cluster, options: Options, detach: bool) -> Job:
+    def _start(
+        self,
+        store: Location,
+        cluster: Cluster,
+        options: Options,
+        trace: str | os.PathLike[str] | None,
+        detach: bool,
+    ) -> Job:
         request, dest = self._request, absolute(store)
         run = ["run", request.source, dest, *request.options(), *_flags(options)]
         folder = cluster_folder(cluster, dest)
-        run += engine.flags({"cluster": folder})
+        run += engine.flags(
+            {"cluster": folder, "trace": trace and os.path.abspath(os.path.expanduser(trace))}
+        )
 
         def open_result() -> xr.Dataset:
             return self._conventions.conform(xr.open_dataset(StoredResult(dest)), request)
 
-        if detach and folder is not None:
+        if detach and folder is not None and trace is None:
             return DetachedJob(run, folder, open_result)
         return AttachedJob(run, open_result)
 

@@ -9,6 +9,21 @@ from gridshift.engine import Report
 
 
 @dataclass(frozen=True)
+class Limit:
+    """What took most of a job's time, and what would help."""
+
+    activity: str
+    """A key of `JobStatus.time_s`, such as "store", "decoding", "network" or "spill"."""
+    share: float
+    """Its part of the time, from 0 to 1."""
+    description: str
+    advice: str
+
+    def __str__(self) -> str:
+        return f"Limited by {self.description} ({self.share:.0%} of the time). {self.advice}"
+
+
+@dataclass(frozen=True)
 class JobStatus:
     """A job at one moment, with the names of `gridshift run --json`."""
 
@@ -29,13 +44,18 @@ class JobStatus:
     bytes_written: int
     elements: int
     valid_elements: int
+    time_s: dict[str, float]
+    """Where the wall time went, by activity."""
+    limit: Limit | None
     warnings: list[str]
     error: str | None
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
         """From the engine's JSON."""
-        return cls(**{field.name: report[field.name] for field in fields(cls)})
+        values = {field.name: report[field.name] for field in fields(cls)}
+        values["limit"] = report["limit"] and Limit(**report["limit"])
+        return cls(**values)
 
     @property
     def fraction_done(self) -> float:

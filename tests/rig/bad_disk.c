@@ -13,7 +13,6 @@
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
-#define SLOW_BYTES_PER_MICROSECOND 20
 
 static int strikes(const char *fault, const char *path) {
     const char *folder = getenv("BAD_DISK_FOLDER");
@@ -35,7 +34,7 @@ static int refuses_to_write(int descriptor, size_t bytes) {
     if (readlink(link, path, sizeof path - 1) < 0) return 0;
     if (strikes("slow", path)) {
         pthread_mutex_lock(&head);
-        usleep(bytes / SLOW_BYTES_PER_MICROSECOND);
+        usleep(bytes * 1e6 / atof(getenv("BAD_DISK_BYTES_PER_S")));
         pthread_mutex_unlock(&head);
     }
     if (!strikes("full", path)) return 0;

@@ -71,11 +71,12 @@ class BadDisk:
     Permissions would not stop root, and mounts need privileges, so this wraps the C library.
     """
 
-    def __init__(self, home: Path, folder: Path, fault: str):
+    def __init__(self, home: Path, folder: Path, fault: str, bytes_per_s=20e6):
         self._witness = home / "bad_disk.struck"
         self.env = preloading(home, "bad_disk") | {
             "BAD_DISK_FOLDER": str(folder),
             "BAD_DISK_FAULT": fault,
+            "BAD_DISK_BYTES_PER_S": str(bytes_per_s),
             "BAD_DISK_WITNESS": str(self._witness),
         }
 

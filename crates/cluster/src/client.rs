@@ -4,15 +4,16 @@ use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
 use gridshift_shuffle::{Host, Question};
 use gridshift_store::Location;
+use gridshift_timing::TracePage;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ClusterStatus, Error, JobId, JobStatus, Machine, Submission,
+    ClusterStatus, Error, JobId, JobStatus, Machine, NodeStatus, Submission,
     coordinator::cancel_offline,
     folder::Folder,
     lease::{Lease, LeaseState, UnusableLeaseWatcher},
-    protocol::{Reply, Wish},
+    protocol::{FetchTrace, Reply, Wish},
     records,
     transport::USER_MESSAGE_BYTES,
 };
@@ -22,6 +23,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// A lease that stands still for this long shows that no node runs.
 const DESERTED_AFTER: Duration = Duration::from_secs(5);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A page of a timeline may share a slow link with the job's frames.
+const TRACE_TIMEOUT: Duration = Duration::from_secs(20);
 const FOLDER_IS_SILENT: &str = "its folder does not answer";
 
 /// A cluster, as its users see it. Every call outlives a change of coordinator.
@@ -110,6 +113,13 @@ impl Client {
             Reply::Cluster(status) => Ok(status),
             _ => Err(Error::Misunderstood),
         }
+    }
+
+    /// The timeline of a traced `job` on `node`, from the event numbered `from` on. The node then
+    /// frees the earlier events. `None` if it does not answer. Another user's job has no events.
+    pub async fn trace(&self, node: &NodeStatus, job: JobId, from: u64) -> Option<TracePage> {
+        let question = FetchTrace { node: node.id, job, from };
+        question.ask(&*self.host, &node.address, TRACE_TIMEOUT).await.ok()?
     }
 
     /// Tells every node to leave. Jobs stay recorded, and go on when nodes come back.

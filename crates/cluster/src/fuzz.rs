@@ -48,6 +48,7 @@ fn control_messages() {
         request: request(),
         user: Some("ada".into()),
         sink: false,
+        trace: false,
         cutoffs: true,
         reuse: true,
     };

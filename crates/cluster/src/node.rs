@@ -24,7 +24,7 @@ use crate::{
     lease::{Absence, Lease, LeaseState, UnusableLease, UnusableLeaseWatcher, Vigil},
     options::machine_cores,
     page::Page,
-    protocol::{Directive, Heartbeat, Knock, Listen, Nameplate, Wish},
+    protocol::{Directive, FetchTrace, Heartbeat, Knock, Listen, Nameplate, Wish},
     quota::Quota,
 };
 
@@ -347,6 +347,10 @@ impl Service for Node {
         let coordinator = self.coordinator();
         if let Some(wish) = Wish::recognise(&request) {
             return Wish::reply(&async { coordinator?.grant(caller, wish).await }.await);
+        }
+        if let Some(FetchTrace { node, job, from }) = FetchTrace::recognise(&request) {
+            let page = || self.crew.recorder().trace(job.0, from, |user| caller.speaks_for(user));
+            return FetchTrace::reply(&(node == self.nameplate.peer.id).then(page));
         }
         if caller != Caller::Operator {
             return Bytes::new();

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridshift_shuffle::{Assignment, Attempt, Host, NodeId, Peer, Question, Standing};
 use gridshift_store::Location;
+use gridshift_timing::TracePage;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +78,20 @@ impl Knock {
             Err(_) => None,
         }
     }
+}
+
+/// Asks any node for its part of a job's timeline, from the event numbered `from` on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchTrace {
+    pub node: NodeId,
+    pub job: JobId,
+    pub from: u64,
+}
+
+impl Question for FetchTrace {
+    const TOPIC: u8 = 20;
+    /// `None` if another node has the port by now.
+    type Answer = Option<TracePage>;
 }
 
 /// What a client wants.

@@ -3,7 +3,10 @@
 use gridshift_grid::Request;
 use gridshift_shuffle::{NodeId, identifier};
 use gridshift_store::Location;
+use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
+
+use crate::Limit;
 
 identifier! {
     /// One run of one request. Running the request again makes a new job, which resumes.
@@ -13,6 +16,7 @@ identifier! {
 
 /// A job, as a client asks for it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct Submission {
     /// What to read.
     pub source: Location,
@@ -28,6 +32,9 @@ pub struct Submission {
     pub cutoffs: bool,
     /// Whether it may share sub-shuffles with other jobs. The answer is the same either way.
     pub reuse: bool,
+    /// Whether nodes keep its timeline, for its user to fetch with [`crate::Client::trace`].
+    #[serde(default)]
+    pub trace: bool,
 }
 
 /// Where a job stands.
@@ -98,6 +105,11 @@ pub struct JobStatus {
     pub bytes_planned: u64,
     /// How much of that has reached its owners.
     pub bytes_done: u64,
+    /// Where its wall time went, since the present coordinator took it on.
+    #[serde(default)]
+    pub time_s: Breakdown,
+    /// What took most of that time, and what would help.
+    pub limit: Option<Limit>,
     /// What holds it back.
     pub waiting_for: Option<String>,
     /// What its user should look into.

@@ -178,6 +178,8 @@ pub struct Attempt {
     /// The job's right to do so. A `--sink` job has none, so it cannot write to DEST: its files are
     /// checksummed and thrown away.
     pub claim: Option<Claim>,
+    /// The user who may fetch its timeline, if one is to be kept.
+    pub traced_for: Option<String>,
     /// Whether it fills the cache, or draws on it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.

@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_store::{Cache, CrashMarkers};
+use gridshift_timing::Recorder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
@@ -92,6 +93,7 @@ impl Crew {
                 tokio::time::sleep(TRIM_EVERY).await;
                 idle.budgets.recycler.trim();
                 idle.links.trim();
+                idle.recorder.trim();
             }
         });
         Self { site, scope, posts: Mutex::default() }
@@ -165,6 +167,11 @@ impl Crew {
     /// its `resident_bytes` above an idle node's.
     pub fn weigh_in(&self, resident_bytes: u64) {
         self.site.budgets.weigh_in(resident_bytes);
+    }
+
+    /// What records the timelines of traced jobs.
+    pub fn recorder(&self) -> &Recorder {
+        &self.site.recorder
     }
 
     /// For running child processes within the node's budget.

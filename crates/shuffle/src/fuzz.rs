@@ -69,7 +69,7 @@ fn control_messages() {
     let orders = Report::reply(&Some(Orders { routes, reads, outlook, speed, term: 6 }));
     // Any message starts with its names, and zeros then stand for an empty rest.
     let names = postcard::to_stdvec(&Listen { attempt: AttemptId(7), node: NodeId(1) }).unwrap();
-    let report = [&[Report::TOPIC], &names[..], &[0; 64]].concat();
+    let report = [&[Report::TOPIC], &names[..], &[0; 256]].concat();
     assert!(Report::recognise(&report).is_some());
     for_each_input!(|input: &[u8]| {
         hold(input, &report, MESSAGE_BYTES, |bytes| drop(Report::recognise(bytes)));

@@ -69,7 +69,7 @@ impl Member {
             reports: AtomicU64::new(1),
             rank: Rank::new(attempt.job, assignment.rank),
             outbox: Arc::default(),
-            timer: site.recorder.timer(attempt.job, &attempt.task.sub_shuffle.label, None),
+            timer: site.timer(&attempt, &attempt.task.sub_shuffle.label),
             roles: OnceLock::new(),
             site,
             scope,
@@ -195,7 +195,8 @@ impl Member {
         let scratch_fault = budgets.scratch_fault();
         let is_behind_another_job = budgets.precedence.is_behind_another_job(&self.rank)
             || budgets.turns.is_held_ahead_of(&self.rank);
-        let notes = self.outbox.notes();
+        let mut notes = self.outbox.notes();
+        notes.core_s += self.timer.collect();
         let scratch_bytes = if scratch_fault.is_some() { 0 } else { budgets.scratch.free() };
         Report {
             attempt: self.attempt.id,
@@ -222,6 +223,7 @@ impl Member {
             held_elements,
             held_up_by: self.site.drag.culprits(),
             costs: notes.costs,
+            core_s: notes.core_s,
         }
     }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use gridshift_store::Costs;
+use gridshift_timing::Breakdown;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
@@ -34,6 +35,8 @@ pub(crate) struct Notes {
     pub missed: Vec<u32>,
     pub trouble: Option<Trouble>,
     pub costs: Costs,
+    /// The core seconds that this member has collected from its timer.
+    pub core_s: Breakdown,
     /// When each wait that is going on began, by a number that is never used again.
     waits: BTreeMap<u64, (Wait, Instant)>,
     waits_begun: u64,

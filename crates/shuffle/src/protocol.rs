@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use gridshift_reduce::Cover;
 use gridshift_store::Costs;
+use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, NodeId, Peer, Question, Space, receipts::Receipt, speed::Speed};
@@ -144,6 +145,8 @@ pub(crate) struct Report {
     /// Owners without which its node would read several times as fast.
     pub held_up_by: BTreeSet<NodeId>,
     pub costs: Costs,
+    /// What its cores have done, or waited for, so far.
+    pub core_s: Breakdown,
 }
 
 /// What a member is to do next.

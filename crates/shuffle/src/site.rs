@@ -3,12 +3,14 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use gridshift_store::{Cache, CrashMarkers};
-use gridshift_timing::Recorder;
+use gridshift_timing::{Recorder, Timer};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
-use crate::{Capacity, NodeId, Peer, budget::Budgets, drag::Drag, link::Links, speed::Repute};
+use crate::{
+    Attempt, Capacity, NodeId, Peer, budget::Budgets, drag::Drag, link::Links, speed::Repute,
+};
 
 pub(crate) struct Site {
     pub me: Peer,
@@ -50,6 +52,11 @@ impl Site {
             news: Notify::new(),
             refusing: Mutex::default(),
         }
+    }
+
+    /// A timer for this node's part in `attempt`, which a timeline shows as `label`.
+    pub fn timer(&self, attempt: &Attempt, label: &str) -> Timer {
+        self.recorder.timer(attempt.job, label, attempt.traced_for.as_deref())
     }
 
     /// A port that refuses is better evidence than any silence, so the coordinator is told.

@@ -122,6 +122,7 @@ impl Workload {
             request,
             user: Some(dest.to_owned()),
             sink: false,
+            trace: false,
             cutoffs: true,
             reuse: self.reuse,
         }

@@ -45,6 +45,9 @@ impl Activity {
         Self::Committing,
     ];
 
+    /// Those that keep a core busy. The others leave it idle.
+    pub const COMPUTING: [Self; 3] = [Self::Decoding, Self::Filtering, Self::Finishing];
+
     /// Its name in JSON, in metrics and in traces.
     pub fn name(self) -> &'static str {
         match self {

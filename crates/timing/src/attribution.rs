@@ -1,14 +1,12 @@
 //! Which activity a core's time is charged to, when many spans overlap (journal 051).
 
 use crate::{
-    Activity::{
-        self, Committing, Decoding, Filtering, Finishing, Memory, Network, Queue, Spill, Store,
-    },
+    Activity::{self, Committing, Memory, Network, Queue, Spill, Store},
     Breakdown,
 };
 
 /// Each span of these keeps one core busy.
-const COMPUTING: [Activity; 3] = [Decoding, Filtering, Finishing];
+const COMPUTING: [Activity; 3] = Activity::COMPUTING;
 /// Each span of these keeps one core from computing.
 const BLOCKING: [Activity; 2] = [Spill, Store];
 /// Idle cores are charged to the first of these that is going on. Backpressure runs in this order:
@@ -96,6 +94,8 @@ impl Breakdown {
 
 #[cfg(test)]
 mod tests {
+    use Activity::{Decoding, Finishing};
+
     use super::*;
 
     /// What one second of eight cores is charged to.

@@ -53,7 +53,7 @@ impl Recorder {
     /// A caller who `may_read` nothing of the job's user gets what an unknown job would give.
     pub fn trace(&self, job: u64, from: u64, may_read: impl Fn(&str) -> bool) -> TracePage {
         let node = &mut *self.advance();
-        node.traces.page(job, from, node.now_us, may_read)
+        node.traces.page(job, from, node.now_us, node.jobs.contains_key(&job), may_read)
     }
 
     /// Frees the events of jobs that left this node a while ago. Call it every few seconds.

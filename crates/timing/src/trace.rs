@@ -52,6 +52,8 @@ pub struct TracePage {
     pub events: Vec<Event>,
     /// Whether more events are ready to be fetched.
     pub has_more: bool,
+    /// Whether the node still works for the job, and so will have more.
+    pub is_running: bool,
 }
 
 /// Hands out the lowest number that is not in use, so that a timeline has few rows.
@@ -128,6 +130,7 @@ impl TraceBuffers {
         job: u64,
         from: u64,
         now_us: u64,
+        is_running: bool,
         may_read: impl Fn(&str) -> bool,
     ) -> TracePage {
         let Some(buffer) = self.jobs.get_mut(&job).filter(|it| may_read(&it.user)) else {
@@ -137,7 +140,7 @@ impl TraceBuffers {
         self.events -= buffer.free(from.saturating_sub(buffer.first) as usize);
         let events = buffer.events.iter().take(MAX_PAGE_EVENTS).cloned().collect();
         let has_more = buffer.events.len() > MAX_PAGE_EVENTS;
-        TracePage { now_us, first: buffer.first, events, has_more }
+        TracePage { now_us, first: buffer.first, events, has_more, is_running }
     }
 
     pub fn trim(&mut self, now_us: u64, is_running: impl Fn(u64) -> bool) {
@@ -165,7 +168,8 @@ mod tests {
     fn a_job_that_overflows_drops_its_own_events_and_says_how_many() {
         let mut buffers = with_events(&[(1, "ada", 10), (2, "bob", MAX_EVENTS)]);
         assert_eq!(buffers.events, MAX_EVENTS);
-        let (small, large) = (buffers.page(1, 0, 0, |_| true), buffers.page(2, 0, 0, |_| true));
+        let (small, large) =
+            (buffers.page(1, 0, 0, false, |_| true), buffers.page(2, 0, 0, false, |_| true));
         assert_eq!((small.first, small.events.len(), small.has_more), (0, 10, false));
         assert_eq!((large.first, large.has_more), (10, true));
     }
@@ -173,7 +177,7 @@ mod tests {
     #[test]
     fn events_are_kept_until_they_are_acknowledged_or_old() {
         let mut buffers = with_events(&[(1, "ada", 10)]);
-        let mut fetch = |from| buffers.page(1, from, 0, |_| true).events.len();
+        let mut fetch = |from| buffers.page(1, from, 0, false, |_| true).events.len();
         assert_eq!([fetch(0), fetch(0), fetch(7)], [10, 10, 3]);
         buffers.trim(2 * KEPT_FOR_US, |_| false);
         assert_eq!(buffers.events, 0);
@@ -182,8 +186,8 @@ mod tests {
     #[test]
     fn another_user_can_neither_read_nor_free_events() {
         let mut buffers = with_events(&[(1, "ada", 10)]);
-        let unknown = buffers.page(9, 5, 0, |_| true);
-        assert_eq!(buffers.page(1, 5, 0, |user| user == "bob"), unknown);
+        let unknown = buffers.page(9, 5, 0, false, |_| true);
+        assert_eq!(buffers.page(1, 5, 0, false, |user| user == "bob"), unknown);
         assert_eq!(buffers.events, 10);
     }
 }

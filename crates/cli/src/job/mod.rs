@@ -2,8 +2,9 @@
 
 mod progress;
 mod summary;
+mod trace;
 
-use std::{num::NonZeroUsize, time::Duration};
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
@@ -11,7 +12,7 @@ use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, estimate
 use gridshift_store::{Destination, Location};
 use tokio_util::sync::CancellationToken;
 
-use self::progress::Progress;
+use self::{progress::Progress, trace::TraceFile};
 pub use self::{
     progress::{bytes_bar, situation},
     summary::{print_job, state_name},
@@ -42,6 +43,9 @@ pub struct Run {
     /// Return as soon as the job is recorded
     #[arg(long, requires = "cluster")]
     detach: bool,
+    /// Write a timeline of all nodes, to open at <https://ui.perfetto.dev>
+    #[arg(long, value_name = "FILE", conflicts_with = "detach")]
+    trace: Option<PathBuf>,
     /// Whose share of the cluster to use; only whoever started the cluster may choose
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
@@ -72,10 +76,12 @@ impl Run {
         let (request, cutoffs) = (self.request.into(), !self.no_cutoffs);
         // Local nodes end with the job, and their cache with them.
         let reuse = !self.no_reuse && self.cluster.is_some();
-        let submission = Submission { source, dest, request, user, sink, cutoffs, reuse };
+        let trace_file = self.trace.as_deref().map(trace::create).transpose()?;
+        let trace = trace_file.is_some();
+        let submission = Submission { source, dest, request, user, sink, cutoffs, reuse, trace };
         let Some(cluster) = self.cluster else {
             let nodes = self.nodes.map_or(1, usize::from);
-            return run_locally(submission, nodes, &self.node, &stop, output).await;
+            return run_locally(submission, nodes, &self.node, trace_file, &stop, output).await;
         };
         if self.node != NodeArgs::default() {
             bail!(Refused(
@@ -94,7 +100,9 @@ impl Run {
             output.answer(&summary::Answer::of(&status), advice);
             return Ok(Outcome::Done);
         }
-        conclude(follow(&client, job, &stop, output).await, &dest, output).await
+        let following = follow(&client, job, &stop, output);
+        conclude(trace::record(trace_file, &client, job, Box::pin(following)).await, &dest, output)
+            .await
     }
 }
 
@@ -102,6 +110,7 @@ async fn run_locally(
     submission: Submission,
     nodes: usize,
     node: &NodeArgs,
+    trace_file: Option<TraceFile>,
     stop: &CancellationToken,
     output: Output,
 ) -> Result<Outcome> {
@@ -113,16 +122,26 @@ async fn run_locally(
     };
     let (mut cluster, client) = unless_stopped(stop, start).await?;
     let dest = submission.dest.clone();
-    let job = async {
-        let job = client.submit(submission).await?;
-        announce(&client, job, output).await;
-        Ok(follow(&client, job, stop, output).await)
-    };
     // The outer error is from before there was a job, the inner one from after.
-    let ended: Result<Result<JobStatus>> = tokio::select! {
-        ended = job => ended,
-        error = cluster.all_nodes_lost() => Ok(Err(error)),
-    };
+    let ended: Result<Result<JobStatus>> = async {
+        let job = tokio::select! {
+            job = client.submit(submission) => job?,
+            error = cluster.all_nodes_lost() => return Ok(Err(error)),
+        };
+        let following = async {
+            announce(&client, job, output).await;
+            follow(&client, job, stop, output).await
+        };
+        // Inside the recording, so that the trace is completed even if every node is lost.
+        let following = async {
+            tokio::select! {
+                ending = following => ending,
+                error = cluster.all_nodes_lost() => Err(error),
+            }
+        };
+        Ok(trace::record(trace_file, &client, job, Box::pin(following)).await)
+    }
+    .await;
     cluster.stop().await;
     conclude(ended?, &dest, output).await
 }

@@ -78,10 +78,21 @@ fn costs(status: &JobStatus) -> String {
         ("spilled", size(status.bytes_spilled).to_string()),
         (if status.sink { "discarded" } else { "written" }, size(status.bytes_written).to_string()),
     ];
+    rows.extend(where_the_time_went(status));
     if !status.sink {
         rows.extend(opening(&status.dest, &status.groups));
     }
     table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn where_the_time_went(status: &JobStatus) -> Vec<(&'static str, String)> {
+    let Some(limit) = &status.limit else { return Vec::new() };
+    let percent = |seconds: f64| (100.0 * seconds / status.time_s.total()).round();
+    let parts = status.time_s.ranked().into_iter().filter(|&(_, seconds)| percent(seconds) > 0.0);
+    let parts: Vec<_> = parts
+        .map(|(activity, seconds)| format!("{} {}%", activity.name(), percent(seconds)))
+        .collect();
+    vec![("time", parts.join(", ")), ("limit", format!("{}. {}", limit.description, limit.advice))]
 }
 
 fn opening(dest: &str, groups: &[String]) -> Vec<(&'static str, String)> {

@@ -1,6 +1,8 @@
 //! What one user learns of another's jobs: whose they are and how far they have come, which
 //! explains a wait. Their places, and every message, which may quote their data, are withheld.
 
+use gridshift_timing::Breakdown;
+
 use super::Caller;
 use crate::{ClusterStatus, JobStatus};
 
@@ -36,6 +38,8 @@ impl JobStatus {
             warnings: Vec::new(),
             groups: Vec::new(),
             valid_elements: 0,
+            time_s: Breakdown::default(),
+            limit: None,
             ..self
         }
     }

@@ -243,6 +243,7 @@ impl Scheduler {
             task,
             dest: record.submission.dest.clone(),
             claim: record.claim,
+            traced_for: record.submission.trace.then(|| record.user.clone()),
             reuse,
             sizing,
         }

@@ -13,9 +13,10 @@ use tokio::time::Instant;
 use super::{
     admission::{Held, Offer},
     fitting::SizingRequest,
+    job_clock::JobClock,
     shelf::{Keepsake, Shelf},
 };
-use crate::{JobState, JobStatus, blueprint::Blueprint, records::JobRecord};
+use crate::{JobState, JobStatus, Limit, blueprint::Blueprint, records::JobRecord};
 
 const STRIP_LEN: u64 = 200;
 const LABELS_SHOWN: usize = 6;
@@ -54,6 +55,7 @@ pub(super) struct Job {
     periods: BTreeMap<(usize, String), Counts>,
     counts: Counts,
     costs: Costs,
+    pub clock: JobClock,
     /// Set when it is decided how the job ends.
     pub ending: Option<(JobState, Option<String>)>,
     /// The attempt whose error ends the job. That error may name one of the attempt's inputs.
@@ -84,6 +86,7 @@ impl Job {
             periods: BTreeMap::new(),
             counts: Counts::default(),
             costs: Costs::default(),
+            clock: JobClock::new(now),
             ending: None,
             failed_attempt: None,
             held: None,
@@ -240,6 +243,7 @@ impl Job {
         let admission = self.waiting_for().filter(|_| running.is_empty());
         let parts = plan.variables().iter().flat_map(|variable| &variable.parts);
         let groups: BTreeSet<_> = parts.map(|part| &part.group).filter(|g| !g.is_empty()).collect();
+        let (blank, time_s) = (self.record.blank_status(), self.clock.breakdown(now));
         JobStatus {
             state: if is_queued { JobState::Queued } else { JobState::Running },
             queue_place: self.queue_place.filter(|_| is_queued),
@@ -259,11 +263,13 @@ impl Job {
             waiting_for: waits.min().map(|wait| wait.to_string()).or(admission.map(Into::into)),
             groups: groups.into_iter().cloned().collect(),
             strip: self.strip(running),
-            ..self.record.blank_status()
+            time_s,
+            limit: Limit::of(&time_s, &blank.source, self.ending.is_some()),
+            ..blank
         }
     }
 
-    fn waiting_for(&self) -> Option<&'static str> {
+    pub fn waiting_for(&self) -> Option<&'static str> {
         Some(match self.held {
             _ if !self.following.is_empty() => "another job that computes the same",
             None => return None,

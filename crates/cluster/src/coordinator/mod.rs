@@ -36,6 +36,7 @@ mod departures;
 mod dispatch;
 mod fitting;
 mod job;
+mod job_clock;
 mod machines;
 mod office;
 mod offline_cancel;

@@ -14,6 +14,9 @@ impl Scheduler {
             return;
         }
         let before = std::mem::replace(&mut running.progress, said.progress);
+        if let Some(job) = self.jobs.get_mut(&running.job()) {
+            job.clock.update(&before.core_s, &said.progress.core_s);
+        }
         // A gang that is not first in line reads whenever those ahead of it have nothing to read.
         if !running.is_copy() && before.done > 0.0 && said.progress.done > before.done {
             let job = running.job();
@@ -25,6 +28,8 @@ impl Scheduler {
         if let Some(outcome) = &said.outcome {
             self.on_outcome(attempt, outcome.clone());
             self.schedule(now);
+        } else if before.is_committing != said.progress.is_committing {
+            self.update_job_clocks(now);
         }
     }
 

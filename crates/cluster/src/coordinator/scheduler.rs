@@ -300,6 +300,7 @@ impl Scheduler {
         self.replace_lost_leaders();
         self.dispatch(now);
         self.mark_running_jobs();
+        self.update_job_clocks(now);
     }
 
     fn order_jobs(&mut self) {

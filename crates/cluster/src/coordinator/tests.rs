@@ -160,6 +160,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
             request,
             user: None,
             sink: false,
+            trace: false,
             cutoffs: true,
             reuse: true,
         },

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use gridshift_timing::Breakdown;
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -37,6 +38,8 @@ pub(super) struct Snapshot {
     pub samples: VecDeque<(Instant, Traffic)>,
     /// How many jobs ended in each of [`ENDINGS`].
     pub endings: [u64; 3],
+    /// Where the time of those jobs went.
+    pub time_s: Breakdown,
     /// When each of the status's faults was first seen.
     pub fault_times: Vec<Instant>,
     pub faults: u64,
@@ -50,13 +53,17 @@ impl Snapshot {
         let (mut traffic, mut samples, mut endings, faults) = last
             .map(|last| (last.traffic, last.samples.clone(), last.endings, last.faults))
             .unwrap_or_default();
+        let mut time_s = last.map(|last| last.time_s).unwrap_or_default();
         let (earlier, blank) = (last.map(|last| by_id(&last.status)), JobStatus::default());
         for job in by_id(&status).into_values() {
             let before = earlier.as_ref().and_then(|jobs| jobs.get(&job.id).copied());
             let before = before.unwrap_or(&blank);
             traffic.add(job, before);
-            if let Some(ending) = ENDINGS.iter().position(|&state| state == job.state) {
-                endings[ending] += u64::from(!before.state.has_ended());
+            if let Some(ending) = ENDINGS.iter().position(|&state| state == job.state)
+                && !before.state.has_ended()
+            {
+                endings[ending] += 1;
+                time_s += job.time_s;
             }
         }
         if samples.len() == SAMPLES_KEPT {
@@ -67,7 +74,7 @@ impl Snapshot {
         let mut fault_times = last.map(|last| last.times_of(&status.faults)).unwrap_or_default();
         let faults = faults + (status.faults.len() - fault_times.len()) as u64;
         fault_times.resize(status.faults.len(), taken);
-        Self { taken, status, traffic, samples, endings, fault_times, faults }
+        Self { taken, status, traffic, samples, endings, time_s, fault_times, faults }
     }
 
     /// The times of those `faults` that were known already. Their list loses old ones at its

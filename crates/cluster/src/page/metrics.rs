@@ -3,12 +3,13 @@
 //! Anyone may ask, so there are only totals: no label names a user, a job, a place or a node. That
 //! also fixes the number of series. Each node reports itself, and the coordinator adds the cluster.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 
 use gridshift_shuffle::Standing;
+use gridshift_timing::Activity;
 
 use super::history::{ENDINGS, Snapshot};
-use crate::{JobState, NodeStatus};
+use crate::{JobState, NodeStatus, limit::explain};
 
 pub(super) fn text(node: &Standing, cluster: Option<&Snapshot>) -> String {
     let mut text = Text::default();
@@ -21,6 +22,7 @@ pub(super) fn text(node: &Standing, cluster: Option<&Snapshot>) -> String {
     if let Some(cluster) = cluster {
         add_nodes(&mut text, &cluster.status.nodes);
         add_jobs(&mut text, cluster);
+        add_limits(&mut text, cluster);
     }
     text.0
 }
@@ -51,6 +53,22 @@ fn add_jobs(text: &mut Text, Snapshot { status, traffic, endings, faults, .. }: 
     text.counter("faults_total", "Lost nodes, and setbacks of sub-shuffles", *faults);
 }
 
+fn add_limits(text: &mut Text, Snapshot { status, time_s, .. }: &Snapshot) {
+    let label = |activity: Activity| format!("{{activity=\"{}\"}}", activity.name());
+    let open = status.jobs.iter().filter(|job| !job.state.has_ended());
+    let limits = open.filter_map(|job| Some(job.limit.as_ref()?.activity));
+    let limited =
+        Activity::ALL.map(|it| (label(it), limits.clone().filter(|&by| by == it).count()));
+    text.family("gauge", "jobs_limited", "Jobs that have not ended, by what limits them", limited);
+    let seconds = Activity::ALL.map(|activity| (label(activity), time_s[activity]));
+    text.family("counter", "job_seconds_total", "Where the time of ended jobs went", seconds);
+    let advice = Activity::ALL.map(|activity| {
+        let (name, (description, advice)) = (activity.name(), explain(activity));
+        (format!("{{activity={name:?},description={description:?},advice={advice:?}}}"), 1)
+    });
+    text.family("gauge", "limit_info", "What each limit means, and what would help", advice);
+}
+
 #[derive(Default)]
 struct Text(String);
 
@@ -68,7 +86,7 @@ impl Text {
         kind: &str,
         name: &str,
         help: &str,
-        series: impl IntoIterator<Item = (String, u64)>,
+        series: impl IntoIterator<Item = (String, impl Display)>,
     ) {
         writeln!(self.0, "# HELP gridshift_{name} {help}\n# TYPE gridshift_{name} {kind}").ok();
         for (labels, value) in series {

@@ -28,6 +28,7 @@ use std::{
 };
 
 use gridshift_store::Costs;
+use gridshift_timing::Breakdown;
 use tokio::time::Instant;
 
 pub(crate) use self::term::Term;
@@ -115,6 +116,8 @@ struct Leader {
     /// Of every member that there ever was.
     costs: BTreeMap<u64, Costs>,
     poison: PoisonTracker,
+    /// The cores of every member that there ever was, and what they have spent their time on.
+    core_s: BTreeMap<u64, (u32, Breakdown)>,
     pass: Pass,
     actions: Vec<Action>,
 }
@@ -145,6 +148,7 @@ impl Leader {
             missed: BTreeSet::new(),
             costs: BTreeMap::new(),
             poison,
+            core_s: BTreeMap::new(),
             pass: Pass::new(now, 0),
             actions: Vec::new(),
         }
@@ -190,6 +194,7 @@ impl Leader {
         self.stale |= started_over || report.needs_audit && edition == self.routes.edition;
         self.missed.extend(report.audit.iter().flat_map(|audit| &audit.missed));
         self.costs.insert(report.member, report.costs);
+        self.core_s.insert(report.member, (report.threads, report.core_s));
         self.take_receipts(std::mem::take(&mut report.receipts));
         self.roster.hear(now, report);
         self.advance(now);
@@ -288,6 +293,8 @@ impl Leader {
                 .min(1.0),
             waiting_for: waits.min().or(starved.then_some(Wait::Scratch)),
             costs,
+            core_s: Breakdown::of_gang(self.core_s.values().copied()),
+            is_committing: matches!(self.phase, Phase::Ended),
             slow: self.roster.slow,
         }
     }

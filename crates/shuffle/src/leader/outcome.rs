@@ -1,6 +1,7 @@
 //! What a leader tells the coordinator.
 
 use gridshift_store::{Costs, Counts, Manifest};
+use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Wait};
@@ -25,6 +26,10 @@ pub struct Progress {
     pub waiting_for: Option<Wait>,
     /// What its members have spent, repeated work included.
     pub costs: Costs,
+    /// What their cores have done, or waited for.
+    pub core_s: Breakdown,
+    /// Whether the gang has finished, and only the leader is still at work.
+    pub is_committing: bool,
     /// A member that held all the others up, and is best left out of the next gangs.
     pub slow: Option<NodeId>,
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use gridshift_store::{Claim, Committed, Destination, Manifest, Slot, Version};
+use gridshift_timing::Activity;
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -141,10 +142,12 @@ impl Term {
         let source = host.source(&attempt.task.source, attempt.task.absent_chunks)?;
         let inputs = Inputs { source, sub_shuffle, memory: &self.site.budgets.memory };
 
+        let timer = self.site.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
             let manifest = self.compute(&inputs, &mut decided).await?;
             return Ok(Outcome::of(&manifest, None));
         };
+        let mut committing = timer.waiting(Activity::Committing);
         let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone());
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
@@ -168,10 +171,14 @@ impl Term {
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
-                self.commit(&dest, claim, self.compute(&inputs, &mut decided).await?).await?
+                drop(committing);
+                let manifest = self.compute(&inputs, &mut decided).await?;
+                committing = timer.waiting(Activity::Committing);
+                self.commit(&dest, claim, manifest).await?
             }
         };
         dest.publish(&committed).await?;
+        drop(committing);
         Ok(Outcome::of(committed.manifest(), kept_bytes))
     }
 

@@ -66,6 +66,21 @@ function queueRow(job) {
   );
 }
 
+/** The largest parts of a job's time, and what would help with the largest. */
+function whereTheTimeWent({ time_s, limit }) {
+  if (!limit) return [];
+  const total = Object.values(time_s).reduce((sum, seconds) => sum + seconds);
+  const parts = Object.entries(time_s)
+    .map(([activity, seconds]) => [activity, Math.round((100 * seconds) / total)])
+    .filter(([, percent]) => percent > 0)
+    .sort((a, b) => b[1] - a[1])
+    .map(([activity, percent]) => `${activity} ${percent}%`);
+  return [
+    element("p.limit", element("b", `Limited by ${limit.description}.`), limit.advice),
+    element("p.small.faint", `Time: ${parts.join(" · ")}`),
+  ];
+}
+
 function describe(job) {
   const percent = Math.floor((100 * job.bytes_done) / Math.max(1, job.bytes_planned));
   const state = job.state === "running" ? `${percent}% of ${bytes(job.bytes_planned)}` : job.state;
@@ -90,6 +105,7 @@ function describe(job) {
       element("span", facts.filter(Boolean).join(" · ")),
       element("span.figure", { title: `${job.source} → ${job.dest}` }, job.id),
     ),
+    ...whereTheTimeWent(job),
     job.state === "failed" && element("p.message.trouble", job.error),
     ...job.warnings.map((warning) => element("p.message.trouble", warning)),
   ];
