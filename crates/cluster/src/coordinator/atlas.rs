@@ -6,7 +6,7 @@ use gridshift_store::{ThumbnailRecipe, panics};
 use parking_lot::Mutex;
 
 use super::{Coordinator, job::Job};
-use crate::{Caller, JobId};
+use crate::{Caller, JobId, records::JobRecord};
 
 /// Enough for every year of a long archive.
 const MOST_MAPS: usize = 48;
@@ -26,9 +26,9 @@ pub(crate) struct Map {
 pub(super) struct Atlas(Mutex<VecDeque<(JobId, String, Vec<Map>)>>);
 
 impl Atlas {
-    pub fn keep(&self, job: &Job) {
+    pub fn keep(&self, record: &JobRecord, maps: Vec<Map>) {
         let mut ended = self.0.lock();
-        ended.push_front((job.record.id, job.record.user.clone(), survey(job)()));
+        ended.push_front((record.id, record.user.clone(), maps));
         ended.truncate(ENDED_JOBS_KEPT);
     }
 }
@@ -49,7 +49,7 @@ impl Coordinator {
 }
 
 /// Notes which periods are committed. The rest is put off, so as not to hold up the scheduler.
-fn survey(job: &Job) -> impl FnOnce() -> Vec<Map> + use<> {
+pub(super) fn survey(job: &Job) -> impl FnOnce() -> Vec<Map> + use<> {
     let (blueprint, submission) = (job.blueprint.clone(), &job.record.submission);
     let sheets = blueprint.plan.sheets().take(if submission.sink { 0 } else { MOST_MAPS });
     let mut sheets: Vec<_> = sheets.enumerate().collect();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_store::{Claim, Location, Manifest, panics};
 
-use super::{Coordinator, job::Job};
+use super::{Coordinator, atlas::survey, job::Job};
 use crate::{
     Error, JobId, JobState, JobStatus,
     lease::Lease,
@@ -56,22 +56,18 @@ impl Coordinator {
                 let costs = (manifest.job == id.0).then(Default::default);
                 job.commit(manifest.sub_shuffle, manifest.counts, &manifest.valid_by_period, costs);
             }
-            self.atlas.keep(job);
+            let maps = survey(job);
             let (warnings, committed) = (job.warnings(), job.what_is_committed());
             let (state, error) = verdict(state, error, is_whole, fenced);
             let error = error.map(|error| match error.split_once("\n  ") {
                 Some((what, advice)) => format!("{what}\n  {committed}\n  {advice}"),
                 None => format!("{error}\n  {committed}\n  Run the same command again to resume."),
             });
-            Some(JobStatus {
-                state,
-                error,
-                warnings,
-                waiting_for: None,
-                ..scheduler.status(now, id)?
-            })
+            let status = scheduler.status(now, id)?;
+            Some((JobStatus { state, error, warnings, waiting_for: None, ..status }, maps))
         });
-        if let Some(status) = status.flatten() {
+        if let Some((status, maps)) = status.flatten() {
+            self.atlas.keep(&record, maps());
             // A save that is still under way would bring the record back after its removal.
             let _saved = saving.lock().await;
             self.record_ending(status).await;
