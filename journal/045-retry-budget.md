@@ -46,7 +46,14 @@ minutes leave room for promise 11's three. A coordinator refuses nothing for its
 
 The scheduler asks for a sizing, a compute thread makes it, and the result comes back as an event. A result is kept for as long
 as the nodes on offer are the same, so there is no list of events that must clear it. A job keeps its place in line
-for half a second meanwhile. Finding the time of a failed input chunk, which goes through every input, left the lock too.
+for half a second meanwhile. Finding the time of a failed input chunk, which goes through every input, left the lock too, and so did
+working out an ended job's maps.
+
+With 1.6 million tiles on one node, the slowest `status` call while the job began took 2.98 s at 60cf308 and 0.18 s after
+(one run each, on a busy machine).
+
+Still under the lock, and not measured: the cache key, which goes through the tiles along each axis, and counting in the
+manifests that a job's closing finds and its leaders had not reported.
 
 ## What the simulation found
 
@@ -56,6 +63,10 @@ found two bugs, both in this change:
 
 - A job that fitted no node was sized for an empty list of nodes, and divided by zero.
 - When the large node came back after more than 40 s, it was no longer awaited, and not yet in the sizing. The job failed in that instant.
+
+After those two fixes, seeds 0 to 1,000 and 5,200 new ones, from 500,000, broke no promise. With clean exits charged again, to
+jobs and to inputs, 13 of the first 150 seeds did. Both are now mutants. `make test` checks only that each mutant still applies,
+since each takes a build and a thousand seeds.
 
 Tests that pinned seeds are now scenarios, and assert that what they are about occurred. The new draws showed why: seed
 208372, kept for a poison input, had become a run of 22 restarts.
