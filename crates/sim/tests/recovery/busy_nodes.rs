@@ -32,9 +32,26 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
         slow_cluster((8, 0, 48 * MIB), (20, 1), &three_jobs, &[(438, 0), (20, 1), (86, 2)]),
         slow_cluster((4, 64 * MIB, 4 * MIB), (5, 10), &months, &[(548, 0), (822, 0), (795, 0)]),
     ];
-    let keeps_shards = |report: &Report| !report.log.contains("work is moved");
-    let runs: Vec<_> = scenarios.iter().flat_map(|it| checked_runs(it, keeps_shards)).collect();
-    assert!(runs.iter().any(|report| report.log.contains("late owners are still waited for")));
+    for scenario in scenarios {
+        check(&scenario, keeps_shards);
+    }
+}
+
+/// In the scenarios above an owner is this late only by chance. Here its writes are held up, so
+/// that it takes two and a half times as long as the others. It used to be given up at twice.
+#[test]
+fn an_owner_that_takes_over_twice_as_long_as_the_others_keeps_its_shards() {
+    let calm = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
+    let report = run(&calm);
+    let usual_s = report.times_s("a manifest is written")[0] - report.times_s("are dealt")[0];
+    let mut held_up = fault(Whom::Member, Harm::NoStore, (Phase::Staging, 6), 0);
+    held_up.lasting = Duration::from_secs_f64(1.5 * usual_s);
+    let was_late = |report: &Report| report.log.contains("late owners are still waited for");
+    check_when(&Scenario { faults: vec![held_up], ..calm }, was_late, keeps_shards);
+}
+
+fn keeps_shards(report: &Report) -> bool {
+    !report.log.contains("work is moved")
 }
 
 /// One of two nodes cannot be called, and the other fails once as leader too. The first used to
