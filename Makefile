@@ -24,7 +24,7 @@ endif
 RECENT := .tools/recent
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-scenarios bench-shapes probes tools slurm chromium clean
+.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes probes tools slurm chromium clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -70,8 +70,11 @@ fuzz: .tools/bin/cargo-bolero
 	done
 
 # Options go in BENCH: make bench BENCH='--jobs p90 --no-dask'
-bench: build .venv/.tested
+bench: build probes .venv/.tested
 	.venv/bin/python bench/one_machine.py $(BENCH)
+
+bench-stores: build probes .venv/.tested .tools/bin/versitygw
+	.venv/bin/python bench/distant_store.py $(BENCH)
 
 bench-scenarios: build
 	.venv/bin/python bench/scenarios.py $(BENCH)

@@ -14,9 +14,11 @@ from pathlib import Path
 import numpy as np
 import zarr
 
+from fields import MIDDLE_K, STEP_K
+
 YEARS = (2019, 2020)
 TILE = 75
-QUANTILES = {"p90": 0.9, "median": 0.5, "rechunk": None}
+QUANTILES = {"p90": 0.9, "median": 0.5, "mean": None, "rechunk": None}
 BAND_ROWS = 10
 
 
@@ -33,10 +35,14 @@ def answer_band(source: Path, hours: range, rows: range, width: int, jobs) -> di
             chunk.readinto(into)
     cells = np.ascontiguousarray(band.transpose(1, 2, 0), "f8")
     warnings.simplefilter("ignore")  # Of cells with no value at all.
-    return {
-        job: checksum(band) if job == "rechunk" else np.nanquantile(cells, QUANTILES[job], axis=-1)
-        for job in jobs
-    }
+    quantile = np.nanquantile if np.isnan(cells).any() else np.quantile
+
+    def answer(job: str) -> np.ndarray:
+        if job == "rechunk":
+            return checksum(band)
+        return np.nanmean(cells, axis=-1) if job == "mean" else quantile(cells, QUANTILES[job], -1)
+
+    return {job: answer(job) for job in jobs}
 
 
 def pool() -> ProcessPoolExecutor:
@@ -58,8 +64,17 @@ def expected(source: Path, jobs) -> dict[str, np.ndarray]:
     return {job: np.vstack([band.result()[job] for band in bands]).reshape(shape) for job in jobs}
 
 
+def remembered(folder: Path, jobs) -> dict[str, np.ndarray]:
+    """The answers for the uncompressed store in `folder`, which are computed only once."""
+    if missing := [job for job in jobs if not (folder / f"{job}.npy").exists()]:
+        for job, answer in expected(folder / "none", missing).items():
+            np.save(folder / f"{job}.npy", answer)
+    return {job: np.load(folder / f"{job}.npy") for job in jobs}
+
+
 def checksum_tile(array: Path, top: int, left: int) -> np.ndarray:
-    return checksum(zarr.open_array(array, mode="r")[:, top : top + TILE, left : left + TILE])
+    tile = zarr.open_array(array, mode="r")[:, top : top + TILE, left : left + TILE]
+    return checksum((tile * STEP_K + MIDDLE_K).astype("f4") if tile.dtype == "i2" else tile)
 
 
 def found(dest: Path, job: str) -> np.ndarray:

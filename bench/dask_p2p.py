@@ -20,15 +20,16 @@ from zarr.codecs import ZstdCodec
 HOURS_TO_A_TASK = 120
 
 
-def quantile(tile: np.ndarray, q: float) -> np.ndarray:
-    """`np.nanquantile(tile.astype("f8"), q, axis=0)`, with its arithmetic."""
+def quantile(tile: np.ndarray, q: float, scale=1.0, offset=0.0) -> np.ndarray:
+    """`np.nanquantile(tile.astype("f8"), q, axis=0)`, with its arithmetic. Packed integers are
+    sorted as they are, and only the two that matter are unpacked."""
     cells = np.ascontiguousarray(tile.reshape(len(tile), -1).T)
     cells.sort(axis=1)
     last = np.maximum(cells.shape[1] - np.isnan(cells).sum(axis=1) - 1, 0)
     below = np.floor(last * q).astype(int)
     weight, rows = last * q - below, np.arange(len(cells))
-    low = cells[rows, below].astype("f8")
-    high = cells[rows, np.minimum(below + 1, last)].astype("f8")
+    low = cells[rows, below].astype("f8") * scale + offset
+    high = cells[rows, np.minimum(below + 1, last)].astype("f8") * scale + offset
     answer = np.where(weight < 0.5, low + (high - low) * weight, high - (high - low) * (1 - weight))
     return answer.reshape(1, *tile.shape[1:])
 
@@ -42,7 +43,9 @@ def run(options):
         parts = {f"{year}/t2m": tiles.blocks[index] for index, year in enumerate(options.years)}
     else:
         chunks = ((1,) * len(hours), *tiles.chunks[1:])
-        parts = {"t2m": tiles.map_blocks(quantile, options.quantile, chunks=chunks, dtype="f8")}
+        packing = source.attrs.get("scale_factor", 1.0), source.attrs.get("add_offset", 0.0)
+        arguments = (options.quantile, *packing)
+        parts = {"t2m": tiles.map_blocks(quantile, *arguments, chunks=chunks, dtype="f8")}
     group = zarr.create_group(options.dest)
     compressors = ZstdCodec(level=1) if options.codec == "zstd:1" else None
     targets = [
@@ -62,7 +65,12 @@ def main():
     parser.add_argument("--tile", type=int, required=True)
     parser.add_argument("--codec", required=True)
     parser.add_argument("--quantile", type=float)
+    parser.add_argument("--zarrs", action="store_true", help="decode with zarrs' codec pipeline")
     options = parser.parse_args()
+    if options.zarrs:  # The workers read these when they import zarr. Each has one core.
+        os.environ["ZARR_CODEC_PIPELINE__PATH"] = "zarrs.ZarrsCodecPipeline"
+        os.environ["ZARR_THREADING__MAX_WORKERS"] = os.environ["RAYON_NUM_THREADS"] = "1"
+        zarr.config.refresh()
     dask.config.set({"array.rechunk.method": "p2p", "temporary-directory": options.scratch})
     with Client(
         n_workers=len(os.sched_getaffinity(0)),
