@@ -45,6 +45,7 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [041](041-exact-labels.md) Exact labels
 - [042](042-codecs-masks-and-wide-integers.md) Codecs, masks, and integers that float64 cannot hold
 - [043](043-what-passes-for-a-result.md) What passes for a result
+- [044](044-manifests-and-appends.md) Manifests that users can forge, and sources that grow
 - [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes
 - [046](046-versions.md) Versions for the protocol and the stored formats
 - [047](047-damaged-and-full.md) A CLUSTER that is damaged, full, or without nodes

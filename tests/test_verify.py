@@ -123,7 +123,7 @@ def test_attributes_may_be_added_with_zarr_python(tmp_path, cluster, make, reque
         source = make(tmp_path / "in")
         cluster.run(source, dest, *request_)
         for document in dest.rglob("zarr.json"):
-            zarr.open(document.parent, mode="r+").attrs["comment"] = "checked by hand"
+            zarr.open(document.parent, mode="r+").attrs.update(comment="checked", bias=np.nan)
         zarr.consolidate_metadata(dest)
 
     gridshift("verify", dest)

@@ -54,8 +54,8 @@ MUTANTS = {
     "sweep-without-abort": [
         (
             "store/src/commit/close.rs",
-            "self.objects.create(&slot.record(), Bytes::new())",
-            "self.objects.len(&slot.record())",
+            "self.objects.create_empty(&slot.record()).await",
+            "self.objects.len(&slot.record()).await",
         ),
         ("store/src/commit/close.rs", ".await? == Some(0) {", ".await?.unwrap_or(0) == 0 {"),
     ],

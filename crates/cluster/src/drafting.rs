@@ -122,6 +122,10 @@ impl Commission {
         let blueprint = blueprint.beside(&copied)?;
         let outline_bytes = outline.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         quota.allow(blueprint.held_bytes.max(outline_bytes))?;
+        if source.is_confined() {
+            // The coordinator reads manifests when the job ends, and a user can forge the largest.
+            quota.allow(outline.limits.max_manifest_bytes())?;
+        }
         let request_hash = request_hash(&archive, &blueprint.plan, source);
         Ok(Draft { blueprint: blueprint.encode().into(), outline, request_hash })
     }

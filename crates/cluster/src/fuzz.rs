@@ -106,12 +106,12 @@ fn options() {
 #[test]
 fn manifests() {
     let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };
-    let versions = vec![Version(4), Version::ABSENT];
+    let versions = gridshift_store::VersionDigest::of(&[Version(4), Version::ABSENT]);
     let sound = Manifest { files: vec![file], versions, ..Manifest::default() };
     let record = serde_json::to_vec(&sound).unwrap();
     let stored = |record: &[u8]| {
         let checksum = xxhash_rust::xxh3::xxh3_64(record);
-        [format!(r#"{{"format":2,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
+        [format!(r#"{{"format":3,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
             .concat()
     };
     assert_eq!(Manifest::decode(&stored(&record)), Ok(sound));

@@ -95,7 +95,7 @@ impl Record for JobStatus {
 /// the job's DEST, and to plan it again if its request can still be read.
 #[derive(Deserialize)]
 pub(crate) struct StableFields {
-    user: String,
+    pub user: String,
     pub submission: StableSubmission,
     request_hash: String,
     pub claim: Option<Claim>,

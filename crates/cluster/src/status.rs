@@ -74,6 +74,7 @@ pub struct JobStatus {
     /// Where it writes.
     pub dest: String,
     /// Whether it is a benchmark that throws its result away, and writes nothing to `dest`.
+    #[serde(default)]
     pub sink: bool,
     /// Where it stands.
     pub state: JobState,

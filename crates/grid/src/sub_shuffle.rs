@@ -74,6 +74,12 @@ impl SubShuffle {
         hash.digest128()
     }
 
+    /// The indices and the extents of its input chunks.
+    pub fn input_grid(&self) -> impl Serialize {
+        let spans = self.spans.iter();
+        spans.map(|span| (span.first_input, span.input_origin, &span.inputs)).collect::<Vec<_>>()
+    }
+
     /// The number of input chunks.
     pub fn inputs(&self) -> u32 {
         self.volume(|span| span.inputs.count()) as u32

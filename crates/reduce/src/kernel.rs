@@ -261,8 +261,8 @@ impl Kernel {
         with_ledger(folding.start.max(selecting.start))..with_ledger(folding.end.max(selecting.end))
     }
 
-    /// Writes the tile's result chunks, one for each of [`fields`], and returns its number of
-    /// valid elements, counted afresh. `cutoffs` are the last that were made for the tile.
+    /// Writes the tile's result chunks, one for each of [`fields`], and counts the elements
+    /// that went into them. `cutoffs` are the last that were made for the tile.
     pub fn finish(
         &self,
         tile: &Tile,
@@ -271,7 +271,7 @@ impl Kernel {
         cutoffs: Option<&[u8]>,
         room_bytes: u64,
         out: &mut [&mut [u8]],
-    ) -> Result<u64, Error> {
+    ) -> Result<Finished, Error> {
         assert_eq!(out.len(), self.fields.len(), "one chunk for each field");
         let (cells, room_bytes) = (Cells::new(tile), net_of_ledger(room_bytes));
         let cutoffs = cutoffs.map(|bytes| self.parse_cutoffs(&cells, bytes)).transpose()?;
@@ -283,7 +283,8 @@ impl Kernel {
             }
         }
         if self.folding.is_none() && self.quantiles.is_none() {
-            return rechunk::assemble(&self.decoder, &cells, &mut ledger, out[0]);
+            let valid = rechunk::assemble(&self.decoder, &cells, &mut ledger, out[0])?;
+            return Ok(Finished { elements: ledger.totals()?.1.elements, valid });
         }
         let mut output = Output::new(&cells, &self.fields, out);
         if let Some(folding) = &self.folding {
@@ -301,7 +302,7 @@ impl Kernel {
         if self.count_rules != CountRules::default() {
             output.obey(self.count_rules);
         }
-        Ok(output.valid)
+        Ok(Finished { elements: ledger.totals()?.1.elements, valid: output.valid })
     }
 
     /// The reductions, if readers may fold them: no quantile needs the values themselves.
@@ -332,6 +333,15 @@ impl Kernel {
         let quantiles = self.quantiles.as_ref()?;
         Some(Selection { quantiles, decoder: &self.decoder, cells, cutoffs, room_bytes })
     }
+}
+
+/// What [`Kernel::finish`] counted in a tile's parcels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Finished {
+    /// The elements that the parcels stand for, whether they were sent, folded or filtered out.
+    pub elements: u64,
+    /// Those that are not missing or NaN.
+    pub valid: u64,
 }
 
 fn net_of_ledger(room_bytes: u64) -> usize {

@@ -51,7 +51,7 @@ pub use batch::Chunk;
 pub use cover::Cover;
 pub use error::Error;
 pub use fold::Fold;
-pub use kernel::Kernel;
+pub use kernel::{Finished, Kernel};
 pub use ledger::{Parcels, Visit};
 pub use pack::Packed;
 pub use simd::InstructionSet;

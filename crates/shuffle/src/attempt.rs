@@ -113,7 +113,7 @@ impl Task {
             encoder,
         } = self;
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
-        let input = (source.identity(), absent_chunks, encoding);
+        let input = (source.identity(), sub_shuffle.input_grid(), absent_chunks, encoding);
         let work = (sub_shuffle.geometry_hash(), reduce, method, count_rules, encoder.format());
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
     }

@@ -174,7 +174,9 @@ impl Spilled {
         let owed: Cover = (0..3).collect();
         let mut replay = |visit: gridshift_reduce::Visit<'_>| records(run).try_for_each(visit);
         kernel.finish(tile, &owed, Parcels::Streamed(&mut replay), cutoffs, MIB, &mut chunks).ok();
-        kernel.finish(tile, &owed, Parcels::Resident(&parcels), cutoffs, MIB, &mut chunks)
+        kernel
+            .finish(tile, &owed, Parcels::Resident(&parcels), cutoffs, MIB, &mut chunks)
+            .map(|finished| finished.valid)
     }
 }
 

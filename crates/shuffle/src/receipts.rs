@@ -3,7 +3,8 @@
 use std::ops::AddAssign;
 
 use gridshift_grid::{Region, SubShuffle};
-use gridshift_store::{Costs, Counts, Manifest, Staged, Version};
+use gridshift_reduce::Finished;
+use gridshift_store::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
@@ -49,11 +50,20 @@ pub(crate) struct Receipt {
     pub shard: u32,
     /// As the readers counted.
     pub read: Tally,
-    /// As the owner counted, in the values themselves.
+    /// The elements in the parcels that the owner's kernel finished its tiles from.
     pub received: u64,
-    /// The same, for each of its tiles.
+    /// The valid elements of each tile, as that kernel counted them in the values themselves.
     pub valid: Vec<u64>,
     pub files: Vec<Staged>,
+}
+
+impl Receipt {
+    /// Adds the shard's next tile, as its readers and its owner's kernel counted it.
+    pub fn add_tile(&mut self, read: Tally, finished: Finished) {
+        self.read += read;
+        self.received += finished.elements;
+        self.valid.push(finished.valid);
+    }
 }
 
 /// Why receipts do not add up.
@@ -74,7 +84,7 @@ pub(crate) enum Unsealed {
 pub(crate) struct Sealed {
     counts: Counts,
     valid_by_period: Vec<u64>,
-    versions: Vec<Version>,
+    versions: VersionDigest,
     files: Vec<Staged>,
 }
 
@@ -82,7 +92,7 @@ pub(crate) struct Sealed {
 pub(crate) fn seal(
     sub_shuffle: &SubShuffle,
     receipts: Vec<Receipt>,
-    versions: Vec<Version>,
+    versions: &[Version],
 ) -> Result<Sealed, Unsealed> {
     let (mut counts, mut valid_by_period, mut files) = (Counts::default(), Vec::new(), Vec::new());
     let mut receipts = receipts.into_iter();
@@ -121,7 +131,9 @@ pub(crate) fn seal(
     }
     match receipts.next() {
         Some(extra) => Err(Unsealed::Receipts(extra.shard)),
-        None => Ok(Sealed { counts, valid_by_period, versions, files }),
+        None => {
+            Ok(Sealed { counts, valid_by_period, versions: VersionDigest::of(versions), files })
+        }
     }
 }
 
@@ -164,7 +176,8 @@ impl<T> PerInputBox<T> {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_grid::{Plan, Request};
+    use gridshift_grid::{Dtype, Encoding, Method, Op, Plan, Request, Tile};
+    use gridshift_reduce::{Chunk, Kernel, Parcels};
     use gridshift_store::Archive;
 
     use super::*;
@@ -194,7 +207,7 @@ mod tests {
     async fn seal_after(tamper: impl FnOnce(&mut Vec<Receipt>)) -> Result<Sealed, Unsealed> {
         let (sub_shuffle, mut receipts, versions) = sound().await;
         tamper(&mut receipts);
-        seal(&sub_shuffle, receipts, versions)
+        seal(&sub_shuffle, receipts, &versions)
     }
 
     #[tokio::test]
@@ -228,6 +241,35 @@ mod tests {
         }
         let unsealed = Unsealed::Valid { shard: 0, read: 5, received: 4 };
         assert_eq!(seal_after(|all| all[0].valid = vec![4]).await.err(), Some(unsealed));
+    }
+
+    /// What a kernel counts when it takes the maximum of these hours of two cells.
+    fn finish(hours: u64) -> Finished {
+        let region = Region(vec![0..hours, 0..1, 0..2]);
+        let (chunk_shape, groups) = (vec![1, 1, 2], vec![Some(vec![hours]), None, None]);
+        let tile = Tile { region: region.clone(), chunk_shape, groups };
+        let kernel = Kernel::new(&Encoding::plain(Dtype::F32), &[Op::Max], Method::default());
+        let values = vec![1.0_f32; region.elements() as usize];
+        let chunks = [Chunk { region: &region, bytes: bytemuck::cast_slice(&values) }];
+        let mut parcel = vec![0; kernel.parcel_bound(region.elements(), 1) as usize];
+        let len = kernel.pack(&tile, 0, &chunks, None, &mut parcel).len;
+        let (mut answers, mut counts) = ([0_u64; 2], [0_u64; 2]);
+        let mut out = [&mut answers, &mut counts].map(|it| bytemuck::cast_slice_mut(&mut it[..]));
+        let parcels = Parcels::Resident(&[&parcel[..len]]);
+        kernel.finish(&tile, &(0..1).collect(), parcels, None, 1 << 20, &mut out).unwrap()
+    }
+
+    #[tokio::test]
+    async fn an_owner_whose_kernel_saw_less_than_its_readers_vouched_for_is_refused() {
+        let short = Unsealed::Elements { shard: 1, planned: 6, read: 6, received: 4 };
+        for (hours, refusal) in [(3, None), (2, Some(short))] {
+            let sealed = seal_after(|all| {
+                let read = Tally { valid: 2 * hours, ..all[1].read };
+                all[1] = Receipt { shard: 1, ..Receipt::default() };
+                all[1].add_tile(read, finish(hours));
+            });
+            assert_eq!(sealed.await.err(), refusal);
+        }
     }
 
     #[tokio::test]

@@ -13,6 +13,12 @@ pub(crate) struct Reference {
 }
 
 impl Reference {
+    /// Whether `manifest` was made from inputs in the same versions as this result.
+    pub fn has_versions_of(&self, manifest: &Manifest) -> bool {
+        let identity = |it: &Manifest| (it.sub_shuffle, it.versions);
+        self.manifests.iter().any(|ours| identity(ours) == identity(manifest))
+    }
+
     pub fn check_manifest(&self, manifest: &Manifest) -> Result<(), Violation> {
         let Manifest { label, counts, files, versions, .. } = manifest;
         let ours = self.manifests.iter().find(|ours| ours.sub_shuffle == manifest.sub_shuffle);

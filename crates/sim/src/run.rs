@@ -1,7 +1,7 @@
 //! One run from start to verdict, and sweeps over many seeds.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     future::poll_fn,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -201,18 +201,24 @@ fn check_log(scenario: &Scenario, report: &Report) -> Result<(), Violation> {
 
 /// Compares all that was committed or reported with a run on one node, and that with the oracle.
 fn compare(scenario: &Scenario, data: &[Arc<Data>], remains: &Remains) -> Result<(), Violation> {
-    let mut references = BTreeMap::new();
+    let (mut references, mut committed) = (BTreeMap::new(), BTreeSet::new());
     for (workload, manifest) in &remains.manifests {
-        let is_rewritten = manifest.versions.contains(&Data::REWRITTEN);
-        let reference = match references.entry((*workload, is_rewritten)) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(refer(scenario, data, *workload, is_rewritten)?),
-        };
-        reference.check_manifest(manifest)?;
+        // It is held to the original data if it has those versions, and else to the rewritten.
+        for is_rewritten in [false, true] {
+            let reference = match references.entry((*workload, is_rewritten)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(refer(scenario, data, *workload, is_rewritten)?),
+            };
+            if is_rewritten || reference.has_versions_of(manifest) {
+                reference.check_manifest(manifest)?;
+                committed.insert((*workload, is_rewritten));
+                break;
+            }
+        }
     }
     for (workload, seen) in &remains.successes {
-        let editions = references.range((*workload, false)..=(*workload, true));
-        let checks = editions.map(|(_, reference)| reference.check_success(seen));
+        let editions = committed.range((*workload, false)..=(*workload, true));
+        let checks = editions.map(|edition| references[edition].check_success(seen));
         let unfounded = || Promise::HonestSuccess.demand(false, || "there is no manifest".into());
         checks.reduce(Result::or).unwrap_or_else(unfounded)?;
     }

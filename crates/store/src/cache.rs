@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::{Counts, Manifest, Version, commit::record, files::Expendable, is_full};
+use crate::{Counts, Manifest, VersionDigest, commit::record, files::Expendable, is_full};
 
 /// A cache that is slower than this is done without. Writes get less time, since they hold up a
 /// job that gains nothing by them.
@@ -48,7 +48,7 @@ impl fmt::Display for CacheKey {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CacheEntry {
     key: CacheKey,
-    versions: u128,
+    versions: VersionDigest,
     /// The job that computed it.
     pub job: u64,
     /// The account of its elements.
@@ -61,8 +61,8 @@ pub struct CacheEntry {
 
 impl CacheEntry {
     /// Whether it was made from inputs in just these versions.
-    pub fn is_from(&self, versions: &[Version]) -> bool {
-        self.versions == Version::digest(versions)
+    pub fn is_from(&self, versions: VersionDigest) -> bool {
+        self.versions == versions
     }
 }
 
@@ -93,7 +93,7 @@ impl Cache {
         let file_bytes: u64 = files.iter().map(|(len, _)| len).sum();
         let entry = CacheEntry {
             key,
-            versions: Version::digest(versions),
+            versions: *versions,
             job: *job,
             counts: *counts,
             valid_by_period: valid_by_period.clone(),

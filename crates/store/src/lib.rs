@@ -26,8 +26,8 @@ mod version;
 
 pub use cache::{Cache, CacheEntry, CacheKey};
 pub use commit::{
-    BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Finding, Flaw, Manifest, Outline,
-    ResultFile, Slot, Staged, SubShuffleVerdict, Verdict,
+    BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Finding, Flaw, Limits, Manifest,
+    ManifestSummary, Outline, RecordBudget, ResultFile, Slot, Staged, SubShuffleVerdict, Verdict,
 };
 pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result, is_full};
@@ -37,4 +37,4 @@ pub use source::{
     Archive, Attributes, Coordinate, Copied, Source, SourceArray, SourceError, SynthOptions,
     Synthetic, write_synthetic,
 };
-pub use version::Version;
+pub use version::{Version, VersionDigest};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::{Claim, Location, Manifest, panics};
+use gridshift_store::{Claim, Location, ManifestSummary, panics};
 
 use super::{Coordinator, atlas::survey, job::Job};
 use crate::{
@@ -43,8 +43,9 @@ impl Coordinator {
             let job = scheduler.jobs.get_mut(&id)?;
             // What an earlier job left in DEST counts only once a leader has checked its inputs.
             let is_first = record.claim.is_some_and(|claim| claim.generation == 0);
-            let is_current =
-                |it: &Manifest| is_first || it.job == id.0 || job.has_committed(it.sub_shuffle);
+            let is_current = |it: &ManifestSummary| {
+                is_first || it.job == id.0 || job.has_committed(it.sub_shuffle)
+            };
             let is_whole = if record.submission.sink {
                 job.uncommitted() == 0
             } else {
@@ -92,17 +93,19 @@ impl Coordinator {
     pub(super) async fn fence(
         &self,
         record: &JobRecord,
-    ) -> (Vec<Manifest>, gridshift_store::Result<()>) {
-        self.fence_claim(&record.submission.dest, record.claim).await
+    ) -> (Vec<ManifestSummary>, gridshift_store::Result<()>) {
+        self.fence_claim(&record.user, &record.submission.dest, record.claim).await
     }
 
     pub(super) async fn fence_claim(
         &self,
+        user: &str,
         location: &Location,
         claim: Option<Claim>,
-    ) -> (Vec<Manifest>, gridshift_store::Result<()>) {
+    ) -> (Vec<ManifestSummary>, gridshift_store::Result<()>) {
         let Some(claim) = claim else { return (Vec::new(), Ok(())) };
         let dest = match self.destination(location) {
+            Ok(dest) if location.is_confined() => dest.closing_within(self.record_budgets.of(user)),
             Ok(dest) => dest,
             Err(error) => return (Vec::new(), Err(error)),
         };
@@ -137,7 +140,7 @@ impl Coordinator {
 
 /// How many sub-shuffles a fence has found committed, and a sentence that says so.
 pub(super) fn count_committed(
-    (manifests, fenced): (Vec<Manifest>, gridshift_store::Result<()>),
+    (manifests, fenced): (Vec<ManifestSummary>, gridshift_store::Result<()>),
 ) -> (u64, String) {
     let count = manifests.len() as u64;
     if fenced.is_err() && count == 0 {

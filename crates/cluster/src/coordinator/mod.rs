@@ -43,6 +43,7 @@ mod offline_cancel;
 mod outcomes;
 mod pace;
 mod priority;
+mod record_budgets;
 mod recovery;
 mod retries;
 mod scheduler;
@@ -110,6 +111,7 @@ pub(crate) struct Coordinator {
     ended: Mutex<VecDeque<JobStatus>>,
     job_ended: Notify,
     atlas: atlas::Atlas,
+    record_budgets: record_budgets::RecordBudgets,
 }
 
 impl Coordinator {
@@ -142,6 +144,7 @@ impl Coordinator {
             ended: Mutex::default(),
             job_ended: Notify::new(),
             atlas: atlas::Atlas::default(),
+            record_budgets: record_budgets::RecordBudgets::default(),
         });
         coordinator.scope.spawn(coordinator.clone().keep_time(lease.clone(), sharing));
         coordinator.scope.spawn(coordinator.clone().keep_tidy(lease.clone()));

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_shuffle::Host;
-use gridshift_store::{Destination, Manifest};
+use gridshift_store::{Destination, ManifestSummary};
 use tokio::time::{Instant, timeout};
 
 use super::{Coordinator, closing::verdict, job::Job};
@@ -93,7 +93,7 @@ async fn cancel(
 }
 
 /// The job's status, and a sentence on what is committed. `None` if its plan cannot be read.
-fn summarise(filed: Filed, manifests: &[Manifest]) -> Option<(JobStatus, String)> {
+fn summarise(filed: Filed, manifests: &[ManifestSummary]) -> Option<(JobStatus, String)> {
     let (now, id) = (Instant::now(), filed.record.id);
     let blueprint = Blueprint::decode(&filed.blueprint).ok()?;
     let mut job = Job::new(now, filed.age, filed.record, blueprint.into());

@@ -165,7 +165,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
             reuse: true,
         },
         request_hash: String::new(),
-        claim: Some(Claim { id, generation: 0 }),
+        claim: Some(Claim { id, generation: 0, limits: gridshift_store::Limits::default() }),
         arrival: (1, id),
         retries: RetryBudget::default(),
         running_in_term: None,

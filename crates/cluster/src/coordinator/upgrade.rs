@@ -28,8 +28,9 @@ impl Coordinator {
         }
         self.folder.keep_copy(&records::job_key(id), &problem).await;
         let (status, what_is_committed) = if let Some(stable) = stable {
-            let (committed, in_words) =
-                count_committed(self.fence_claim(&stable.submission.dest, stable.claim).await);
+            let (committed, in_words) = count_committed(
+                self.fence_claim(&stable.user, &stable.submission.dest, stable.claim).await,
+            );
             (JobStatus { sub_shuffles_committed: committed, ..stable.blank_status(id) }, in_words)
         } else {
             let unknown = "Its DEST could not be reached, since only that record names it.";

@@ -54,6 +54,14 @@ impl Axis {
         }
     }
 
+    /// All of it, but of the source's chunks only those under the selection.
+    pub fn geometry(&self) -> impl Serialize {
+        let Self { selection, inputs, tiling, bounds, tiles_per_shard } = self;
+        let read = inputs.chunks_in(selection.clone());
+        let inputs = (read.start, inputs.range(read.start).start, inputs.window(&read));
+        (selection, inputs, tiling, bounds, tiles_per_shard)
+    }
+
     pub fn spans(&self) -> u64 {
         self.bounds.len() as u64 - 1
     }

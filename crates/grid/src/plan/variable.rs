@@ -120,6 +120,12 @@ impl VariablePlan {
         Ok(plan)
     }
 
+    /// Which input chunks are read, and how their elements are gathered into tiles, periods and
+    /// sub-shuffles. It says nothing of what lies outside the selection.
+    pub fn geometry(&self) -> impl Serialize {
+        (&self.order, self.axes.iter().map(Axis::geometry).collect::<Vec<_>>())
+    }
+
     /// The slowest axis in the numbering of sub-shuffles: time, if the variable has it.
     pub(super) fn outer_axis(&self) -> usize {
         self.order[0]

@@ -177,7 +177,7 @@ impl<'a> Run<'a> {
         let mut chunks: Vec<_> =
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();
         let mut out: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let valid = self.with_parcels(|parcels| {
+        let counted = self.with_parcels(|parcels| {
             self.kernel.finish(
                 tile,
                 &self.cover,
@@ -194,7 +194,8 @@ impl<'a> Run<'a> {
             .iter()
             .zip(&fields)
             .map(|(chunk, field)| chunk.chunks(field.dtype.bytes()).map(bits).collect());
-        Ok(Finished { fields: fields.collect(), valid })
+        assert_eq!(counted.elements, tile.region.elements());
+        Ok(Finished { fields: fields.collect(), valid: counted.valid })
     }
 }
 

@@ -2,7 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::fields;
-use gridshift_store::{CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version};
+use gridshift_store::{
+    CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version, VersionDigest,
+};
 
 use super::Outcome;
 use crate::{Attempt, Scope, budget::Rank, site::Site, slot::Writes};
@@ -33,9 +35,9 @@ impl Copyist<'_> {
         let (cache, memory) = (&self.site.cache, &self.site.budgets.memory);
         let fields = fields(&task.reduce, &task.encoding).len();
         let (entry, versions) = futures::join!(cache.entry(key), survey);
-        let versions = versions?;
+        let versions = VersionDigest::of(&versions?);
         let entry = entry.filter(|entry| {
-            entry.is_from(&versions)
+            entry.is_from(versions)
                 && entry.files.len() == task.sub_shuffle.shards() as usize * fields
                 && entry.files.iter().all(|&(len, _)| len <= memory.capacity())
         });

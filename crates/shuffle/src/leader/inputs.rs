@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridshift_grid::SubShuffle;
-use gridshift_store::{Source, Version};
+use gridshift_store::{Source, Version, VersionDigest};
 
 use super::Outcome;
 use crate::budget::{Pool, Room};
@@ -48,6 +48,24 @@ impl Inputs<'_> {
             listed.checked_sub(LOOKED_UP_AT_ONCE).filter(|_| self.source.lists_versions())?;
         let most_bytes = self.memory.capacity() / LISTING_ONE_IN;
         self.memory.borrow(most_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
+    }
+
+    /// Fails unless all are still in the `versions` of a manifest. If just one is not, it is named.
+    pub async fn check_digest(
+        &self,
+        versions: VersionDigest,
+        since: &str,
+        advice: &str,
+    ) -> Result<(), Outcome> {
+        let now = self.versions().await?;
+        if VersionDigest::of(&now) == versions {
+            return Ok(());
+        }
+        let what = match versions.only_change(&now) {
+            Some(input) => format!("input chunk {} has", self.name(input as u32)),
+            None => "several input chunks have".to_owned(),
+        };
+        Err(Outcome::Failed(format!("{what} changed since {since}\n  {advice}")))
     }
 
     /// Fails, naming a chunk, unless all are still in these `versions`.

@@ -158,7 +158,7 @@ impl Term {
             (Slot::Committed(committed), _) => {
                 let since = format!("{} was committed", sub_shuffle.label);
                 let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
-                inputs.check(&committed.manifest().versions, &since, advice).await?;
+                inputs.check_digest(committed.manifest().versions, &since, advice).await?;
                 (committed, None)
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::Missed),
@@ -290,7 +290,7 @@ impl Term {
     ) -> Result<Manifest, Outcome> {
         let attempt = self.attempt.clone();
         let sealing =
-            self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, versions));
+            self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, &versions));
         let sealed = sealing.await.map_err(|unsealed| {
             let label = &self.attempt.task.sub_shuffle.label;
             Outcome::Failed(format!("{label} was not committed: {unsealed}"))

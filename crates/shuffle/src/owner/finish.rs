@@ -174,10 +174,8 @@ fn finish(
         let mut tile = tile.lock();
         let room = workspaces.take(workspaces.capacity(), 0).expect("the last tile gave it back");
         let mut workspace = tile.workspace(desk, room);
-        receipt.valid.push(tile.finish(desk, &mut workspace, &mut buffers.chunks())?);
-        // The kernel refuses to finish a cell that lacks a value or has one too many.
-        receipt.received += tile.tile().region.elements();
-        receipt.read += tile.tally;
+        let finished = tile.finish(desk, &mut workspace, &mut buffers.chunks())?;
+        receipt.add_tile(tile.tally, finished);
         buffers.encode(encoder, tile.tile())?;
     }
     Ok((receipt, buffers.into_files(encoder, shard)))

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_grid::Tile;
-use gridshift_reduce::Cover;
+use gridshift_reduce::{Cover, Finished};
 use parking_lot::Mutex;
 
 use super::{loss::Loss, pile::Pile, spill::SpillError};
@@ -222,21 +222,21 @@ impl HeldTile {
         self.told.insert(reader).then(|| cutoffs.clone())
     }
 
-    /// Writes the tile's chunk of each field, lets go of its parcels, and counts its valid values.
+    /// Writes the tile's chunk of each field, lets go of its parcels, and counts what they held.
     pub fn finish(
         &mut self,
         desk: &Desk,
         workspace: &mut Buffer,
         chunks: &mut [&mut [u8]],
-    ) -> Result<u64, Loss> {
+    ) -> Result<Finished, Loss> {
         let (work_bytes, cutoffs) = (workspace.leftover_bytes(), self.cutoffs.take());
         self.abridged = None;
-        let valid = self.pile.open(&desk.kernel, workspace, |parcels| {
+        let finished = self.pile.open(&desk.kernel, workspace, |parcels| {
             let cutoffs = cutoffs.as_deref();
             desk.kernel.finish(&self.tile, &self.owed, parcels, cutoffs, work_bytes, chunks)
         })?;
         self.pile.clear();
-        Ok(valid)
+        Ok(finished)
     }
 
     pub fn tile(&self) -> &Tile {

@@ -2,17 +2,31 @@
 
 use bytes::Bytes;
 use futures::{TryFutureExt, try_join};
-use object_store::{ListResult, path::Path};
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Destination, Flaw, ResultFile, Staged,
-    contents::Contents,
+    Destination, Flaw, Limits, ResultFile, Staged,
+    contents::{Contents, Recorded},
     layout::{self, BOOKKEEPING},
+    limits::{MAX_GENERATIONS, MAX_KEY_BYTES},
+    listing::Child,
     objects::{IN_FLIGHT, each},
     record,
 };
 use crate::{Error, Fence, RESULT_FORMAT, Result, error::Trouble};
+
+/// The most characters of a job's description that its claim keeps, and the most that a stored
+/// claim can therefore take.
+const MAX_DESCRIPTION_CHARS: usize = 2048;
+const MAX_CLAIM_BYTES: u64 = 16 << 10;
+
+/// The most that the record of a generation takes. It holds a job's id.
+const MAX_GENERATION_BYTES: u64 = 256;
+
+/// The most that the record of a result's contents may differ in length between two jobs with the
+/// same request, for each object that it lists. It has the objects' lengths, which attributes change.
+const CONTENTS_LEEWAY_BYTES: u64 = 64;
 
 /// A job's right to write to a DEST.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +35,9 @@ pub struct Claim {
     pub id: u64,
     /// How many jobs ran there before this one.
     pub generation: u32,
+    /// What the job expects of the manifests there.
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 /// All of a result but its chunks.
@@ -30,6 +47,8 @@ pub struct Outline {
     pub objects: Vec<(String, Bytes)>,
     /// The label of each sub-shuffle.
     pub labels: Vec<String>,
+    /// What its manifests can amount to.
+    pub limits: Limits,
     /// The source and the request, for people.
     pub description: String,
 }
@@ -60,21 +79,22 @@ impl Destination {
             Some(id) => (id, true),
             None => (self.create_claim(request_hash, outline, job).await?, false),
         };
-        let (contents, contents_key) = (Contents::of(outline), layout::contents(id));
+        let contents = Contents::of(outline);
         if resumed {
             self.check_outline(id, &contents).await?;
         }
-        let (claim, staged, _) = try_join!(
+        let (generation, staged, _) = try_join!(
             self.take_generation(id, job, resumed),
             self.stage_outline(id, job, outline, resumed),
-            self.objects.create(&contents_key, record::encode(&contents)),
+            self.record_contents(id, &contents),
         )?;
+        let claim = Claim { id, generation, limits: outline.limits };
 
         // Like chunks, the outline is staged first: a job that stalls from here on, until DEST has
         // been wiped and claimed anew, finds nothing left to move.
         self.check_claim(id).await?;
         if let Some(earlier) = claim.generation.checked_sub(1) {
-            self.abort_open_slots(Claim { id, generation: earlier }).await?;
+            self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
         if let Some((root, rest)) = staged.split_last() {
             let folder = layout::outline(id);
@@ -89,7 +109,7 @@ impl Destination {
     }
 
     pub(super) async fn holder(&self) -> Result<Option<Holder>> {
-        let held = self.objects.read(&layout::claim(), u64::MAX).await?;
+        let held = self.objects.read(&layout::claim(), MAX_CLAIM_BYTES).await?;
         held.map(|held| self.decode_holder(&held)).transpose()
     }
 
@@ -118,7 +138,7 @@ impl Destination {
     /// The id of this request's claim, or none if DEST is free.
     async fn inspect(&self, request_hash: u128) -> Result<Option<u64>> {
         let root = Path::default();
-        let (mut holder, listing) = match try_join!(self.holder(), self.objects.list(&root)) {
+        let (mut holder, listing) = match try_join!(self.holder(), self.list_data(&root)) {
             Err(Error::Store { cause, .. }) if Trouble::of(&cause) == Trouble::NotAFolder => {
                 return Err(self.occupied("is a file, or lies under one".to_owned()));
             }
@@ -134,20 +154,26 @@ impl Destination {
         holder.map(|holder| self.join(&holder, request_hash)).transpose()
     }
 
-    /// Some object under DEST's `listing`. Empty folders are not data, and nor is bookkeeping
-    /// without a claim, which is what a late writer leaves after DEST was wiped.
-    async fn any_data(&self, mut listing: ListResult) -> Result<Option<Path>> {
-        let mut folders = Vec::new();
-        loop {
+    /// What lies in `folder` and may be data; in a user's DEST, only the first of it. Bookkeeping
+    /// without a claim is not data: it is what a late writer leaves after DEST was wiped.
+    async fn list_data(&self, folder: &Path) -> Result<Vec<Child>> {
+        let is_data = |child: &Child| match child {
             // Consoles make a folder on S3 by an empty object with the folder's own key.
-            if let Some(object) = listing.objects.into_iter().find(|o| !o.location.is_root()) {
-                return Ok(Some(object.location));
+            Child::Object { key, .. } => !key.is_root(),
+            Child::Folder(folder) => folder.as_ref() != BOOKKEEPING,
+        };
+        self.objects.list(folder, 1, |child| Some(child).filter(is_data)).await
+    }
+
+    /// Some object among `children` or below them. Empty folders are not data.
+    async fn any_data(&self, mut children: Vec<Child>) -> Result<Option<Path>> {
+        while let Some(child) = children.pop() {
+            match child {
+                Child::Object { key, .. } => return Ok(Some(key)),
+                Child::Folder(folder) => children.extend(self.list_data(&folder).await?),
             }
-            folders
-                .extend(listing.common_prefixes.into_iter().filter(|f| f.as_ref() != BOOKKEEPING));
-            let Some(folder) = folders.pop() else { return Ok(None) };
-            listing = self.objects.list(&folder).await?;
         }
+        Ok(None)
     }
 
     async fn create_claim(&self, request_hash: u128, outline: &Outline, job: u64) -> Result<u64> {
@@ -156,9 +182,9 @@ impl Destination {
             id: job,
             result_format: RESULT_FORMAT,
             request_hash,
-            description: outline.description.clone(),
+            description: format!("{:.MAX_DESCRIPTION_CHARS$}", outline.description),
         };
-        let held = self.objects.create(&key, record::encode(&ours)).await?;
+        let held = self.objects.create(&key, record::encode(&ours), MAX_CLAIM_BYTES).await?;
         self.join(&self.decode_holder(&held)?, request_hash)
     }
 
@@ -182,14 +208,24 @@ impl Destination {
         Error::Occupied { dest: self.location().clone(), problem }
     }
 
+    /// Records the result's contents unless an earlier job has, and returns the record that stands.
+    async fn record_contents(&self, id: u64, ours: &Contents) -> Result<Bytes> {
+        let record = record::encode(ours);
+        let max_bytes =
+            record.len() as u64 + CONTENTS_LEEWAY_BYTES * (ours.objects.len() as u64 + 1);
+        self.objects.create(&layout::contents(id), record, max_bytes).await
+    }
+
     /// Fails unless a job that would write `ours` may add chunks to the result of the claim `id`.
     /// Coordinates' values are no part of the request's hash, and chunks under old labels, or under
     /// damaged metadata, would be a wrong answer. What is absent is no obstacle: it is written again.
     async fn check_outline(&self, id: u64, ours: &Contents) -> Result<()> {
-        let key = layout::contents(id);
-        let theirs = self.objects.create(&key, record::encode(ours)).await?;
-        if let Some(key) = ours.difference(&self.objects.decode(&key, &theirs)?) {
-            return Err(Error::Relabelled { object: self.location().join(key) });
+        let theirs = self.record_contents(id, ours).await?;
+        let theirs: Recorded = self.objects.decode(&layout::contents(id), &theirs)?;
+        if let Some(key) = ours.difference(&theirs) {
+            return Err(Error::Relabelled {
+                object: self.location().join(&format!("{key:.MAX_KEY_BYTES$}")),
+            });
         }
         let findings = self.audit_outline(ours, true).await?;
         match findings.iter().find(|finding| finding.flaw == Flaw::Damaged) {
@@ -201,24 +237,30 @@ impl Destination {
     }
 
     /// The generation that `job` already has, or else the first free one.
-    async fn take_generation(&self, id: u64, job: u64, resumed: bool) -> Result<Claim> {
-        let ours = record::encode(&job);
-        let mut generation = 0;
+    async fn take_generation(&self, id: u64, job: u64, resumed: bool) -> Result<u32> {
+        let (ours, folder) = (record::encode(&job), layout::generations(id));
+        let end = if self.location().is_confined() { MAX_GENERATIONS } else { u32::MAX };
+        let mut first = 0;
         if resumed {
-            let listing = self.objects.list(&layout::generations(id)).await?;
-            let count = listing.objects.iter().filter(|o| o.location.extension().is_none()).count();
-            let keys: Vec<Path> = (0..count as u32).map(|g| layout::generation(id, g)).collect();
-            let is_ours =
-                |key| self.objects.read(key, u64::MAX).map_ok(|job| job.as_ref() == Some(&ours));
-            let taken = each(&keys, IN_FLIGHT, is_ours).await?;
-            generation = taken.iter().position(|&is_ours| is_ours).unwrap_or(count);
+            let is_generation =
+                |child| matches!(child, Child::Object { key, .. } if key.extension().is_none());
+            let listing =
+                self.objects.list(&folder, end.into(), |it| is_generation(it).then_some(()));
+            let taken: Vec<u32> = (0..).take(listing.await?.len()).collect();
+            let (ours, read) = (&ours, |&generation: &u32| async move {
+                self.objects.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
+            });
+            let is_ours = |generation| read(generation).map_ok(|job| job.as_ref() == Some(ours));
+            let taken = each(&taken, IN_FLIGHT, is_ours).await?;
+            first = taken.iter().position(|&is_ours| is_ours).unwrap_or(taken.len()) as u32;
         }
-        let mut generation = generation as u32;
-        while self.objects.create(&layout::generation(id, generation), ours.clone()).await? != ours
-        {
-            generation += 1;
+        for generation in first..end {
+            let key = layout::generation(id, generation);
+            if self.objects.create(&key, ours.clone(), MAX_GENERATION_BYTES).await? == ours {
+                return Ok(generation);
+            }
         }
-        Ok(Claim { id, generation })
+        Err(self.objects.damaged(&folder, format!("it records {end} jobs, and can take no more")))
     }
 
     /// Stages the objects of the outline that DEST lacks, in order.

@@ -3,96 +3,153 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, try_join};
+use futures::{FutureExt, try_join};
+use parking_lot::Mutex;
 
 use super::{
-    Claim, Committed, Destination, Manifest,
+    Claim, Destination, Limits, Manifest, ManifestSummary,
     layout::{self, SlotId},
+    limits::MAX_GENERATIONS,
+    listing::Child,
     objects::{IN_FLIGHT, each, share_of},
 };
 use crate::Result;
+
+/// The most folders of earlier claims that one job sweeps from a user's DEST.
+const MAX_SWEPT_CLAIMS: u64 = 64;
+
+/// The slots that hold a manifest.
+pub(super) struct Filled {
+    /// In order, and at most one for each sub-shuffle of the plan.
+    pub slots: Vec<SlotId>,
+    /// One that no job has filled: it is beyond the plan, or the second of a sub-shuffle.
+    pub surplus: Option<SlotId>,
+}
 
 impl Destination {
     /// Ends the job, whether it succeeded, failed or was cancelled. Afterwards neither it nor an
     /// earlier job can commit, and their staging is gone.
     ///
-    /// Returns all manifests in order, without `files` and `versions`. Every file of each has been
-    /// seen at its Zarr key: one that is missing is an error, raised after the sweep.
-    pub async fn close(&self, claim: Claim) -> Result<Vec<Manifest>> {
+    /// Returns the summaries of all manifests, in order. Every file of each has been seen at its
+    /// Zarr key: one that is missing is an error, raised after the sweep.
+    pub async fn close(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
         self.check_claim(claim.id).await?;
         self.objects.write(&layout::closed(claim), Bytes::new()).await?;
         let unswept = self.abort_open_slots(claim).await?;
 
         // Aborted staging goes first, since publishing may need the room.
-        let committed: BTreeSet<_> = self.committed_slots(claim.id).await?.into_iter().collect();
-        let aborted: Vec<_> = unswept.difference(&committed).copied().collect();
-        each(&aborted, IN_FLIGHT, |&slot| self.sweep(slot)).await?;
+        let limits = &claim.limits;
+        let Filled { slots, surplus } = self.filled_slots(claim.id, limits).await?;
+        let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
+        let aborted: Vec<_> = unswept.iter().filter(is_aborted).collect();
+        each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
 
         // One damaged sub-shuffle must not keep the others from being published.
-        let committed: Vec<_> = committed.into_iter().collect();
-        let width = share_of(committed.len());
-        let finished = each(&committed, IN_FLIGHT, |slot| {
-            self.finish(*slot, unswept.contains(slot), width).map(|outcome| match outcome {
-                Err(error) if error.is_transient() => Err(error),
-                outcome => Ok(outcome),
+        let at_once = self.closing.fits(limits.max_manifest_bytes()).min(IN_FLIGHT);
+        let width = share_of(slots.len().min(at_once));
+        let first_damage = &Mutex::new(None);
+        let finished = each(&slots, at_once, |slot| {
+            let finished = self.finish(*slot, limits, unswept.contains(slot), width);
+            finished.map(|outcome| match outcome {
+                Err(error) if !error.is_transient() => {
+                    first_damage.lock().get_or_insert(error);
+                    Ok(None)
+                }
+                outcome => outcome,
             })
         });
         let (finished, ()) = try_join!(finished, self.sweep_leftovers(claim.id))?;
-        finished.into_iter().filter_map(Result::transpose).collect()
+        let forged = |slot: SlotId| self.objects.damaged(&slot.record(), "no job has written it");
+        match first_damage.lock().take().or(surplus.map(forged)) {
+            Some(error) => Err(error),
+            None => Ok(finished.into_iter().flatten().collect()),
+        }
     }
 
-    /// The manifests committed so far, in order, published or not. Writes nothing.
+    /// The manifests committed so far, in order, published or not. Writes nothing. It goes by
+    /// DEST's own word for their size and number, so it is for clients and not for nodes.
     pub async fn manifests(&self) -> Result<Vec<Manifest>> {
         let Some(holder) = self.holder().await? else { return Ok(Vec::new()) };
-        let slots = self.committed_slots(holder.id).await?;
-        let contents = each(&slots, IN_FLIGHT, |&slot| self.read_slot(slot)).await?;
+        let limits = self.contents(holder.id).await?.unwrap_or_default().limits;
+        let Filled { mut slots, surplus } = self.filled_slots(holder.id, &limits).await?;
+        slots.extend(surplus);
+        let contents = each(&slots, IN_FLIGHT, |&slot| self.read_slot(slot, &limits)).await?;
         Ok(contents
             .into_iter()
             .filter_map(|content| Some(*content.committed()?.manifest))
             .collect())
     }
 
-    /// The manifests under `claim`, without `files` and `versions`. None, if DEST was wiped since.
-    pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<Manifest>> {
-        let slots = self.durable_slots(claim.id).await?;
-        let summary = |&slot| self.read_slot(slot).map_ok(|it| it.committed().map(summary));
-        Ok(each(&slots, IN_FLIGHT, summary).await?.into_iter().flatten().collect())
+    /// The summaries of the manifests under `claim`. None, if DEST was wiped since.
+    pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
+        let (slots, limits) = (self.durable_slots(claim).await?, &claim.limits);
+        let summaries = each(&slots, IN_FLIGHT, |&slot| async move {
+            let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
+            let committed = self.read_slot(slot, limits).await?.committed();
+            Ok(committed.map(|committed| committed.manifest.summary()))
+        });
+        Ok(summaries.await?.into_iter().flatten().collect())
     }
 
     /// The sub-shuffles that have a durable manifest, whatever it says. None is read.
     pub async fn committed_sub_shuffles(&self, claim: Claim) -> Result<BTreeSet<u64>> {
-        Ok(self.durable_slots(claim.id).await?.iter().map(|slot| slot.sub_shuffle).collect())
+        Ok(self.durable_slots(claim).await?.iter().map(|slot| slot.sub_shuffle).collect())
     }
 
     /// The slots that may be reported as committed. A manifest is listed before its leader has
     /// synced it, and that leader may never do so.
-    async fn durable_slots(&self, id: u64) -> Result<Vec<SlotId>> {
-        let slots = self.committed_slots(id).await?;
+    async fn durable_slots(&self, claim: Claim) -> Result<Vec<SlotId>> {
+        let slots = self.filled_slots(claim.id, &claim.limits).await?.slots;
         let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
         self.objects.make_durable(&records, IN_FLIGHT).await?;
         Ok(slots)
     }
 
-    /// The slots that hold a manifest, in order.
-    pub(super) async fn committed_slots(&self, id: u64) -> Result<Vec<SlotId>> {
-        let listing = self.objects.list(&layout::slots(id)).await?;
-        let manifests = listing.objects.iter().filter(|record| record.size > 0);
-        let mut slots: Vec<_> = manifests.filter_map(|m| SlotId::parse(id, &m.location)).collect();
-        slots.sort_unstable();
-        Ok(slots)
+    /// Lists the manifests under the claim `id`, and reads none.
+    pub(super) async fn filled_slots(&self, id: u64, limits: &Limits) -> Result<Filled> {
+        let manifest = |child| match child {
+            Child::Object { key, len: 1.. } => SlotId::parse(id, &key),
+            _ => None,
+        };
+        let max_slots = limits.sub_shuffles.saturating_add(1);
+        let mut listed = self.objects.list(&layout::slots(id), max_slots, manifest).await?;
+        listed.sort_unstable();
+        let (mut slots, mut surplus) = (Vec::<SlotId>::new(), None);
+        for slot in listed {
+            let is_second = slots.last().is_some_and(|last| last.sub_shuffle == slot.sub_shuffle);
+            if is_second || slot.sub_shuffle >= limits.sub_shuffles {
+                surplus.get_or_insert(slot);
+            } else {
+                slots.push(slot);
+            }
+        }
+        Ok(Filled { slots, surplus })
     }
 
     /// Fills every slot that has an intent or staging, up to the generation of `last`, whose fence
     /// must be written already. Returns those slots.
     pub(super) async fn abort_open_slots(&self, last: Claim) -> Result<BTreeSet<SlotId>> {
-        let listing = self.objects.list(&layout::staging(last.id)).await?;
-        let slots = listing.common_prefixes.iter().filter_map(|path| SlotId::parse(last.id, path));
-        let slots: Vec<_> = slots.filter(|slot| slot.generation <= last.generation).collect();
-        each(&slots, IN_FLIGHT, |slot| async {
-            self.objects.create(&slot.record(), Bytes::new()).await.map(drop)
-        })
-        .await?;
+        let (folder, sub_shuffles) = (layout::staging(last.id), last.limits.sub_shuffles);
+        let open_slot = |child| match child {
+            Child::Folder(staging) => SlotId::parse(last.id, &staging).filter(|slot| {
+                slot.generation <= last.generation && slot.sub_shuffle < sub_shuffles
+            }),
+            Child::Object { .. } => None,
+        };
+        // Each job sweeps when it ends, so true staging comes nowhere near this.
+        let max_slots = 2 * sub_shuffles + u64::from(MAX_GENERATIONS);
+        let slots = self.objects.list(&folder, max_slots, open_slot).await?;
+        each(&slots, IN_FLIGHT, |slot| async { self.objects.create_empty(&slot.record()).await })
+            .await?;
+        if self.location().is_confined() && slots.len() as u64 == max_slots {
+            return Err(self.objects.damaged(&folder, "it holds more than any job leaves there"));
+        }
         Ok(slots.into_iter().collect())
+    }
+
+    /// A sweep holds a page of names in memory, and in a user's DEST every page may be full.
+    fn sweeps_at_once(&self) -> usize {
+        if self.location().is_confined() { 2 } else { IN_FLIGHT }
     }
 
     /// Removes the staging of a slot, on the word of its abort record and not of a listing.
@@ -104,37 +161,44 @@ impl Destination {
     }
 
     /// Sees that a slot's manifest is published, and returns its summary.
-    async fn finish(&self, slot: SlotId, unswept: bool, width: usize) -> Result<Option<Manifest>> {
-        let Some(committed) = self.read_slot(slot).await?.committed() else { return Ok(None) };
+    async fn finish(
+        &self,
+        slot: SlotId,
+        limits: &Limits,
+        unswept: bool,
+        width: usize,
+    ) -> Result<Option<ManifestSummary>> {
+        let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
+        let Some(committed) = self.read_slot(slot, limits).await?.committed() else {
+            return Ok(None);
+        };
         if unswept {
             self.publish_by(&committed, width).await?;
         } else {
             let files = committed.manifest.files.iter().collect();
             self.confirm_all(&slot.staging(), files, width).await?;
         }
-        Ok(Some(summary(committed)))
+        Ok(Some(committed.manifest.summary()))
     }
 
     /// Removes what interrupted claims staged, and what late writers of a wiped DEST have left.
     async fn sweep_leftovers(&self, id: u64) -> Result<()> {
         let (bookkeeping, outline) = (layout::bookkeeping(), layout::outline(id));
         let staging = layout::staging(id);
-        let (listing, (), ()) = try_join!(
-            self.objects.list(&bookkeeping),
+        let other_claim = |child| match child {
+            Child::Folder(home) if home != layout::home(id) => Some(home),
+            _ => None,
+        };
+        let (others, (), ()) = try_join!(
+            self.objects.list(&bookkeeping, MAX_SWEPT_CLAIMS, other_claim),
             self.objects.remove_tree(&outline),
             self.objects.remove(&staging, Vec::new()),
         )?;
-        let mut others = listing.common_prefixes;
-        others.retain(|home| *home != layout::home(id));
         if !others.is_empty() {
             // Our claim stands after the listing, so the others came before it.
             self.check_claim(id).await?;
-            each(&others, IN_FLIGHT, |home| self.objects.remove_tree(home)).await?;
+            each(&others, 1, |home| self.objects.remove_tree(home)).await?;
         }
         Ok(())
     }
-}
-
-fn summary(committed: Committed) -> Manifest {
-    Manifest { files: Vec::new(), versions: Vec::new(), ..*committed.manifest }
 }

@@ -6,11 +6,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Destination, Finding, Flaw, Outline,
+    Destination, Finding, Flaw, Limits, Outline,
     document::{DOCUMENT_NAME, Document},
+    layout,
     objects::{IN_FLIGHT, each},
 };
 use crate::{Error, Result};
+
+/// The most that is read of a record or a document whose length no plan limits.
+const MAX_RECORD_BYTES: u64 = 1 << 30;
 
 /// A `zarr.json` in a user's DEST may be this many times as long as it was written, since
 /// zarr-python indents it, and so many bytes more for added attributes.
@@ -24,6 +28,14 @@ pub(super) struct Contents {
     pub labels: Vec<String>,
     /// Its metadata and coordinates, by key.
     pub objects: BTreeMap<String, Expected>,
+    /// For `verify`. A job goes by those of its own plan.
+    pub limits: Limits,
+}
+
+/// The part of an earlier job's [`Contents`] that a resume compares with its own.
+#[derive(Deserialize)]
+pub(super) struct Recorded {
+    objects: BTreeMap<String, Expected>,
 }
 
 /// What one object of the outline must hold.
@@ -55,14 +67,14 @@ impl Contents {
     pub fn of(outline: &Outline) -> Self {
         let objects =
             outline.objects.iter().map(|(key, bytes)| (key.clone(), Expected::of(key, bytes)));
-        Self { labels: outline.labels.clone(), objects: objects.collect() }
+        Self { labels: outline.labels.clone(), objects: objects.collect(), limits: outline.limits }
     }
 
     /// The key of an object that is in only one of the two, or that differs between them.
-    pub fn difference<'a>(&'a self, other: &'a Self) -> Option<&'a str> {
-        let hash = |of: &Self, key| of.objects.get(key).map(|it| it.hash());
+    pub fn difference<'a>(&'a self, other: &'a Recorded) -> Option<&'a str> {
+        let hash = |of: &BTreeMap<String, Expected>, key| of.get(key).map(|it| it.hash());
         let mut keys = self.objects.keys().chain(other.objects.keys());
-        keys.find(|&key| hash(self, key) != hash(other, key)).map(String::as_str)
+        keys.find(|&key| hash(&self.objects, key) != hash(&other.objects, key)).map(String::as_str)
     }
 
     /// Whether the group at `key` has true copies of all documents below it. xarray and
@@ -80,6 +92,13 @@ impl Contents {
 }
 
 impl Destination {
+    /// The contents of the result of the claim `id`, unless they have yet to be recorded.
+    pub(super) async fn contents(&self, id: u64) -> Result<Option<Contents>> {
+        let key = layout::contents(id);
+        let record = self.objects.read(&key, MAX_RECORD_BYTES).await?;
+        record.map(|record| self.objects.decode(&key, &record)).transpose()
+    }
+
     /// The metadata and coordinates that are absent or not as in `contents`. Unless `deep`, only
     /// the lengths of coordinates are compared.
     pub(super) async fn audit_outline(
@@ -121,7 +140,7 @@ impl Destination {
                     len.saturating_mul(MAX_DOCUMENT_GROWTH)
                         .saturating_add(MAX_ADDED_ATTRIBUTE_BYTES)
                 } else {
-                    u64::MAX
+                    MAX_RECORD_BYTES
                 };
                 let is_sound =
                     |it: Document| it.digest == digest && contents.is_consolidated_in(key, &it);

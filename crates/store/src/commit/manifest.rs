@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::record;
-use crate::Version;
+use crate::VersionDigest;
 
 /// The record whose creation commits a sub-shuffle.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,9 +26,8 @@ pub struct Manifest {
     pub valid_by_period: Vec<u64>,
     /// What it took.
     pub costs: Costs,
-    /// The version in which each input chunk was read.
-    #[serde(with = "hexadecimal")]
-    pub versions: Vec<Version>,
+    /// The versions in which its input chunks were read.
+    pub versions: VersionDigest,
     /// Every file of its share of the result.
     pub files: Vec<Staged>,
 }
@@ -43,6 +42,36 @@ impl Manifest {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         record::decode(bytes)
     }
+
+    /// What the coordinator keeps of it.
+    pub(super) fn summary(&self) -> ManifestSummary {
+        let &Self { sub_shuffle, job, write_id, counts, costs, .. } = self;
+        ManifestSummary {
+            sub_shuffle,
+            job,
+            write_id,
+            counts,
+            costs,
+            valid_by_period: self.valid_by_period.clone(),
+        }
+    }
+}
+
+/// The fields of a [`Manifest`] that a job's final report needs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ManifestSummary {
+    /// The sub-shuffle's index in the plan.
+    pub sub_shuffle: u64,
+    /// The job that computed it.
+    pub job: u64,
+    /// Unique to the leader's attempt.
+    pub write_id: u64,
+    /// The account of its elements.
+    pub counts: Counts,
+    /// The valid ones among them, in each of its periods.
+    pub valid_by_period: Vec<u64>,
+    /// What it took.
+    pub costs: Costs,
 }
 
 /// Elements, counted at each step of their way.
@@ -60,10 +89,10 @@ pub struct Counts {
 
 impl AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
-        self.planned += other.planned;
-        self.read += other.read;
-        self.received += other.received;
-        self.valid += other.valid;
+        self.planned = self.planned.saturating_add(other.planned);
+        self.read = self.read.saturating_add(other.read);
+        self.received = self.received.saturating_add(other.received);
+        self.valid = self.valid.saturating_add(other.valid);
     }
 }
 
@@ -84,11 +113,11 @@ pub struct Costs {
 
 impl AddAssign for Costs {
     fn add_assign(&mut self, other: Self) {
-        self.input_chunks += other.input_chunks;
-        self.bytes_read += other.bytes_read;
-        self.bytes_sent += other.bytes_sent;
-        self.bytes_spilled += other.bytes_spilled;
-        self.bytes_written += other.bytes_written;
+        self.input_chunks = self.input_chunks.saturating_add(other.input_chunks);
+        self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
+        self.bytes_sent = self.bytes_sent.saturating_add(other.bytes_sent);
+        self.bytes_spilled = self.bytes_spilled.saturating_add(other.bytes_spilled);
+        self.bytes_written = self.bytes_written.saturating_add(other.bytes_written);
     }
 }
 
@@ -122,28 +151,4 @@ pub struct Staged {
     pub len: u64,
     /// The XXH3 of its bytes.
     pub checksum: u64,
-}
-
-/// Versions as one string, of sixteen digits each.
-mod hexadecimal {
-    use std::fmt;
-
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    use crate::Version;
-
-    const DIGITS: usize = 16;
-
-    pub fn serialize<S: Serializer>(versions: &[Version], to: S) -> Result<S::Ok, S::Error> {
-        to.collect_str(&fmt::from_fn(|f| {
-            versions.iter().try_for_each(|version| write!(f, "{:0DIGITS$x}", version.0))
-        }))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Version>, D::Error> {
-        let text = String::deserialize(from)?;
-        let version = |start: usize| u64::from_str_radix(text.get(start..start + DIGITS)?, 16).ok();
-        let versions = (0..text.len()).step_by(DIGITS).map(|start| version(start).map(Version));
-        versions.collect::<Option<_>>().ok_or_else(|| D::Error::custom("malformed input versions"))
-    }
 }

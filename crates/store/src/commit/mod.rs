@@ -28,6 +28,8 @@ mod close;
 mod contents;
 mod document;
 mod layout;
+mod limits;
+mod listing;
 mod manifest;
 mod objects;
 mod parts;
@@ -40,15 +42,16 @@ use std::sync::Arc;
 
 use object_store::ObjectStore;
 
-pub(crate) use self::document::DOCUMENT_NAME;
 use self::objects::Objects;
 pub use self::{
     claim::{Claim, Outline},
     layout::BOOKKEEPING,
-    manifest::{Costs, Counts, Manifest, ResultFile, Staged},
+    limits::{Limits, RecordBudget},
+    manifest::{Costs, Counts, Manifest, ManifestSummary, ResultFile, Staged},
     slot::{Committed, Slot},
     verify::{Finding, Flaw, SubShuffleVerdict, Verdict},
 };
+pub(crate) use self::{document::DOCUMENT_NAME, limits::MAX_KEY_BYTES};
 use crate::Location;
 
 /// The place where a result is written: DEST.
@@ -57,12 +60,22 @@ use crate::Location;
 #[derive(Clone, Debug)]
 pub struct Destination {
     objects: Objects,
+    /// For the manifests that [`Self::close`] holds while it sees their files published.
+    closing: Arc<RecordBudget>,
 }
 
 impl Destination {
     /// `store` must be rooted at `location`, as [`Location::open`] gives it.
     pub fn new(store: Arc<dyn ObjectStore>, location: Location) -> Self {
-        Self { objects: Objects::new(store, location) }
+        let budget =
+            if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
+        Self { objects: Objects::new(store, location, budget()), closing: budget() }
+    }
+
+    /// The same, but [`Self::close`] shares `budget` with others that are closing.
+    #[must_use]
+    pub fn closing_within(self, budget: Arc<RecordBudget>) -> Self {
+        Self { closing: budget, ..self }
     }
 
     /// Where this is.

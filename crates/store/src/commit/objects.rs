@@ -5,14 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetOptions, ListResult, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::de::DeserializeOwned;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::record::{self, MOST_CONFINED_RECORD_BYTES, MOST_RECORD_BYTES};
+use super::{RecordBudget, record};
 use crate::{Error, Location, Result, error::Trouble, files::SyncFirst, sighting::sight};
 
 /// The most requests that one call keeps in flight.
@@ -27,31 +24,24 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const DEADLINE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
 
-/// A listing's size is not known beforehand; this is S3's answer for about 200,000 objects.
-const LISTING_BYTES: u64 = 64 << 20;
-
 /// S3 deletes this many objects in one request.
-const DELETE_BATCH: usize = 1000;
+pub(super) const DELETE_BATCH: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub(super) struct Objects {
     pub store: Arc<dyn ObjectStore>,
     pub location: Location,
-    /// The most that one record may hold, and that all which are being read may hold together.
-    record_bytes: u64,
-    reading: Arc<Semaphore>,
+    /// For the records that are being read.
+    reading: Arc<RecordBudget>,
 }
 
 impl Objects {
-    pub fn new(store: Arc<dyn ObjectStore>, location: Location) -> Self {
-        let record_bytes =
-            if location.is_confined() { MOST_CONFINED_RECORD_BYTES } else { MOST_RECORD_BYTES };
-        Self {
-            store,
-            location,
-            record_bytes,
-            reading: Semaphore::new(record_bytes as usize).into(),
-        }
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        location: Location,
+        reading: Arc<RecordBudget>,
+    ) -> Self {
+        Self { store, location, reading }
     }
 
     /// Whether this is a file system, which can also rename, and must be told to sync.
@@ -63,18 +53,14 @@ impl Objects {
     pub async fn read(&self, key: &Path, max_bytes: u64) -> Result<Option<Bytes>> {
         let read = || async {
             let Some(object) = found(self.store.get(key).await)? else { return Ok(None) };
-            if object.meta.size > max_bytes.min(self.record_bytes) {
+            if object.meta.size > max_bytes {
                 return Ok(Some(None));
             }
-            let _room = self.reading.acquire_many(object.meta.size as u32).await;
+            let _room = self.reading.reserve(object.meta.size).await;
             Ok(Some(Some(object.bytes().await?)))
         };
         let content = self.retry("read", key, 0, read).await?;
         content.map(|bytes| bytes.ok_or_else(|| self.damaged(key, "it is too large"))).transpose()
-    }
-
-    pub async fn read_record<T: DeserializeOwned>(&self, key: &Path) -> Result<Option<T>> {
-        self.read(key, u64::MAX).await?.map(|bytes| self.decode(key, &bytes)).transpose()
     }
 
     pub fn decode<T: DeserializeOwned>(&self, key: &Path, bytes: &[u8]) -> Result<T> {
@@ -124,12 +110,6 @@ impl Objects {
         Ok(self.retry("look for", key, 0, head).await?.map(|object| object.meta.size))
     }
 
-    /// What lies directly in `folder`.
-    pub async fn list(&self, folder: &Path) -> Result<ListResult> {
-        let list = || self.store.list_with_delimiter(Some(folder));
-        self.retry("list", folder, LISTING_BYTES, list).await
-    }
-
     pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         if self.needs_upload_in_parts(len) {
@@ -139,19 +119,34 @@ impl Objects {
     }
 
     /// Put-if-absent. Returns what the object durably holds now, whoever wrote it: so a lost reply
-    /// looks like a race that was lost to oneself, and needs no handling of its own.
-    pub async fn create(&self, key: &Path, bytes: Bytes) -> Result<Bytes> {
+    /// looks like a race that was lost to oneself, and needs no handling of its own. What
+    /// another has written counts as damaged if it has more than `max_bytes`.
+    pub async fn create(&self, key: &Path, bytes: Bytes, max_bytes: u64) -> Result<Bytes> {
+        if self.put_if_absent(key, &bytes).await? {
+            return Ok(bytes);
+        }
+        let (held, _) = futures::try_join!(self.read(key, max_bytes), self.durable_len(key))?;
+        held.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+    }
+
+    /// Writes an empty object unless there is one at `key`, of any length. Reads nothing.
+    pub async fn create_empty(&self, key: &Path) -> Result<()> {
+        if !self.put_if_absent(key, &Bytes::new()).await? {
+            let len = self.durable_len(key).await?;
+            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this call is known to have created the object.
+    async fn put_if_absent(&self, key: &Path, bytes: &Bytes) -> Result<bool> {
         let create = || async {
             match self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 outcome => outcome.map(|_| true),
             }
         };
-        if self.retry("write", key, bytes.len() as u64, create).await? {
-            return Ok(bytes);
-        }
-        let (held, _) = futures::try_join!(self.read(key, u64::MAX), self.durable_len(key))?;
-        held.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+        self.retry("write", key, bytes.len() as u64, create).await
     }
 
     /// Moves `from`, which is `len` bytes long, to `to`, where it appears whole or not at all.
@@ -169,21 +164,6 @@ impl Objects {
             })
         };
         Ok(self.retry("publish", to, len, place).await?.is_some())
-    }
-
-    /// Deletes `folder` with all that is in it.
-    pub async fn remove_tree(&self, folder: &Path) -> Result<()> {
-        let mut pending = vec![folder.clone()];
-        let mut listed = Vec::new();
-        while let Some(folder) = pending.pop() {
-            let listing = self.list(&folder).await?;
-            pending.extend(listing.common_prefixes);
-            listed.push((folder, listing.objects.into_iter().map(|o| o.location).collect()));
-        }
-        for (folder, keys) in listed.into_iter().rev() {
-            self.remove(&folder, keys).await?;
-        }
-        Ok(())
     }
 
     /// Deletes `keys`, and then their `folder` if the store has folders and this one is empty.

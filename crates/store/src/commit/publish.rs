@@ -7,9 +7,14 @@ use object_store::path::Path;
 
 use super::{
     Committed, Destination, Staged, layout,
+    listing::Child,
     objects::{IN_FLIGHT, each},
 };
 use crate::{Error, Result};
+
+/// The most names in a slot's staging that a publisher keeps in memory, beyond one for each file of
+/// the manifest. They are the intent, and the files of owners whose receipts were lost.
+const MAX_SURPLUS_NAMES: u64 = 1024;
 
 impl Destination {
     /// Makes sure that every file of the manifest is durably at its Zarr key, and then removes the
@@ -22,8 +27,13 @@ impl Destination {
     pub(super) async fn publish_by(&self, committed: &Committed, width: usize) -> Result<()> {
         let Committed { slot, manifest } = committed;
         let (folder, record) = (slot.staging(), slot.record());
+        let max_names = manifest.files.len() as u64 + MAX_SURPLUS_NAMES;
+        let object = |child| match child {
+            Child::Object { key, len } => Some((key, len)),
+            Child::Folder(_) => None,
+        };
         let (listing, durable, ()) = try_join!(
-            self.objects.list(&folder),
+            self.objects.list(&folder, max_names, object),
             self.objects.durable_len(&record),
             self.check_claim(slot.claim),
         )?;
@@ -31,8 +41,8 @@ impl Destination {
             return Err(self.objects.damaged(&record, "it was removed while a job ran"));
         }
 
-        let mut left: BTreeMap<_, _> =
-            listing.objects.into_iter().map(|o| (o.location, o.size)).collect();
+        let may_be_cut_short = listing.len() as u64 == max_names;
+        let mut left: BTreeMap<_, _> = listing.into_iter().collect();
         let (mut waiting, mut huge, mut moved) = (Vec::new(), Vec::new(), Vec::new());
         for file in &manifest.files {
             let name = layout::staged(&folder, file);
@@ -50,6 +60,9 @@ impl Destination {
         // These pass through memory.
         each(&huge, 1, |file| self.move_into_place(&folder, file)).await?;
         self.confirm_all(&folder, moved, width).await?;
+        if may_be_cut_short {
+            return self.objects.remove_tree(&folder).await;
+        }
         self.objects.remove(&folder, left.into_keys().collect()).await
     }
 
@@ -90,7 +103,7 @@ impl Destination {
         if self.objects.durable_len(&key).await? == Some(file.len) {
             return Ok(());
         }
-        // A network file system's listing may have been out of date.
+        // The listing may have been cut short or, on a network file system, out of date.
         if self.objects.len(&layout::staged(folder, file)).await? == Some(file.len) {
             return self.move_into_place(folder, file).await;
         }

@@ -5,14 +5,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// No larger record is read. A manifest of 45,000 files and 400,000 inputs takes 11 MB.
-pub(super) const MOST_RECORD_BYTES: u64 = 1 << 30;
-
-/// The limit in a user's DEST, where a record may be anything that they have put there.
-pub(super) const MOST_CONFINED_RECORD_BYTES: u64 = 32 << 20;
+/// The most that is said of a record that cannot be parsed. The parser's errors may quote it.
+const MAX_PROBLEM_CHARS: usize = 200;
 
 /// The version of every record in DEST and in the cache. Raise it with any change to their fields.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// The one field that a record of any version has.
 #[derive(Deserialize)]
@@ -47,10 +44,10 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     if let Some(difference) = other_format(bytes) {
         return Err(format!("another version of Gridshift wrote it: {difference}"));
     }
-    let Envelope { checksum, record, .. } =
-        serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+    let problem = |error| format!("{:.MAX_PROBLEM_CHARS$}", serde_json::Error::to_string(&error));
+    let Envelope { checksum, record, .. } = serde_json::from_slice(bytes).map_err(problem)?;
     if checksum != xxh3_64(record.get().as_bytes()) {
         return Err("its checksum does not match".to_owned());
     }
-    serde_json::from_str(record.get()).map_err(|error| error.to_string())
+    serde_json::from_str(record.get()).map_err(problem)
 }

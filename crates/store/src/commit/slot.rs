@@ -1,15 +1,18 @@
 //! A sub-shuffle's way into its slot: open, stage, commit.
 
 use bytes::Bytes;
-use futures::try_join;
+use futures::{StreamExt, TryStreamExt, stream, try_join};
 use object_store::path::Path;
 
 use super::{
-    Claim, Destination, Manifest, ResultFile, Staged,
+    Claim, Destination, Limits, Manifest, ResultFile, Staged,
     layout::{self, SlotId},
-    objects::{IN_FLIGHT, each},
+    objects::IN_FLIGHT,
 };
 use crate::{Error, Fence, Result};
+
+/// What is wrong with a manifest that its job's [`Limits`] do not allow.
+const BEYOND_THE_PLAN: &str = "it holds more than the request's plan allows";
 
 /// What a leader finds when it starts on a sub-shuffle.
 #[derive(Clone, Debug)]
@@ -54,16 +57,16 @@ impl Destination {
     /// Finds the sub-shuffle's manifest, or else makes sure that only this generation can write
     /// one. Every leader must call this before anything is staged or committed.
     pub async fn open(&self, claim: Claim, sub_shuffle: u64) -> Result<Slot> {
-        let slot = SlotId::new(claim, sub_shuffle);
-        if let Some(committed) = self.settle_earlier(slot).await? {
+        let (slot, limits) = (SlotId::new(claim, sub_shuffle), &claim.limits);
+        if let Some(committed) = self.settle_earlier(slot, limits).await? {
             return Ok(Slot::Committed(committed));
         }
         self.objects.write(&slot.intent(), Bytes::new()).await?;
         let (content, fence, ()) =
-            try_join!(self.read_slot(slot), self.fence(claim), self.check_claim(claim.id))?;
+            try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_claim(claim.id))?;
         let content = match (content, fence) {
             // The job's sweep may be over, and this intent is then ours to clear away.
-            (Content::Nothing, Some(_)) => self.abort(slot).await?,
+            (Content::Nothing, Some(_)) => self.abort(slot, limits).await?,
             (content, _) => content,
         };
         match content {
@@ -94,7 +97,7 @@ impl Destination {
     /// the slot does so and *then* sweeps. So one of the two sees the files.
     pub async fn sweep_if_settled(&self, claim: Claim, sub_shuffle: u64) -> Result<()> {
         let slot = SlotId::new(claim, sub_shuffle);
-        match self.read_slot(slot).await? {
+        match self.read_slot(slot, &claim.limits).await? {
             Content::Nothing => Ok(()),
             Content::Abort => self.objects.remove_tree(&slot.staging()).await,
             Content::Manifest(committed) => self.publish(&committed).await,
@@ -106,11 +109,16 @@ impl Destination {
         let slot = SlotId::new(claim, manifest.sub_shuffle);
         self.check_claim(claim.id).await?;
         let ours = manifest.encode();
-        let held = self.objects.create(&slot.record(), ours.clone()).await?;
+        let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
+        if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {
+            // Nobody would read it back, so the sub-shuffle could never be published.
+            return Err(self.objects.damaged(&slot.record(), BEYOND_THE_PLAN));
+        }
+        let held = self.objects.create(&slot.record(), ours.clone(), max_bytes).await?;
         if held == ours {
             return Ok(Committed { slot, manifest: manifest.into() });
         }
-        match self.interpret(slot, &held)?.committed() {
+        match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
             None => Err(self.withdraw(claim, slot).await),
         }
@@ -130,17 +138,19 @@ impl Destination {
         Ok(staged)
     }
 
-    pub(super) async fn read_slot(&self, slot: SlotId) -> Result<Content> {
-        let held = self.objects.read(&slot.record(), u64::MAX).await?;
-        held.map_or(Ok(Content::Nothing), |held| self.interpret(slot, &held))
+    pub(super) async fn read_slot(&self, slot: SlotId, limits: &Limits) -> Result<Content> {
+        let held = self.objects.read(&slot.record(), limits.max_manifest_bytes()).await?;
+        held.map_or(Ok(Content::Nothing), |held| self.interpret(slot, limits, &held))
     }
 
     /// Fills `slot` with an abort record unless it is filled, and returns what it holds then.
-    pub(super) async fn abort(&self, slot: SlotId) -> Result<Content> {
-        self.interpret(slot, &self.objects.create(&slot.record(), Bytes::new()).await?)
+    pub(super) async fn abort(&self, slot: SlotId, limits: &Limits) -> Result<Content> {
+        let max_bytes = limits.max_manifest_bytes();
+        let held = self.objects.create(&slot.record(), Bytes::new(), max_bytes).await?;
+        self.interpret(slot, limits, &held)
     }
 
-    fn interpret(&self, slot: SlotId, held: &[u8]) -> Result<Content> {
+    fn interpret(&self, slot: SlotId, limits: &Limits, held: &[u8]) -> Result<Content> {
         if held.is_empty() {
             return Ok(Content::Abort);
         }
@@ -148,24 +158,36 @@ impl Destination {
         if manifest.sub_shuffle != slot.sub_shuffle {
             return Err(self.objects.damaged(&slot.record(), "it belongs to another sub-shuffle"));
         }
+        if !limits.allow(&manifest) {
+            return Err(self.objects.damaged(&slot.record(), BEYOND_THE_PLAN));
+        }
         Ok(Content::Manifest(Committed { slot, manifest: manifest.into() }))
     }
 
     /// An earlier generation's manifest; or none, and then there will never be one.
-    async fn settle_earlier(&self, slot: SlotId) -> Result<Option<Committed>> {
-        let earlier: Vec<_> =
-            (0..slot.generation).map(|generation| SlotId { generation, ..slot }).collect();
-        let contents = each(&earlier, IN_FLIGHT, |&slot| self.read_slot(slot)).await?;
+    async fn settle_earlier(&self, slot: SlotId, limits: &Limits) -> Result<Option<Committed>> {
+        let read = |generation| async move {
+            let earlier = SlotId { generation, ..slot };
+            Ok::<_, Error>((earlier, self.read_slot(earlier, limits).await?))
+        };
+        // Both streams end at the first manifest, so no more than one is ever kept.
+        let mut contents = stream::iter(0..slot.generation).map(read).buffer_unordered(IN_FLIGHT);
         let mut unfilled = Vec::new();
-        for (slot, content) in earlier.into_iter().zip(contents) {
+        while let Some((earlier, content)) = contents.try_next().await? {
             match content {
                 Content::Manifest(committed) => return Ok(Some(committed)),
-                Content::Nothing => unfilled.push(slot),
+                Content::Nothing => unfilled.push(earlier),
                 Content::Abort => {}
             }
         }
-        let contents = each(&unfilled, IN_FLIGHT, |&slot| self.abort(slot)).await?;
-        Ok(contents.into_iter().find_map(Content::committed))
+        let aborts = stream::iter(unfilled).map(|earlier| self.abort(earlier, limits));
+        let mut contents = aborts.buffer_unordered(IN_FLIGHT);
+        while let Some(content) = contents.try_next().await? {
+            if let Content::Manifest(committed) = content {
+                return Ok(Some(committed));
+            }
+        }
+        Ok(None)
     }
 
     /// What has ended the generation, if anything has.

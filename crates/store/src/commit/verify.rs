@@ -5,7 +5,8 @@ use std::fmt;
 use serde::Serialize;
 
 use super::{
-    Counts, Destination, Staged,
+    Counts, Destination, Limits, Staged,
+    close::Filled,
     contents::Contents,
     layout::{self, SlotId},
     objects::{IN_FLIGHT, each, share_of},
@@ -91,10 +92,17 @@ impl Destination {
     pub async fn verify(&self, deep: bool) -> Result<Verdict> {
         let unclaimed = || Error::NoResult { dest: self.location().clone() };
         let holder = self.holder().await?.ok_or_else(unclaimed)?;
-        let (labels, findings) = self.audit_contents(holder.id, deep).await?;
-        let slots = self.committed_slots(holder.id).await?;
+        let (Contents { labels, limits, .. }, mut findings) =
+            self.audit_contents(holder.id, deep).await?;
+        let Filled { slots, surplus } = self.filled_slots(holder.id, &limits).await?;
+        // Without the record of the contents, there is no telling which manifests belong.
+        let surplus = surplus.filter(|_| limits.sub_shuffles > 0);
+        findings.extend(
+            surplus.map(|slot| Finding { key: slot.record().to_string(), flaw: Flaw::Damaged }),
+        );
         let width = share_of(slots.len());
-        let audits = each(&slots, IN_FLIGHT, |&slot| self.audit(slot, deep, width)).await?;
+        let audits =
+            each(&slots, IN_FLIGHT, |&slot| self.audit(slot, &limits, deep, width)).await?;
 
         let mut sub_shuffles: Vec<_> = (0..)
             .zip(labels)
@@ -122,21 +130,27 @@ impl Destination {
         Ok(Verdict { complete, deep, description, sub_shuffles, missing, findings, files, counts })
     }
 
-    /// The labels of all sub-shuffles, and what is wrong with the metadata and the coordinates.
-    async fn audit_contents(&self, id: u64, deep: bool) -> Result<(Vec<String>, Vec<Finding>)> {
+    /// What the result consists of, and what is wrong with its metadata and coordinates.
+    async fn audit_contents(&self, id: u64, deep: bool) -> Result<(Contents, Vec<Finding>)> {
         let key = layout::contents(id);
-        let Some(contents) = self.objects.read_record::<Contents>(&key).await? else {
+        let Some(contents) = self.contents(id).await? else {
             return Ok((
-                Vec::new(),
+                Contents::default(),
                 vec![Finding { key: key.to_string(), flaw: Flaw::Unpublished }],
             ));
         };
         let findings = self.audit_outline(&contents, deep).await?;
-        Ok((contents.labels, findings))
+        Ok((contents, findings))
     }
 
-    async fn audit(&self, slot: SlotId, deep: bool, width: usize) -> Result<Audit> {
-        let committed = match self.read_slot(slot).await {
+    async fn audit(
+        &self,
+        slot: SlotId,
+        limits: &Limits,
+        deep: bool,
+        width: usize,
+    ) -> Result<Audit> {
+        let committed = match self.read_slot(slot, limits).await {
             Err(Error::DamagedResult { .. }) => None,
             content => content?.committed(),
         };

@@ -7,7 +7,7 @@ use std::{
     ffi::OsString,
     fs::{File, Metadata},
     io::{self, ErrorKind, Write},
-    os::fd::{AsFd, OwnedFd},
+    os::fd::OwnedFd,
     path::{Component, Path},
 };
 
@@ -17,9 +17,9 @@ use rustix::{
     io::Errno,
 };
 
-use super::{DEEPEST_KEY, is_unfinished};
+use super::{DEEPEST_KEY, is_unfinished, walk::Walk};
 
-const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
+pub(super) const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 /// A name that may or may not exist, in a folder that does.
 pub(crate) struct Entry {
@@ -73,7 +73,8 @@ impl Entry {
     pub(super) fn children(&self) -> io::Result<Vec<(String, Metadata)>> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
         let mut children = Vec::new();
-        for name in names_in(&folder)?.into_iter().filter(|name| !is_unfinished(name)) {
+        for name in names_in(&folder, |name| !is_unfinished(name))? {
+            let name = name?;
             match fs::openat(&folder, &name, OFlags::PATH | NO_LINKS, Mode::empty()) {
                 Ok(child) => children.push((name, File::from(child).metadata()?)),
                 Err(Errno::NOENT) => {}
@@ -82,6 +83,11 @@ impl Entry {
         }
         children.retain(|(_, child)| child.is_file() || child.is_dir());
         Ok(children)
+    }
+
+    /// Starts a walk over all files under this folder, whose key is `key`.
+    pub(super) fn files_below(&self, key: &str) -> io::Result<Walk> {
+        Walk::new(key, self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?)
     }
 
     /// Writes and syncs a file, which takes this name only once it is whole.
@@ -137,8 +143,8 @@ impl Entry {
             removed => return Ok(removed?),
         }
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
-        for name in names_in(&folder)?.iter().filter(|name| is_unfinished(name)) {
-            fs::unlinkat(&folder, name, AtFlags::empty())?;
+        for name in names_in(&folder, is_unfinished)? {
+            fs::unlinkat(&folder, name?, AtFlags::empty())?;
         }
         match fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR) {
             Err(Errno::NOTEMPTY) => Ok(()),
@@ -150,8 +156,8 @@ impl Entry {
     /// it is safe beside others who publish.
     pub(super) fn remove_empty_folders(&self, depth: u32) -> io::Result<()> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
-        for name in names_in(&folder)?.into_iter().filter(|_| depth > 0) {
-            let child = Self { folder: folder.try_clone()?, name: name.into() };
+        for name in names_in(&folder, |_| true)?.take_while(|_| depth > 0) {
+            let child = Self { folder: folder.try_clone()?, name: name?.into() };
             child.remove_empty_folders(depth - 1).ok();
         }
         Ok(fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR)?)
@@ -183,10 +189,17 @@ impl Entry {
     }
 }
 
-fn names_in(folder: impl AsFd) -> io::Result<Vec<String>> {
-    let entries = Dir::read_from(folder)?.collect::<Result<Vec<_>, _>>()?;
-    let names = entries.iter().filter_map(|entry| entry.file_name().to_str().ok());
-    Ok(names.filter(|name| !matches!(*name, "." | "..")).map(str::to_owned).collect())
+/// The `wanted` names in `folder`, read as they are needed: a user's folder may have millions.
+fn names_in(
+    folder: &OwnedFd,
+    wanted: fn(&str) -> bool,
+) -> io::Result<impl Iterator<Item = io::Result<String>>> {
+    let name_of = move |entry: fs::DirEntry| {
+        let name = entry.file_name().to_str().ok()?;
+        (!matches!(name, "." | "..") && wanted(name)).then(|| name.to_owned())
+    };
+    let entries = Dir::read_from(folder)?;
+    Ok(entries.filter_map(move |entry| entry.map(name_of).map_err(Into::into).transpose()))
 }
 
 fn forbidden(reason: &str) -> io::Error {

@@ -12,6 +12,7 @@
 mod confined;
 mod entry;
 mod folder;
+mod walk;
 
 use std::io;
 

@@ -50,12 +50,12 @@ pub const RESULT_FORMAT: u32 = 3;
 /// Equal for two jobs only if one may resume the other: they write the same files, and number
 /// their sub-shuffles alike.
 pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {
-    // The labels are no part of the fingerprint, so what they were found to select is added.
+    // The fingerprint has no labels and no shapes, so what the plan has made of them is added.
     let variables: Vec<_> = (plan.variables().iter())
         .map(|it| {
             let parts =
                 it.parts.iter().map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
-            (&it.name, &it.period_edges, parts.collect::<Vec<_>>())
+            (&it.name, &it.period_edges, it.geometry(), parts.collect::<Vec<_>>())
         })
         .collect();
     let fingerprint = archive.fingerprint().to_string();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{Op, Part, Plan, Region, Role, VariablePlan};
+use gridshift_grid::{Op, Part, Plan, Region, Role, VariablePlan, fields};
 
 use super::{
     QUANTILE, SPLIT,
@@ -12,7 +12,7 @@ use super::{
     periods,
     tree::Tree,
 };
-use crate::{Archive, Attributes, Coordinate, Copied, Location, Outline, Result};
+use crate::{Archive, Attributes, Coordinate, Copied, Limits, Location, Outline, Result};
 
 /// The metadata and the coordinates of the result of `plan`, and the premises of those that were
 /// read from the source for it.
@@ -46,12 +46,35 @@ pub async fn outline(
         tree.add_group(name, inherited.clone());
     }
     tree.add_group("", root_attributes(inherited, plan));
-    let outline = Outline {
-        objects: tree.into_objects(),
-        labels: (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index).label).collect(),
-        description: format!("{source} {request}"),
-    };
-    Ok((outline, copied))
+    let (objects, description) = (tree.into_objects(), format!("{source} {request}"));
+    let (labels, limits) = labels_and_limits(plan, objects.iter().map(|(key, _)| key.as_str()));
+    Ok((Outline { objects, labels, limits, description }, copied))
+}
+
+/// The label of each sub-shuffle, and the limits of their manifests, in one pass over the plan.
+/// `keys` are those of the result's metadata.
+fn labels_and_limits<'a>(
+    plan: &Plan,
+    keys: impl Iterator<Item = &'a str>,
+) -> (Vec<String>, Limits) {
+    let json_bytes = |text: &str| serde_json::json!(text).to_string().len() as u64;
+    // A chunk's key has its array's folder, and a number for each axis and for the quantile.
+    let axes = plan.variables().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
+    let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
+    let max_key_bytes = keys.map(json_bytes).max().unwrap_or(0) + index_bytes;
+    let mut limits =
+        Limits { sub_shuffles: plan.sub_shuffles(), max_key_bytes, ..Limits::default() };
+    let mut labels = Vec::new();
+    for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
+        let encoding = &plan.variables()[sub_shuffle.variable].encoding;
+        let arrays = fields(&plan.request().reduce, encoding).len() as u64;
+        let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
+        limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
+        limits.max_periods = limits.max_periods.max(periods);
+        limits.max_label_bytes = limits.max_label_bytes.max(json_bytes(&sub_shuffle.label));
+        labels.push(sub_shuffle.label);
+    }
+    (labels, limits)
 }
 
 type Members<'a> = Vec<(&'a VariablePlan, &'a Part)>;

@@ -184,8 +184,10 @@ impl Archive {
         let mut hash = Xxh3::new();
         for (name, (array, attributes)) in &self.variables {
             if is_requested(request, name) {
-                let dims = &self.dataset.variables[name].dims;
-                let described = serde_json::json!([name, dims, array.metadata, attributes]);
+                let Variable { dims, encoding, .. } = &self.dataset.variables[name];
+                let storage = array.storage_hash.to_string();
+                let decoding = conventions::DECODING.map(|key| attributes.get(key));
+                let described = serde_json::json!([name, dims, storage, encoding, decoding]);
                 hash.update(described.to_string().as_bytes());
             }
         }
@@ -257,7 +259,8 @@ impl Archive {
         Ok(values)
     }
 
-    /// A hash of the requested variables' metadata, and of how coordinates are decoded.
+    /// A hash of how the requested variables are stored and decoded, and of how coordinates are
+    /// decoded. An append does not change it, and nor does an attribute such as `history`.
     pub fn fingerprint(&self) -> u128 {
         self.fingerprint
     }
@@ -308,9 +311,9 @@ impl Member {
         };
         let chunks = Chunking::of(&array).map_err(unsupported)?.cuts();
         let variable = Variable { dims, shape: array.shape().to_vec(), chunks, encoding };
-        let metadata = array.metadata().to_string();
         let premises = Premises { variable: Some(premise), coordinates: Vec::new() };
-        let array = SourceArray { location: location.clone(), folder, metadata, premises };
+        let array =
+            SourceArray { premises, ..SourceArray::new(location, folder, array.metadata()) };
         Ok(Self::Data(Box::new(variable), Box::new(array), attributes))
     }
 }

@@ -31,6 +31,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use gridshift_grid::{AbsentChunks, Input, Region};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) use self::conventions::{DECODING, masked_value};
 pub use self::{
@@ -85,6 +86,8 @@ pub struct SourceArray {
     folder: String,
     /// Its Zarr metadata as JSON, without attributes.
     metadata: String,
+    /// The [`storage_hash`] of `metadata`.
+    storage_hash: u128,
     premises: premise::Premises,
 }
 
@@ -95,6 +98,7 @@ impl SourceArray {
         Self {
             location: location.clone(),
             folder,
+            storage_hash: storage_hash(&metadata),
             metadata,
             premises: premise::Premises::default(),
         }
@@ -129,14 +133,32 @@ impl SourceArray {
         self.premises.check(&self.location).await
     }
 
-    /// Equal for two arrays only if the same chunks would be read from them in the same way.
+    /// Equal for two arrays only if a chunk with the same index and the same extent would be read
+    /// from them in the same way. An append does not change it.
     pub fn identity(&self) -> impl Serialize {
-        let Self { location, folder, metadata, premises: _ } = self;
-        (location, folder, metadata)
+        let Self { location, folder, metadata: _, storage_hash, premises: _ } = self;
+        (location, folder, storage_hash)
     }
 
     /// The source that holds the variable.
     pub fn location(&self) -> &Location {
         &self.location
     }
+}
+
+/// A hash of an array's `metadata`, without what an append changes: the shape, and the list of
+/// chunks in a rectilinear grid. Plans have both for the chunks that they read. They do not know
+/// where shards end, so a rectilinear grid of shards stays in the hash.
+fn storage_hash(metadata: &str) -> u128 {
+    let Ok(mut fields) = serde_json::from_str::<Attributes>(metadata) else {
+        return xxh3_128(metadata.as_bytes());
+    };
+    fields.remove("shape");
+    let is_sharded = fields.get("codecs").is_some_and(|it| it.to_string().contains("sharding"));
+    if let Some(grid) = fields.get_mut("chunk_grid").filter(|it| it["name"] == "rectilinear")
+        && !is_sharded
+    {
+        grid["configuration"].take();
+    }
+    xxh3_128(serde_json::Value::Object(fields).to_string().as_bytes())
 }

@@ -144,8 +144,10 @@ impl ObjectStore for Faulty {
         stream::once(batch).try_flatten().boxed()
     }
 
-    fn list(&self, _: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        unreachable!("the protocol never lists a whole tree")
+    fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (this, listing) = (self.clone(), self.store.list(folder));
+        let listed = async move { this.step(listing.try_collect::<Vec<_>>()).await };
+        stream::once(listed).map_ok(|all| stream::iter(all).map(Ok)).try_flatten().boxed()
     }
 
     fn list_with_offset(

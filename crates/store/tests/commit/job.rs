@@ -3,12 +3,21 @@
 //! Unlike the engine's, its chunks differ from writer to writer, so that a test sees whose they are.
 
 use futures::future::try_join_all;
-use gridshift_store::{Claim, Destination, Manifest, Outline, Result, ResultFile, Slot, Version};
+use gridshift_store::{
+    Claim, Destination, Limits, Manifest, Outline, Result, ResultFile, Slot, Version, VersionDigest,
+};
 
 pub const REQUEST: u128 = u128::MAX - 1;
 pub const OTHER_REQUEST: u128 = 2;
 pub const SUB_SHUFFLES: u64 = 2;
 const FILES: u64 = 2;
+pub const LIMITS: Limits = Limits {
+    sub_shuffles: SUB_SHUFFLES,
+    max_files: 500,
+    max_periods: 0,
+    max_label_bytes: 8,
+    max_key_bytes: 20,
+};
 
 /// The metadata of an array, with an attribute that changes nothing about its values.
 pub fn document(note: impl std::fmt::Display) -> String {
@@ -20,6 +29,7 @@ pub fn outline(request: u128) -> Outline {
     Outline {
         objects: vec![object("t2m/zarr.json"), object("zarr.json")],
         labels: (0..SUB_SHUFFLES).map(label).collect(),
+        limits: LIMITS,
         description: format!("request {request}"),
     }
 }
@@ -49,7 +59,7 @@ pub async fn stage(
         sub_shuffle,
         label: label(sub_shuffle),
         write_id: writer,
-        versions: vec![Version::ABSENT, Version(u64::MAX)],
+        versions: VersionDigest::of(&[Version::ABSENT, Version(u64::MAX)]),
         files: try_join_all(files).await?,
         ..Manifest::default()
     })

@@ -65,7 +65,7 @@ pub async fn a_resume_reuses_what_is_committed(ground: &Ground) {
     assert_eq!(job::run(place.dest.clone(), REQUEST, 2, 20).await.unwrap(), [10, 20]);
     assert_eq!(place.assert_complete().await.objects["zarr.json"], job::document("edited"));
     assert_eq!(job::claim(&place.dest, 1).await, first);
-    assert_eq!(job::claim(&place.dest, 2).await, Claim { id: 1, generation: 1 });
+    assert_eq!(job::claim(&place.dest, 2).await, Claim { generation: 1, ..first });
 }
 
 pub async fn other_data_and_other_requests_are_refused(ground: &Ground) {
@@ -109,7 +109,10 @@ pub async fn racing_jobs_get_a_generation_each(ground: &Ground) {
         claims.dedup();
         claims.sort();
         let id = claims[0].id;
-        assert_eq!(claims, [0, 1, 2, 3].map(|generation| Claim { id, generation }));
+        assert_eq!(
+            claims,
+            [0, 1, 2, 3].map(|generation| Claim { id, generation, limits: job::LIMITS })
+        );
     }
 }
 

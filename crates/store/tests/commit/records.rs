@@ -1,6 +1,6 @@
 //! The manifest's decoder, on sound input and on any other.
 
-use gridshift_store::{Manifest, Staged, Version};
+use gridshift_store::{Manifest, Staged, Version, VersionDigest};
 use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +13,7 @@ prop_compose! {
     ) -> Manifest {
         let staged = |(key, n)| Staged { key, writer: n, len: n, checksum: n };
         let files = files.into_iter().map(staged).collect();
-        let versions = versions.into_iter().map(Version).collect();
+        let versions = VersionDigest::of(&versions.into_iter().map(Version).collect::<Vec<_>>());
         Manifest { label, write_id, versions, files, ..Manifest::default() }
     }
 }
@@ -36,13 +36,14 @@ proptest! {
     }
 
     #[test]
-    fn garbage_under_a_sound_checksum_never_panics(versions in "[0-9a-gé]{0,40}", depth in 0..5000usize) {
+    fn garbage_under_a_sound_checksum_never_panics(job in "[0-9é]{0,3}", depth in 0..5000usize) {
         let mut record = serde_json::to_value(Manifest::default()).unwrap();
-        record["versions"] = versions.as_str().into();
-        let sound = versions.len().is_multiple_of(16) && !versions.contains(['g', 'é']);
+        let number = job.parse::<u64>();
+        let sound = number.is_ok();
+        record["job"] = number.map_or_else(|_| job.as_str().into(), Into::into);
         for (record, sound) in [(record.to_string(), sound), ("[".repeat(depth) + &"]".repeat(depth), false)] {
             let checksum = xxh3_64(record.as_bytes());
-            let stored = format!(r#"{{"format":2,"checksum":{checksum},"record":{record}}}"#);
+            let stored = format!(r#"{{"format":3,"checksum":{checksum},"record":{record}}}"#);
             prop_assert_eq!(Manifest::decode(stored.as_bytes()).is_ok(), sound);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{env, fs, io::ErrorKind, process::Command, time::Duration};
 
-use gridshift_store::{BOOKKEEPING, Destination, Location, Outline};
+use gridshift_store::{BOOKKEEPING, Destination, Limits, Location, Outline};
 use tokio::time::Instant;
 
 use crate::{
@@ -187,7 +187,8 @@ async fn many_files_and_many_sub_shuffles_keep_few_requests_in_flight() {
     for (sub_shuffles, files) in [(1, 45_000), (16_000, 1)] {
         let place = Ground::memory().place();
         let labels = (0..sub_shuffles).map(|index: u64| index.to_string()).collect();
-        let outline = Outline { labels, ..job::outline(REQUEST) };
+        let limits = Limits { sub_shuffles, max_files: files, ..job::LIMITS };
+        let outline = Outline { labels, limits, ..job::outline(REQUEST) };
         let claim = place.dest.claim(REQUEST, &outline, 1).await.unwrap();
         for sub_shuffle in 0..sub_shuffles {
             place.dest.open(claim, sub_shuffle).await.unwrap();

@@ -23,7 +23,7 @@ use object_store::{
     Result, path::Path as Key,
 };
 
-use super::{DELETES_IN_FLIGHT, Entry, SyncFirst, store_error};
+use super::{DELETES_IN_FLIGHT, Entry, SyncFirst, store_error, walk::Walk};
 
 /// A sweep may remove an empty folder between its making and its use.
 const WRITE_ATTEMPTS: usize = 8;
@@ -63,6 +63,19 @@ impl Confined {
 fn describe(location: Key, file: &Metadata) -> io::Result<ObjectMeta> {
     let last_modified = file.modified()?.into();
     Ok(ObjectMeta { location, last_modified, size: file.len(), e_tag: None, version: None })
+}
+
+/// The files that `walk` finds under `prefix`. Each step is taken off the async threads.
+fn objects_of(walk: Walk, prefix: Key) -> BoxStream<'static, Result<ObjectMeta>> {
+    let steps = stream::try_unfold((walk, prefix), |(mut walk, prefix)| async move {
+        let (files, walk) = tokio::task::spawn_blocking(move || (walk.step(), walk)).await?;
+        let failed = |error| store_error(&prefix, error);
+        let Some(files) = files.map_err(failed)? else { return Result::<_>::Ok(None) };
+        let object = |(key, file)| describe(Key::parse(key)?, &file).map_err(failed);
+        let objects: Vec<Result<_>> = files.into_iter().map(object).collect();
+        Ok(Some((stream::iter(objects), (walk, prefix))))
+    });
+    steps.try_flatten().boxed()
 }
 
 impl fmt::Display for Confined {
@@ -135,14 +148,14 @@ impl ObjectStore for Confined {
     }
 
     fn list(&self, prefix: Option<&Key>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let start = (self.clone(), vec![prefix.cloned().unwrap_or_default()]);
-        let listings = stream::try_unfold(start, |(store, mut folders)| async move {
-            let Some(folder) = folders.pop() else { return Result::<_>::Ok(None) };
-            let listing = store.list_with_delimiter(Some(&folder)).await?;
-            folders.extend(listing.common_prefixes);
-            Ok(Some((stream::iter(listing.objects).map(Ok), (store, folders))))
-        });
-        listings.try_flatten().boxed()
+        let (store, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        let start = async move {
+            match store.at(&prefix, |root, key| Entry::find(root, key)?.files_below(key)).await {
+                Err(Error::NotFound { .. }) => Ok(stream::empty().boxed()),
+                walk => Ok::<_, Error>(objects_of(walk?, prefix)),
+            }
+        };
+        stream::once(start).try_flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Key>) -> Result<ListResult> {
