@@ -50,4 +50,5 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [046](046-versions.md) Versions for the protocol and the stored formats
 - [047](047-damaged-and-full.md) A CLUSTER that is damaged, full, or without nodes
 - [049](049-preemption.md) Long jobs yield
+- [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
 - [051](051-where-the-time-went.md) Where a job's time went

@@ -17,7 +17,7 @@ import xxhash
 
 from archives import chunk_path, synthetic, weather, write
 from institute import MEAN, Institute
-from rig import MAIN_JOB, chunk_hashes, gridshift, start
+from rig import MAIN_JOB, chunk_hashes, files, gridshift, start, wait_until
 from rig import wire as w
 from rig.faults import Held, pause
 from rig.watch import resident_bytes
@@ -105,6 +105,33 @@ def test_a_flood_of_submissions_shuts_out_nobody_else(it):
     assert_unharmed(it)
 
 
+def test_floods_from_many_users_shut_out_nobody_else(it):
+    def flood(user):
+        token = gridshift("token", "create", it.folder, user)["token"]
+        with w.Channel(it.coordinator()["address"], token) as channel:
+            return {channel.submit(w.submission(it.secret, it.ada / "out")) for _ in range(250)}
+
+    with ThreadPoolExecutor(10) as pool:
+        replies = set().union(*pool.map(flood, [f"user{number}" for number in range(10)]))
+    assert not [reply for reply in replies if b"again later" in reply], "each is looked at"
+    it.cluster.run(it.era, it.home / "operator", *MEAN)
+    assert_unharmed(it)
+
+
+def test_a_burst_of_jobs_displaces_no_other_users_ending(new_cluster, tmp_path):
+    it = Institute(new_cluster(1, "--silence=400ms"), tmp_path)  # It tidies up every 15 silences.
+    ended, bos = it.folder / "ended", it.run("bo", it.era, it.bo / "out")["job"]
+    for _ in range(51):  # More than `status` shows.
+        adas = it.run("ada", it.era, it.ada / "out")["job"]
+    assert bos in [job["id"] for job in it.cluster.status()["jobs"]]
+
+    ending = (ended / adas).read_bytes()
+    for job in range(1100):
+        (ended / f"{job:016x}").write_bytes(ending)
+    wait_until(lambda: len(files(ended)) == 1000, "old endings to go")
+    assert (ended / bos).exists()
+
+
 def test_large_plans_shut_out_nobody_else(new_cluster, tmp_path):
     it = Institute(new_cluster(1, "--memory=64MiB"), tmp_path)
     hours = weather(steps=40_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
@@ -115,6 +142,22 @@ def test_large_plans_shut_out_nobody_else(new_cluster, tmp_path):
         assert verdicts[0].startswith(w.ACCEPTED)
         assert b"again later" in verdicts[-1]
         it.run("bo", bos, it.bo / "out", *MEAN, "--detach")
+
+
+def test_the_plans_of_several_users_leave_the_others_their_part(new_cluster, tmp_path):
+    it = Institute(new_cluster(1, "--memory=64MiB"), tmp_path)
+    hours = weather(steps=10_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
+    source = write(hours, it.data / "in", {"time": 10_000})
+    for user in ("cy", "di"):
+        it.tokens[user] = gridshift("token", "create", it.folder, user)["token"]
+        gridshift("allow", it.folder, f"--user={user}", f"--write={tmp_path / user}")
+
+    with Held(chunk_path(source, 0)):
+        for user in ("ada", "cy", "di"):
+            dests = (tmp_path / user / f"{number}" for number in range(200))
+            with it.channel(user) as channel:
+                assert any(b"again later" in channel.submit(w.submission(source, d)) for d in dests)
+        it.run("bo", source, it.bo / "out", *MEAN, "--detach")
 
 
 def test_submissions_that_the_command_line_would_not_make(it):

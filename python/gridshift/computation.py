@@ -61,7 +61,8 @@ class Computation:
     ) -> xr.Dataset:
         """Runs the job, and opens its result lazily. The same request again resumes.
 
-        The job is cancelled if Python is interrupted or killed.
+        The job is cancelled if Python is interrupted or killed, unless an identical request for
+        the same store has joined it.
 
         Parameters
         ----------
@@ -116,7 +117,7 @@ class Computation:
 
         if detach and folder is not None and trace is None:
             return DetachedJob(run, folder, open_result)
-        return AttachedJob(run, open_result)
+        return AttachedJob(run, folder, open_result)
 
 
 def _flags(options: Options) -> list[str]:

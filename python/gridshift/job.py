@@ -39,7 +39,9 @@ class Job(ABC):
         """Stops the job, and waits until it has. What it committed is kept."""
 
     def result(self, progress: bool | None = None) -> xr.Dataset:
-        """Waits for the job, and opens its result lazily. An interrupt cancels the job.
+        """Waits for the job, and opens its result lazily.
+
+        An interrupt cancels the job, unless an identical request for the same store wants it too.
 
         Raises
         ------
@@ -63,11 +65,15 @@ class Job(ABC):
                     if watcher.progress is not None:
                         draw(JobStatus.from_report(watcher.progress))
             except KeyboardInterrupt:
-                draw(self.cancel())
+                draw(self._withdraw())
                 raise
             status = JobStatus.from_report(watcher.report())
             draw(status)
         return status
+
+    @abstractmethod
+    def _withdraw(self) -> JobStatus:
+        """Takes this request back, which cancels the job unless another has joined it."""
 
     @abstractmethod
     def _ask(self) -> JobStatus:
@@ -81,7 +87,10 @@ class Job(ABC):
 class AttachedJob(Job):
     """A job that lives as long as its `gridshift run`, which lives no longer than Python."""
 
-    def __init__(self, run: Sequence[str], open_result: Callable[[], xr.Dataset]) -> None:
+    def __init__(
+        self, run: Sequence[str], cluster: str | None, open_result: Callable[[], xr.Dataset]
+    ) -> None:
+        self._cluster = cluster
         self._run = Command([*run, _PROGRESS, "--exit-with-stdin"])
         try:
             self._run.wait_for_progress()
@@ -96,6 +105,12 @@ class AttachedJob(Job):
         return JobStatus.from_report(progress or self._run.report())
 
     def cancel(self) -> JobStatus:
+        # On a cluster, hanging up would leave the job to any request that has joined it.
+        if self._cluster is not None and not self._run.ended():
+            engine.call("cancel", self._cluster, self.id)
+        return self._withdraw()
+
+    def _withdraw(self) -> JobStatus:
         self._run.hang_up()
         return JobStatus.from_report(self._run.report())
 
@@ -109,7 +124,8 @@ class DetachedJob(Job):
     def __init__(
         self, run: Sequence[str], cluster: str, open_result: Callable[[], xr.Dataset]
     ) -> None:
-        self._job = (cluster, engine.call(*run, "--detach")["id"])
+        recorded = engine.call(*run, "--detach")
+        self._job, self._submission = (cluster, recorded["id"]), recorded["submission"]
         super().__init__(open_result)
 
     def _ask(self) -> JobStatus:
@@ -118,6 +134,10 @@ class DetachedJob(Job):
     def cancel(self) -> JobStatus:
         engine.call("cancel", *self._job)
         return JobStatus.from_report(self._watcher().report())
+
+    def _withdraw(self) -> JobStatus:
+        report = engine.call("cancel", *self._job, f"--submission={self._submission}")
+        return JobStatus.from_report(report)
 
     def _watcher(self) -> Command:
         return Command(["wait", *self._job, _PROGRESS])

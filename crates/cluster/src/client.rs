@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ClusterStatus, Error, JobId, JobStatus, Machine, NodeStatus, Submission,
+    Caller, ClusterStatus, Error, JobId, JobStatus, Machine, NodeStatus, Submission,
     coordinator::cancel_offline,
     folder::Folder,
     lease::{Lease, LeaseState, UnusableLeaseWatcher},
     protocol::{FetchTrace, Reply, Wish},
-    records,
+    records::{self, Filed},
     transport::USER_MESSAGE_BYTES,
 };
 
@@ -26,6 +26,15 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A page of a timeline may share a slow link with the job's frames.
 const TRACE_TIMEOUT: Duration = Duration::from_secs(20);
 const FOLDER_IS_SILENT: &str = "its folder does not answer";
+
+/// A submission that the cluster has accepted.
+#[derive(Clone, Copy, Debug)]
+pub struct Submitted {
+    /// The job that carries it out, which identical submissions for one DEST share.
+    pub job: JobId,
+    /// Its own id. It equals `job` if the job is new.
+    pub submission: JobId,
+}
 
 /// A cluster, as its users see it. Every call outlives a change of coordinator.
 pub struct Client {
@@ -59,14 +68,15 @@ impl Client {
 
     /// Returns once the job is recorded, after which it survives the loss of every node. If the
     /// same request is running into the same DEST, that job is returned instead.
-    pub async fn submit(&self, submission: Submission) -> Result<JobId, Error> {
-        let wish = Wish::Submit(JobId(self.host.random()), submission.into());
+    pub async fn submit(&self, submission: Submission) -> Result<Submitted, Error> {
+        let id = JobId(self.host.random());
+        let wish = Wish::Submit(id, submission.into());
         let bytes = wish.encode().map_or(0, |message| message.len());
         if self.has_token && bytes > USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
         }
         match self.ask(wish).await? {
-            Reply::Accepted(job) => Ok(job),
+            Reply::Accepted(job) => Ok(Submitted { job, submission: id }),
             _ => Err(Error::Misunderstood),
         }
     }
@@ -79,14 +89,31 @@ impl Client {
     /// Ends `job`. Once this returns, nothing more of it can be committed. The operator needs no
     /// node for that.
     pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.end(job, None).await
+    }
+
+    /// Takes a submission back. Its job is cancelled, unless another submission still wants it.
+    pub async fn withdraw(&self, submitted: Submitted) -> Result<JobStatus, Error> {
+        self.end(submitted.job, Some(submitted.submission)).await
+    }
+
+    /// Cancels `job` outright, or withdraws one `submission` of it.
+    async fn end(&self, job: JobId, submission: Option<JobId>) -> Result<JobStatus, Error> {
         let deserted = async {
             sleep(LEASE_POLL_INTERVAL).await;
             while !self.is_deserted().await.unwrap_or(false) {
                 sleep(LEASE_POLL_INTERVAL).await;
             }
         };
-        let mut asking = pin!(self.ask_about(Wish::Cancel(job)));
-        let offline = || Box::pin(cancel_offline(&*self.host, &self.folder, job, self.try_for()));
+        let wish =
+            submission.map_or(Wish::Cancel(job), |submission| Wish::Withdraw { job, submission });
+        let mut asking = pin!(self.ask_about(wish));
+        let offline = || async {
+            if let Some(submission) = submission {
+                self.check_is_last(job, submission).await?;
+            }
+            Box::pin(cancel_offline(&*self.host, &self.folder, job, self.try_for())).await
+        };
         tokio::select! {
             biased;
             answer = &mut asking => match answer {
@@ -105,6 +132,19 @@ impl Client {
                 outcome => outcome,
             },
         }
+    }
+
+    /// Refuses to cancel `job` without nodes if another submission than this one wants it.
+    async fn check_is_last(&self, job: JobId, submission: JobId) -> Result<(), Error> {
+        let filed = self.folder.read::<Filed>(&records::job_key(job)).await?;
+        let Some(Ok(Filed { mut record, .. })) = filed else { return Ok(()) };
+        record.subscribers.withdraw(&Caller::Operator, submission, (job, &record.user));
+        if record.subscribers.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "job {job} stays, because an identical request wants it\n  `gridshift cancel` ends it."
+        )))
     }
 
     /// The nodes and the jobs.
@@ -216,7 +256,9 @@ impl Client {
 
     /// The ending of the job that `wish` is about, which can be read without any node.
     async fn ending(&self, wish: &Wish) -> Option<JobStatus> {
-        let (Wish::Watch(job) | Wish::Cancel(job)) = wish else { return None };
+        let (Wish::Watch(job) | Wish::Cancel(job) | Wish::Withdraw { job, .. }) = wish else {
+            return None;
+        };
         records::peek_at_ending(&self.folder, *job).await
     }
 

@@ -103,6 +103,11 @@ pub(crate) enum Wish {
     Cancel(JobId),
     Status,
     ShutDown,
+    /// Takes one submission back, and cancels its job unless another wants that.
+    Withdraw {
+        job: JobId,
+        submission: JobId,
+    },
 }
 
 /// What it gets.

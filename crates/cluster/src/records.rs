@@ -11,11 +11,9 @@ use crate::{
     envelope::{Record, Unreadable},
     folder::Folder,
     retry_budget::RetryBudget,
+    subscribers::Subscribers,
     versions::{CLOSING_FORMAT, ENDING_FORMAT, JOB_FORMAT},
 };
-
-/// How many endings the folder keeps, and how many damaged records.
-const ENDINGS_KEPT: usize = 1000;
 
 /// A job that was acknowledged, and has not ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +27,11 @@ pub(crate) struct JobRecord {
     pub claim: Option<Claim>,
     /// The term that took it in, and its number in that term. A successor keeps this order.
     pub arrival: (u64, u64),
+    /// DEST with its links resolved, by which an identical request finds this job.
+    #[serde(default)]
+    pub real_dest: Option<Location>,
+    #[serde(default)]
+    pub subscribers: Subscribers,
     /// What its failures have cost so far.
     #[serde(default)]
     pub retries: RetryBudget,
@@ -101,6 +104,10 @@ pub(crate) struct StableFields {
     pub claim: Option<Claim>,
     #[serde(default)]
     arrival: (u64, u64),
+    #[serde(default)]
+    real_dest: Option<Location>,
+    #[serde(default)]
+    subscribers: Subscribers,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -132,6 +139,8 @@ impl StableFields {
                 request_hash: self.request_hash.clone(),
                 claim,
                 arrival: self.arrival,
+                real_dest: self.real_dest.clone(),
+                subscribers: self.subscribers.clone(),
                 retries: RetryBudget::default(),
                 running_in_term: None,
             }
@@ -205,14 +214,4 @@ pub(crate) async fn end(folder: &Folder, status: &JobStatus) -> Result<Option<Jo
 pub(crate) async fn forget(folder: &Folder, job: JobId) {
     folder.remove(&format!("closing/{job}")).await;
     folder.remove(&job_key(job)).await;
-}
-
-/// Removes the oldest endings, and the oldest damaged records.
-pub(crate) async fn tidy(folder: &Folder) -> Result<(), Error> {
-    for kind in ["ended", "damaged"] {
-        for name in folder.names(kind).await?.iter().rev().skip(ENDINGS_KEPT) {
-            folder.remove(&format!("{kind}/{name}")).await;
-        }
-    }
-    Ok(())
 }

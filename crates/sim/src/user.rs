@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus};
+use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -60,7 +60,7 @@ impl User {
             self.fleet.world.scenario.workloads[workload].submission(workload, &self.dest);
         loop {
             match self.client.submit(submission.clone()).await {
-                Ok(job) => {
+                Ok(Submitted { job, .. }) => {
                     tracing::info!(%job, self.dest, workload, "a job is acknowledged");
                     return job;
                 }

@@ -8,7 +8,7 @@ use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
-use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, estimate};
+use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
 use gridshift_store::{Destination, Location};
 use tokio_util::sync::CancellationToken;
 
@@ -92,15 +92,15 @@ impl Run {
         let client = unless_stopped(&stop, self.client.to_follow(&cluster)).await?;
         let dest = submission.dest.clone();
         // Not cut short by `stop`: a job that is recorded but unknown here could not be cancelled.
-        let job = client.submit(submission).await?;
+        let submitted @ Submitted { job, .. } = client.submit(submission).await?;
         announce(&client, job, output).await;
         if self.detach {
             let status = client.watch(job).await?;
             let advice = format!("job {job} is recorded\n  gridshift wait {cluster} {job}");
-            output.answer(&summary::Answer::of(&status), advice);
+            output.answer(&summary::Answer::of_submission(&status, submitted.submission), advice);
             return Ok(Outcome::Done);
         }
-        let following = follow(&client, job, &stop, output);
+        let following = follow(&client, submitted, &stop, output);
         conclude(trace::record(trace_file, &client, job, Box::pin(following)).await, &dest, output)
             .await
     }
@@ -124,13 +124,13 @@ async fn run_locally(
     let dest = submission.dest.clone();
     // The outer error is from before there was a job, the inner one from after.
     let ended: Result<Result<JobStatus>> = async {
-        let job = tokio::select! {
-            job = client.submit(submission) => job?,
+        let submitted @ Submitted { job, .. } = tokio::select! {
+            submitted = client.submit(submission) => submitted?,
             error = cluster.all_nodes_lost() => return Ok(Err(error)),
         };
         let following = async {
             announce(&client, job, output).await;
-            follow(&client, job, stop, output).await
+            follow(&client, submitted, stop, output).await
         };
         // Inside the recording, so that the trace is completed even if every node is lost.
         let following = async {
@@ -166,7 +166,8 @@ impl Wait {
             return Ok(Outcome::Failed);
         }
         let dest: Location = status.dest.parse()?;
-        let ending = follow(&client, self.job, &CancellationToken::new(), output).await;
+        let never_withdrawn = Submitted { job: self.job, submission: self.job };
+        let ending = follow(&client, never_withdrawn, &CancellationToken::new(), output).await;
         conclude(ending, &dest, output).await
     }
 }
@@ -177,6 +178,9 @@ pub struct Cancel {
     cluster: Location,
     /// The job's id
     job: JobId,
+    /// Withdraw only this submission, as Ctrl-C does: the job goes on if an identical one wants it
+    #[arg(long, value_name = "ID")]
+    submission: Option<JobId>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -184,7 +188,11 @@ pub struct Cancel {
 impl Cancel {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
         let client = self.client.to_follow(&self.cluster).await?;
-        print_job(&client.cancel(self.job).await?, output);
+        let status = match self.submission {
+            Some(submission) => client.withdraw(Submitted { job: self.job, submission }).await?,
+            None => client.cancel(self.job).await?,
+        };
+        print_job(&status, output);
         Ok(Outcome::Done)
     }
 }
@@ -196,10 +204,10 @@ async fn announce(client: &Client, job: JobId, output: Output) {
     }
 }
 
-/// Shows the job's progress until it ends, and cancels it on `stop`.
+/// Shows the job's progress until it ends, and withdraws the submission on `stop`.
 async fn follow(
     client: &Client,
-    job: JobId,
+    submitted @ Submitted { job, .. }: Submitted,
     stop: &CancellationToken,
     output: Output,
 ) -> Result<JobStatus> {
@@ -213,7 +221,13 @@ async fn follow(
     }
     drop(progress);
     output.note("cancelling; Ctrl-C again quits without waiting for that");
-    Ok(client.cancel(job).await?)
+    let status = client.withdraw(submitted).await?;
+    if !status.state.has_ended() {
+        output.note(format_args!(
+            "job {job} goes on, because an identical request wants it; `gridshift cancel` ends it"
+        ));
+    }
+    Ok(status)
 }
 
 /// Reports how a job ended, or that it could not be followed to its end.

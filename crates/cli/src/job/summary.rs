@@ -13,13 +13,20 @@ use crate::{
 #[derive(Serialize)]
 pub struct Answer<'a> {
     job: JobId,
+    /// For `cancel --submission`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    submission: Option<JobId>,
     #[serde(flatten)]
     status: &'a JobStatus,
 }
 
 impl<'a> Answer<'a> {
     pub fn of(status: &'a JobStatus) -> Self {
-        Self { job: status.id, status }
+        Self { job: status.id, submission: None, status }
+    }
+
+    pub fn of_submission(status: &'a JobStatus, submission: JobId) -> Self {
+        Self { submission: Some(submission), ..Self::of(status) }
     }
 }
 

@@ -30,7 +30,7 @@ use crate::Error;
 pub(crate) const OPERATOR: &str = "operator";
 
 /// Who sent a request, as proved by the transport.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Caller {
     /// Holds the cluster's identity: a node, or whoever started it.
     Operator,

@@ -60,6 +60,8 @@ pub struct Permitted {
     pub source: Location,
     /// Where it writes.
     pub dest: Location,
+    /// The same with its links resolved, which is equal for all paths to one DEST.
+    pub real_dest: Location,
 }
 
 impl Policy {
@@ -136,7 +138,7 @@ impl Policy {
     ) -> Result<Permitted, Error> {
         let real_dest = self.resolve_outside_cluster(dest).await?;
         let Caller::User(user) = caller else {
-            return Ok(Permitted { source: source.clone(), dest: dest.clone() });
+            return Ok(Permitted { source: source.clone(), dest: dest.clone(), real_dest });
         };
         let real_source = self.resolve_outside_cluster(source).await?;
         let forbidden = |action, location: &Location| {
@@ -153,7 +155,11 @@ impl Policy {
         if !is_printable || !theirs().any(|folder| is_within(&real_dest, folder)) {
             return forbidden("write to", dest);
         }
-        Ok(Permitted { source: real_source.confined(), dest: real_dest.confined() })
+        Ok(Permitted {
+            source: real_source.confined(),
+            dest: real_dest.clone().confined(),
+            real_dest,
+        })
     }
 
     /// A place that holds the cluster's folder is as bad as one in it: a name would lead there.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use gridshift_store::{ThumbnailRecipe, panics};
 use parking_lot::Mutex;
 
-use super::{Coordinator, job::Job};
+use super::{Coordinator, history::truncate_fairly, job::Job};
 use crate::{Caller, JobId, records::JobRecord};
 
 /// Enough for every year of a long archive.
@@ -29,7 +29,7 @@ impl Atlas {
     pub fn keep(&self, record: &JobRecord, maps: Vec<Map>) {
         let mut ended = self.0.lock();
         ended.push_front((record.id, record.user.clone(), maps));
-        ended.truncate(ENDED_JOBS_KEPT);
+        truncate_fairly(&mut ended, ENDED_JOBS_KEPT, |(_, user, _)| user);
     }
 }
 

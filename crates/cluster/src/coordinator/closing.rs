@@ -131,7 +131,7 @@ impl Coordinator {
         {
             let mut ended = self.ended.lock();
             ended.push_front(recorded.unwrap_or(status));
-            ended.truncate(ENDINGS_SHOWN);
+            super::history::truncate_fairly(&mut ended, ENDINGS_SHOWN, |job| &job.user);
         }
         self.job_ended.notify_waiters();
         records::forget(&self.folder, id).await;

@@ -35,11 +35,14 @@ mod denial;
 mod departures;
 mod dispatch;
 mod fitting;
+mod history;
 mod job;
 mod job_clock;
+mod joining;
 mod machines;
 mod office;
 mod offline_cancel;
+mod open_jobs;
 mod outcomes;
 mod pace;
 mod priority;
@@ -49,6 +52,7 @@ mod retries;
 mod scheduler;
 mod shelf;
 mod sizings;
+mod submissions;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -268,7 +272,7 @@ impl Coordinator {
             self.view(|scheduler| {
                 self.bells.retain(|node| scheduler.census.nodes.contains_key(&node));
             });
-            let tidied = futures::try_join!(lease.tidy(&self.folder), records::tidy(&self.folder));
+            let tidied = futures::try_join!(lease.tidy(&self.folder), history::tidy(&self.folder));
             tracing::debug!(?tidied, "tidied the cluster folder");
             let is_open = |job| self.view(|s| s.jobs.contains_key(&JobId(job))) != Some(false);
             timeout(15 * self.silence, self.folder.crash_markers.tidy(is_open)).await.ok();

@@ -167,6 +167,8 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
         request_hash: String::new(),
         claim: Some(Claim { id, generation: 0, limits: gridshift_store::Limits::default() }),
         arrival: (1, id),
+        real_dest: None,
+        subscribers: crate::subscribers::Subscribers::default(),
         retries: RetryBudget::default(),
         running_in_term: None,
     };
@@ -204,7 +206,7 @@ async fn a_long_job_that_finishes_its_tiles_stays_behind_a_tiny_one() {
     let mut cluster = Cluster::new(Queueing::Fair);
     cluster.submit(1, "ada", 1, "2019..2019").await;
     cluster.scheduler.census.running.values_mut().for_each(|it| it.progress.done = 1.0);
-    cluster.scheduler.on_jobs(Instant::now(), [job_on("4x4", 2, "bo", 2, "2019..2019").await]);
+    cluster.add([job_on("4x4", 2, "bo", 2, "2019..2019").await]);
     assert_eq!(cluster.first().unwrap().job(), JobId(2));
 }
 

@@ -1,7 +1,7 @@
 //! Answering clients, and taking jobs in.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::{
         Arc, Weak,
@@ -15,11 +15,11 @@ use gridshift_shuffle::Errands;
 use gridshift_store::{Claim, Location, panics};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedMutexGuard, Semaphore, watch},
-    time::{Instant, sleep, timeout},
+    sync::{OwnedMutexGuard, Semaphore},
+    time::{Instant, timeout},
 };
 
-use super::{Coordinator, job::Job};
+use super::{Coordinator, job::Job, open_jobs::Limits, submissions::Submissions};
 use crate::{
     Caller, ClusterStatus, Error, JobId, JobState, JobStatus, Permitted, Policy, Submission,
     access::OPERATOR,
@@ -29,25 +29,24 @@ use crate::{
     quota::Quota,
     records::{self, JobRecord},
     retry_budget::RetryBudget,
+    subscribers::Subscribers,
 };
 
 /// How long a wish is held before the client is told to ask again.
 const HELD_FOR: Duration = Duration::from_secs(1);
 const WATCHED_FOR: Duration = Duration::from_millis(250);
-const VERDICTS_KEPT_FOR: Duration = Duration::from_secs(20);
+/// For all users together, and as many again for the operator.
 const TAKEN_IN_AT_ONCE: usize = 8;
-const MOST_JOBS: usize = 2000;
-/// Of jobs, and of submissions lately, so that one user cannot leave the others no room.
-const MOST_OF_A_USER: usize = 200;
 
 /// The submissions that are being looked at.
 pub(super) struct Intake {
-    verdicts: Mutex<BTreeMap<JobId, (Caller, watch::Receiver<Reply>)>>,
+    submissions: Submissions,
     /// Submissions for one DEST go one at a time, so that the second finds the first.
     doors: Doors<Location>,
     /// So do those of one user, who could otherwise take up all the planning.
     users: Doors<String>,
-    taking_in: Semaphore,
+    planning_for_users: Semaphore,
+    planning_for_operator: Semaphore,
     errands: Errands,
     quota: Quota,
     /// The jobs that have passed it and are still being recorded: their users, and their bytes.
@@ -58,10 +57,11 @@ pub(super) struct Intake {
 impl Intake {
     pub fn new(quota: Quota, errands: Errands) -> Self {
         Self {
-            verdicts: Mutex::default(),
+            submissions: Submissions::default(),
             doors: Doors(Mutex::default()),
             users: Doors(Mutex::default()),
-            taking_in: Semaphore::new(TAKEN_IN_AT_ONCE),
+            planning_for_users: Semaphore::new(TAKEN_IN_AT_ONCE),
+            planning_for_operator: Semaphore::new(TAKEN_IN_AT_ONCE),
             errands,
             quota,
             entering: Mutex::default(),
@@ -83,8 +83,14 @@ impl<Key: Ord + Clone> Doors<Key> {
     }
 }
 
-fn is_too_many(caller: &Caller, theirs: usize, in_all: usize) -> bool {
-    in_all >= MOST_JOBS || (*caller != Caller::Operator && theirs >= MOST_OF_A_USER)
+/// A submission that the policy allows.
+struct Allowed {
+    id: JobId,
+    submission: Submission,
+    submitted: Instant,
+    real_dest: Location,
+    /// All who may write somewhere, and so share the limits on open jobs.
+    users: BTreeSet<String>,
 }
 
 impl Coordinator {
@@ -96,6 +102,7 @@ impl Coordinator {
                 Wish::Submit(id, submission) => Ok(self.submit(caller, id, *submission).await),
                 Wish::Watch(id) => self.watch(&caller, id).await,
                 Wish::Cancel(id) => self.cancel(&caller, id).await,
+                Wish::Withdraw { job, submission } => self.withdraw(&caller, job, submission).await,
                 Wish::Status => Ok(Reply::Cluster(self.status().seen_by(&caller))),
                 Wish::ShutDown => self.shut_down(&caller),
             }
@@ -147,7 +154,7 @@ impl Coordinator {
         }
     }
 
-    async fn ending(self: &Arc<Self>, id: JobId) -> Result<JobStatus, Error> {
+    pub(super) async fn ending(self: &Arc<Self>, id: JobId) -> Result<JobStatus, Error> {
         loop {
             let mut job_ended = pin!(self.job_ended.notified());
             job_ended.as_mut().enable();
@@ -158,7 +165,11 @@ impl Coordinator {
         }
     }
 
-    async fn watch(self: &Arc<Self>, caller: &Caller, id: JobId) -> Result<Reply, Error> {
+    pub(super) async fn watch(
+        self: &Arc<Self>,
+        caller: &Caller,
+        id: JobId,
+    ) -> Result<Reply, Error> {
         let status = match timeout(WATCHED_FOR, self.ending(id)).await {
             Ok(ending) => ending?,
             Err(_) => self.find(id).await?.ok_or(Error::NoSuchJob(id))?,
@@ -181,25 +192,16 @@ impl Coordinator {
     /// The verdict on a submission. It is reached in a task of its own, which a client that goes
     /// away cannot stop halfway.
     async fn submit(self: &Arc<Self>, caller: Caller, id: JobId, submission: Submission) -> Reply {
-        let mut verdict = {
-            let mut verdicts = self.intake.verdicts.lock();
-            let theirs = verdicts.values().filter(|(asker, _)| *asker == caller).count();
-            if is_too_many(&caller, theirs, verdicts.len()) && !verdicts.contains_key(&id) {
-                return Error::Overloaded.into();
-            }
-            let verdict = verdicts.entry(id).or_insert_with(|| {
-                let (this, (decided, verdict)) = (self.clone(), watch::channel(Reply::Pending));
-                let asker = caller.clone();
-                self.scope.spawn(async move {
-                    let job = this.take_in(caller, id, submission).await;
-                    decided.send_replace(job.map_or_else(Reply::from, Reply::Accepted));
-                    sleep(VERDICTS_KEPT_FOR).await;
-                    this.intake.verdicts.lock().remove(&id);
-                });
-                (asker, verdict)
+        let (mut verdict, check) = self.intake.submissions.begin(&caller, id).await;
+        if let Some(check) = check {
+            let this = self.clone();
+            self.scope.spawn(async move {
+                let job = this.take_in(caller, id, submission).await;
+                this.intake
+                    .submissions
+                    .finish(check, job.map_or_else(Reply::from, Reply::Accepted));
             });
-            verdict.1.clone()
-        };
+        }
         let reached = verdict.wait_for(|reply| !matches!(reply, Reply::Pending)).await;
         reached.map_or(Reply::Pending, |reply| reply.clone())
     }
@@ -225,21 +227,25 @@ impl Coordinator {
             }
             policy => policy?,
         };
-        let Permitted { source, dest } =
+        let Permitted { source, dest, real_dest } =
             policy.permit(&caller, &submission.source, &submission.dest).await?;
         if known? {
             return Ok(id);
         }
         let submission = Submission { source, dest, ..submission };
         let places = [submission.source.clone(), submission.dest.clone()];
-        let _their_turn = match &caller {
-            Caller::User(user) => Some(self.intake.users.enter(user).await),
-            Caller::Operator => None,
+        let (_their_turn, planning) = match &caller {
+            Caller::User(user) => {
+                (Some(self.intake.users.enter(user).await), &self.intake.planning_for_users)
+            }
+            Caller::Operator => (None, &self.intake.planning_for_operator),
         };
-        let _alone = self.intake.doors.enter(&submission.dest).await;
-        let _turn = self.intake.taking_in.acquire().await;
+        let _alone = self.intake.doors.enter(&real_dest).await;
+        let _turn = planning.acquire().await;
+        let users = policy.writable().keys().cloned().collect();
+        let allowed = Allowed { id, submission, submitted, real_dest, users };
         // Boxed, so that its many kilobytes are not held while waiting, nor with the verdict.
-        let taking = Box::pin(self.take_in_permitted(caller, id, submission, submitted));
+        let taking = Box::pin(self.take_in_permitted(caller, allowed));
         let taken = panics::as_error(taking, || "accepting the job".into()).await;
         self.intake.entering.lock().remove(&id);
         if taken.as_ref().is_err_and(|error| !error.is_refusal()) {
@@ -252,29 +258,28 @@ impl Coordinator {
     async fn take_in_permitted(
         self: &Arc<Self>,
         caller: Caller,
-        id: JobId,
-        submission: Submission,
-        submitted: Instant,
+        Allowed { id, submission, submitted, real_dest, users }: Allowed,
     ) -> Result<JobId, Error> {
         let dest = &submission.dest;
         let Draft { blueprint, outline, request_hash: hash } =
             self.draft(&caller, &submission).await?;
         let blueprint = Arc::new(Blueprint::decode(&blueprint)?);
         let request_hash = format!("{hash:032x}");
-        let destination = self.destination(dest)?;
-        let joinable =
-            if submission.sink { Vec::new() } else { self.jobs_like(dest, &request_hash) };
-        for (running, claim) in joinable {
-            // One that has lost its claim is about to fail, and has just not found out yet.
-            if destination.is_open_to(claim).await? {
-                return Ok(running);
-            }
-        }
         let user = match &caller {
             Caller::User(user) => user.clone(),
             Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
         };
-        self.make_room(&caller, id, &user, blueprint.held_bytes)?;
+        let destination = self.destination(dest)?;
+        let joinable =
+            if submission.sink { Vec::new() } else { self.jobs_like(&real_dest, &request_hash) };
+        for (running, claim) in joinable {
+            // One that has lost its claim is about to fail, and has just not found out yet.
+            if destination.is_open_to(claim).await? && self.join(running, id, &user).await {
+                return Ok(running);
+            }
+        }
+        let limits = Limits { quota: self.intake.quota, caller: &caller, users: &users };
+        self.make_room(&limits, id, &user, blueprint.held_bytes)?;
         self.check_budgets(&blueprint).await?;
 
         let claim = if submission.sink {
@@ -290,6 +295,8 @@ impl Coordinator {
             request_hash,
             claim,
             arrival,
+            real_dest: Some(real_dest),
+            subscribers: Subscribers::default(),
             retries: RetryBudget::default(),
             running_in_term: self.starts_at_once().then_some(self.term),
         };
@@ -322,7 +329,13 @@ impl Coordinator {
 
     /// Counts the job `id` against the quota from now on, unless there are too many jobs, or too
     /// large ones, for it to be added.
-    fn make_room(&self, caller: &Caller, id: JobId, user: &str, bytes: u64) -> Result<(), Error> {
+    fn make_room(
+        &self,
+        limits: &Limits<'_>,
+        id: JobId,
+        user: &str,
+        bytes: u64,
+    ) -> Result<(), Error> {
         let mut entering = self.intake.entering.lock();
         let mut jobs = entering.clone();
         self.view(|scheduler| {
@@ -331,15 +344,7 @@ impl Coordinator {
                 (id, (job.record.user.clone(), held_bytes))
             }));
         });
-        let held_by = |whom| jobs.values().filter(move |(user, _)| Caller::speaks_for(whom, user));
-        let passes_share_of = |whom| {
-            let held_bytes: u64 = held_by(whom).map(|(_, bytes)| bytes).sum();
-            held_bytes + bytes > self.intake.quota.share_of(whom).jobs_bytes
-        };
-        if is_too_many(caller, held_by(caller).count(), jobs.len())
-            || passes_share_of(caller)
-            || passes_share_of(&Caller::Operator)
-        {
+        if !limits.admit(jobs.values().map(|(user, bytes)| (user.as_str(), *bytes)), bytes) {
             return Err(Error::Overloaded);
         }
         entering.insert(id, (user.to_owned(), bytes));
@@ -347,12 +352,14 @@ impl Coordinator {
     }
 
     /// The jobs that are doing just this already.
-    fn jobs_like(&self, dest: &Location, request_hash: &str) -> Vec<(JobId, Claim)> {
+    fn jobs_like(&self, real_dest: &Location, request_hash: &str) -> Vec<(JobId, Claim)> {
         let found = self.view(|scheduler| {
             let open = scheduler.jobs.values().filter(|job| job.ending.is_none());
             let records = open.map(|job| &job.record);
-            let alike =
-                records.filter(|r| r.submission.dest == *dest && r.request_hash == request_hash);
+            let alike = records.filter(|r| {
+                r.real_dest.as_ref().unwrap_or(&r.submission.dest) == real_dest
+                    && r.request_hash == request_hash
+            });
             alike.filter_map(|record| Some((record.id, record.claim?))).collect()
         });
         found.unwrap_or_default()

@@ -60,6 +60,8 @@ pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {
         .collect();
     let fingerprint = archive.fingerprint().to_string();
     let request = canonical_request(plan).to_string();
+    // As text, which is the same whether or not the job is confined, and so whoever submits it.
+    let source = source.to_string();
     let all = serde_json::json!([source, fingerprint, request, plan.sub_shuffles(), variables]);
     xxh3_128(all.to_string().as_bytes())
 }
