@@ -160,3 +160,27 @@ impl Leader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Peer, leader::PoisonTracker};
+
+    #[test]
+    fn the_last_owner_is_given_up_only_after_three_times_as_long_as_the_others() {
+        let (began, silence) = (Instant::now(), Duration::from_secs(4));
+        let poison = PoisonTracker::after(0);
+        let mut leader = Leader::new(began, NodeId(0), 1, silence, 0, Vec::new(), poison);
+        let gang = [0, 1, 2, 3].map(|id| Peer { id: NodeId(id), address: "".into() });
+        leader.roster.set_gang(began, &gang);
+        leader.pass = Pass::new(began, gang.len());
+        // The other three are done after 10 s.
+        for (elapsed_s, fit) in [(10, 4), (21, 4), (29, 4), (31, 3)] {
+            leader
+                .bench_late_finishers(began + Duration::from_secs(elapsed_s), &[NodeId(3)].into());
+            assert_eq!(leader.roster.fit().count(), fit, "after {elapsed_s} s");
+        }
+    }
+}
