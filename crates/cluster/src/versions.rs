@@ -8,7 +8,7 @@ pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers all messages between clients, nodes and a node's child processes, and the layout of
 /// frames and of the data in them. Only equal versions talk to each other.
-pub(crate) const PROTOCOL_VERSION: u32 = 3;
+pub(crate) const PROTOCOL_VERSION: u32 = 4;
 
 /// Covers the encoded plan in a job's record. A job with another version is planned again.
 pub(crate) const PLAN_FORMAT: u32 = 3;
