@@ -12,8 +12,8 @@ Only this design was built; the others below were thought through, and not tried
 
 | What | Where its version is | Another version |
 |---|---|---|
-| Calls | The gRPC method, `/gridshift.v2.Node/Call` | `UNIMPLEMENTED`, before the body is read |
-| Frames | ALPN, `gridshift-frames/2` | No TLS handshake |
+| Calls | The gRPC method, `/gridshift.vN.Node/Call` | `UNIMPLEMENTED`, before the body is read |
+| Frames | ALPN, `gridshift-frames/N` | No TLS handshake |
 | A node's child process | The first four bytes of its input | It exits with status 76 |
 | Leases, jobs, closings, endings | A JSON envelope, with a checksum | See below |
 | A job's plan | Its first four bytes | The job is planned again |
@@ -38,3 +38,13 @@ DEST is fenced and the job fails with the reason.
 When this was written, jobs that 6ea3408 and 60cf308 had left open were planned again, committed and verified.
 Both builds' nodes and clients were kept out of a new cluster, and new ones out of theirs. That was before 0.2.0 changed the request hash
 and DEST's records for other reasons. Since then, a job that 0.1.0 left open fails with that reason, and needs a new DEST.
+
+## Remembering to raise a version
+
+The old guard failed because nobody raised it. So tests trace each message and stored type through its `Deserialize`, and
+compare the shape with a snapshot in `schemas/`, which they rewrite only for a higher version. Types may be renamed. So may the
+fields and variants of postcard types, unless a name moves: two swapped variants have the same shape, and another meaning.
+
+`serde-reflection` was considered, and not tried: it keys types by their bare names, and we have two `Listen`s and several
+`Result`s and `Range`s. The tracer in `crates/schema` goes by position instead. It cannot see a new meaning, or
+the hand-packed bytes inside a frame.

@@ -40,7 +40,7 @@ to be wrong: a takeover can take over 5 s, and the nodes may reach a DEST that t
 
 `statvfs` before each write to the cache keeps a tenth of the volume free, up to 1 GiB. It cannot see a quota. So any
 write to CLUSTER that finds no room also evicts the older half of the cache, which takes no space and no coordinator.
-On the 16 MiB volume, all three jobs now commit, and leave 7 MiB in the cache.
+On the 16 MiB volume, all three jobs now commit, and left 7.0 and 5.8 MiB in the cache in two runs.
 
 A real quota was not tried: `EDQUOT` takes the path of `ENOSPC`, which is tested on a small tmpfs. A full S3 bucket has
 no standard error, and is not recognised.

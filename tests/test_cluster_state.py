@@ -116,7 +116,7 @@ def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(strand
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
 def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
     cluster, job = stranded
-    edit(newest_lease(cluster), lambda lease: lease["record"] | {"state": "shut_down"})
+    edit(newest_lease(cluster), lambda it: it.get("record", it) | {"state": "shut_down"})
     arguments = {
         "run": (TINY[0], cluster.home / "tiny", "--cluster", cluster.location),
         "wait": (cluster.location, job),

@@ -33,6 +33,8 @@ mod protocol;
 mod quota;
 mod records;
 mod retry_budget;
+#[cfg(test)]
+mod schemas;
 mod scratch;
 mod status;
 mod subscribers;

@@ -2,13 +2,14 @@
 //!
 //! Each is checked before what it describes is parsed. Raise one with any change to the shape or
 //! the meaning of what it covers. Gridshift 0.1.0 wrote no versions, and counts as 1 throughout.
+//!
+//! The tests named `schemas` notice a new shape, and say which constant to raise. A new meaning, or a
+//! new layout of hand-packed bytes, they cannot notice.
+
+pub(crate) use gridshift_shuffle::PROTOCOL_VERSION;
 
 /// This program's release. It is only ever shown to people, never compared.
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
-
-/// Covers all messages between clients, nodes and a node's child processes, and the layout of
-/// frames and of the data in them. Only equal versions talk to each other.
-pub(crate) const PROTOCOL_VERSION: u32 = 4;
 
 /// Covers the encoded plan in a job's record. A job with another version is planned again.
 pub(crate) const PLAN_FORMAT: u32 = 3;

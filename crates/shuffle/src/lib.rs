@@ -69,6 +69,8 @@ mod owner;
 mod protocol;
 mod reader;
 mod receipts;
+#[cfg(test)]
+mod schemas;
 mod scope;
 mod site;
 mod sizing;
@@ -78,7 +80,7 @@ mod speed;
 pub use attempt::{Assignment, Attempt, AttemptId, NodeId, Peer, Reuse, Task};
 pub use batches::Batching;
 pub use budget::{Capacity, Space};
-pub use call::{Bells, Probe, Question};
+pub use call::{Bells, PROTOCOL_VERSION, Probe, Question};
 pub use crew::{Crew, Enlistment, Standing};
 pub use errand::{Bounds, Errand, Errands, Undone};
 pub use host::{Host, SpillFile, Stream};

@@ -19,6 +19,8 @@ mod view_keys;
 use gridshift_store::Location;
 use rustls::pki_types::CertificateDer;
 
+#[cfg(test)]
+pub(crate) use self::policy::Grants;
 pub(crate) use self::{files::guard_folders, identity::Identity, view_keys::ViewKeys};
 pub use self::{
     policy::{Permitted, Policy},

@@ -33,7 +33,7 @@ pub struct Policy {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Grants {
+pub(crate) struct Grants {
     read: BTreeSet<Location>,
     write: BTreeMap<String, BTreeSet<Location>>,
 }

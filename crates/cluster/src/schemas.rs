@@ -1,0 +1,80 @@
+//! Fails if a message or a stored record has changed and its version has not.
+
+use gridshift_schema::{
+    Encoding::{Json, Postcard},
+    Schema, occurrences,
+};
+use gridshift_shuffle::Question;
+
+use crate::{
+    JobState, JobStatus,
+    access::Grants,
+    blueprint::StoredPlan,
+    drafting::Commission,
+    lease::Lease,
+    protocol::FetchTrace,
+    protocol::{Heartbeat, Knock, Listen, Wish},
+    records::JobRecord,
+    versions::{
+        CLOSING_FORMAT, ENDING_FORMAT, JOB_FORMAT, LEASE_FORMAT, PLAN_FORMAT, POLICY_FORMAT,
+        PROTOCOL_VERSION,
+    },
+};
+
+fn with_call<Q: Question>(schema: Schema) -> Schema {
+    schema.with::<Q>(&format!("call {}", Q::TOPIC)).with::<Q::Answer>("answer")
+}
+
+#[test]
+fn messages() {
+    let calls = [
+        with_call::<Heartbeat>,
+        with_call::<Listen>,
+        with_call::<Knock>,
+        with_call::<Wish>,
+        with_call::<FetchTrace>,
+        with_call::<Commission>,
+    ];
+    let declared = occurrences("src".as_ref(), concat!("const TOPIC", ": u8 ="));
+    assert_eq!(calls.len(), declared, "list every call of this crate here");
+    let schema = calls.iter().fold(Schema::default(), |schema, add| add(schema));
+    schema.check("messages", Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
+}
+
+#[test]
+fn plan() {
+    Schema::default().with::<StoredPlan>("plan").check(
+        "plan",
+        Postcard,
+        "PLAN_FORMAT",
+        PLAN_FORMAT,
+    );
+}
+
+#[test]
+fn job() {
+    Schema::default().with::<JobRecord>("job").check("job", Json, "JOB_FORMAT", JOB_FORMAT);
+}
+
+#[test]
+fn lease() {
+    Schema::default().with::<Lease>("lease").check("lease", Json, "LEASE_FORMAT", LEASE_FORMAT);
+}
+
+#[test]
+fn closing() {
+    let schema = Schema::default().with::<(JobState, Option<String>)>("closing");
+    schema.check("closing", Json, "CLOSING_FORMAT", CLOSING_FORMAT);
+}
+
+#[test]
+fn ending() {
+    let schema = Schema::default().with::<JobStatus>("ending");
+    schema.check("ending", Json, "ENDING_FORMAT", ENDING_FORMAT);
+}
+
+#[test]
+fn policy() {
+    let schema = Schema::default().with::<Grants>("policy");
+    schema.check("policy", Json, "POLICY_FORMAT", POLICY_FORMAT);
+}
