@@ -39,14 +39,15 @@ impl Node {
     /// Sets what must be set before there are threads, and returns how many should compute.
     pub fn prepare_process(&self) -> usize {
         gridshift_store::panics::abort_outside_boundaries();
-        return_freed_memory();
+        let options = self.resolve();
+        return_freed_memory(&options);
         // A node has a link to every other node of its gangs, and the usual soft limit is 1,024.
         let mut files = getrlimit(Resource::Nofile);
         files.current = files.maximum;
         if let Err(error) = setrlimit(Resource::Nofile, files) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        self.resolve().threads
+        options.threads
     }
 
     pub async fn execute(self) -> Result<Outcome> {
@@ -85,11 +86,17 @@ impl Node {
 
 /// A memory budget is a promise about resident memory, so what is freed must go back to the
 /// system. Left alone, glibc raises its threshold for that to 32 MiB, in each of many arenas.
-fn return_freed_memory() {
+///
+/// But a library that allocates more than the threshold on every call, as Blosc and the HTTP client
+/// do, then spends most of its time in page faults. So the threshold is as high as the node can
+/// afford for each of its threads to leave a few such blocks in the heap (journal 052).
+fn return_freed_memory(options: &NodeOptions) {
+    let headroom_bytes = (options.memory_bytes / 10).min(512 << 20);
+    let threshold_bytes = (headroom_bytes / (8 * options.threads as u64)).clamp(256 << 10, 4 << 20);
     #[cfg(target_env = "gnu")]
     for (parameter, value) in [
-        (libc::M_MMAP_THRESHOLD, 256 << 10),
-        (libc::M_TRIM_THRESHOLD, 1 << 20),
+        (libc::M_MMAP_THRESHOLD, threshold_bytes as i32),
+        (libc::M_TRIM_THRESHOLD, 4 * threshold_bytes as i32),
         (libc::M_ARENA_MAX, 2),
     ] {
         #[allow(unsafe_code)]
