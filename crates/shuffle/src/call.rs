@@ -11,7 +11,7 @@ use crate::{Host, NodeId};
 
 /// Covers all messages between clients, nodes and a node's child processes, and the layout of
 /// frames and of the data in them. Only equal versions talk to each other. Gridshift 0.1.0 counts as 1.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// How long a listener is kept waiting for its bell.
 const LISTEN_FOR: Duration = Duration::from_secs(30);

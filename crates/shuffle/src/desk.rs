@@ -30,6 +30,8 @@ pub(crate) struct Desk {
     pub dest: Destination,
     // Each kind of work has a ration of its own, and waits only on those further down this list, so
     // they cannot deadlock.
+    // A folded batch takes `reading` before `fetching`, and so do all batches of its attempt.
+    pub fetching: Allowance,
     pub reading: Allowance,
     pub outbound: Allowance,
     pub inbound: Allowance,
@@ -56,6 +58,7 @@ impl Desk {
         // A folded batch can give its memory back, so it need leave none free.
         let reading_headroom_bytes = if sizing.fold { 0 } else { short_job_bytes };
         Ok(Self {
+            fetching: allowance(sizing.fetching_bytes).leaving(short_job_bytes),
             reading: allowance(sizing.reading_bytes).leaving(reading_headroom_bytes),
             outbound: allowance(sizing.frame_room_bytes()),
             inbound: allowance(sizing.frame_room_bytes()),

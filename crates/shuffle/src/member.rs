@@ -197,6 +197,7 @@ impl Member {
             || budgets.turns.is_held_ahead_of(&self.rank);
         let mut notes = self.outbox.notes();
         notes.core_s += self.timer.collect();
+        let ahead = self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&notes.reading));
         let scratch_bytes = if scratch_fault.is_some() { 0 } else { budgets.scratch.free() };
         Report {
             attempt: self.attempt.id,
@@ -215,7 +216,7 @@ impl Member {
             threads: budgets.capacity.threads,
             speed: self.site.repute.speed(),
             reading: notes.reading.clone(),
-            wants_reads: budgets.capacity.flights() + 1 + notes.held_back.len() as u32,
+            wants_reads: budgets.capacity.flights() + 1 + ahead + notes.held_back.len() as u32,
             cannot_reach: notes.cannot_reach.clone(),
             trouble: notes.trouble.clone(),
             scratch_fault,

@@ -45,5 +45,5 @@ mod world;
 pub use auditor::{Promise, Violation};
 pub use faults::{Fault, Harm, Phase, When, Whom};
 pub use run::{Report, Sweep, run, run_watching_the_end, sweep};
-pub use scenario::{Errand, Interruption, Scenario};
+pub use scenario::{Errand, InputStore, Interruption, Scenario};
 pub use workload::{Pattern, Quirk, Workload};

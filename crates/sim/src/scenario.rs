@@ -32,6 +32,8 @@ pub struct Scenario {
     pub wire_ms: u64,
     /// The longest that a request takes to reach the store, without a fault.
     pub store_ms: u64,
+    /// How readers get the input's bytes.
+    pub input_store: InputStore,
     /// What errands may ask for.
     pub workloads: Vec<Workload>,
     /// One for each user.
@@ -40,6 +42,17 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Faults that strike one after the other, each once the last is mended: a rolling restart.
     pub series: Vec<Fault>,
+}
+
+/// Where the input lies, which decides whether readers fetch it ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputStore {
+    /// Each chunk is read by the thread that decodes it.
+    Files,
+    /// Chunks are fetched straight to where their elements belong.
+    UncompressedObjects,
+    /// Chunks are fetched into a buffer, and decoded from there.
+    CompressedObjects,
 }
 
 /// What one user does.
@@ -77,6 +90,7 @@ impl Scenario {
             work_ms: 20,
             wire_ms: 1,
             store_ms: 5,
+            input_store: InputStore::Files,
             workloads: vec![workload],
             errands: vec![Errand {
                 start: Duration::from_secs(1),
@@ -103,6 +117,7 @@ impl Scenario {
             work_ms: pick(rng, [1, 5, 20, 80, 200]),
             wire_ms: pick(rng, [1, 1, 5, 20]),
             store_ms: pick(rng, [1, 10, 40]),
+            input_store: InputStore::Files,
             workloads,
             errands,
             faults: (0..faults).map(|_| Fault::draw(rng)).collect(),

@@ -4,11 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
-use gridshift_store::{Error, Result, Source, Version};
+use gridshift_store::{
+    Error, FetchLimits, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, Version,
+};
 use parking_lot::Mutex;
 
 use crate::{
-    Pattern, Phase, Quirk, Workload,
+    InputStore, Pattern, Phase, Quirk, Workload,
     condition::{Condition, Pid},
     world::World,
 };
@@ -81,8 +83,12 @@ impl Data {
 
     /// The cells of one hour. All are small multiples of 1/64, so that their sums are exact.
     pub fn hour(&self, hour: u64) -> impl Iterator<Item = f32> + use<> {
+        self.hour_in(hour, self.version(hour))
+    }
+
+    fn hour_in(&self, hour: u64, version: Version) -> impl Iterator<Item = f32> + use<> {
         let (pattern, (rows, columns)) = (self.workload.pattern, self.workload.grid);
-        let is_rewritten = self.version(hour) == Self::REWRITTEN;
+        let is_rewritten = version == Self::REWRITTEN;
         let ranks = &mut self.state.lock().ranks;
         let read_before = ranks.len() as u64;
         let rank = *ranks.entry(hour).or_insert(read_before);
@@ -121,31 +127,73 @@ impl Reading {
         }
         Ok(())
     }
+
+    fn write_values(&self, input: &Input, version: Version, into: &mut [u8]) {
+        let cells_above = input.region.0[1].start * self.data.workload.grid.1;
+        let values = self.data.hour_in(input.index[0], version).skip(cells_above as usize);
+        let values = values.take(input.region.elements() as usize);
+        values.zip(into.as_chunks_mut().0).for_each(|(value, bytes)| *bytes = value.to_ne_bytes());
+    }
 }
 
 #[async_trait]
 impl Source for Reading {
-    fn read(&self, inputs: &[Input], into: &mut [u8], stride: usize) -> Result<Vec<Version>> {
-        let Self { data, world, pid, crash } = self;
-        world.traps.spring(Phase::Reading, *pid);
+    async fn fetch(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+        _: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        let Self { data, world, .. } = self;
+        world.lag(4 * world.scenario.store_ms).await;
         self.reach()?;
         data.state.lock().reads += inputs.len() as u64;
-        for (input, into) in inputs.iter().zip(into.chunks_mut(stride)) {
+        let fetch = |(input, into): (&Input, &mut [u8])| {
+            let version = data.version(input.index[0]);
+            match world.scenario.input_store {
+                // A "compressed" chunk is its hour, from which its values follow.
+                InputStore::CompressedObjects => {
+                    into.copy_from_slice(&input.index[0].to_ne_bytes())
+                }
+                _ => self.write_values(input, version, into),
+            }
+            FetchedChunk { version, len: Some(into.len()) }
+        };
+        Ok(inputs.iter().zip(into.chunks_mut(stride)).map(fetch).collect())
+    }
+
+    fn request_window(&self) -> u32 {
+        if self.world.scenario.input_store == InputStore::Files { 0 } else { 24 }
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let Self { data, world, pid, crash } = self;
+        let ReadBuffers { into, stride, fetched, stored, .. } = buffers;
+        world.traps.spring(Phase::Reading, *pid);
+        if world.scenario.input_store == InputStore::Files {
+            self.reach()?;
+            data.state.lock().reads += inputs.len() as u64;
+        }
+        let read = |(at, (input, into)): (usize, (&Input, &mut [u8]))| {
             let hour = input.index[0];
             if hour == data.quirky_hour() && data.state.lock().is_deadly {
                 assert!(data.workload.quirk != Some(Quirk::Panics), "{PANIC_MESSAGE}");
                 tracing::info!("an input chunk kills its reader");
                 crash();
             }
-            let cells_above = input.region.0[1].start * data.workload.grid.1;
-            let values = data.hour(hour).skip(cells_above as usize);
-            for (value, bytes) in
-                values.take(input.region.elements() as usize).zip(into.as_chunks_mut().0)
-            {
-                *bytes = value.to_ne_bytes();
+            let version = fetched.get(at).map_or_else(|| data.version(hour), |it| it.version);
+            match world.scenario.input_store {
+                InputStore::Files => self.write_values(input, version, into),
+                InputStore::UncompressedObjects => {}
+                InputStore::CompressedObjects => {
+                    assert_eq!(stored.as_chunks().0[at], hour.to_ne_bytes(), "its own bytes");
+                    self.write_values(input, version, into);
+                }
             }
-        }
-        Ok(inputs.iter().map(|input| data.version(input.index[0])).collect())
+            version
+        };
+        Ok(inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect())
     }
 
     /// To rows, as in an uncompressed archive.
@@ -154,8 +202,14 @@ impl Source for Reading {
         input
     }
 
-    fn overhead_bytes(&self, _: usize, _: u64) -> u64 {
-        0
+    fn read_memory(&self, inputs: usize, _: u64) -> ReadMemory {
+        let stored_stride_bytes = match self.world.scenario.input_store {
+            InputStore::Files => return ReadMemory::default(),
+            InputStore::UncompressedObjects => None,
+            InputStore::CompressedObjects => Some(8),
+        };
+        let fetch = FetchMemory { stored_stride_bytes, heap_bytes: 0, requests: inputs as u32 };
+        ReadMemory { fetch: Some(fetch), ..ReadMemory::default() }
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {

@@ -1,6 +1,6 @@
 //! A thousand scenarios that nobody thought of.
 
-use gridshift_sim::{Harm, Scenario, run, sweep};
+use gridshift_sim::{Harm, InputStore, Scenario, run, sweep};
 
 /// What must have happened in some run, or the seeds prove less than they seem to.
 const MECHANISMS: &[&str] = &[
@@ -40,6 +40,18 @@ fn a_thousand_seeds_keep_every_promise() {
         MECHANISMS.iter().map(ToString::to_string).chain(harms).chain(phases).collect();
     let sweep = sweep(0..1000, Scenario::draw, &words);
     assert!(sweep.violations.is_empty(), "see `make simulate SEEDS=N`: {:#?}", sweep.violations);
+    assert!(sweep.sightings.values().all(|&runs| runs > 0), "{:#?}", sweep.sightings);
+}
+
+#[test]
+fn every_promise_is_kept_when_the_input_is_fetched_ahead() {
+    let draw = |seed: u64| {
+        let stores = [InputStore::CompressedObjects, InputStore::UncompressedObjects];
+        Scenario { input_store: stores[seed as usize % 2], ..Scenario::draw(seed) }
+    };
+    let words = ["fold=true", "sieve=true", "has changed since", "an input chunk kills its reader"];
+    let sweep = sweep(2000..2400, draw, &words.map(String::from));
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
     assert!(sweep.sightings.values().all(|&runs| runs > 0), "{:#?}", sweep.sightings);
 }
 

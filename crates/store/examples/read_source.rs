@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut memory = vec![1; batch * stride];
     let start = Instant::now();
     for inputs in inputs.chunks(batch) {
-        source.read(inputs, &mut memory, stride)?;
+        gridshift_store::read_chunks(&*source, inputs, &mut memory, stride)?;
     }
     let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
     let gigabytes = elements as f64 * element_bytes as f64 / 1e9;

@@ -11,14 +11,15 @@
 //! **Invariant.** No chunk is at a Zarr key before its manifest is durable, and a published chunk
 //! never changes.
 
-mod blosc;
 mod cache;
 mod commit;
 mod crash_markers;
+mod decompress;
 mod error;
 mod files;
 mod location;
 pub mod panics;
+mod remote;
 mod result;
 mod sighting;
 mod source;
@@ -32,9 +33,10 @@ pub use commit::{
 pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result, is_full};
 pub use location::Location;
+pub use remote::FetchLimits;
 pub use result::{RESULT_FORMAT, ResultEncoder, Thumbnail, ThumbnailRecipe, outline, request_hash};
 pub use source::{
-    Archive, Attributes, Coordinate, Copied, Source, SourceArray, SourceError, SynthOptions,
-    Synthetic, write_synthetic,
+    Archive, Attributes, Coordinate, Copied, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory,
+    Source, SourceArray, SourceError, SynthOptions, Synthetic, read_chunks, write_synthetic,
 };
 pub use version::{Version, VersionDigest};

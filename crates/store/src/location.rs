@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Result,
     files::{Confined, Folder},
+    remote::{PatientConnector, Traffic},
 };
 
 const S3: &str = "s3://";
@@ -72,6 +73,12 @@ impl Location {
         self.text.strip_prefix(SYNTH)
     }
 
+    /// The requests under way to the bucket that this lies in. Any other store gets a new record.
+    pub(crate) fn traffic(&self) -> Arc<Traffic> {
+        let bucket = self.text.strip_prefix(S3).and_then(|address| address.split('/').next());
+        bucket.map(traffic).unwrap_or_default()
+    }
+
     /// A store rooted here, whose writes are synced. Nothing is created until the first write.
     pub fn open(&self) -> Result<Arc<dyn ObjectStore>> {
         if let Some(path) = self.as_path() {
@@ -93,6 +100,12 @@ impl Location {
     }
 }
 
+/// What this process knows about its requests to the bucket `name`.
+fn traffic(name: &str) -> Arc<Traffic> {
+    static TRAFFIC: Mutex<BTreeMap<String, Arc<Traffic>>> = Mutex::new(BTreeMap::new());
+    TRAFFIC.lock().entry(name.to_owned()).or_default().clone()
+}
+
 /// The client of a bucket, made once so that its connections and credentials are reused.
 fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
@@ -111,6 +124,7 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
         // A large object may take long to arrive; it is silence that means trouble.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s")
+        .with_http_connector(PatientConnector(traffic(name)))
         .with_retry(retry);
     let client: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
     clients.insert(name.to_owned(), Arc::clone(&client));

@@ -22,7 +22,12 @@ async fn read(location: &str, hours: impl Iterator<Item = u64>) -> Result<Vec<u3
     let cells = (shape[1] * shape[2]) as usize;
     let mut bits = vec![0; inputs.len() * cells];
     let source = archive.array("t2m").open(AbsentChunks::Error)?;
-    let versions = source.read(&inputs, bytemuck::cast_slice_mut(&mut bits), 4 * cells)?;
+    let versions = gridshift_store::read_chunks(
+        &*source,
+        &inputs,
+        bytemuck::cast_slice_mut(&mut bits),
+        4 * cells,
+    )?;
     assert_eq!(versions, source.versions(&inputs).await?);
     Ok(bits)
 }

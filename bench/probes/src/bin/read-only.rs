@@ -7,7 +7,7 @@ use std::{num::NonZeroUsize, time::Instant};
 use anyhow::Result;
 use clap::Parser;
 use gridshift_grid::{Plan, Request, Sel};
-use gridshift_store::{Archive, Location, Source};
+use gridshift_store::{Archive, Location, Source, read_chunks};
 use tokio::task::JoinSet;
 
 /// Small chunks are read many to a call, so that an object store is asked for them concurrently.
@@ -75,7 +75,7 @@ fn read_share(plan: &Plan, source: &dyn Source, share: usize, shares: usize) -> 
     let batch_len = BATCH_BYTES.div_ceil(stride);
     let mut room = vec![0_u64; batch_len * stride / 8];
     for batch in inputs.chunks(batch_len) {
-        source.read(batch, bytemuck::cast_slice_mut(&mut room), stride)?;
+        read_chunks(source, batch, bytemuck::cast_slice_mut(&mut room), stride)?;
     }
     Ok(sizes().sum())
 }

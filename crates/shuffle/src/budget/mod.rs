@@ -22,6 +22,7 @@ mod turns;
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_store::FetchLimits;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, time::Instant};
@@ -36,6 +37,9 @@ pub(crate) use self::{
 };
 
 const MIB: u64 = 1 << 20;
+
+/// The most that an idle connection to an object store keeps: the HTTP client's largest buffer.
+const IDLE_CONNECTION_BYTES: u64 = 512 << 10;
 
 const MAX_SHORT_JOB_BYTES: u64 = 128 * MIB;
 
@@ -73,6 +77,12 @@ impl Capacity {
     /// How many batches or shards are worked on at once: a spare one hides the wait for the store.
     pub fn turns(&self) -> u32 {
         self.threads + self.threads.div_ceil(8)
+    }
+
+    /// How hard this node may ask an object store. Its connections may keep half of the slack.
+    pub(crate) fn fetch_limits(&self, priority: u32) -> FetchLimits {
+        let max_requests = (self.slack_bytes() / 2 / IDLE_CONNECTION_BYTES) as u32;
+        FetchLimits { priority, cores: self.threads, max_requests }
     }
 
     fn window_frames(&self) -> usize {

@@ -8,13 +8,18 @@
 //!
 //! All of this blocks, and none of it knows of the network.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_grid::{Input, Region};
 use gridshift_reduce::{Chunk, Fold, Packed};
+use gridshift_store::ReadBuffers;
 use gridshift_timing::{Activity, during};
 
-use super::sieves::{Sieves, Yield};
+use super::{
+    inputs::BatchInputs,
+    prefetch::FetchedRound,
+    sieves::{Sieves, Yield},
+};
 use crate::{
     budget::{Buffer, Room},
     desk::Desk,
@@ -30,11 +35,8 @@ pub(super) struct Batch {
     parcel: Buffer,
     /// Where the cut-offs of each parcel's tile are restored.
     cutoffs: Buffer,
-    /// The inputs to read, and how many of them have been.
-    inputs: Vec<u32>,
-    inputs_read: usize,
-    /// In a repair, the part of them that is needed.
-    wanted: Option<Region>,
+    inputs: Arc<BatchInputs>,
+    rounds_read: usize,
     /// In the order of sending, which keeps each owner's parcels together.
     debts: Vec<Debt>,
     paid: usize,
@@ -45,7 +47,10 @@ struct Contents {
     batch: u32,
     /// Each comes with its stamp.
     inputs: Vec<(Input, u64)>,
-    buffer: Buffer,
+    /// Their elements. `None` while a batch that is fetched straight to its place has no round.
+    buffer: Option<Buffer>,
+    /// The source's working space.
+    scratch: Buffer,
 }
 
 /// What a batch owes one tile.
@@ -60,46 +65,77 @@ struct Debt {
 }
 
 impl Batch {
-    /// A batch of which nothing is read yet.
-    pub fn new(desk: &Desk, read: &Read, routes: &Routes, mut room: Room) -> Self {
-        let (sizing, recycler) = (desk.sizing(), &desk.site.budgets.recycler);
-        let (inputs, debts) = debts(desk, read, routes);
-        let inputs = if debts.is_empty() { Vec::new() } else { inputs };
-        let wanted = read.repair.then(|| hull(desk, &debts)).flatten();
-        let parcel = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
-        let cutoffs = recycler.carve(&mut room, sizing.cutoff_bytes);
-        let step = sizing.read_inputs as usize;
-        let buffer = recycler.buffer(room, step * sizing.stride_bytes as usize);
-        let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer };
-        Self { contents, parcel, cutoffs, inputs, inputs_read: 0, wanted, debts, paid: 0 }
+    /// The inputs that `read` needs. This takes time only in a repair.
+    pub fn inputs(desk: &Desk, read: &Read, routes: &Routes) -> BatchInputs {
+        let mut inputs = BatchInputs {
+            numbers: desk.batches.inputs(read.batch).to_vec(),
+            wanted: desk.sub_shuffle().region(),
+            is_repair: read.repair,
+            inputs_a_round: desk.sizing().read_inputs as usize,
+        };
+        if read.repair {
+            let (numbers, debts) = debts(desk, read, routes);
+            inputs.numbers = numbers;
+            inputs.wanted = hull(desk, &debts).unwrap_or(inputs.wanted);
+        }
+        inputs
     }
 
-    /// Reads as many inputs as fit in memory, and folds them if the attempt does. Unless it does,
-    /// one round reads them all.
-    pub fn read_round(&mut self, desk: &Desk) -> gridshift_store::Result<()> {
-        let (sizing, first) = (desk.sizing(), self.inputs_read);
-        let Some(numbers) = self.inputs[first..].chunks(sizing.read_inputs as usize).next() else {
+    /// A batch of which nothing is read yet. Its `inputs` must come from the same `routes`.
+    pub fn new(
+        desk: &Desk,
+        read: &Read,
+        routes: &Routes,
+        inputs: Arc<BatchInputs>,
+        mut room: Room,
+    ) -> Self {
+        let (sizing, recycler) = (desk.sizing(), &desk.site.budgets.recycler);
+        let (_, debts) = debts(desk, read, routes);
+        let rounds_read = if debts.is_empty() { inputs.rounds() } else { 0 };
+        let parcel = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
+        let cutoffs = recycler.carve(&mut room, sizing.cutoff_bytes);
+        let buffer = Some(recycler.carve(&mut room, sizing.decoded_bytes()));
+        let scratch = recycler.buffer(room, sizing.read_memory.scratch_bytes as usize);
+        let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer, scratch };
+        Self { contents, parcel, cutoffs, inputs, rounds_read, debts, paid: 0 }
+    }
+
+    /// Reads the next round, which has been `fetched` if the source needs that, and folds it if the
+    /// attempt does.
+    pub fn read_round(
+        &mut self,
+        desk: &Desk,
+        fetched: Option<FetchedRound>,
+    ) -> gridshift_store::Result<()> {
+        if self.is_read() {
             return Ok(());
-        };
-        self.contents.read(desk, numbers, self.wanted.as_ref())?;
-        self.inputs_read += numbers.len();
-        if sizing.fold {
+        }
+        let first = self.rounds_read * self.inputs.inputs_a_round;
+        self.contents.read(desk, &self.inputs, self.rounds_read, fetched)?;
+        self.rounds_read += 1;
+        if desk.sizing().fold {
             for debt in &mut self.debts {
                 let chunks = self.contents.chunks(desk, debt, first);
                 let tile = || desk.kernel.fold(&desk.sub_shuffle().tile(debt.tile));
                 debt.fold.get_or_insert_with(tile).add(&chunks);
             }
+            // The next fetch may need this one's memory.
+            self.contents.buffer.take_if(|_| desk.sizing().decoded_bytes() == 0);
         }
         Ok(())
     }
 
-    /// From 0 to 1, which means that no round is left.
+    pub fn rounds_read(&self) -> usize {
+        self.rounds_read
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.rounds_read == self.inputs.rounds()
+    }
+
+    /// From 0 to 1.
     pub fn share_read(&self) -> f64 {
-        if self.inputs.is_empty() {
-            1.0
-        } else {
-            self.inputs_read as f64 / self.inputs.len() as f64
-        }
+        self.rounds_read as f64 / self.inputs.rounds().max(1) as f64
     }
 
     /// Works out its debts anew, if all its inputs are in memory and whole. Says whether it has.
@@ -157,25 +193,32 @@ impl Batch {
 }
 
 impl Contents {
-    /// Replaces the inputs in memory. The source may leave out what lies outside `wanted`.
+    /// Replaces the inputs in memory by those of `round`.
     fn read(
         &mut self,
         desk: &Desk,
-        numbers: &[u32],
-        wanted: Option<&Region>,
+        batch: &BatchInputs,
+        round: usize,
+        fetched: Option<FetchedRound>,
     ) -> gridshift_store::Result<()> {
-        let input = |&number| {
-            let input = desk.sub_shuffle().input(number);
-            match wanted {
-                Some(wanted) => desk.source.narrow(input, wanted),
-                None => input,
-            }
+        let (sizing, numbers) = (desk.sizing(), batch.numbers_in(round));
+        let (mut stored, fetched) = fetched.map(|it| (it.buffer, it.chunks)).unzip();
+        if sizing.decoded_bytes() == 0 {
+            self.buffer = stored.take();
+        }
+        let stored_stride = sizing.read_memory.fetch.and_then(|fetch| fetch.stored_stride_bytes);
+        let buffers = ReadBuffers {
+            into: self.buffer.as_deref_mut().unwrap_or_default(),
+            stride: sizing.stride_bytes as usize,
+            wanted: Some(&batch.wanted),
+            fetched: fetched.as_deref().unwrap_or_default(),
+            stored: stored.as_deref_mut().unwrap_or_default(),
+            stored_stride: stored_stride.unwrap_or(0) as usize,
+            scratch: &mut self.scratch,
         };
-        let inputs: Vec<_> = numbers.iter().map(input).collect();
-        let stride = desk.sizing().stride_bytes as usize;
-        // The source marks the parts of this in which it waits for its store.
-        let versions =
-            during(Activity::Decoding, || desk.source.read(&inputs, &mut self.buffer, stride))?;
+        let inputs = batch.round(desk, round);
+        // The source marks the parts of this in which it waits for a file.
+        let versions = during(Activity::Decoding, || desk.source.read(&inputs, buffers))?;
         let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
         let mut notes = desk.outbox.notes();
         notes.costs.input_chunks += inputs.len() as u64;
@@ -195,7 +238,8 @@ impl Contents {
             let (input, stamp) = self.inputs.get(at)?;
             debt.stamps = debt.stamps.wrapping_add(*stamp);
             let len = input.region.elements() as usize * element_bytes(desk);
-            let bytes = &self.buffer[at * desk.sizing().stride_bytes as usize..][..len];
+            let buffer = self.buffer.as_ref().expect("the round is in memory");
+            let bytes = &buffer[at * desk.sizing().stride_bytes as usize..][..len];
             Some(Chunk { region: &input.region, bytes })
         });
         present.collect()

@@ -1,7 +1,7 @@
 //! Reading a batch, and sending each owner what it is owed.
 //!
 //! ```text
-//!   turn ► room ► Batch: read, pack ► Dock: frames fill ► window ► owners
+//!   fetch ► turn ► Batch: read, pack ► Dock: frames fill ► window ► owners
 //!                               ▲                                    │
 //!                               └───────── Sieves: cut-offs ◄────────┘
 //! ```
@@ -11,10 +11,12 @@
 mod batch;
 mod crash_marker;
 mod dock;
+mod inputs;
 mod preemption;
+mod prefetch;
 mod sieves;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_timing::Activity;
 use tokio::sync::{Semaphore, watch};
@@ -69,6 +71,17 @@ impl Reader {
         }
     }
 
+    /// How many more batches like those that it is `reading` would fill the store's request window.
+    pub fn batches_ahead(&self, reading: &BTreeSet<u32>) -> u32 {
+        let (desk, sizing) = (&self.desk, self.desk.sizing());
+        // A folded batch is long, and fetches its own later rounds.
+        let Some(fetch) = sizing.read_memory.fetch.filter(|_| !sizing.fold) else { return 0 };
+        let inputs: usize = reading.iter().map(|&batch| desk.batches.inputs(batch).len()).sum();
+        let inputs = (inputs / reading.len().max(1)) as u32;
+        let requests = (fetch.requests * inputs).div_ceil(sizing.read_inputs).max(1);
+        desk.source.request_window() / requests
+    }
+
     /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
     pub fn make_way(self: &Arc<Self>) {
         for shipment in self.dock.clear() {
@@ -106,8 +119,7 @@ impl Reader {
         ticket: &Arc<Ticket>,
     ) -> gridshift_store::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
-        let _in_memory = desk.timer.wait(Activity::Queue, self.in_memory.acquire()).await;
-        let (mut batch, mut routes, _turn) = self.read_batch(&read).await?;
+        let (mut batch, mut routes, _permits) = self.read_batch(&read).await?;
         // If an owner was lost meanwhile, this spares its heirs a second read.
         let newest = self.routes.borrow().clone();
         if newest.tenures != routes.tenures && batch.reroute(desk, &read, &newest) {

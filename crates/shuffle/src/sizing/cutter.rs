@@ -122,8 +122,14 @@ impl<'a> Cutter<'a> {
             ramps_up: sizing.sieve,
         };
         sizing.read_inputs = inputs as u32;
-        sizing.reading_bytes = footprint(inputs * sizing.stride_bytes)
-            + self.source.overhead_bytes(inputs as usize, self.chunk_bytes);
+        let memory = self.source.read_memory(inputs as usize, self.chunk_bytes);
+        sizing.read_memory = memory;
+        sizing.fetching_bytes = memory.fetch.map_or(0, |fetch| {
+            let stride_bytes = fetch.stored_stride_bytes.unwrap_or(sizing.stride_bytes);
+            footprint(inputs * stride_bytes) + fetch.heap_bytes
+        });
+        sizing.reading_bytes =
+            footprint(sizing.decoded_bytes()) + footprint(memory.scratch_bytes) + memory.heap_bytes;
         let selected = self.task.sub_shuffle.elements() * self.task.encoding.dtype.bytes() as u64;
         // A sieve lets about three tenths through.
         sizing.sent_bytes = if sizing.sieve { selected * 3 / 10 } else { selected };

@@ -7,7 +7,7 @@ mod cutter;
 
 use gridshift_grid::Tile;
 use gridshift_reduce::Kernel;
-use gridshift_store::Source;
+use gridshift_store::{ReadMemory, Source};
 use serde::{Deserialize, Serialize};
 
 use self::cutter::Cutter;
@@ -75,6 +75,10 @@ pub struct Sizing {
     pub frame_bytes: u64,
     /// Owners gather a tile's parcels in runs this long.
     pub run_bytes: u64,
+    /// What the source needs to read `read_inputs` chunks.
+    pub read_memory: ReadMemory,
+    /// Memory for fetching that many from an object store, until they are decoded.
+    pub fetching_bytes: u64,
     /// Memory for one batch.
     pub reading_bytes: u64,
     /// Memory for finishing one shard, or merging one tile.
@@ -133,7 +137,17 @@ impl Sizing {
 
     /// The memory that a member reserves before it starts.
     pub fn ration_bytes(&self) -> u64 {
-        self.reading_bytes + 2 * self.frame_room_bytes() + self.finishing_bytes + self.ledger_bytes
+        self.fetching_bytes
+            + self.reading_bytes
+            + 2 * self.frame_room_bytes()
+            + self.finishing_bytes
+            + self.ledger_bytes
+    }
+
+    /// The buffer that a batch's inputs are decoded into, unless they are fetched to their places.
+    pub(crate) fn decoded_bytes(&self) -> u64 {
+        let is_fetched = self.read_memory.fetch.is_some_and(|it| it.stored_stride_bytes.is_none());
+        if is_fetched { 0 } else { u64::from(self.read_inputs) * self.stride_bytes }
     }
 
     /// A frame, and the cut-offs that may come back in its acknowledgement.

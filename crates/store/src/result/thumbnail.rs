@@ -121,7 +121,7 @@ impl ThumbnailRecipe {
                 }
                 let len = input.region.elements() as usize * element_bytes;
                 chunk.resize(len, 0);
-                source.read(std::slice::from_ref(&input), &mut chunk, len)?;
+                crate::read_chunks(&*source, std::slice::from_ref(&input), &mut chunk, len)?;
                 for &(y, row) in &its_rows {
                     for &(x, column) in &its_columns {
                         (cell[rows.axis], cell[columns.axis]) = (row, column);

@@ -13,6 +13,7 @@
 mod archive;
 mod conventions;
 mod cuts;
+mod download;
 mod error;
 pub(crate) mod json;
 mod labels;
@@ -21,6 +22,7 @@ mod number;
 mod numcodecs;
 mod objects;
 mod premise;
+mod reading;
 pub(crate) mod retype;
 mod stretch;
 mod synthetic;
@@ -38,9 +40,10 @@ pub use self::{
     archive::{Archive, Coordinate},
     error::SourceError,
     premise::Copied,
+    reading::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
     synthetic::{SynthOptions, Synthetic, write_synthetic},
 };
-use crate::{Location, Result, Version};
+use crate::{FetchLimits, Location, Result, Version};
 
 /// The attributes of a Zarr group or array.
 pub type Attributes = serde_json::Map<String, serde_json::Value>;
@@ -48,17 +51,33 @@ pub type Attributes = serde_json::Map<String, serde_json::Value>;
 /// The input chunks of one variable.
 #[async_trait]
 pub trait Source: Send + Sync {
-    /// Puts the region of input `i` at `into[i * stride..]`, in native byte order and C layout.
-    /// Returns the version that was read of each. Blocks, and computes on the calling thread alone.
-    fn read(&self, inputs: &[Input], into: &mut [u8], stride: usize) -> Result<Vec<Version>>;
+    /// What reading `inputs` chunks of up to `chunk_bytes` needs, and whether it needs a fetch.
+    fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory;
+
+    /// Puts the stored bytes of input `i` at `into[i * stride..]`. Waits, and computes little.
+    async fn fetch(
+        &self,
+        _inputs: &[Input],
+        _into: &mut [u8],
+        _stride: usize,
+        _limits: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        Ok(Vec::new())
+    }
+
+    /// How many requests the store should have under way now, to hide its delay from this node.
+    fn request_window(&self) -> u32 {
+        0
+    }
+
+    /// Decodes `inputs`, after reading them unless they were fetched. Returns the version that was
+    /// read of each. Blocks, and computes on the calling thread alone.
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>>;
 
     /// The smallest part of `input` that can be read by itself and holds all of it that is `wanted`.
     fn narrow(&self, input: Input, _wanted: &Region) -> Input {
         input
     }
-
-    /// The most that a read of `inputs` chunks of up to `chunk_bytes` allocates by itself.
-    fn overhead_bytes(&self, inputs: usize, chunk_bytes: u64) -> u64;
 
     /// The version that each chunk has now. Reads no data.
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>>;

@@ -13,20 +13,16 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use object_store::{
-    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path as Key,
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
+
+use super::download::{Download, DownloadError, Remote, version_of, version_of_tag};
+use crate::{
+    Error, FetchLimits, Location, Result, Version, files::Entry, sighting::sight,
+    source::SourceError,
 };
 
-use crate::{Error, Location, Result, Version, files::Entry, sighting::sight, source::SourceError};
-
-const CONCURRENT_GETS: usize = 16;
 const CONCURRENT_HEADS: usize = 64;
-/// What an HTTP client may hold of one response: two of its largest buffers, and TLS records.
-const RESPONSE_BYTES: u64 = 1 << 20;
-/// Keys, paths and the state of one read.
-const REQUEST_BYTES: u64 = 16 << 10;
 
 /// The objects under one location.
 #[derive(Clone)]
@@ -38,7 +34,7 @@ pub(super) struct Objects {
 #[derive(Clone)]
 enum Backend {
     Files(Files),
-    Store(Arc<dyn ObjectStore>),
+    Store(Remote),
 }
 
 #[derive(Clone)]
@@ -64,8 +60,21 @@ impl Files {
 /// Which bytes of an object. A span that passes its end is cut short.
 pub(super) enum Span {
     Whole,
+    /// The whole of an object that should be at most this long, and so may be worth splitting.
+    WholeUpTo(u64),
     Range(Range<u64>),
     Last(u64),
+}
+
+impl Span {
+    /// The bytes that it means in an object of `size`.
+    pub(super) fn within(self, size: u64) -> Range<u64> {
+        match self {
+            Self::Whole | Self::WholeUpTo(_) => 0..size,
+            Self::Range(range) => range.start.min(size)..range.end.min(size),
+            Self::Last(len) => size.saturating_sub(len)..size,
+        }
+    }
 }
 
 /// A span of one version of an object, ready to be read.
@@ -75,12 +84,12 @@ pub(super) struct Body<'a> {
     pub object_bytes: u64,
     objects: &'a Objects,
     key: &'a str,
-    content: Content,
+    content: Content<'a>,
 }
 
-enum Content {
+enum Content<'a> {
     File { file: File, offset: u64 },
-    Stream(BoxStream<'static, object_store::Result<Bytes>>),
+    Download(&'a Remote, Download),
 }
 
 impl Objects {
@@ -96,7 +105,8 @@ impl Objects {
 
     /// The objects of `store`, which errors call `location`.
     pub(super) fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
-        Self { location: location.clone(), backend: Backend::Store(store) }
+        let remote = Remote { store, traffic: location.traffic(), limits: None, max_ranges: 1 };
+        Self { location: location.clone(), backend: Backend::Store(remote) }
     }
 
     pub(super) fn address(&self, key: &str) -> Location {
@@ -107,21 +117,29 @@ impl Objects {
         matches!(self.backend, Backend::Store(_))
     }
 
-    /// How many reads it pays to have under way on one thread.
-    pub(super) fn concurrent_reads(&self) -> usize {
-        if self.are_remote() { CONCURRENT_GETS } else { 1 }
+    /// The same objects, whose reads go through the store's request window under `limits`.
+    /// A large span is fetched in up to `max_ranges` at once.
+    pub(super) fn limited(&self, limits: FetchLimits, max_ranges: usize) -> Self {
+        let mut objects = self.clone();
+        if let Backend::Store(remote) = &mut objects.backend {
+            (remote.limits, remote.max_ranges) = (Some(limits), max_ranges);
+        }
+        objects
     }
 
-    /// The most that one read allocates beside its destination.
-    pub(super) fn request_bytes(&self) -> u64 {
-        REQUEST_BYTES + if self.are_remote() { RESPONSE_BYTES } else { 0 }
+    /// How many requests the store's window allows now.
+    pub(super) fn request_window(&self) -> u32 {
+        match &self.backend {
+            Backend::Files(_) => 0,
+            Backend::Store(remote) => remote.traffic.window.size(),
+        }
     }
 
     /// Opens `span` of the object `key`, if that exists.
     pub(super) async fn get<'a>(&'a self, key: &'a str, span: Span) -> Result<Option<Body<'a>>> {
         let opened = match &self.backend {
             Backend::Files(files) => open_file(files, key, span).map_err(from_io),
-            Backend::Store(store) => open_object(store, key, span).await,
+            Backend::Store(remote) => open_object(remote, key, span).await,
         };
         Ok(self.if_present(key, opened)?.map(|(version, object_bytes, len, content)| Body {
             version,
@@ -136,8 +154,8 @@ impl Objects {
     pub(super) async fn version(&self, key: &str) -> Result<Version> {
         let version = match &self.backend {
             Backend::Files(files) => files.metadata(key).map(|it| of_file(&it)).map_err(from_io),
-            Backend::Store(store) => {
-                async { store.head(&Key::parse(key)?).await.map(|it| of_object(&it)) }.await
+            Backend::Store(Remote { store, .. }) => {
+                async { store.head(&Key::parse(key)?).await.map(|it| version_of(&it)) }.await
             }
         };
         Ok(self.if_present(key, version)?.unwrap_or(Version::ABSENT))
@@ -168,9 +186,11 @@ impl Objects {
 
     /// The versions of those `keys` that a few requests show.
     async fn sight(&self, keys: &[String]) -> Vec<Option<Version>> {
-        let Backend::Store(store) = &self.backend else { return vec![None; keys.len()] };
+        let Backend::Store(Remote { store, .. }) = &self.backend else {
+            return vec![None; keys.len()];
+        };
         let keys: Vec<_> = keys.iter().map(|key| Key::parse(key).unwrap_or_default()).collect();
-        sight(&**store, &keys, of_tag).await
+        sight(&**store, &keys, version_of_tag).await
     }
 
     fn if_present<T>(&self, key: &str, outcome: object_store::Result<T>) -> Result<Option<T>> {
@@ -186,33 +206,24 @@ impl Objects {
 }
 
 /// An object's version and size, and the length and content of a span of it.
-type Opened = (Version, u64, u64, Content);
+type Opened<'a> = (Version, u64, u64, Content<'a>);
 
-fn open_file(files: &Files, key: &str, span: Span) -> io::Result<Opened> {
+fn open_file(files: &Files, key: &str, span: Span) -> io::Result<Opened<'static>> {
     let file = files.open(key)?;
     let metadata = file.metadata()?;
     let size = metadata.len();
-    let Range { start, end } = match span {
-        Span::Whole => 0..size,
-        Span::Range(range) => range.start.min(size)..range.end.min(size),
-        Span::Last(len) => size.saturating_sub(len)..size,
-    };
+    let Range { start, end } = span.within(size);
     Ok((of_file(&metadata), size, end - start, Content::File { file, offset: start }))
 }
 
-async fn open_object(
-    store: &Arc<dyn ObjectStore>,
+async fn open_object<'a>(
+    remote: &'a Remote,
     key: &str,
     span: Span,
-) -> object_store::Result<Opened> {
-    let range = match span {
-        Span::Whole => None,
-        Span::Range(range) => Some(GetRange::Bounded(range)),
-        Span::Last(len) => Some(GetRange::Suffix(len)),
-    };
-    let reply = store.get_opts(&Key::parse(key)?, GetOptions::new().with_range(range)).await?;
-    let (version, size) = (of_object(&reply.meta), reply.meta.size);
-    Ok((version, size, reply.range.end - reply.range.start, Content::Stream(reply.into_stream())))
+) -> object_store::Result<Opened<'a>> {
+    let download = remote.open(key, span).await?;
+    let len = download.span.end - download.span.start;
+    Ok((download.version, download.object_bytes, len, Content::Download(remote, download)))
 }
 
 impl Body<'_> {
@@ -224,27 +235,23 @@ impl Body<'_> {
     }
 
     /// Fills `into`, which is as long as the span, with bytes that are all of [`Self::version`].
-    pub(super) async fn read_into(self, mut into: &mut [u8]) -> Result<()> {
+    pub(super) async fn read_into(self, into: &mut [u8]) -> Result<()> {
         let failed = |error| self.objects.failed(self.key, error);
         let failed_io = |error| failed(from_io(error));
+        let changing = || SourceError::Changing(self.objects.address(self.key)).into();
         match self.content {
             Content::File { file, offset } => {
                 let outcome = file.read_exact_at(into, offset);
                 if of_file(&file.metadata().map_err(failed_io)?) != self.version {
-                    return Err(SourceError::Changing(self.objects.address(self.key)).into());
+                    return Err(changing());
                 }
                 outcome.map_err(failed_io)
             }
-            Content::Stream(mut stream) => {
-                while let Some(piece) = stream.try_next().await.map_err(failed)? {
-                    io::Write::write_all(&mut into, &piece).map_err(failed_io)?;
-                }
-                if into.is_empty() {
-                    Ok(())
-                } else {
-                    Err(failed_io(ErrorKind::UnexpectedEof.into()))
-                }
-            }
+            Content::Download(remote, download) => match remote.receive(download, into).await {
+                Ok(()) => Ok(()),
+                Err(DownloadError::Changed) => Err(changing()),
+                Err(DownloadError::Store(error)) => Err(failed(error)),
+            },
         }
     }
 }
@@ -254,17 +261,6 @@ fn of_file(file: &Metadata) -> Version {
     let (size, inode) = (file.size() as i64, file.ino() as i64);
     let identity = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
     Version::of(identity.map(i64::to_le_bytes).as_flattened())
-}
-
-fn of_object(object: &ObjectMeta) -> Version {
-    let untagged = || Version::of(format!("{} {}", object.size, object.last_modified).as_bytes());
-    of_tag(object).unwrap_or_else(untagged)
-}
-
-/// Some stores quote a tag in a header and not in a listing.
-fn of_tag(object: &ObjectMeta) -> Option<Version> {
-    let tag = object.e_tag.as_ref()?.trim_matches('"');
-    (!tag.is_empty()).then(|| Version::of(tag.as_bytes()))
 }
 
 fn from_io(error: io::Error) -> object_store::Error {

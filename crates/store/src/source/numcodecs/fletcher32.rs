@@ -9,7 +9,7 @@ pub(super) const CHECKSUM_BYTES: usize = 4;
 const BLOCK_BYTES: usize = 1 << 16;
 
 /// The length of the data in `stored`, or `None` if its checksum is wrong.
-pub(super) fn verify(stored: &[u8]) -> Option<usize> {
+pub(crate) fn verify(stored: &[u8]) -> Option<usize> {
     let (data, sum) = stored.split_last_chunk::<CHECKSUM_BYTES>()?;
     (checksum(data) == u32::from_le_bytes(*sum)).then_some(data.len())
 }

@@ -11,7 +11,10 @@ mod plugin;
 use serde_json::{Value, json};
 use zarrs::array::codec::{Crc32cCodec, api::CodecPluginV2};
 
-pub(super) use self::plugin::{Numcodec, unlz4};
+pub(super) use self::{
+    fletcher32::verify as verify_fletcher32,
+    plugin::{Numcodec, unlz4},
+};
 use super::Attributes;
 
 inventory::submit! { CodecPluginV2::new::<Crc32cCodec>() }

@@ -15,7 +15,7 @@ use gridshift_grid::{Input, Region};
 use self::climate::Hour;
 pub use self::write::{SynthOptions, write_synthetic};
 use super::Source;
-use crate::{Error, Location, Result, Version};
+use crate::{Error, Location, ReadBuffers, ReadMemory, Result, Version};
 
 /// The years that xarray can hold as nanoseconds.
 const YEARS: RangeInclusive<i32> = 1678..=2261;
@@ -113,7 +113,8 @@ impl Synthetic {
 
 #[async_trait]
 impl Source for Synthetic {
-    fn read(&self, inputs: &[Input], into: &mut [u8], stride: usize) -> Result<Vec<Version>> {
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let ReadBuffers { into, stride, .. } = buffers;
         for (place, input) in inputs.iter().enumerate() {
             let len = input.region.elements() as usize * size_of::<f32>();
             self.fill(&input.region, &mut into[place * stride..][..len]);
@@ -121,8 +122,8 @@ impl Source for Synthetic {
         Ok(inputs.iter().map(|input| self.version(input)).collect())
     }
 
-    fn overhead_bytes(&self, inputs: usize, _chunk_bytes: u64) -> u64 {
-        (inputs * size_of::<Version>()) as u64
+    fn read_memory(&self, inputs: usize, _chunk_bytes: u64) -> ReadMemory {
+        ReadMemory { heap_bytes: (inputs * size_of::<Version>()) as u64, ..ReadMemory::default() }
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {

@@ -11,10 +11,7 @@ use zarrs::{
     plugin::ExtensionName,
 };
 
-use super::{
-    decoder::{Decoder, configuration},
-    shards::Shards,
-};
+use super::{decoder::Decoder, layer::configuration, shards::Shards};
 use crate::source::cuts::{grid_cuts, regular_cuts};
 
 /// No node could hold a larger chunk, and sums of sizes up to it cannot overflow.
@@ -83,6 +80,18 @@ impl Chunking {
                 break;
             }
         }
+    }
+
+    /// The decoded bytes of `input` from its first element in `wanted` to its last.
+    pub(super) fn wanted_bytes(&self, input: &Input, wanted: &Region) -> Range<usize> {
+        let Some(shared) = input.region.intersect(wanted) else { return 0..0 };
+        let (mut first, mut last) = (0, 0);
+        for (chunk, shared) in input.region.0.iter().zip(&shared.0) {
+            first = first * (chunk.end - chunk.start) + (shared.start - chunk.start);
+            last = last * (chunk.end - chunk.start) + (shared.end - 1 - chunk.start);
+        }
+        let width = self.decoder.element_bytes();
+        first as usize * width..(last as usize + 1) * width
     }
 
     /// If `input` was narrowed: its bytes, and the size of the chunk that they lie in.

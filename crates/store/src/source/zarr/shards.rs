@@ -150,7 +150,7 @@ impl Shards {
         let shape = [place.grid.as_slice(), &[2]].concat();
         let stored = body.read().await?;
         let into = bytemuck::cast_slice_mut(&mut entries);
-        self.index_decoder.decode(stored, &shape, into).map_err(corrupt)?;
+        self.index_decoder.decode_all(stored, &shape, into).map_err(corrupt)?;
         Ok(Some(Arc::new(Index { key: key.to_owned(), version, shard_bytes, entries })))
     }
 

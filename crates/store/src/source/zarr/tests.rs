@@ -13,6 +13,19 @@ use crate::{Archive, Error, source::objects::with_retries};
 
 const FILL: i32 = -7;
 
+impl ZarrSource {
+    /// Fetches and decodes, on a thread that need not be inside the runtime.
+    pub(super) fn read_whole(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+    ) -> Result<Vec<Version>> {
+        let _inside = self.runtime.enter();
+        crate::read_chunks(self, inputs, into, stride)
+    }
+}
+
 /// An `int32` array `v`, each element of which holds a number made from its place.
 struct Fixture {
     dir: TempDir,
@@ -80,7 +93,7 @@ impl Fixture {
     fn assert_reads(&self, source: &ZarrSource, inputs: &[Input]) -> Vec<Version> {
         let stride = source.chunking.largest_bytes as usize + 8;
         let mut bytes = vec![0xaa; stride * inputs.len()];
-        let versions = source.read(inputs, &mut bytes, stride).unwrap();
+        let versions = source.read_whole(inputs, &mut bytes, stride).unwrap();
         for (input, slot) in inputs.iter().zip(bytes.chunks(stride)) {
             let subset = ArraySubset::new_with_ranges(&input.region.0);
             let expected: Vec<i32> = self.array.retrieve_array_subset(&subset).unwrap();
@@ -107,7 +120,7 @@ impl Fixture {
         let (sources, inputs) = self.open(AbsentChunks::Error);
         for source in sources {
             let stride = source.chunking.largest_bytes as usize;
-            let error = source.read(&inputs, &mut vec![0; stride * inputs.len()], stride);
+            let error = source.read_whole(&inputs, &mut vec![0; stride * inputs.len()], stride);
             let error = error.unwrap_err().to_string();
             assert!(words.iter().all(|word| error.contains(word)), "{error}");
         }
@@ -193,6 +206,31 @@ fn a_narrowed_chunk_keeps_all_that_is_wanted_whatever_its_codecs() {
 }
 
 #[test]
+fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
+    let blosc = json!({ "cname": "zstd", "clevel": 5, "shuffle": "shuffle", "typesize": 4,
+        "blocksize": 4096 });
+    let codecs = json!([bytes("little"), extension("blosc", blosc)]);
+    let fixture = Fixture::v3(&[100, 256], &regular(&[100, 256]), &codecs);
+    fixture.write(|place| place);
+    let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
+    let mut values = vec![-1; 100 * 256];
+    let buffers = ReadBuffers {
+        into: bytemuck::cast_slice_mut(&mut values),
+        stride: 100 * 1024,
+        wanted: Some(&Region(vec![11..21, 255..256])),
+        fetched: &[],
+        stored: &mut [],
+        stored_stride: 0,
+        scratch: &mut vec![0; source.read_memory(1, 100 * 1024).scratch_bytes as usize],
+    };
+    source.read(&inputs, buffers).unwrap();
+    // A block has four rows.
+    let decoded = 8 * 256..24 * 256;
+    let expected = (0..100 * 256).map(|place| if decoded.contains(&place) { place } else { -1 });
+    assert!(expected.eq(values));
+}
+
+#[test]
 fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
     let fixture = Fixture::small(&json!([bytes("little")]));
     let (sources, inputs) = fixture.open(AbsentChunks::Error);
@@ -200,7 +238,7 @@ fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
     for source in sources {
         let rows = source.narrow(inputs[0].clone(), &Region(vec![1..2, 1..3, 2..4]));
         assert_eq!(rows.region.0, [1..2, 1..3, 0..6]);
-        let error = source.read(&[rows], &mut [0; 48], 48).unwrap_err().to_string();
+        let error = source.read_whole(&[rows], &mut [0; 48], 48).unwrap_err().to_string();
         assert!(error.contains("380 bytes instead of 384"), "{error}");
     }
 }
@@ -260,7 +298,7 @@ fn a_panic_in_a_read_is_an_error_that_names_the_chunk() {
     let ([mut source, _], inputs) = fixture.open(AbsentChunks::Fill);
     // No metadata gives a fill value of no bytes, and filling with one panics.
     source.fill = Some(FillValue::new(Vec::new()));
-    let error = source.read(&inputs, &mut vec![0; 384 * inputs.len()], 384).unwrap_err();
+    let error = source.read_whole(&inputs, &mut vec![0; 384 * inputs.len()], 384).unwrap_err();
     assert!(matches!(error, Error::Panicked { .. }) && !error.is_transient(), "{error}");
     assert!(error.to_string().contains("v/c/1/0/1"), "{error}");
 }
@@ -307,9 +345,9 @@ fn read_within_overhead(fixture: &Fixture) -> Result<Vec<Version>> {
     let chunk_bytes = source.chunking.largest_bytes;
     let (mut into, mut outcome) = (vec![0; chunk_bytes as usize], Ok(Vec::new()));
     let used = allocation_counter::measure(|| {
-        outcome = source.read(&inputs[..1], &mut into, chunk_bytes as usize);
+        outcome = source.read_whole(&inputs[..1], &mut into, chunk_bytes as usize);
     });
-    let announced = source.overhead_bytes(1, chunk_bytes);
+    let announced = source.read_memory(1, chunk_bytes).total_bytes(1);
     assert!(used.bytes_max <= announced, "{used:?} > {announced}: {}", fixture.array.metadata());
     outcome
 }
@@ -325,7 +363,7 @@ fn reads_stay_within_their_overhead() {
 #[test]
 fn a_plain_chunk_needs_no_buffer() {
     let ([source, _], _) = Fixture::small(&json!([bytes("big")])).open(AbsentChunks::Error);
-    assert!(source.overhead_bytes(1, 1 << 30) < 1 << 20);
+    assert!(source.read_memory(1, 1 << 30).total_bytes(1) < 1 << 20);
 }
 
 #[test]

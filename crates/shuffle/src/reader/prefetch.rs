@@ -1,0 +1,114 @@
+//! Fetching a batch's chunks from an object store ahead of the cores that decode them.
+//!
+//! ```text
+//!   batch 7   fetch ░░░░░░ █ decode, pack
+//!   batch 8     fetch ░░░░░░ █
+//!   batch 9       fetch ░░░░░░ █        a fetch holds memory, but no turn at the cores
+//! ```
+//!
+//! How far ahead is up to the store's request window, which grows with its delay, and to the
+//! memory that can be borrowed. One round always fits in the attempt's own reservation.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use gridshift_store::{FetchMemory, FetchedChunk, Result};
+use gridshift_timing::Activity;
+use tokio::sync::oneshot;
+use tokio_util::sync::DropGuard;
+
+use super::inputs::BatchInputs;
+use crate::{
+    Scope, Wait,
+    budget::{Buffer, Room},
+    desk::Desk,
+};
+
+/// The stored bytes of one round of a batch.
+pub(super) struct FetchedRound {
+    pub buffer: Buffer,
+    pub chunks: Vec<FetchedChunk>,
+}
+
+/// Fetches the rounds of one batch in order. Dropping it ends the fetches and frees their memory.
+pub(super) struct Prefetcher {
+    desk: Arc<Desk>,
+    inputs: Arc<BatchInputs>,
+    memory: FetchMemory,
+    /// The first round that has not been started.
+    next_round: usize,
+    started: VecDeque<oneshot::Receiver<Result<FetchedRound>>>,
+    scope: Scope,
+    _ends_scope: DropGuard,
+}
+
+impl Prefetcher {
+    /// Begins with `first_round`, once it is asked for. `None` if the source needs no fetching.
+    pub fn new(desk: &Arc<Desk>, inputs: &Arc<BatchInputs>, first_round: usize) -> Option<Self> {
+        let memory = desk.sizing().read_memory.fetch.filter(|_| first_round < inputs.rounds())?;
+        let (scope, guard) = desk.scope.child();
+        Some(Self {
+            desk: desk.clone(),
+            inputs: inputs.clone(),
+            memory,
+            next_round: first_round,
+            started: VecDeque::new(),
+            scope,
+            _ends_scope: guard,
+        })
+    }
+
+    /// Waits for the next round. There must be one.
+    pub async fn next(&mut self) -> Result<FetchedRound> {
+        let desk = self.desk.clone();
+        if self.started.is_empty() {
+            let room = desk.fetching.take(desk.sizing().fetching_bytes);
+            self.start(desk.timer.wait(Activity::Memory, room).await);
+        }
+        self.run_ahead();
+        let round = self.started.pop_front().expect("a round has been started");
+        let round = desk.site.drag.during(desk.timer.wait(Activity::Store, round));
+        match desk.outbox.wait(Wait::Store, round).await {
+            Ok(round) => round,
+            // The attempt has ended, and this task is next.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// The next round, if it has arrived.
+    pub fn try_next(&mut self) -> Option<Result<FetchedRound>> {
+        self.run_ahead();
+        let round = self.started.front_mut()?.try_recv().ok()?;
+        self.started.pop_front();
+        Some(round)
+    }
+
+    /// Starts this batch's share of the request window, and one round more, as memory allows.
+    fn run_ahead(&mut self) {
+        let desk = self.desk.clone();
+        let requests_a_round = self.memory.requests * desk.site.budgets.capacity.turns();
+        let rounds = 1 + desk.source.request_window().div_ceil(requests_a_round).max(1) as usize;
+        while self.started.len() < rounds
+            && self.next_round < self.inputs.rounds()
+            && let Some(room) = desk.fetching.try_take(desk.sizing().fetching_bytes)
+        {
+            self.start(room);
+        }
+    }
+
+    fn start(&mut self, mut room: Room) {
+        let (desk, (done, round)) = (self.desk.clone(), oneshot::channel());
+        let inputs = self.inputs.round(&desk, self.next_round);
+        let stride = self.memory.stored_stride_bytes.unwrap_or(desk.sizing().stride_bytes);
+        self.next_round += 1;
+        self.started.push_back(round);
+        self.scope.spawn(async move {
+            let budgets = &desk.site.budgets;
+            let len = u64::from(desk.sizing().read_inputs) * stride;
+            let mut buffer = budgets.recycler.carve(&mut room, len);
+            let _for_the_client = budgets.recycler.buffer(room, 0);
+            let limits = budgets.capacity.fetch_limits(desk.rank.get());
+            let chunks = desk.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
+            done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();
+        });
+    }
+}

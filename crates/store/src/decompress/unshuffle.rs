@@ -1,0 +1,52 @@
+//! Undoing the byte shuffle of HDF5, numcodecs and Blosc.
+//!
+//! A shuffle stores the first byte of every element, then the second byte of every element, and so
+//! on. Bytes after the last whole element stay where they are.
+
+/// Fills `into`, which is as long as `shuffled`, with the bytes in their order before the shuffle.
+pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
+    let count = shuffled.len() / element_bytes;
+    let (planes, rest) = shuffled.split_at(count * element_bytes);
+    let (elements, after) = into.split_at_mut(planes.len());
+    after.copy_from_slice(rest);
+    match element_bytes {
+        2 => interleave::<2>(planes, elements),
+        4 => interleave::<4>(planes, elements),
+        8 => interleave::<8>(planes, elements),
+        _ => {
+            for (at, element) in elements.chunks_exact_mut(element_bytes).enumerate() {
+                let bytes = planes[at..].iter().step_by(count);
+                element.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
+            }
+        }
+    }
+}
+
+/// The same for the usual widths, written so that the compiler makes vector instructions of it.
+fn interleave<const N: usize>(planes: &[u8], into: &mut [u8]) {
+    let elements = into.as_chunks_mut::<N>().0;
+    let count = elements.len();
+    let planes: [&[u8]; N] = std::array::from_fn(|byte| &planes[byte * count..][..count]);
+    for (at, element) in elements.iter_mut().enumerate() {
+        *element = std::array::from_fn(|byte| planes[byte][at]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn shuffled_bytes_come_back(width in 1..10_usize, bytes in vec(any::<u8>(), 0..700)) {
+            let (whole, rest) = bytes.split_at(bytes.len() / width * width);
+            let planes = (0..width).flat_map(|byte| whole.iter().skip(byte).step_by(width));
+            let shuffled: Vec<u8> = planes.chain(rest).copied().collect();
+            let mut into = vec![0; bytes.len()];
+            unshuffle(width, &shuffled, &mut into);
+            prop_assert_eq!(into, bytes);
+        }
+    }
+}
