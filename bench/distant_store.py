@@ -115,7 +115,7 @@ def plain_client_cpu_s(s3: S3Server, bucket: str) -> float:
     s3.client().put_bucket_policy(Bucket=name, Policy=json.dumps(policy))
     urls = f"{s3.endpoint}/{name}/zstd/t2m/c/[0-{fields.HOURS - 1}]/0/0"
     before = os.times()
-    command = ["curl", "--silent", "--fail", "--noproxy", "*", "--parallel", urls]
+    command = ["curl", "--no-progress-meter", "--fail", "--noproxy", "*", "--parallel", urls]
     subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
     return sum(os.times()[2:4]) - sum(before[2:4])
 
