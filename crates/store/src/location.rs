@@ -118,9 +118,8 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
         max_retries: 10,
         retry_timeout: Duration::from_secs(15),
     };
-    let builder = AmazonS3Builder::from_env()
+    let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
         .with_bucket_name(name)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true")
         // A large object may take long to arrive; it is silence that means trouble.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s")
@@ -129,6 +128,14 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     let client: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
     clients.insert(name.to_owned(), Arc::clone(&client));
     Ok(client)
+}
+
+/// Allows plain HTTP if the endpoint is an `http://` one. Otherwise nothing, not even a redirect,
+/// can take the data off TLS.
+fn allow_http_if_chosen(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+    builder.with_allow_http(endpoint.is_some_and(|url| url.to_lowercase().starts_with("http://")))
 }
 
 impl FromStr for Location {
@@ -202,4 +209,20 @@ impl fmt::Display for Location {
 /// The key of `name` in `folder`, which is empty at the root.
 pub(crate) fn key_in(folder: &str, name: &str) -> String {
     if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_needs_an_http_endpoint() {
+        let allows_http = |builder| {
+            let key = AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp);
+            allow_http_if_chosen(builder).get_config_value(&key).unwrap() == "true"
+        };
+        assert!(!allows_http(AmazonS3Builder::new()));
+        assert!(!allows_http(AmazonS3Builder::new().with_endpoint("https://s3.example")));
+        assert!(allows_http(AmazonS3Builder::new().with_endpoint("http://s3.example")));
+    }
 }
