@@ -12,6 +12,7 @@ from gridshift import engine
 from gridshift.clusters import Cluster, cluster_folder
 from gridshift.conform import Conventions
 from gridshift.errors import RequestRefused
+from gridshift.escape import escape
 from gridshift.job import AttachedJob, DetachedJob, Job
 from gridshift.locations import Location, absolute
 from gridshift.plan import Plan
@@ -43,7 +44,7 @@ class Computation:
 
     def __repr__(self) -> str:
         words = shlex.join([self._request.source, *self._request.options()])
-        return f"<gridshift.{type(self).__name__} {words}>"
+        return f"<gridshift.{type(self).__name__} {escape(words)}>"
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """What the job would read, send, spill and write. Reads no data chunk."""

@@ -1,8 +1,13 @@
 """The exceptions of the package. Their messages are the engine's own wherever it has one."""
 
+from gridshift.escape import escape
+
 
 class GridshiftError(Exception):
     """The base of everything that Gridshift raises."""
+
+    def __str__(self) -> str:
+        return escape(super().__str__())
 
 
 class RequestRefused(GridshiftError, ValueError):

@@ -11,6 +11,7 @@ import xarray as xr
 from gridshift import engine
 from gridshift.engine import Command
 from gridshift.errors import JobCancelled, JobFailed
+from gridshift.escape import escape
 from gridshift.progress import progress_bar
 from gridshift.status import JobStatus
 
@@ -50,7 +51,7 @@ class Job(ABC):
         # Remembered, since the cluster may be gone by the next time that somebody asks.
         status = self._ending = self._ending or self._wait(progress)
         for warning in status.warnings:
-            warnings.warn(warning, stacklevel=2)
+            warnings.warn(escape(warning), stacklevel=2)
         if status.state == "cancelled":
             raise JobCancelled(status.error or "the job was cancelled; the same request resumes it")
         if status.state != "committed":

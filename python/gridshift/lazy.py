@@ -16,6 +16,7 @@ from gridshift import engine
 from gridshift.computation import Computation
 from gridshift.conform import Conventions
 from gridshift.errors import RequestRefused
+from gridshift.escape import escape
 from gridshift.keywords import Keywords, with_keywords
 from gridshift.locations import Location, absolute
 from gridshift.periods import Label, grouped_by_year, period
@@ -45,7 +46,7 @@ def source(
     address = absolute(f"{location}/{group.strip('/')}" if group else location)
     described = engine.call("describe", address)
     for name, reason in described["left_out"].items():
-        warnings.warn(f"leaving out {name}: {reason}", stacklevel=2)
+        warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
     dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}
     if not dims:
         raise RequestRefused(

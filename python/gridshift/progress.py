@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from gridshift.escape import escape
 from gridshift.status import JobStatus
 from gridshift.units import duration, size
 
@@ -39,7 +40,7 @@ def _caption(status: JobStatus) -> str:
         ending = "done" if status.state == "committed" else status.state
         parts.append(f"{ending} after {duration(status.wall_s)}")
     elif status.waiting_for:
-        parts.append(f"waiting for {status.waiting_for}")
+        parts.append(f"waiting for {escape(status.waiting_for)}")
     elif status.bytes_read and status.wall_s:
         # Not bytes_done, which leaps ahead by all that an earlier run committed.
         rate = min(status.bytes_read, status.bytes_done or status.bytes_read) / status.wall_s

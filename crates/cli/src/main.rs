@@ -11,6 +11,7 @@
 //! and is their client. Stdout holds the answer and nothing else; progress and logs go to stderr.
 
 mod access;
+mod escape;
 mod hosts;
 mod inspect;
 mod job;
@@ -22,11 +23,7 @@ mod status;
 mod synth;
 mod units;
 
-use std::{
-    io::{IsTerminal, stderr},
-    process::ExitCode,
-    time::Duration,
-};
+use std::{process::ExitCode, time::Duration};
 
 use clap::{Parser, Subcommand, ValueEnum};
 use tracing_subscriber::EnvFilter;
@@ -153,7 +150,8 @@ fn start_logging(cli: &Cli) {
         .with_env_filter(EnvFilter::new(cli.log.as_deref().unwrap_or(usual)))
         .with_writer(|| hosts::logs::Counted)
         .log_internal_errors(false)
-        .with_ansi(stderr().is_terminal());
+        // Colours are escape sequences too, and the writer lets none through.
+        .with_ansi(false);
     match cli.log_format {
         LogFormat::Text => logger.init(),
         LogFormat::Json => logger.json().init(),

@@ -1,4 +1,6 @@
 //! How a command ends: its answer on stdout, for a person or as JSON, and its exit status.
+//!
+//! All that a command prints goes through here, and is escaped: it may quote another user's text.
 
 use std::{
     fmt::Display,
@@ -9,6 +11,8 @@ use std::{
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
+
+use crate::escape::escape;
 
 /// What begins the last words of a command that did not succeed.
 pub const ERROR_PREFIX: &str = "error: ";
@@ -60,7 +64,7 @@ impl Output {
     pub fn answer(self, data: &impl Serialize, text: impl Display) {
         let answer = if self.json { to_json(data) } else { text.to_string() };
         // A reader that has gone, such as `head`, changes nothing about what was done.
-        let _ = writeln!(stdout(), "{}", answer.trim_end());
+        let _ = writeln!(stdout(), "{}", escape(answer.trim_end()));
     }
 
     /// Tells a person who is waiting what is going on.
@@ -98,7 +102,7 @@ pub fn misuse(error: &clap::Error) -> Outcome {
 
 /// Writes a line to stderr. Unlike `eprintln!`, it carries on if the terminal has gone.
 pub fn tell(line: impl Display) {
-    let _ = stderr().write_all(format!("{line}\n").as_bytes());
+    let _ = stderr().write_all(escape(&format!("{line}\n")).as_bytes());
 }
 
 pub fn to_json(data: &impl Serialize) -> String {

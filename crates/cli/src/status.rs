@@ -6,6 +6,7 @@ use gridshift_cluster::{ClusterStatus, JobId, JobStatus, NodeStatus};
 use gridshift_store::Location;
 
 use crate::{
+    escape::indent_continuation,
     job::{print_job, situation, state_name},
     options::ClientArgs,
     output::{Outcome, Output},
@@ -53,7 +54,8 @@ fn overview(status: &ClusterStatus) -> String {
         sections.push(format!("{jobs}\n{}", job_table(&status.jobs)));
     }
     if !status.faults.is_empty() {
-        sections.push(format!("recent faults\n  {}\n", status.faults.join("\n  ")));
+        let faults = status.faults.iter().map(|it| indent_continuation(it).replace('\n', "\n  "));
+        sections.push(format!("recent faults\n  {}\n", faults.collect::<Vec<_>>().join("\n  ")));
     }
     sections.extend(status.page.iter().map(|page| format!("status page: {page}")));
     sections.join("\n")

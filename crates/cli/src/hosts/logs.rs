@@ -12,7 +12,10 @@ use anyhow::{Context, Result};
 use gridshift_store::Location;
 
 use super::{Launch, watch::host_name};
-use crate::output::ERROR_PREFIX;
+use crate::{
+    escape::{escape, indent_continuation},
+    output::ERROR_PREFIX,
+};
 
 const LONGEST_LOG_BYTES: u64 = 16 << 20;
 /// What a node adds to a log that Slurm or Dask keeps, and that it therefore cannot shorten.
@@ -21,13 +24,14 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 static LOGGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// Stderr, with a count of what is logged to it.
+/// Stderr, with a count of what is logged to it. Each write is one entry, and is escaped.
 pub struct Counted;
 
 impl io::Write for Counted {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        LOGGED_BYTES.fetch_add(line.len() as u64, Relaxed);
-        io::stderr().write_all(line).map(|()| line.len())
+        let entry = escape(&indent_continuation(&String::from_utf8_lossy(line))) + "\n";
+        LOGGED_BYTES.fetch_add(entry.len() as u64, Relaxed);
+        io::stderr().write_all(entry.as_bytes()).map(|()| line.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -9,6 +9,7 @@ use gridshift_cluster::{JobState, JobStatus};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressFinish, ProgressStyle};
 
 use crate::{
+    escape::escape,
     output::{ProgressMode, tell, to_json},
     units::{count, share, size, time},
 };
@@ -37,7 +38,7 @@ impl Progress {
             // What an earlier run did says nothing about the speed of this one.
             self.bar.reset_eta();
         }
-        self.bar.set_message(situation(status));
+        self.bar.set_message(escape(&situation(status)));
         match self.mode {
             ProgressMode::Json => tell(to_json(status)),
             ProgressMode::Auto if !stderr().is_terminal() => self.write_line_if_due(status),
