@@ -24,7 +24,7 @@ endif
 RECENT := .tools/recent
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes probes tools slurm chromium clean
+.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes probes tools slurm chromium clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -59,14 +59,25 @@ simulate:
 mutants:
 	$(PYTHON) crates/sim/mutants.py
 
-# Coverage-guided, each decoder for FUZZ_TIME.
+# Coverage-guided, each target for FUZZ_TIME. One alone: make fuzz FUZZ_TARGETS=store/source::zarr::fuzz::blosc
+# Rust and the C libraries (Blosc, zstd, ...) are built with coverage and AddressSanitizer.
 FUZZ_TIME ?= 5m
-FUZZ_TARGETS := $(addprefix shuffle/fuzz::,frames answers squeezed_parcels spill control_messages) \
+FUZZ_DIR ?= $(abspath target/fuzz)
+FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
+# For libFuzzer. Its leak checks and its look-ups of function names are slow.
+FUZZ_FLAGS ?= -detect_leaks=0 -print_funcs=0 -print_final_stats=1
+FUZZ_TARGETS := $(addprefix store/source::zarr::fuzz::,blosc chunks shard_indexes codec_chains) \
+	store/source::fuzz::metadata store/commit::fuzz::records \
+	$(addprefix shuffle/fuzz::,frames answers squeezed_parcels spill control_messages) \
 	$(addprefix cluster/fuzz::,requests options control_messages manifests)
-fuzz: .tools/bin/cargo-bolero
+fuzz: .tools/bin/cargo-bolero clang
 	for target in $(FUZZ_TARGETS); do \
+		name=$$(echo $$target | tr -s /: -); \
+		CC=clang CFLAGS='$(FUZZ_CFLAGS)' GRIDSHIFT_FUZZ_CORPUS=$(FUZZ_DIR)/corpus/$$name \
 		.tools/bin/cargo-bolero test -p gridshift-$${target%/*} $${target#*/} \
-			--sanitizer NONE -T $(FUZZ_TIME) || exit; \
+			--sanitizer address --rustc-bootstrap --target-dir $(FUZZ_DIR)/build \
+			--corpus-dir $(FUZZ_DIR)/corpus/$$name --crashes-dir $(FUZZ_DIR)/crashes/$$name \
+			--max-input-length 8192 -T $(FUZZ_TIME) $(addprefix --engine-args=,$(FUZZ_FLAGS)) || exit; \
 	done
 
 # Options go in BENCH: make bench BENCH='--jobs p90 --no-dask'
@@ -87,7 +98,7 @@ probes:
 
 tools: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw .tools/bin/cargo-deny
 
-# Two things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
+# Three things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
 # else, and where there is no apt, nothing is installed and the Slurm tests say why they skip.
 slurm:
 	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
@@ -101,6 +112,12 @@ chromium:
 		&& ! command -v "$${CHROMIUM:-chromium}" >/dev/null; then \
 		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
 		apt-get install -qq --no-install-recommends chromium fonts-inter; fi
+
+# Only `make fuzz` needs it: GCC cannot instrument C for libFuzzer.
+clang:
+	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null && ! command -v clang >/dev/null; then \
+		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
+		apt-get install -qq --no-install-recommends clang libclang-rt-dev llvm; fi
 
 clean:
 	rm -rf .venv .tools target demo

@@ -49,6 +49,7 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [045](045-retry-budget.md) One retry budget, clean exits, and unequal nodes
 - [046](046-versions.md) Versions for the protocol and the stored formats
 - [047](047-damaged-and-full.md) A CLUSTER that is damaged, full, or without nodes
+- [048](048-panics-and-fuzzing.md) A panic fails one job, and users' bytes are fuzzed
 - [049](049-preemption.md) Long jobs yield
 - [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
 - [051](051-where-the-time-went.md) Where a job's time went

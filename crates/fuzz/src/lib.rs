@@ -9,9 +9,29 @@
 //! The targets lie beside their decoders, in modules named `fuzz`. `cargo test` feeds each the same
 //! random bytes every time, and `make fuzz` lets coverage guide it for as long as is asked.
 
-use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
+use std::{env, fs, path::Path};
+
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 const FIXED_INPUTS: usize = 200_000;
+const FIXED_MUTATIONS: usize = 5_000;
+/// The edges of the types that numbers in metadata and in records are read into.
+const BOUNDARY_NUMBERS: [&str; 12] = [
+    "0",
+    "1",
+    "3",
+    "-1",
+    "255",
+    "65536",
+    "2147483648",
+    "4294967296",
+    "9223372036854775807",
+    "18446744073709551615",
+    "1e308",
+    "0.5",
+];
+/// Names the folder that the fuzzer takes its corpus from. `make fuzz` sets it.
+const CORPUS_VARIABLE: &str = "GRIDSHIFT_FUZZ_CORPUS";
 
 /// Calls a target with each input: the fuzzer's if there is one, and else fixed ones.
 ///
@@ -36,6 +56,68 @@ pub fn with_fixed_inputs(mut target: impl FnMut(&[u8])) {
         random.fill_bytes(&mut input);
         target(&input);
     }
+}
+
+/// Calls a target with mutations of valid `seeds`: the fuzzer's if there is one, and else fixed ones.
+///
+/// The target returns whether it accepted the input. It must accept every seed, so that a change
+/// of format cannot leave the fuzzer stuck at the first check.
+#[macro_export]
+macro_rules! for_each_mutation {
+    ($seeds:expr, $target:expr) => {{
+        let (seeds, target): (&[Vec<u8>], _) = ($seeds, $target);
+        for seed in seeds {
+            assert!(target(seed), "a seed is refused: {}", seed.escape_ascii());
+        }
+        if cfg!(fuzzing) {
+            $crate::add_to_corpus(seeds);
+            bolero::check!().for_each(|input: &[u8]| _ = target(input));
+        } else {
+            $crate::with_fixed_mutations(seeds, |input| _ = target(input));
+        }
+    }};
+}
+
+/// Writes `seeds` to the fuzzer's corpus. They are made by code, so they follow every format.
+pub fn add_to_corpus(seeds: &[Vec<u8>]) {
+    let Some(corpus) = env::var_os(CORPUS_VARIABLE) else { return };
+    fs::create_dir_all(&corpus).expect("the corpus can be made");
+    for (number, seed) in seeds.iter().enumerate() {
+        let file = Path::new(&corpus).join(format!("seed-{number}"));
+        fs::write(file, seed).expect("the corpus can be written");
+    }
+}
+
+/// Calls `target` with damaged copies of `seeds`, the same ones every time.
+pub fn with_fixed_mutations(seeds: &[Vec<u8>], mut target: impl FnMut(&[u8])) {
+    let (mut random, mut script) = (StdRng::seed_from_u64(7), [0; 9]);
+    for seed in seeds.iter().cycle().take(FIXED_MUTATIONS) {
+        random.fill_bytes(&mut script);
+        target(&damage(seed, &script));
+        target(&with_boundary_number(seed, &mut random));
+    }
+}
+
+/// `seed` with one run of digits replaced. Unlike most damage, that leaves JSON well formed.
+fn with_boundary_number(seed: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let mut runs: Vec<_> = seed.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()).collect();
+    let numbers: Vec<_> = runs.iter_mut().filter(|run| run[0].is_ascii_digit()).collect();
+    if let Some(number) = numbers.into_iter().choose(random) {
+        *number = BOUNDARY_NUMBERS[random.random_range(0..BOUNDARY_NUMBERS.len())].as_bytes();
+    }
+    runs.concat()
+}
+
+/// Returns what `work` returns.
+///
+/// # Panics
+///
+/// If `work` ever holds more than `max_bytes` of Rust's heap.
+pub fn within<T>(max_bytes: u64, work: impl FnOnce() -> T) -> T {
+    let mut value = None;
+    let held_bytes = allocation_counter::measure(|| value = Some(work())).bytes_max;
+    assert!(held_bytes <= max_bytes, "{held_bytes} bytes were allocated, of {max_bytes}");
+    value.expect("the work has run")
 }
 
 /// What a decoder may allocate for each byte that it is given.

@@ -2,7 +2,8 @@
 //!
 //! A few bytes of metadata can ask a library for petabytes, where a failed allocation ends a
 //! process. No list of checks would be complete, so the kernel is the judge: a child may take only
-//! the memory that was set aside for it, and if that kills it, the next one gets twice as much.
+//! the memory that was set aside for it, and if it runs out, the next one gets twice as much. A
+//! child that crashes for any other reason is not tried again.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -46,7 +47,7 @@ pub enum Undone {
     /// It needs memory that the node's other work holds.
     #[error("the node has no memory to spare for it")]
     Crowded,
-    /// No child could be started, or it did not answer in time.
+    /// No child could be started, or it crashed, or it did not answer in time.
     #[error(transparent)]
     Process(io::Error),
 }

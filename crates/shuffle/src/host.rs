@@ -1,7 +1,8 @@
 //! The seam between the engine and the machine that it runs on.
 //!
-//! A node reaches tasks, threads, chance, the network, its disk and the stores only through a
-//! [`Host`], so a seeded simulation can run the very code that runs in production.
+//! The shuffle and the coordinator reach tasks, threads, chance, the network, the scratch disk and
+//! the stores through a [`Host`], so a seeded simulation can run the code that runs in production.
+//! Planning, the check of a source's metadata, access checks and the status page do not.
 
 use std::{io, sync::Arc};
 
@@ -45,7 +46,8 @@ pub trait Host: Send + Sync + 'static {
 
     /// Puts a question to a child process, whose death harms nobody. Fails with
     /// [`io::ErrorKind::OutOfMemory`] or, for the processor, [`io::ErrorKind::QuotaExceeded`] if it
-    /// passes its bounds. By default it is not supported.
+    /// passes its bounds, and with the end of its stderr if it crashes.
+    /// By default it is not supported.
     async fn ask_child(&self, _question: Bytes, _bounds: Bounds) -> io::Result<Bytes> {
         Err(io::ErrorKind::Unsupported.into())
     }

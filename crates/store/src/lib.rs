@@ -17,6 +17,8 @@ mod crash_markers;
 mod decompress;
 mod error;
 mod files;
+#[cfg(test)]
+mod fuzz;
 mod location;
 pub mod panics;
 mod remote;

@@ -12,8 +12,10 @@
 
 use std::{
     any::Any,
+    backtrace::{Backtrace, BacktraceStatus},
     cell::Cell,
     future::poll_fn,
+    io::{Write, stderr},
     panic::{self, AssertUnwindSafe},
     pin::pin,
     task::Poll,
@@ -57,15 +59,18 @@ impl Panic {
 
 /// Makes every panic a line in the log, and an abort unless it is inside a boundary.
 pub fn abort_outside_boundaries() {
-    let print = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
+    panic::set_hook(Box::new(|info| {
         let panic = Panic::from_payload(info.payload());
         let at = info.location().map(ToString::to_string);
         if is_inside_boundary() {
             tracing::error!(at, %panic, "a panic was caught");
         } else {
-            // Straight to stderr, with a backtrace if one is asked for: it may be the log that broke.
-            print(info);
+            // Straight to stderr, since it may be the log that broke. `{:?}` escapes the message.
+            let (at, trace) = (at.unwrap_or_default(), Backtrace::capture());
+            writeln!(stderr(), "error: the node panicked at {at}: {:?}", panic.0).ok();
+            if trace.status() == BacktraceStatus::Captured {
+                writeln!(stderr(), "{trace}").ok();
+            }
             std::process::abort();
         }
     }));

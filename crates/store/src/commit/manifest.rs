@@ -87,6 +87,7 @@ pub struct Counts {
     pub valid: u64,
 }
 
+/// Saturates, since a forged manifest can hold any number.
 impl AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.planned = self.planned.saturating_add(other.planned);
@@ -111,6 +112,7 @@ pub struct Costs {
     pub bytes_written: u64,
 }
 
+/// Saturates, since a forged manifest can hold any number.
 impl AddAssign for Costs {
     fn add_assign(&mut self, other: Self) {
         self.input_chunks = self.input_chunks.saturating_add(other.input_chunks);

@@ -27,6 +27,8 @@ mod claim;
 mod close;
 mod contents;
 mod document;
+#[cfg(test)]
+mod fuzz;
 mod layout;
 mod limits;
 mod listing;

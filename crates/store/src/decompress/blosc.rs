@@ -153,7 +153,7 @@ impl<'a> BloscChunk<'a> {
 
     /// Has the C library decompress the whole chunk. It allocates three blocks meanwhile.
     #[allow(unsafe_code)]
-    fn leave_to_blosc(&self, into: &mut [u8]) -> io::Result<()> {
+    pub fn leave_to_blosc(&self, into: &mut [u8]) -> io::Result<()> {
         let (from, to, mut len) = (self.bytes.as_ptr().cast(), into.as_mut_ptr().cast(), 0);
         // SAFETY: the pointer and the length are those of one slice, which is only read.
         if unsafe { blosc_src::blosc_cbuffer_validate(from, self.bytes.len(), &raw mut len) } != 0 {

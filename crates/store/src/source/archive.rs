@@ -73,6 +73,16 @@ impl Archive {
             Some(_) => Objects::at(location)?,
             None => Objects::in_store(location, Arc::clone(&store)),
         };
+        Self::read(location, store, objects, request).await
+    }
+
+    /// Like [`Self::open`], given the store at `location` and a reader of its objects.
+    pub(super) async fn read(
+        location: &Location,
+        store: Arc<dyn ObjectStore>,
+        objects: Objects,
+        request: &Request,
+    ) -> Result<Self> {
         let listing = metadata::list(&objects, &store).await?;
         let described = listing.arrays.values().flatten().map(|array| &array.attributes);
         let attributes = described.chain([&listing.attributes]);

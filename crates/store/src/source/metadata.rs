@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
 use super::{
-    Attributes, SourceError, json, numcodecs,
+    Attributes, SourceError, cuts, json, numcodecs,
     objects::{Objects, Span, with_retries},
     retype,
 };
@@ -144,6 +144,8 @@ impl Documents<'_> {
         if document.get("node_type") == Some(&json!("group")) {
             return Ok(None);
         }
+        cuts::check_rectilinear_size(&document)
+            .map_err(|problem| SourceError::unsupported(self.location.join(folder), problem))?;
         numcodecs::standardise(&mut document);
         let implied = retype::as_stored(&mut document);
         let (rank, names, mut attributes, metadata): (_, Option<Vec<_>>, _, _) = match format {

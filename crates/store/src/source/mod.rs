@@ -15,6 +15,8 @@ mod conventions;
 mod cuts;
 mod download;
 mod error;
+#[cfg(test)]
+mod fuzz;
 pub(crate) mod json;
 mod labels;
 mod metadata;

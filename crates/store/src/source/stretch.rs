@@ -14,7 +14,7 @@ use zarrs::{
 };
 
 use super::{SourceError, objects::Objects};
-use crate::{Result, Version, location::key_in};
+use crate::{Result, Version, location::key_in, panics};
 
 const MOST_STRETCHES: u64 = 64;
 const SHORTEST_STRETCH: u64 = 1024;
@@ -55,7 +55,11 @@ impl Stretches {
         // Versions come first, so that labels which change in between are looked at again.
         let stored = chunks_of(array, held).map_err(failed)?;
         let versions = whole.versions(objects, &stored).await?;
-        let labels = array.async_retrieve_array_subset(&subset(held)).await.map_err(failed)?;
+        // zarrs panics on some damaged chunks, such as a string whose length passes the end.
+        let decoding =
+            async { array.async_retrieve_array_subset(&subset(held)).await.map_err(failed) };
+        let doing = || format!("reading the coordinate {}", objects.address(folder));
+        let labels = panics::as_error(decoding, doing).await?;
 
         for indices in cut(held) {
             let chunks = chunks_of(array, &indices).map_err(failed)?;

@@ -48,3 +48,11 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn forged_counts_add_up_without_overflow() {
+    let forged = gridshift_store::Counts { valid: u64::MAX, ..Default::default() };
+    let mut sum = forged;
+    sum += forged;
+    assert_eq!(sum, forged);
+}

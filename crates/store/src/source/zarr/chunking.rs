@@ -24,7 +24,7 @@ pub(crate) fn numeric_type<S: ?Sized>(array: &Array<S>) -> Option<Dtype> {
 
 /// The input chunks of a numeric array: its chunks or, if it is sharded, their inner chunks.
 pub(crate) struct Chunking {
-    cuts: Vec<Cuts>,
+    pub(super) cuts: Vec<Cuts>,
     pub(super) largest_bytes: u64,
     pub(super) decoder: Decoder,
     pub(super) shards: Option<Shards>,

@@ -11,6 +11,9 @@ use zarrs::array::CodecChain;
 use super::layer::{Checksum, Layer, configuration, name, undo_filter, unknown};
 use crate::decompress::Decompressors;
 
+/// Each compressor may expand its input, so the size bound of a longer chain could overflow.
+const MAX_LAYERS: usize = 32;
+
 /// The codecs of one array. Its errors say what is wrong, and leave it to the caller to say where.
 pub(crate) struct Decoder {
     /// From the elements outwards.
@@ -56,6 +59,9 @@ impl Decoder {
         let bytes = chain.array_to_bytes_codec().as_ref();
         if name(bytes) != "bytes" {
             return Err(unknown(&name(bytes)));
+        }
+        if chain.bytes_to_bytes_codecs().len() > MAX_LAYERS {
+            return Err(format!("it has more than {MAX_LAYERS} compressors and filters"));
         }
         let foreign = if cfg!(target_endian = "little") { "big" } else { "little" };
         Ok(Self {

@@ -5,6 +5,8 @@
 
 mod chunking;
 mod decoder;
+#[cfg(test)]
+mod fuzz;
 mod layer;
 mod shards;
 #[cfg(test)]

@@ -1,22 +1,21 @@
 //! Both ends of the pipe to a child process that runs an [`Errand`].
 
+mod crash;
+
 use std::{
     io::{self, ErrorKind, Read, Write},
-    os::unix::process::ExitStatusExt,
     process::Stdio,
     time::Duration,
 };
 
 use bytes::Bytes;
 use gridshift_shuffle::{Bounds, Errand, Question, Rereading};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 
 use crate::{drafting::Commission, versions::PROTOCOL_VERSION};
 
 const DEADLINE: Duration = Duration::from_mins(1);
-/// How Rust ends a process that panics and unwinds.
-const PANICKED: i32 = 101;
 /// How a child ends that speaks another version of the protocol: `EX_PROTOCOL` of sysexits.h.
 const OTHER_PROTOCOL: i32 = 76;
 
@@ -34,34 +33,41 @@ pub(crate) async fn ask(question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
         // and not given back.
         .env("RAYON_NUM_THREADS", "1")
         .env("RUST_MIN_STACK", (256 << 10).to_string())
+        // A backtrace would need memory, and would push the message out of what is kept of stderr.
+        .env("RUST_BACKTRACE", "0")
         .env("MALLOC_ARENA_MAX", "1")
         .env("MALLOC_MMAP_THRESHOLD_", (256 << 10).to_string())
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
-        .stderr(Stdio::null())
+        .stderr(Stdio::piped())
         .kill_on_drop(true)
         .spawn()?;
     let input = postcard::to_extend(&(bounds, question), PROTOCOL_VERSION.to_le_bytes().to_vec());
     let input = input.map_err(io::Error::other)?;
     let output = tokio::time::timeout(DEADLINE, async {
         child.stdin.take().expect("it was piped").write_all(&input).await?;
-        child.wait_with_output().await
+        let stderr = crash::read_tail(child.stderr.take().expect("it was piped"));
+        tokio::try_join!(child.wait_with_output(), stderr)
     });
-    let output = output.await??;
-    let signal = output.status.signal().and_then(Signal::from_named_raw);
-    match (output.status.code(), signal) {
-        (Some(0), _) => Ok(output.stdout.into()),
-        (Some(OTHER_PROTOCOL), _) => Err(io::Error::other(
-            "the program was replaced by another version while this node ran; restart the node",
-        )),
-        (_, Some(Signal::KILL | Signal::XCPU)) => Err(ErrorKind::QuotaExceeded.into()),
-        (None | Some(PANICKED), _) => Err(ErrorKind::OutOfMemory.into()),
-        _ => Err(io::Error::other(format!("its process ended with {}", output.status))),
+    let (output, stderr) = output.await??;
+    if output.status.success() {
+        return Ok(output.stdout.into());
     }
+    if output.status.code() == Some(OTHER_PROTOCOL) {
+        return Err(io::Error::other(
+            "the program was replaced by another version while this node ran; restart the node",
+        ));
+    }
+    let error = crash::diagnose(output.status, &stderr, bounds);
+    if error.kind() == ErrorKind::Other {
+        tracing::error!(status = %output.status, stderr, "a child process crashed");
+    }
+    Err(error)
 }
 
 /// The child's side. It limits the whole process, so it must be all that the process does.
 pub fn run_errand() -> io::Result<()> {
+    crash::exit_with_cause();
     let mut input = Vec::new();
     io::stdin().read_to_end(&mut input)?;
     let Some(input) = input.strip_prefix(&PROTOCOL_VERSION.to_le_bytes()) else {
