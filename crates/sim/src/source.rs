@@ -154,7 +154,7 @@ impl Source for Reading {
             match world.scenario.input_store {
                 // A "compressed" chunk is its hour, from which its values follow.
                 InputStore::CompressedObjects => {
-                    into.copy_from_slice(&input.index[0].to_ne_bytes())
+                    into.copy_from_slice(&input.index[0].to_ne_bytes());
                 }
                 _ => self.write_values(input, version, into),
             }
