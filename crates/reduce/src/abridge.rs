@@ -16,7 +16,7 @@ use bytemuck::{bytes_of, pod_read_unaligned};
 
 use crate::{
     account::Lineage,
-    key::{Key, unaligned},
+    key::{SortKey, unaligned},
     select::Cutoffs,
     simd::{InstructionSet, vectorised},
 };
@@ -34,11 +34,11 @@ pub(crate) fn bytes(cells: usize, key_bytes: usize, sides: usize) -> usize {
 }
 
 /// What turns the keys of each side into floors, and back.
-fn flips<K: Key>() -> [K; 2] {
+fn flips<K: SortKey>() -> [K; 2] {
     [K::zeroed(), !K::zeroed()]
 }
 
-pub(crate) fn abridge<K: Key>(cutoffs: Cutoffs) -> Vec<u8> {
+pub(crate) fn abridge<K: SortKey>(cutoffs: Cutoffs) -> Vec<u8> {
     let mut out = bytes_of(&cutoffs.lineage).to_vec();
     for (side, flip) in [cutoffs.floors, cutoffs.ceilings].into_iter().zip(flips::<K>()) {
         for block in side.chunks(BLOCK_CELLS * size_of::<K>()) {
@@ -60,7 +60,12 @@ pub(crate) fn abridge<K: Key>(cutoffs: Cutoffs) -> Vec<u8> {
 
 /// Fills `out` with cut-offs that are no tighter than those that were abridged.
 /// `abridged` has the right [`bytes`].
-pub(crate) fn restore<K: Key>(isa: InstructionSet, abridged: &[u8], sides: usize, out: &mut [u8]) {
+pub(crate) fn restore<K: SortKey>(
+    isa: InstructionSet,
+    abridged: &[u8],
+    sides: usize,
+    out: &mut [u8],
+) {
     let (lineage, abridged) = abridged.split_at(size_of::<Lineage>());
     let (header, keys) = out.split_at_mut(size_of::<Lineage>());
     header.copy_from_slice(lineage);
@@ -89,7 +94,7 @@ mod tests {
 
     use super::*;
 
-    fn there_and_back<K: Key>(floors: &[K], ceilings: &[K]) -> Vec<K> {
+    fn there_and_back<K: SortKey>(floors: &[K], ceilings: &[K]) -> Vec<K> {
         let (floors, ceilings) = (cast_slice(floors), cast_slice(ceilings));
         let abridged = abridge::<K>(Cutoffs { lineage: Lineage::of(floors), floors, ceilings });
         assert_eq!(abridged.len(), bytes(floors.len() / size_of::<K>(), size_of::<K>(), 2));
@@ -99,7 +104,7 @@ mod tests {
         unaligned(&out[size_of::<Lineage>()..]).collect()
     }
 
-    fn is_only_loosened<K: Key>(keys: &[K]) -> bool {
+    fn is_only_loosened<K: SortKey>(keys: &[K]) -> bool {
         let back = there_and_back(keys, keys);
         let (floors, ceilings) = back.split_at(keys.len());
         (0..keys.len()).all(|cell| (floors[cell]..=ceilings[cell]).contains(&keys[cell]))

@@ -5,13 +5,13 @@
 
 use gridshift_grid::{Method, Op};
 
-use crate::fold::{Reduction, extreme, sum, variance};
+use crate::aggregate::{AccumulatorFactory, min_max, sum, variance};
 
 pub(crate) enum Algorithm<'a> {
     /// The count of valid values, which every reduction writes as its last array.
     Count,
     /// Values are folded into a small state for each cell.
-    Fold(Reduction),
+    Fold(AccumulatorFactory),
     /// These quantiles are selected by a method of NumPy's, or with `None` as a median is.
     Select(&'a [f64], Option<Method>),
 }
@@ -27,10 +27,10 @@ impl<'a> Algorithm<'a> {
             Op::Mean => Self::Fold(sum::MEAN),
             Op::Var => Self::Fold(variance::VAR),
             Op::Std => Self::Fold(variance::STD),
-            Op::Min if is_wide_integer => Self::Fold(extreme::INTEGER_MIN),
-            Op::Max if is_wide_integer => Self::Fold(extreme::INTEGER_MAX),
-            Op::Min => Self::Fold(extreme::MIN),
-            Op::Max => Self::Fold(extreme::MAX),
+            Op::Min if is_wide_integer => Self::Fold(min_max::INTEGER_MIN),
+            Op::Max if is_wide_integer => Self::Fold(min_max::INTEGER_MAX),
+            Op::Min => Self::Fold(min_max::MIN),
+            Op::Max => Self::Fold(min_max::MAX),
         }
     }
 }

@@ -5,10 +5,10 @@ use smallvec::SmallVec;
 
 use crate::{
     account::Account,
-    cells::{Cells, Direction, Extent},
+    cells::{Cells, Direction, TileBox},
     parcel::{PieceEntry, RUN},
     simd::{LANES, prefetch},
-    walk::{Step, gather},
+    strided::{Stride, gather},
 };
 
 /// A tile's rows lie too far apart in a chunk for the processor's own prefetcher, so they are
@@ -25,7 +25,7 @@ pub struct Chunk<'a> {
 }
 
 /// Elements of an input chunk that go to consecutive cells, or to one. At most [`RUN`].
-pub(crate) struct Run<'a> {
+pub(crate) struct ElementRun<'a> {
     bytes: &'a [u8],
     stride: usize,
     pub len: usize,
@@ -33,7 +33,7 @@ pub(crate) struct Run<'a> {
     pub direction: Direction,
 }
 
-impl<'a> Run<'a> {
+impl<'a> ElementRun<'a> {
     /// The bytes from the first element on, if the elements lie next to each other.
     #[inline(always)]
     pub fn in_place(&self) -> Option<&'a [u8]> {
@@ -48,21 +48,21 @@ impl<'a> Run<'a> {
 }
 
 /// Runs at equal distances: as much as a kernel can take in one loop.
-pub(crate) struct Sheet<'a> {
+pub(crate) struct Plane<'a> {
     bytes: &'a [u8],
     /// The same sheet of the next chunk. After the last, a guess: that of the next tile.
     next: &'a [u8],
     width: usize,
-    run: Step,
-    rows: Step,
+    run: Stride,
+    rows: Stride,
     cell: usize,
     direction: Direction,
 }
 
-impl<'a> Sheet<'a> {
+impl<'a> Plane<'a> {
     #[inline(always)]
-    pub fn for_each_run(&self, mut visit: impl FnMut(Run<'a>)) {
-        let Sheet { width, run, rows, direction, .. } = *self;
+    pub fn for_each_run(&self, mut visit: impl FnMut(ElementRun<'a>)) {
+        let Plane { width, run, rows, direction, .. } = *self;
         for row in 0..rows.len {
             let (later, later_row) = match (row + RUNS_AHEAD).checked_sub(rows.len) {
                 None => (self.bytes, row + RUNS_AHEAD),
@@ -78,7 +78,7 @@ impl<'a> Sheet<'a> {
                 }
                 let bytes = &self.bytes[(row * rows.from + done * run.from) * width..];
                 let cell = direction.advance(self.cell + row * rows.to, done);
-                visit(Run { bytes, stride: run.from, len, cell, direction });
+                visit(ElementRun { bytes, stride: run.from, len, cell, direction });
             }
         }
     }
@@ -86,23 +86,23 @@ impl<'a> Sheet<'a> {
 
 /// Chunks in a row that fill the same cells alike, such as the hours of a year. Their geometry is
 /// worked out once, which matters for small tiles.
-struct Stack<'a> {
+struct ChunkStack<'a> {
     /// The piece of the first chunk.
-    piece: Extent,
+    piece: TileBox,
     chunks: &'a [Chunk<'a>],
 }
 
 /// The chunks of a batch that overlap one tile.
-pub(crate) struct Batch<'a> {
+pub(crate) struct TileInputs<'a> {
     cells: &'a Cells,
-    stacks: SmallVec<[Stack<'a>; 1]>,
+    stacks: SmallVec<[ChunkStack<'a>; 1]>,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> TileInputs<'a> {
     pub fn new(cells: &'a Cells, mut chunks: &'a [Chunk<'a>]) -> Self {
         let mut stacks = SmallVec::new();
         while let [first, others @ ..] = chunks {
-            let piece: Extent = cells.clip(first.region).collect();
+            let piece: TileBox = cells.clip(first.region).collect();
             let alike =
                 others.iter().take_while(|next| cells.are_alike(first.region, next.region)).count();
             let overlaps = piece.iter().all(|range| !range.is_empty());
@@ -110,10 +110,10 @@ impl<'a> Batch<'a> {
             let stack;
             (stack, chunks) = chunks.split_at(if stacks_up { 1 + alike } else { 1 });
             if overlaps {
-                stacks.push(Stack { piece, chunks: stack });
+                stacks.push(ChunkStack { piece, chunks: stack });
             }
         }
-        Batch { cells, stacks }
+        TileInputs { cells, stacks }
     }
 
     pub fn add_to(&self, account: &mut Account) {
@@ -123,7 +123,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = PieceEntry> {
-        let entry = |stack: &Stack| PieceEntry {
+        let entry = |stack: &ChunkStack| PieceEntry {
             corners: self.cells.corners(&stack.piece),
             copies: stack.chunks.len() as u64,
         };
@@ -132,25 +132,25 @@ impl<'a> Batch<'a> {
 
     /// `width` is the size of an element.
     #[inline]
-    pub fn for_each_run(&self, width: usize, mut visit: impl FnMut(Run)) {
-        self.for_each_sheet(width, |sheet| sheet.for_each_run(&mut visit));
+    pub fn for_each_run(&self, width: usize, mut visit: impl FnMut(ElementRun)) {
+        self.for_each_plane(width, |sheet| sheet.for_each_run(&mut visit));
     }
 
     #[inline]
-    pub fn for_each_sheet(&self, width: usize, mut visit: impl FnMut(Sheet)) {
-        for Stack { piece, chunks } in &self.stacks {
-            self.cells.for_each_block(piece, |block| {
+    pub fn for_each_plane(&self, width: usize, mut visit: impl FnMut(Plane)) {
+        for ChunkStack { piece, chunks } in &self.stacks {
+            self.cells.for_each_slice(piece, |block| {
                 let (start, walk) = self.cells.walk_chunk(block, chunks[0].region);
                 let (run, rows, direction) = (walk.run, walk.rows(), block.direction);
                 for (index, chunk) in chunks.iter().enumerate() {
-                    walk.for_each_sheet(start, block.first_cell, |from, cell| {
+                    walk.for_each_plane(start, block.first_cell, |from, cell| {
                         let bytes = &chunk.bytes[from * width..];
                         let next = match chunks.get(index + 1) {
                             Some(next) => next.bytes.get(from * width..),
                             None => chunks[0].bytes.get((from + run.len) * width..),
                         };
                         let next = next.unwrap_or_default();
-                        visit(Sheet { bytes, next, width, run, rows, cell, direction });
+                        visit(Plane { bytes, next, width, run, rows, cell, direction });
                     });
                 }
             });

@@ -11,14 +11,14 @@ use smallvec::SmallVec;
 
 use crate::{
     simd::LANES,
-    walk::{Step, Walk},
+    strided::{Stride, StridedIter},
 };
 
 /// A box that is not empty, counted from the tile's corner.
-pub(crate) type Extent = SmallVec<[Range<usize>; 5]>;
+pub(crate) type TileBox = SmallVec<[Range<usize>; 5]>;
 
 #[derive(Clone, Debug)]
-struct Axis {
+struct CellAxis {
     /// The source index at which the tile starts.
     start: u64,
     len: usize,
@@ -30,7 +30,7 @@ struct Axis {
     chunk_stride: usize,
 }
 
-impl Axis {
+impl CellAxis {
     fn cells(&self) -> usize {
         self.ends.as_ref().map_or(self.len, SmallVec::len)
     }
@@ -47,7 +47,7 @@ impl Axis {
 /// The cells of one tile.
 #[derive(Clone, Debug)]
 pub(crate) struct Cells {
-    axes: SmallVec<[Axis; 4]>,
+    axes: SmallVec<[CellAxis; 4]>,
     pub count: usize,
     /// Elements in the result chunk, with its padding.
     pub chunk_len: usize,
@@ -55,8 +55,8 @@ pub(crate) struct Cells {
 
 /// The part of a piece that lies in one group.
 #[derive(Clone, Debug)]
-pub(crate) struct Block {
-    pub extent: Extent,
+pub(crate) struct GroupSlice {
+    pub extent: TileBox,
     pub first_cell: usize,
     pub cells: usize,
     pub rows: usize,
@@ -89,7 +89,7 @@ impl Cells {
             };
             let ends = groups.as_ref().map(|groups| groups.iter().map(running_total).collect());
             let len = (range.end - range.start) as usize;
-            Axis { start: range.start, len, ends, cell_stride: 0, chunk_stride: 0 }
+            CellAxis { start: range.start, len, ends, cell_stride: 0, chunk_stride: 0 }
         };
         let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
         let mut cells = Cells { axes, count: 1, chunk_len: 1 };
@@ -111,7 +111,7 @@ impl Cells {
         self.axes.iter().map(|axis| axis.len as u64).product()
     }
 
-    pub fn whole(&self) -> Extent {
+    pub fn whole(&self) -> TileBox {
         self.axes.iter().map(|axis| 0..axis.len).collect()
     }
 
@@ -121,14 +121,14 @@ impl Cells {
     }
 
     /// The rows of the longest group.
-    pub fn most_rows(&self) -> usize {
+    pub fn max_rows(&self) -> usize {
         let longest = |ends: &[usize]| (0..ends.len()).map(|i| group_len(ends, i)).max();
         let groups = self.axes.iter().filter_map(|axis| axis.ends.as_deref());
         groups.map(|ends| longest(ends).unwrap_or(0)).product()
     }
 
     pub fn rows_of(&self, cell: usize) -> usize {
-        let len = |axis: &Axis| Some(group_len(axis.ends.as_ref()?, place(axis, cell)));
+        let len = |axis: &CellAxis| Some(group_len(axis.ends.as_ref()?, place(axis, cell)));
         self.axes.iter().filter_map(len).product()
     }
 
@@ -146,7 +146,7 @@ impl Cells {
     }
 
     /// A piece's first and last element in C order of the tile: 16 bytes, however many axes.
-    pub fn corners(&self, piece: &Extent) -> [u64; 2] {
+    pub fn corners(&self, piece: &TileBox) -> [u64; 2] {
         self.axes.iter().zip(piece).fold([0, 0], |[first, last], (axis, range)| {
             let len = axis.len as u64;
             [first * len + range.start as u64, last * len + range.end as u64 - 1]
@@ -154,7 +154,7 @@ impl Cells {
     }
 
     /// The inverse of [`corners`](Self::corners), for numbers that cannot be trusted.
-    pub fn piece_between(&self, corners: [u64; 2]) -> Option<Extent> {
+    pub fn piece_between(&self, corners: [u64; 2]) -> Option<TileBox> {
         let [mut first, mut last] = corners.map(|corner| corner as usize);
         let mut piece = self.whole();
         for range in piece.iter_mut().rev() {
@@ -166,7 +166,7 @@ impl Cells {
     }
 
     /// Calls `visit` with each block of a piece, in C order of their groups.
-    pub fn for_each_block(&self, piece: &Extent, mut visit: impl FnMut(&Block)) {
+    pub fn for_each_slice(&self, piece: &TileBox, mut visit: impl FnMut(&GroupSlice)) {
         let mut block = self.block_at(piece, piece);
         loop {
             visit(&block);
@@ -180,8 +180,8 @@ impl Cells {
     }
 
     /// The block of `piece` that starts where `corner` does.
-    fn block_at(&self, corner: &Extent, piece: &Extent) -> Block {
-        let (mut extent, mut first_cell, mut cells, mut rows) = (Extent::new(), 0, 1, 1);
+    fn block_at(&self, corner: &TileBox, piece: &TileBox) -> GroupSlice {
+        let (mut extent, mut first_cell, mut cells, mut rows) = (TileBox::new(), 0, 1, 1);
         let mut is_innermost_reduced = false;
         for ((axis, &Range { start, .. }), range) in self.axes.iter().zip(corner).zip(piece) {
             let (place, reach) = axis.locate(start);
@@ -200,11 +200,11 @@ impl Cells {
         // The input's own order needs no transposing, but runs shorter than a vector cost more.
         let is_along = if rows.min(cells) >= LANES { is_innermost_reduced } else { rows > cells };
         let direction = if is_along { Direction::Along } else { Direction::Across };
-        Block { extent, first_cell, cells, rows, direction }
+        GroupSlice { extent, first_cell, cells, rows, direction }
     }
 
     /// Whether a piece is one block of rows, to which the rows of others can be added.
-    pub fn is_stackable(&self, piece: &Extent) -> bool {
+    pub fn is_stackable(&self, piece: &TileBox) -> bool {
         let block = self.block_at(piece, piece);
         block.direction == Direction::Across && block.extent == *piece
     }
@@ -223,36 +223,36 @@ impl Cells {
     }
 
     /// A block's start in its input chunk, and the walk from the chunk to the block's cells.
-    pub fn walk_chunk(&self, block: &Block, chunk: &Region) -> (usize, Walk) {
+    pub fn walk_chunk(&self, block: &GroupSlice, chunk: &Region) -> (usize, StridedIter) {
         let (mut start, mut stride) = (0, 1);
-        let mut steps = SmallVec::<[Step; 5]>::new();
+        let mut steps = SmallVec::<[Stride; 5]>::new();
         for ((axis, range), stored) in self.axes.iter().zip(&block.extent).zip(&chunk.0).rev() {
             let to = if axis.ends.is_some() { 0 } else { axis.cell_stride };
-            steps.push(Step { len: range.len(), from: stride, to });
+            steps.push(Stride { len: range.len(), from: stride, to });
             start += (axis.start + range.start as u64 - stored.start) as usize * stride;
             stride *= (stored.end - stored.start) as usize;
         }
-        let is_inner = |step: &Step| (step.to == 0) == (block.direction == Direction::Along);
+        let is_inner = |step: &Stride| (step.to == 0) == (block.direction == Direction::Along);
         let inner = steps.iter().copied().filter(is_inner);
-        (start, Walk::new(inner.chain(steps.iter().copied().filter(|step| !is_inner(step)))))
+        (start, StridedIter::new(inner.chain(steps.iter().copied().filter(|step| !is_inner(step)))))
     }
 
     /// The walk from one dense row of a block to its cells.
-    pub fn walk_cells(&self, block: &Block) -> Walk {
+    pub fn walk_cells(&self, block: &GroupSlice) -> StridedIter {
         self.walk_kept(&block.extent, |axis| axis.cell_stride)
     }
 
     /// A piece's start in the result chunk of a rechunk, and the walk from the dense piece to it.
-    pub fn walk_result(&self, piece: &Extent) -> (usize, Walk) {
+    pub fn walk_result(&self, piece: &TileBox) -> (usize, StridedIter) {
         let starts = self.axes.iter().zip(piece).map(|(axis, at)| at.start * axis.chunk_stride);
         (starts.sum(), self.walk_kept(piece, |axis| axis.chunk_stride))
     }
 
-    fn walk_kept(&self, extent: &Extent, stride: impl Fn(&Axis) -> usize) -> Walk {
+    fn walk_kept(&self, extent: &TileBox, stride: impl Fn(&CellAxis) -> usize) -> StridedIter {
         let mut dense = 1;
         let kept = self.axes.iter().zip(extent).rev().filter(|(axis, _)| axis.ends.is_none());
-        Walk::new(kept.map(|(axis, range)| {
-            let step = Step { len: range.len(), from: dense, to: stride(axis) };
+        StridedIter::new(kept.map(|(axis, range)| {
+            let step = Stride { len: range.len(), from: dense, to: stride(axis) };
             dense *= range.len();
             step
         }))
@@ -266,7 +266,7 @@ impl Cells {
 }
 
 /// A cell's coordinate on one axis.
-fn place(axis: &Axis, cell: usize) -> usize {
+fn place(axis: &CellAxis, cell: usize) -> usize {
     cell / axis.cell_stride % axis.cells()
 }
 

@@ -7,7 +7,7 @@ use gridshift_grid::{Dtype, Encoding};
 use num_traits::AsPrimitive;
 
 use crate::{
-    key::{Key, Stored, mask, unaligned},
+    key::{SortKey, Stored, mask, unaligned},
     simd::{InstructionSet, LANES, Lanes, vectorised},
 };
 
@@ -35,7 +35,7 @@ const F32_RANGE_BITS: usize = 128 + 149;
 const F64_RANGE_BITS: usize = 1024 + 1074;
 
 #[derive(Clone, Debug)]
-pub(crate) struct Decoder {
+pub(crate) struct ValueDecoder {
     pub isa: InstructionSet,
     /// The stored type, after CF's `_Unsigned`.
     pub dtype: Dtype,
@@ -48,7 +48,7 @@ pub(crate) struct Decoder {
     flipped: bool,
 }
 
-impl Decoder {
+impl ValueDecoder {
     /// With `descending`, greater keys stand for smaller values.
     pub fn new(encoding: &Encoding, descending: bool) -> Self {
         let dtype = encoding.dtype.with_unsigned(encoding.unsigned);
@@ -60,7 +60,7 @@ impl Decoder {
                 missing.extend((element == 0.0).then_some(-element));
             }
         }
-        Decoder {
+        ValueDecoder {
             isa: InstructionSet::best(),
             dtype,
             decoded: encoding.decoded,
@@ -84,7 +84,7 @@ impl Decoder {
     }
 
     /// Writes one key for each element in `stored`, for as many as `keys` holds.
-    pub fn keys<K: Key>(&self, stored: &[u8], keys: &mut [K]) {
+    pub fn keys<K: SortKey>(&self, stored: &[u8], keys: &mut [K]) {
         let flip = self.flip();
         with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
             // Written vector by vector, since the compiler's own loop is slow on a few dozen
@@ -108,7 +108,7 @@ impl Decoder {
         }));
     }
 
-    pub fn value_of<K: Key>(&self, key: K) -> f64 {
+    pub fn value_of<K: SortKey>(&self, key: K) -> f64 {
         let mut value = [(key ^ self.flip()).element()];
         self.scale(&mut value);
         value[0]
@@ -157,7 +157,7 @@ impl Decoder {
         if self.has_wide_keys() { self.count::<i64>(stored) } else { self.count::<i32>(stored) }
     }
 
-    fn count<K: Key>(&self, stored: &[u8]) -> u64 {
+    fn count<K: SortKey>(&self, stored: &[u8]) -> u64 {
         // 32-bit counters fill a vector twice as well, and this many bytes cannot overflow one.
         const STEP_BYTES: usize = 1 << 16;
         let mut invalid = 0;
@@ -199,12 +199,12 @@ impl Decoder {
 
     /// The keys that masked elements would have, if they were values.
     #[inline(always)]
-    pub fn masked_keys<K: Key>(&self) -> impl Iterator<Item = K> {
+    pub fn masked_keys<K: SortKey>(&self) -> impl Iterator<Item = K> {
         self.missing.iter().map(|&missing| K::of(missing, self.flip()))
     }
 
     /// All ones if keys are flipped, and otherwise zero.
-    pub fn flip<K: Key>(&self) -> K {
+    pub fn flip<K: SortKey>(&self) -> K {
         if self.flipped { !K::zeroed() } else { K::zeroed() }
     }
 

@@ -5,14 +5,14 @@ use std::ops::Range;
 use gridshift_grid::{CountRules, Encoding, Field, Method, Op, Tile, fields};
 
 use crate::{
-    Chunk, Cover, Error, Fold, InstructionSet, Packed, Parcels, abridge,
+    Chunk, Cover, Error, InstructionSet, Packed, Parcels, PartialAggregate, abridge,
+    aggregate::Aggregates,
     algorithm::Algorithm,
-    batch::Batch,
+    batch::TileInputs,
     cells::Cells,
-    decode::Decoder,
-    fold::Folding,
+    decode::ValueDecoder,
     ledger::Ledger,
-    output::{Output, fill},
+    output::{ResultWriter, fill},
     pack::{self, Packer},
     parcel::{COVER_WORD_BYTES, Draft, HEADER_BYTES, Kind},
     rechunk,
@@ -30,11 +30,11 @@ const MODEST_FOLD_BYTES: usize = 2 << 20;
 /// Packs, merges and finishes the parcels of one variable for one request.
 #[derive(Clone, Debug)]
 pub struct Kernel {
-    decoder: Decoder,
+    decoder: ValueDecoder,
     fields: Vec<Field>,
     /// The reductions that fold. `None` if there are none and the quantiles do the counting, and
     /// for a rechunk.
-    folding: Option<Folding>,
+    folding: Option<Aggregates>,
     /// The reductions that select. With neither these nor `folding`, the kernel rechunks.
     quantiles: Option<Quantiles>,
     count_rules: CountRules,
@@ -43,7 +43,7 @@ pub struct Kernel {
 impl Kernel {
     /// With no ops, a rechunk.
     pub fn new(encoding: &Encoding, reduce: &[Op], method: Method) -> Kernel {
-        let is_wide_integer = Decoder::new(encoding, false).is_wide_integer();
+        let is_wide_integer = ValueDecoder::new(encoding, false).is_wide_integer();
         let (mut folds, mut selections) = (Vec::new(), Vec::new());
         for op in reduce {
             let field = folds.len() + selections.len();
@@ -58,11 +58,11 @@ impl Kernel {
         if let Some(quantiles) = quantiles.as_mut().filter(|_| !is_wide_integer) {
             folds.retain(|(field, op, _)| !quantiles.adopt(*field, op));
         }
-        let folding = Folding(folds.into_iter().map(|(field, _, it)| (field, it)).collect());
+        let folding = Aggregates(folds.into_iter().map(|(field, _, it)| (field, it)).collect());
         let must_count = !reduce.is_empty() && quantiles.is_none();
         let descending = quantiles.as_ref().is_some_and(|quantiles| quantiles.are_low);
         Kernel {
-            decoder: Decoder::new(encoding, descending),
+            decoder: ValueDecoder::new(encoding, descending),
             fields: fields(reduce, encoding),
             folding: (must_count || !folding.0.is_empty()).then_some(folding),
             quantiles,
@@ -107,7 +107,7 @@ impl Kernel {
     ) -> Packed {
         let cells = Cells::new(tile);
         let cutoffs = self.sievable().and_then(|_| self.parse_cutoffs(&cells, cutoffs?).ok());
-        let packer = Packer { decoder: &self.decoder, batch: Batch::new(&cells, chunks) };
+        let packer = Packer { decoder: &self.decoder, batch: TileInputs::new(&cells, chunks) };
         packer.pack(batch, cutoffs, out).expect("the output is as long as parcel_bound")
     }
 
@@ -122,12 +122,12 @@ impl Kernel {
             .ok_or(Error::Malformed("its squeezed blocks do not match its header"))
     }
 
-    /// The most memory that a [`Fold`] of this tile takes. `None` for quantiles and for a rechunk.
+    /// The most memory that a [`PartialAggregate`] of this tile takes. `None` for quantiles and for a rechunk.
     pub fn fold_bytes(&self, tile: &Tile) -> Option<u64> {
         Some(self.foldable()?.memory_bytes(&self.decoder, Cells::new(tile).count) as u64)
     }
 
-    /// The usual length of a [`Fold`]'s parcel.
+    /// The usual length of a [`PartialAggregate`]'s parcel.
     pub fn folded_bytes_guess(&self, tile: &Tile) -> u64 {
         let record_bytes =
             self.folding.as_ref().map_or(0, |all| all.usual_record_bytes(&self.decoder));
@@ -135,9 +135,9 @@ impl Kernel {
     }
 
     /// Empty accumulators. Only for kernels that have [`fold_bytes`](Self::fold_bytes).
-    pub fn fold(&self, tile: &Tile) -> Fold {
+    pub fn fold(&self, tile: &Tile) -> PartialAggregate {
         let folding = self.foldable().expect("the request can be folded");
-        Fold::new(folding, self.decoder.clone(), Cells::new(tile))
+        PartialAggregate::new(folding, self.decoder.clone(), Cells::new(tile))
     }
 
     /// The most bytes that [`merge`](Self::merge) writes for batches numbered below 524,288.
@@ -151,7 +151,7 @@ impl Kernel {
                 let bytes =
                     quantiles.tail_bytes(&self.decoder, &cells)? + record_bytes.unwrap_or(0);
                 Some(bytes)
-                    .filter(|&bytes| bytes < cells.most_rows() * self.decoder.element_bytes())?
+                    .filter(|&bytes| bytes < cells.max_rows() * self.decoder.element_bytes())?
             }
         };
         let cover_bytes = cells.elements().clamp(1, MERGED_COVER_WORDS) * COVER_WORD_BYTES as u64;
@@ -286,7 +286,7 @@ impl Kernel {
             let valid = rechunk::assemble(&self.decoder, &cells, &mut ledger, out[0])?;
             return Ok(Finished { elements: ledger.totals()?.1.elements, valid });
         }
-        let mut output = Output::new(&cells, &self.fields, out);
+        let mut output = ResultWriter::new(&cells, &self.fields, out);
         if let Some(folding) = &self.folding {
             folding.for_each_slab(&self.decoder, &cells, &mut ledger, room_bytes, |slab| {
                 slab.finish(folding, &cells, &mut output)?;
@@ -306,7 +306,7 @@ impl Kernel {
     }
 
     /// The reductions, if readers may fold them: no quantile needs the values themselves.
-    fn foldable(&self) -> Option<&Folding> {
+    fn foldable(&self) -> Option<&Aggregates> {
         self.folding.as_ref().filter(|_| self.quantiles.is_none())
     }
 

@@ -11,7 +11,7 @@ use num_traits::AsPrimitive;
 
 /// A type in which elements are stored.
 pub(crate) trait Stored: Pod + AsPrimitive<f32> + AsPrimitive<f64> {
-    type Key: Key;
+    type Key: SortKey;
 }
 
 macro_rules! stored {
@@ -25,7 +25,7 @@ macro_rules! stored {
 stored!(i32: i8, u8, i16, u16, half::f16, f32);
 stored!(i64: i32, u32, i64, u64, f64);
 
-pub(crate) trait Key:
+pub(crate) trait SortKey:
     Pod + Ord + BitXor<Output = Self> + Not<Output = Self> + AsPrimitive<u64>
 {
     /// A NaN or a masked element.
@@ -55,7 +55,7 @@ pub(crate) trait Key:
 
 macro_rules! key {
     ($key:ty, $float:ty) => {
-        impl Key for $key {
+        impl SortKey for $key {
             const MISSING: Self = Self::MIN;
             const NO_FLOOR: Self = Self::MIN + 1;
             const MAX: Self = Self::MAX;
@@ -93,7 +93,7 @@ key!(i64, f64);
 
 /// Turns the keys that equal `masked` into `MISSING`.
 #[inline(always)]
-pub(crate) fn mask<K: Key>(keys: &mut [K], masked: K) {
+pub(crate) fn mask<K: SortKey>(keys: &mut [K], masked: K) {
     for key in keys {
         *key = if *key == masked { K::MISSING } else { *key };
     }
@@ -106,6 +106,6 @@ pub(crate) fn unaligned<T: Pod>(bytes: &[u8]) -> impl ExactSizeIterator<Item = T
 }
 
 /// One of the keys in `bytes`, if there are that many.
-pub(crate) fn key_of<K: Key>(bytes: &[u8], index: usize) -> Option<K> {
+pub(crate) fn key_of<K: SortKey>(bytes: &[u8], index: usize) -> Option<K> {
     unaligned(bytes.get(index * size_of::<K>()..)?).next()
 }

@@ -27,13 +27,13 @@
 
 mod abridge;
 mod account;
+mod aggregate;
 mod algorithm;
 mod batch;
 mod cells;
 mod cover;
 mod decode;
 mod error;
-mod fold;
 mod kernel;
 mod key;
 mod ledger;
@@ -45,12 +45,12 @@ mod select;
 mod sieve;
 mod simd;
 mod squeeze;
-mod walk;
+mod strided;
 
+pub use aggregate::PartialAggregate;
 pub use batch::Chunk;
 pub use cover::Cover;
 pub use error::Error;
-pub use fold::Fold;
 pub use kernel::{Finished, Kernel};
 pub use ledger::{Parcels, Visit};
 pub use pack::Packed;

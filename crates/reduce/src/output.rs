@@ -5,17 +5,17 @@ use gridshift_grid::{CountRules, Dtype, Field, MinCount, Op};
 use crate::{Error, cells::Cells};
 
 /// What a reduction gives for one cell.
-pub(crate) enum Answer {
+pub(crate) enum Scalar {
     Float(f64),
     /// An integer, which must be written exactly.
     Integer(i128),
 }
 
-impl Answer {
+impl Scalar {
     pub const NONE: Self = Self::Float(f64::NAN);
 }
 
-pub(crate) struct Output<'a, 'b> {
+pub(crate) struct ResultWriter<'a, 'b> {
     cells: &'a Cells,
     fields: &'a [Field],
     /// One for each field.
@@ -24,9 +24,9 @@ pub(crate) struct Output<'a, 'b> {
     pub valid: u64,
 }
 
-impl<'a, 'b> Output<'a, 'b> {
+impl<'a, 'b> ResultWriter<'a, 'b> {
     pub fn new(cells: &'a Cells, fields: &'a [Field], chunks: &'a mut [&'b mut [u8]]) -> Self {
-        Output { cells, fields, chunks, valid: 0 }
+        ResultWriter { cells, fields, chunks, valid: 0 }
     }
 
     /// Any NaN is written as the field's fill value. It is the only float that an integer field takes.

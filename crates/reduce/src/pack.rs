@@ -4,9 +4,9 @@ use bytemuck::bytes_of;
 
 use crate::{
     account::Account,
-    batch::Batch,
+    batch::TileInputs,
     cover::word_of,
-    decode::{Decoder, with_type},
+    decode::{ValueDecoder, with_type},
     parcel::{
         COVER_WORD_BYTES, Draft, HEADER_BYTES, Kind, PieceEntry, RANK_STEP, append, sieve_bytes,
     },
@@ -27,7 +27,7 @@ pub struct Packed {
 }
 
 /// `bitmaps` is 0 for requests that are never sieved.
-pub(crate) fn bound(decoder: &Decoder, bitmaps: usize, elements: u64, pieces: u64) -> u64 {
+pub(crate) fn bound(decoder: &ValueDecoder, bitmaps: usize, elements: u64, pieces: u64) -> u64 {
     // Sections are rounded up, and the sieve always stores whole vectors.
     const SLACK_BYTES: usize = 48 + LANES * 8;
     let fixed = (HEADER_BYTES + COVER_WORD_BYTES + SLACK_BYTES) as u64;
@@ -38,13 +38,13 @@ pub(crate) fn bound(decoder: &Decoder, bitmaps: usize, elements: u64, pieces: u6
 
 /// Counts valid elements as they are copied, while they are still in the cache.
 pub(crate) struct Tally<'a> {
-    decoder: &'a Decoder,
+    decoder: &'a ValueDecoder,
     counted_bytes: usize,
     valid: u64,
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(decoder: &'a Decoder) -> Self {
+    pub fn new(decoder: &'a ValueDecoder) -> Self {
         Tally { decoder, counted_bytes: 0, valid: 0 }
     }
 
@@ -63,8 +63,8 @@ impl<'a> Tally<'a> {
 }
 
 pub(crate) struct Packer<'a> {
-    pub decoder: &'a Decoder,
-    pub batch: Batch<'a>,
+    pub decoder: &'a ValueDecoder,
+    pub batch: TileInputs<'a>,
 }
 
 impl Packer<'_> {

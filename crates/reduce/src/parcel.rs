@@ -17,7 +17,7 @@ use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use crate::{
     Cover, Error,
     account::Account,
-    cells::{Cells, Direction, Extent},
+    cells::{Cells, Direction, TileBox},
     key::unaligned,
 };
 
@@ -226,7 +226,7 @@ impl Pieces<'_> {
     pub fn for_each(
         self,
         cells: &Cells,
-        mut visit: impl FnMut(&Extent, usize, usize),
+        mut visit: impl FnMut(&TileBox, usize, usize),
     ) -> Result<(), Error> {
         let mut start = 0;
         for PieceEntry { corners, copies } in unaligned(self.entries) {
@@ -266,7 +266,7 @@ impl Pieces<'_> {
             visit(Span { start, len, cell: cell - slab.start, direction });
         };
         self.for_each(cells, |piece, copies, mut start| {
-            cells.for_each_block(piece, |block| {
+            cells.for_each_slice(piece, |block| {
                 let rows = block.rows * copies;
                 let walk = cells.walk_cells(block);
                 walk.for_each_run(0, block.first_cell, |place, first| {

@@ -3,7 +3,7 @@
 use crate::{
     Error,
     cells::Cells,
-    decode::Decoder,
+    decode::ValueDecoder,
     ledger::Ledger,
     pack::Tally,
     parcel::{Body, Parcel},
@@ -11,7 +11,7 @@ use crate::{
 
 /// Returns the number of valid elements.
 pub(crate) fn assemble(
-    decoder: &Decoder,
+    decoder: &ValueDecoder,
     cells: &Cells,
     ledger: &mut Ledger,
     chunk: &mut [u8],

@@ -10,10 +10,10 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use smallvec::SmallVec;
 
 use crate::{
-    batch::{Batch, Run},
+    batch::{ElementRun, TileInputs},
     cells::Direction,
-    decode::Decoder,
-    key::{Key, Stored, key_of, mask, unaligned},
+    decode::ValueDecoder,
+    key::{SortKey, Stored, key_of, mask, unaligned},
     parcel::{RANK_STEP, RUN},
     select::Cutoffs,
     simd::{LANES, Lanes, Simd, WRITE_AHEAD_BYTES, prefetch_near, vectorised},
@@ -47,15 +47,15 @@ struct Sieve<'a, K> {
 
 /// Returns the bytes of the elements that were kept, and the number of valid elements.
 pub(crate) fn sieve<T: Stored>(
-    decoder: &Decoder,
-    batch: &Batch,
+    decoder: &ValueDecoder,
+    batch: &TileInputs,
     cutoffs: Cutoffs,
     out: Sections,
 ) -> (usize, u64) {
     let masked: SmallVec<[T::Key; 4]> = decoder.masked_keys().collect();
     let mut sieve = Sieve { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
     let mut spare = ([T::zeroed(); RUN], [T::Key::zeroed(); RUN], [T::Key::zeroed(); RUN]);
-    batch.for_each_sheet(size_of::<T>(), |sheet| {
+    batch.for_each_plane(size_of::<T>(), |sheet| {
         vectorised!(decoder.isa, |simd| sheet.for_each_run(
             #[inline(always)]
             |run| {
@@ -84,7 +84,7 @@ pub(crate) fn sieve<T: Stored>(
     (kept_bytes, (seen - kept) as u64 + decoder.count_valid(&out.elements[..kept_bytes]))
 }
 
-impl<K: Key> Sieve<'_, K> {
+impl<K: SortKey> Sieve<'_, K> {
     #[inline(always)]
     fn sift<T: Stored, const HAS_CEILINGS: bool>(&mut self, simd: impl Simd, lines: &Lines) {
         let (flip, masked, vectors) = (self.flip, self.masked, lines.len.div_ceil(LANES));
@@ -127,7 +127,7 @@ fn load<T: Pod>(bytes: &[u8], vector: usize) -> Lanes<T> {
 
 /// Whole vectors that begin with the elements of `run`: where they lie, or else in `spare`.
 #[inline(always)]
-fn elements_of<'a, T: Pod>(run: &Run<'a>, spare: &'a mut [T; RUN]) -> &'a [u8] {
+fn elements_of<'a, T: Pod>(run: &ElementRun<'a>, spare: &'a mut [T; RUN]) -> &'a [u8] {
     let bytes = run.len.div_ceil(LANES) * size_of::<Lanes<T>>();
     let elements = run.in_place().filter(|all| all.len() >= bytes).unwrap_or_else(|| {
         run.copy(size_of::<T>(), cast_slice_mut(&mut spare[..run.len]));
@@ -138,7 +138,11 @@ fn elements_of<'a, T: Pod>(run: &Run<'a>, spare: &'a mut [T; RUN]) -> &'a [u8] {
 
 /// The same for the run's share of `all` the floors or ceilings.
 #[inline(always)]
-fn cutoffs_of<'a, K: Key>(run: &Run, all: &'a [u8], spare: &'a mut [K; RUN]) -> &'a [u8] {
+fn cutoffs_of<'a, K: SortKey>(
+    run: &ElementRun,
+    all: &'a [u8],
+    spare: &'a mut [K; RUN],
+) -> &'a [u8] {
     let (bytes, own) =
         (run.len.div_ceil(LANES) * size_of::<Lanes<K>>(), &all[run.cell * size_of::<K>()..]);
     let cutoffs = match run.direction {

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Error,
     cells::Direction,
-    key::Key,
+    key::SortKey,
     ledger::Ledger,
     simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch, prefetch_near, vectorised},
 };
@@ -75,7 +75,7 @@ pub(super) struct Column<'a, K> {
     pub over: u64,
 }
 
-impl<K: Key> Column<'_, K> {
+impl<K: SortKey> Column<'_, K> {
     pub fn keys(&self) -> &[K] {
         &self.keys[..self.len]
     }
@@ -130,13 +130,13 @@ pub(super) fn slab_cells(
 
 impl Selection<'_> {
     /// Shows `visit` the column of every cell, in order, with one pass for each `slab_cells`.
-    pub(super) fn for_each_column<K: Key>(
+    pub(super) fn for_each_column<K: SortKey>(
         &self,
         ledger: &mut Ledger,
         slab_cells: usize,
         mut visit: impl FnMut(usize, Column<K>) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (isa, rows) = (self.decoder.isa, self.cells.most_rows());
+        let (isa, rows) = (self.decoder.isa, self.cells.max_rows());
         let mut columns = Columns::new(isa, slab_cells.min(self.cells.count).max(1), stride(rows));
         let mut scratch = vec![K::zeroed(); columns.stride];
         let mut table = self.table_beside::<K>(ledger, columns.ends.len())?;
@@ -176,12 +176,12 @@ impl Selection<'_> {
     }
 
     /// A table of rows, if there are several slabs to repay it, and room for it beside one.
-    fn table_beside<'p, K: Key>(
+    fn table_beside<'p, K: SortKey>(
         &self,
         ledger: &mut Ledger<'_, 'p>,
         slab_cells: usize,
     ) -> Result<Option<Rows<'p>>, Error> {
-        let bytes = memory_bytes(slab_cells, self.cells.most_rows(), size_of::<K>())
+        let bytes = memory_bytes(slab_cells, self.cells.max_rows(), size_of::<K>())
             + rows::memory_bytes(self.cells);
         match ledger.resident()? {
             Some(parcels) if slab_cells < self.cells.count && bytes <= self.room_bytes => {
@@ -195,7 +195,7 @@ impl Selection<'_> {
 /// Drops the keys that are missing or not above `floor`, as the keys of sieved rows were stored
 /// unchecked. Returns how many are left, and how many were missing.
 #[inline(always)]
-fn keep_above<K: Key>(simd: impl Simd, floor: K, column: &mut [K], len: usize) -> (usize, u64) {
+fn keep_above<K: SortKey>(simd: impl Simd, floor: K, column: &mut [K], len: usize) -> (usize, u64) {
     column[len..len + LANES].copy_from_slice(&[K::NO_FLOOR; LANES]);
     let (mut kept, mut missing) = (0, 0);
     for start in (0..len).step_by(LANES) {
@@ -210,7 +210,7 @@ fn keep_above<K: Key>(simd: impl Simd, floor: K, column: &mut [K], len: usize) -
     (kept, missing)
 }
 
-impl<K: Key> Columns<K> {
+impl<K: SortKey> Columns<K> {
     fn new(isa: InstructionSet, cells: usize, stride: usize) -> Self {
         let strip = Strip { rows: [[K::MISSING; LANES]; LANES], filled: 0 };
         let (strips, heads) = (vec![strip; cells.div_ceil(LANES)], Vec::with_capacity(cells));
@@ -288,7 +288,7 @@ impl<K: Key> Columns<K> {
     }
 }
 
-impl<K: Key> Head<K> {
+impl<K: SortKey> Head<K> {
     /// Appends the keys that lie above the floor. Only a malformed parcel can overfill a column.
     /// That spills into the next, but is found out by its length before anything is answered.
     #[inline(always)]
@@ -305,13 +305,13 @@ impl<K: Key> Head<K> {
 
 /// A vector with `keys` from `lane` on, and the other lanes missing.
 #[inline(always)]
-fn partly<K: Key>(lane: usize, keys: &[K]) -> Lanes<K> {
+fn partly<K: SortKey>(lane: usize, keys: &[K]) -> Lanes<K> {
     let mut lanes = [K::MISSING; LANES];
     lanes[lane..lane + keys.len()].copy_from_slice(keys);
     lanes
 }
 
-impl<K: Key> Sink<K> for Columns<K> {
+impl<K: SortKey> Sink<K> for Columns<K> {
     fn take(&mut self, cell: usize, direction: Direction, keys: &[K]) {
         vectorised!(self.isa, |simd| match direction {
             Direction::Across => self.take_across(cell, keys),

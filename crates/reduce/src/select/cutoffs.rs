@@ -22,7 +22,7 @@
 use bytemuck::bytes_of;
 
 use super::{Questions, Selection};
-use crate::{Error, account::Lineage, key::Key, ledger::Ledger};
+use crate::{Error, account::Lineage, key::SortKey, ledger::Ledger};
 
 /// The chance is `exp(-23)`, or 1e-10, for each cut-off. The true one is less.
 const SURPRISE: f64 = 23.0;
@@ -147,7 +147,7 @@ struct Tighten<'a> {
     keys: &'a mut [u8],
 }
 
-impl<K: Key> Questions<K> for Tighten<'_> {
+impl<K: SortKey> Questions<K> for Tighten<'_> {
     fn count(&self) -> usize {
         self.selection.quantiles.band.sides()
     }
@@ -188,7 +188,7 @@ impl<K: Key> Questions<K> for Tighten<'_> {
 
 impl Selection<'_> {
     /// The bytes of new cut-offs, from the parcels so far.
-    pub(super) fn tighten<K: Key>(
+    pub(super) fn tighten<K: SortKey>(
         &self,
         draws: u64,
         ledger: &mut Ledger,
@@ -197,7 +197,7 @@ impl Selection<'_> {
         let mut bytes = vec![0; Cutoffs::bytes(side_bytes, self.quantiles.band.sides())];
         let (header, keys) = bytes.split_at_mut(size_of::<Lineage>());
         let draws_per_row = (draws as f64 / self.cells.all_rows() as f64).min(1.0);
-        let all_draws = self.cells.most_rows() as f64 * draws_per_row;
+        let all_draws = self.cells.max_rows() as f64 * draws_per_row;
         let known = [(0, [u64::MAX; 2]); 64];
         self.answer::<K>(
             ledger,

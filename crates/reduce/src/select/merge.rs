@@ -5,14 +5,14 @@ use bytemuck::{bytes_of, cast_slice};
 use super::{Selection, columns, tail::Entry};
 use crate::{
     Error,
-    key::Key,
+    key::SortKey,
     ledger::Ledger,
     parcel::{Draft, append},
 };
 
 impl Selection<'_> {
     /// Writes the index and the keys of the parcels' merged tails.
-    pub(super) fn write_tails<K: Key>(
+    pub(super) fn write_tails<K: SortKey>(
         &self,
         depth: usize,
         ledger: &mut Ledger,
@@ -22,7 +22,7 @@ impl Selection<'_> {
         let (mut index, mut out) =
             draft.rest().split_at_mut_checked(index_bytes).ok_or(Error::Unmergeable)?;
         let slab_cells =
-            columns::slab_cells(self.cells.most_rows(), size_of::<K>(), false, self.room_bytes);
+            columns::slab_cells(self.cells.max_rows(), size_of::<K>(), false, self.room_bytes);
         let mut end = 0;
         self.for_each_column::<K>(ledger, slab_cells, |_, mut column| {
             let over = column.over.min(depth as u64) as usize;
@@ -52,6 +52,6 @@ impl Selection<'_> {
     }
 }
 
-fn fill<K: Key>(keys: &mut [u8], key: K) {
+fn fill<K: SortKey>(keys: &mut [u8], key: K) {
     keys.chunks_exact_mut(size_of::<K>()).for_each(|place| place.copy_from_slice(bytes_of(&key)));
 }

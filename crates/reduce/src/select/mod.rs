@@ -29,10 +29,10 @@ use self::{cutoffs::Band, method::Position};
 use crate::{
     Error,
     cells::Cells,
-    decode::Decoder,
-    key::{Key, key_of},
+    decode::ValueDecoder,
+    key::{SortKey, key_of},
     ledger::Ledger,
-    output::Output,
+    output::ResultWriter,
     parcel::Draft,
     simd::LANES,
 };
@@ -112,22 +112,27 @@ impl Quantiles {
         self.band.sides()
     }
 
-    pub fn cutoff_stages(&self, decoder: &Decoder, cells: &Cells, draws: u64) -> Vec<f64> {
+    pub fn cutoff_stages(&self, decoder: &ValueDecoder, cells: &Cells, draws: u64) -> Vec<f64> {
         let rows = cells.all_rows() as f64;
-        let draws = rows.min(draws as f64) * cells.most_rows() as f64 / rows;
+        let draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
         cutoffs::stages(self.band, draws, decoder.element_bytes(), self.are_bytes_dear)
     }
 
     /// The most bytes of a cell in a partial, if there are tails.
-    pub fn tail_bytes(&self, decoder: &Decoder, cells: &Cells) -> Option<usize> {
-        let (rows, key_bytes) = (cells.most_rows(), decoder.key_bytes());
+    pub fn tail_bytes(&self, decoder: &ValueDecoder, cells: &Cells) -> Option<usize> {
+        let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
         let has_tail = self.are_in_a_tail && rows * key_bytes <= MERGED_COLUMN_BYTES;
         has_tail.then(|| size_of::<tail::Entry>() + tail::depth(self.band.bottom, rows) * key_bytes)
     }
 
     /// The least and the most memory that selection can use.
-    pub fn work_bytes(&self, decoder: &Decoder, cells: &Cells, is_streamed: bool) -> Range<usize> {
-        let (rows, key_bytes) = (cells.most_rows(), decoder.key_bytes());
+    pub fn work_bytes(
+        &self,
+        decoder: &ValueDecoder,
+        cells: &Cells,
+        is_streamed: bool,
+    ) -> Range<usize> {
+        let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
         let in_columns = |count: usize| columns::memory_bytes(count, rows, key_bytes);
         let by_radix =
             |count: usize| radix::memory_bytes(count, self.statistics.len().max(self.sides()));
@@ -162,7 +167,7 @@ trait Questions<K> {
 /// Selection in one tile.
 pub(crate) struct Selection<'a> {
     pub quantiles: &'a Quantiles,
-    pub decoder: &'a Decoder,
+    pub decoder: &'a ValueDecoder,
     pub cells: &'a Cells,
     pub cutoffs: Option<Cutoffs<'a>>,
     pub room_bytes: usize,
@@ -170,7 +175,7 @@ pub(crate) struct Selection<'a> {
 
 impl Selection<'_> {
     /// Writes the quantiles and the counts.
-    pub fn finish(&self, ledger: &mut Ledger, output: &mut Output) -> Result<(), Error> {
+    pub fn finish(&self, ledger: &mut Ledger, output: &mut ResultWriter) -> Result<(), Error> {
         let mut finish = Finish { selection: self, output };
         if self.decoder.has_wide_keys() {
             self.answer::<i64>(ledger, &mut finish)
@@ -182,7 +187,7 @@ impl Selection<'_> {
     /// Writes the two sections of a partial's tails.
     pub fn merge(&self, ledger: &mut Ledger, draft: &mut Draft) -> Result<(), Error> {
         self.quantiles.tail_bytes(self.decoder, self.cells).ok_or(Error::Unmergeable)?;
-        let depth = tail::depth(self.quantiles.band.bottom, self.cells.most_rows()).max(1);
+        let depth = tail::depth(self.quantiles.band.bottom, self.cells.max_rows()).max(1);
         let write = if self.decoder.has_wide_keys() {
             Self::write_tails::<i64>
         } else {
@@ -199,23 +204,23 @@ impl Selection<'_> {
     }
 
     /// Keys up to this one are counted and not kept.
-    fn floor<K: Key>(&self, cell: usize) -> K {
+    fn floor<K: SortKey>(&self, cell: usize) -> K {
         let floor = self.cutoffs.and_then(|cutoffs| key_of(cutoffs.floors, cell));
         floor.unwrap_or(K::NO_FLOOR).max(K::NO_FLOOR)
     }
 
     /// Keys above this one may have been counted and not sent.
-    fn ceiling<K: Key>(&self, cell: usize) -> K {
+    fn ceiling<K: SortKey>(&self, cell: usize) -> K {
         self.cutoffs.and_then(|cutoffs| key_of(cutoffs.ceilings, cell)).unwrap_or(K::MAX)
     }
 
     /// Answers in columns or by radix, whichever fits and takes less time.
-    fn answer<K: Key>(
+    fn answer<K: SortKey>(
         &self,
         ledger: &mut Ledger,
         questions: &mut impl Questions<K>,
     ) -> Result<(), Error> {
-        let (rows, count) = (self.cells.most_rows(), self.cells.count);
+        let (rows, count) = (self.cells.max_rows(), self.cells.count);
         let in_columns =
             columns::slab_cells(rows, size_of::<K>(), ledger.is_streamed(), self.room_bytes);
         let by_radix = radix::slab_cells(questions.count(), self.room_bytes);
@@ -237,7 +242,7 @@ fn add_untrusted(count: u64, claimed: u64) -> u64 {
 /// Asks each cell for its statistics.
 struct Finish<'a, 'o, 'f> {
     selection: &'a Selection<'a>,
-    output: &'a mut Output<'o, 'f>,
+    output: &'a mut ResultWriter<'o, 'f>,
 }
 
 impl Finish<'_, '_, '_> {
@@ -253,7 +258,7 @@ impl Finish<'_, '_, '_> {
     }
 }
 
-impl<K: Key> Questions<K> for Finish<'_, '_, '_> {
+impl<K: SortKey> Questions<K> for Finish<'_, '_, '_> {
     fn count(&self) -> usize {
         self.selection.quantiles.statistics.len()
     }

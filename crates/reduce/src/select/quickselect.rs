@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use bytemuck::cast_slice_mut;
 
 use crate::{
-    key::Key,
+    key::SortKey,
     simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, vectorised},
 };
 
@@ -21,7 +21,7 @@ const SAMPLE: usize = 64;
 
 /// Makes whole vectors of the first `len` keys, with keys that are below all.
 #[inline(always)]
-fn padded<K: Key>(keys: &mut [K], len: usize) -> &[Lanes<K>] {
+fn padded<K: SortKey>(keys: &mut [K], len: usize) -> &[Lanes<K>] {
     keys[len..len + LANES].copy_from_slice(&[K::MISSING; LANES]);
     keys[..len.next_multiple_of(LANES)].as_chunks().0
 }
@@ -29,7 +29,7 @@ fn padded<K: Key>(keys: &mut [K], len: usize) -> &[Lanes<K>] {
 /// The keys at two depths from the top, equal or adjacent, among the first `len` of `column`.
 ///
 /// Both slices must have a vector to spare after `len`. The keys of `column` stay as they are.
-pub(super) fn at_depths<K: Key>(
+pub(super) fn at_depths<K: SortKey>(
     isa: InstructionSet,
     column: &mut [K],
     len: usize,
@@ -40,7 +40,7 @@ pub(super) fn at_depths<K: Key>(
 }
 
 #[inline(always)]
-fn narrow<S: Simd, K: Key>(
+fn narrow<S: Simd, K: SortKey>(
     simd: S,
     column: &mut [K],
     mut len: usize,
@@ -86,7 +86,7 @@ fn narrow<S: Simd, K: Key>(
 
 /// Copies the keys near `depth` to `scratch`. Returns how many lie above them, and how many they are.
 #[inline(always)]
-fn bracket<K: Key>(
+fn bracket<K: SortKey>(
     simd: impl Simd,
     vectors: &[Lanes<K>],
     len: usize,
@@ -114,7 +114,7 @@ fn bracket<K: Key>(
 /// Of three scattered keys, the greatest if `depth` is near the top, the least if it is near the
 /// bottom, and otherwise the median.
 #[inline(always)]
-fn pivot<K: Key>(keys: &[K], depth: usize, round: u32) -> K {
+fn pivot<K: SortKey>(keys: &[K], depth: usize, round: u32) -> K {
     let random = (keys.len() as u64 + (u64::from(round) << 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let pick = |turn: u32| {
         keys[((u128::from(random.rotate_left(turn)) * keys.len() as u128) >> 64) as usize]
@@ -127,7 +127,7 @@ fn pivot<K: Key>(keys: &[K], depth: usize, round: u32) -> K {
 
 /// The two answers, when at least one is the pivot. The other may be the next key above or below.
 #[inline(always)]
-fn beside<K: Key>(keys: &[K], pivot: K, [is_above, is_below]: [bool; 2]) -> [K; 2] {
+fn beside<K: SortKey>(keys: &[K], pivot: K, [is_above, is_below]: [bool; 2]) -> [K; 2] {
     let (mut next_above, mut next_below) = (K::MAX, K::MISSING);
     if is_above || is_below {
         for &key in keys {

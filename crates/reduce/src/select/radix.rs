@@ -8,7 +8,7 @@ use super::{
     Questions, Selection,
     scan::{SCAN_BYTES, Scan, Sink},
 };
-use crate::{Error, cells::Direction, key::Key, ledger::Ledger};
+use crate::{Error, cells::Direction, key::SortKey, ledger::Ledger};
 
 /// The search for the key at one depth of one cell.
 #[derive(Clone)]
@@ -44,7 +44,7 @@ pub(super) fn slab_cells(questions: usize, room_bytes: usize) -> usize {
 }
 
 impl Selection<'_> {
-    pub(super) fn answer_by_radix<K: Key>(
+    pub(super) fn answer_by_radix<K: SortKey>(
         &self,
         ledger: &mut Ledger,
         slab_cells: usize,
@@ -68,7 +68,7 @@ impl Selection<'_> {
         Ok(())
     }
 
-    fn search<K: Key>(
+    fn search<K: SortKey>(
         &self,
         ledger: &mut Ledger,
         slab: &Range<usize>,
@@ -120,7 +120,7 @@ impl Search {
     }
 }
 
-impl<K: Key> Sink<K> for Pass<K> {
+impl<K: SortKey> Sink<K> for Pass<K> {
     fn take(&mut self, first: usize, direction: Direction, keys: &[K]) {
         for (index, &key) in keys.iter().enumerate() {
             let cell = direction.advance(first, index);

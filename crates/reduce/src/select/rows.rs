@@ -13,8 +13,8 @@ use super::{
 use crate::{
     Error,
     cells::{Cells, Direction},
-    decode::Decoder,
-    key::Key,
+    decode::ValueDecoder,
+    key::SortKey,
     parcel::{Body, Parcel, RUN},
     simd::{prefetch, vectorised},
 };
@@ -46,7 +46,7 @@ pub(super) fn memory_bytes(cells: &Cells) -> usize {
 impl<'p> Rows<'p> {
     /// `None` if there are too many parcels for a table.
     pub fn new(
-        decoder: &Decoder,
+        decoder: &ValueDecoder,
         cells: &Cells,
         parcels: &[&'p [u8]],
     ) -> Result<Option<Self>, Error> {
@@ -68,7 +68,7 @@ impl<'p> Rows<'p> {
     }
 
     /// Finds the elements of each row, and takes the idle ones out.
-    fn count_idle(&mut self, decoder: &Decoder, cells: &Cells) -> Result<(), Error> {
+    fn count_idle(&mut self, decoder: &ValueDecoder, cells: &Cells) -> Result<(), Error> {
         let [mut valid, mut over] = [cells.count; 2].map(BitCounts::new);
         let (width, mut kept) = (decoder.element_bytes(), 0);
         vectorised!(decoder.isa, |_simd| {
@@ -101,7 +101,12 @@ impl<'p> Rows<'p> {
     }
 
     /// Whether all of `parcel` is now in the table.
-    fn add(&mut self, decoder: &Decoder, cells: &Cells, parcel: &'p [u8]) -> Result<bool, Error> {
+    fn add(
+        &mut self,
+        decoder: &ValueDecoder,
+        cells: &Cells,
+        parcel: &'p [u8],
+    ) -> Result<bool, Error> {
         let (pieces, elements, marks) = match Parcel::parse(parcel, decoder.element_bytes())?.body {
             Body::Plain { pieces, elements } => (pieces, elements, None),
             Body::Sieved { pieces, marks, elements } => (pieces, elements, Some(marks)),
@@ -118,7 +123,7 @@ impl<'p> Rows<'p> {
     }
 
     /// Gives `scan` its slab, which must be the one after the last.
-    pub fn advance<K: Key>(
+    pub fn advance<K: SortKey>(
         &mut self,
         scan: &mut Scan<K>,
         sink: &mut impl Sink<K>,

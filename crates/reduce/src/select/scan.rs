@@ -11,8 +11,8 @@ use super::{
 use crate::{
     Error,
     cells::{Cells, Direction},
-    decode::Decoder,
-    key::Key,
+    decode::ValueDecoder,
+    key::SortKey,
     parcel::{Body, Marks, Parcel, RANK_STEP, RUN, Span},
     simd::{LANES, Simd, prefetch, vectorised},
 };
@@ -50,13 +50,13 @@ pub(super) struct Scan<'a, K> {
     places: [u32; RUN + LANES],
     /// For each cell, the values that lie above its ceiling.
     pub over: BitCounts,
-    pub decoder: &'a Decoder,
+    pub decoder: &'a ValueDecoder,
     cells: &'a Cells,
     pub slab: Range<usize>,
 }
 
-impl<'a, K: Key> Scan<'a, K> {
-    pub fn new(decoder: &'a Decoder, cells: &'a Cells, slab: Range<usize>) -> Self {
+impl<'a, K: SortKey> Scan<'a, K> {
+    pub fn new(decoder: &'a ValueDecoder, cells: &'a Cells, slab: Range<usize>) -> Self {
         let (dense, places) = ([K::MISSING; RUN], [0; RUN + LANES]);
         Scan { dense, places, over: BitCounts::new(slab.len()), decoder, cells, slab }
     }
@@ -149,7 +149,7 @@ pub(super) fn prefetch_bits(marks: Marks, bits: Range<usize>) {
 }
 
 /// Gives `sink` the tails of a partial, for the cells of `slab`.
-fn replay_tails<K: Key>(
+fn replay_tails<K: SortKey>(
     index: &[u8],
     keys: &[u8],
     slab: &Range<usize>,

@@ -8,7 +8,7 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::{
     Error,
-    key::{Key, unaligned},
+    key::{SortKey, unaligned},
 };
 
 /// One for each cell, in a partial's tail index.
@@ -28,7 +28,7 @@ pub(super) fn depth(share: f64, rows: usize) -> usize {
 }
 
 /// A cell's count of unseen values, and the bytes of its keys.
-pub(super) fn of_cell<'a, K: Key>(
+pub(super) fn of_cell<'a, K: SortKey>(
     index: &[u8],
     keys: &'a [u8],
     cell: usize,

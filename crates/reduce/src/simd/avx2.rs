@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 
 use super::{LANES, Lanes, Portable, Simd, recast, store};
-use crate::key::Key;
+use crate::key::SortKey;
 
 /// For each mask of 8 lanes, where each compressed lane comes from.
 static PERMUTATIONS: [[u8; 8]; 256] = {
@@ -72,7 +72,7 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn above<K: Key>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
+    fn above<K: SortKey>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
         let lanes = 32 / size_of::<K>();
         let mut mask = 0;
         for vector in 0..LANES / lanes {
@@ -117,7 +117,7 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn transpose<K: Key>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
+    fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         if size_of::<K>() != 4 {
             return Portable.transpose(rows);
         }

@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 use bytemuck::Pod;
 
 use super::{LANES, Lanes, Portable, Simd, recast, store};
-use crate::key::Key;
+use crate::key::SortKey;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Avx512(());
@@ -35,7 +35,7 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn above<K: Key>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
+    fn above<K: SortKey>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
         // SAFETY: `self` proves the features, and the intrinsics touch no memory.
         unsafe {
             if size_of::<K>() == 4 {
@@ -73,7 +73,7 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn transpose<K: Key>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
+    fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         /// Interleaving row i with row i + 8, four times over, is a transposition.
         #[inline(always)]
         fn interleave(_: Avx512, rows: &Lanes<__m512i>) -> Lanes<__m512i> {

@@ -9,7 +9,7 @@ mod avx512;
 
 use bytemuck::{Pod, bytes_of};
 
-use crate::key::Key;
+use crate::key::SortKey;
 
 pub(crate) const LANES: usize = 16;
 
@@ -28,7 +28,7 @@ pub(crate) trait Simd: Copy {
 
     /// A bit for each lane in which `a` is greater than `b`.
     #[inline(always)]
-    fn above<K: Key>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
+    fn above<K: SortKey>(self, a: &Lanes<K>, b: &Lanes<K>) -> u16 {
         (0..LANES).fold(0, |mask, lane| mask | u16::from(a[lane] > b[lane]) << lane)
     }
 
@@ -43,7 +43,7 @@ pub(crate) trait Simd: Copy {
     }
 
     #[inline(always)]
-    fn transpose<K: Key>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
+    fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))
     }
 }

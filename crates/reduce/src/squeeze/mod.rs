@@ -18,7 +18,7 @@ use gridshift_grid::Dtype;
 
 use self::{block::BLOCK, word::Word};
 use crate::{
-    decode::Decoder,
+    decode::ValueDecoder,
     key::unaligned,
     parcel::{HEADER_BYTES, Header, Kind, append},
     simd::{InstructionSet, WRITE_AHEAD_BYTES, prefetch, vectorised},
@@ -53,7 +53,7 @@ pub fn expanded_len(parcel: &[u8]) -> Option<usize> {
 }
 
 /// Writes `parcel` in fewer bytes and returns their number, unless that saves too little.
-pub(crate) fn squeeze(decoder: &Decoder, parcel: &[u8], out: &mut [u8]) -> Option<usize> {
+pub(crate) fn squeeze(decoder: &ValueDecoder, parcel: &[u8], out: &mut [u8]) -> Option<usize> {
     let (header, mut body) = (Header::of(parcel)?, &parcel[HEADER_BYTES..]);
     let most_bytes = out.len().min(parcel.len() - parcel.len() / LEAST_SAVING) / 8 * 8;
     let mut rest = &mut out[..most_bytes];
@@ -71,7 +71,7 @@ pub(crate) fn squeeze(decoder: &Decoder, parcel: &[u8], out: &mut [u8]) -> Optio
 }
 
 /// Undoes [`squeeze`], and returns the length.
-pub(crate) fn expand(decoder: &Decoder, parcel: &[u8], out: &mut [u8]) -> Option<usize> {
+pub(crate) fn expand(decoder: &ValueDecoder, parcel: &[u8], out: &mut [u8]) -> Option<usize> {
     let (len, header) = (expanded_len(parcel)?, Header::of(parcel)?);
     let header = Header { kind: header.kind & !SQUEEZED, ..header };
     let (mut body, mut rest) = (&parcel[HEADER_BYTES..], out.get_mut(..len)?);
@@ -87,7 +87,10 @@ pub(crate) fn expand(decoder: &Decoder, parcel: &[u8], out: &mut [u8]) -> Option
 }
 
 /// The length of each section, and the type that it is squeezed as, if it is.
-fn sections(decoder: &Decoder, header: &Header) -> impl Iterator<Item = (usize, Option<Dtype>)> {
+fn sections(
+    decoder: &ValueDecoder,
+    header: &Header,
+) -> impl Iterator<Item = (usize, Option<Dtype>)> {
     let keys = if decoder.has_wide_keys() { Dtype::I64 } else { Dtype::I32 };
     let dtypes = if header.kind == Kind::Partial as u64 {
         [Dtype::U8, Dtype::U32, keys, Dtype::U8, Dtype::U8]

@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_grid::{Input, Region};
-use gridshift_reduce::{Chunk, Fold, Packed};
+use gridshift_reduce::{Chunk, Packed, PartialAggregate};
 use gridshift_store::ReadBuffers;
 use gridshift_timing::{Activity, during};
 
@@ -60,7 +60,7 @@ struct Debt {
     tenure: usize,
     /// Places among the inputs that are read, ascending.
     pieces: Vec<u32>,
-    fold: Option<Fold>,
+    fold: Option<PartialAggregate>,
     stamps: u64,
 }
 

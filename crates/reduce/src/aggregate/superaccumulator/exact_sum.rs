@@ -3,24 +3,24 @@
 use num_bigint::{BigInt, Sign};
 use smallvec::SmallVec;
 
-pub(super) const POSITIVE_INFINITY: u8 = 1;
-pub(super) const NEGATIVE_INFINITY: u8 = 2;
+pub(in crate::aggregate) const POSITIVE_INFINITY: u8 = 1;
+pub(in crate::aggregate) const NEGATIVE_INFINITY: u8 = 2;
 
 /// In base 2^32, lowest first.
-pub(super) type Digits = SmallVec<[u32; 8]>;
+pub(in crate::aggregate) type Digits = SmallVec<[u32; 8]>;
 
 /// One exact number: `digits * 2^exponent`. The highest digit is not zero.
-pub(super) struct Total {
+pub(in crate::aggregate) struct ExactSum {
     pub is_negative: bool,
     pub digits: Digits,
     pub exponent: i32,
     pub infinities: u8,
 }
 
-impl Total {
+impl ExactSum {
     pub fn from_integer(integer: &BigInt, exponent: i32) -> Self {
         let digits = integer.iter_u32_digits().collect();
-        Total { is_negative: integer.sign() == Sign::Minus, digits, exponent, infinities: 0 }
+        ExactSum { is_negative: integer.sign() == Sign::Minus, digits, exponent, infinities: 0 }
     }
 
     /// The digits as an integer, if no infinity was added.

@@ -3,35 +3,34 @@
 //! In a partial, each cell has a *record*: its count of valid values, then its accumulators.
 
 mod accumulator;
-mod exact;
-pub(crate) mod extreme;
+pub(crate) mod min_max;
 pub(crate) mod sum;
-mod total;
+mod superaccumulator;
 pub(crate) mod variance;
 
 use std::ops::Range;
 
-pub(crate) use self::accumulator::Reduction;
+pub(crate) use self::accumulator::AccumulatorFactory;
 use self::accumulator::{Accumulator, BAD_RECORD, CellBytes, Values, put, take};
 use crate::{
     Chunk, Error, Packed,
     account::Account,
-    batch::Batch,
+    batch::TileInputs,
     cells::{Cells, Direction},
     cover::word_of,
-    decode::Decoder,
+    decode::ValueDecoder,
     ledger::Ledger,
-    output::{Answer, Output},
+    output::{ResultWriter, Scalar},
     parcel::{Body, Draft, Kind, Parcel, RUN},
 };
 
 /// The reductions of a request that fold, each with its field. There may be none: it still counts.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Folding(pub Vec<(usize, Reduction)>);
+pub(crate) struct Aggregates(pub Vec<(usize, AccumulatorFactory)>);
 
-impl Folding {
+impl Aggregates {
     /// The most that one cell takes, with its count and all its accumulators.
-    pub fn cell_bytes(&self, decoder: &Decoder) -> CellBytes {
+    pub fn cell_bytes(&self, decoder: &ValueDecoder) -> CellBytes {
         // In a record these two are varints, of up to 10 and 3 bytes.
         let count_and_length = CellBytes { memory: 8, encoded: 13 };
         let each = self.0.iter().map(|(_, reduction)| (reduction.cell_bytes)(decoder.range_bits()));
@@ -39,15 +38,15 @@ impl Folding {
     }
 
     /// A guess at the length of a record, for deciding whether folding at the readers pays.
-    pub fn usual_record_bytes(&self, decoder: &Decoder) -> usize {
+    pub fn usual_record_bytes(&self, decoder: &ValueDecoder) -> usize {
         let range_bits = decoder.range_bits().min(8 * decoder.element_bytes());
         // The bounds leave room for 2^64 terms, which a usual sum is far from needing.
-        let usual = |reduction: &Reduction| (reduction.cell_bytes)(range_bits).encoded;
+        let usual = |reduction: &AccumulatorFactory| (reduction.cell_bytes)(range_bits).encoded;
         3 + self.0.iter().map(|(_, reduction)| (usual(reduction) * 5 / 9).max(8)).sum::<usize>()
     }
 
     /// The memory in which `cells` are folded at once.
-    pub fn memory_bytes(&self, decoder: &Decoder, cells: usize) -> usize {
+    pub fn memory_bytes(&self, decoder: &ValueDecoder, cells: usize) -> usize {
         let buffers = 3 * 8 * RUN + (self.0.len() + 1) * (16 << 10);
         buffers + cells * self.cell_bytes(decoder).memory
     }
@@ -55,15 +54,15 @@ impl Folding {
     /// Folds all parcels, in as few slabs as the room allows, and shows each slab to `visit`.
     pub fn for_each_slab(
         &self,
-        decoder: &Decoder,
+        decoder: &ValueDecoder,
         cells: &Cells,
         ledger: &mut Ledger,
         room_bytes: usize,
-        mut visit: impl FnMut(&Slab) -> Result<(), Error>,
+        mut visit: impl FnMut(&Accumulators) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let room_bytes = room_bytes.saturating_sub(self.memory_bytes(decoder, 0));
         for range in cells.slabs((room_bytes / self.cell_bytes(decoder).memory).max(1)) {
-            let mut slab = Slab::new(self, range);
+            let mut slab = Accumulators::new(self, range);
             ledger
                 .pass(|parcels| parcels.iter().try_for_each(|p| slab.absorb(decoder, cells, p)))?;
             visit(&slab)?;
@@ -73,21 +72,26 @@ impl Folding {
 }
 
 /// The accumulators of consecutive cells.
-pub(crate) struct Slab {
+pub(crate) struct Accumulators {
     range: Range<usize>,
     counts: Vec<u64>,
     accumulators: Vec<Box<dyn Accumulator>>,
     decoded: Vec<f64>,
 }
 
-impl Slab {
-    fn new(folding: &Folding, range: Range<usize>) -> Self {
+impl Accumulators {
+    fn new(folding: &Aggregates, range: Range<usize>) -> Self {
         let accumulators =
             folding.0.iter().map(|(_, reduction)| (reduction.new)(range.len())).collect();
-        Slab { counts: vec![0; range.len()], range, accumulators, decoded: vec![0.0; 2 * RUN] }
+        Accumulators {
+            counts: vec![0; range.len()],
+            range,
+            accumulators,
+            decoded: vec![0.0; 2 * RUN],
+        }
     }
 
-    fn fold(&mut self, decoder: &Decoder, stored: &[u8], cell: usize, direction: Direction) {
+    fn fold(&mut self, decoder: &ValueDecoder, stored: &[u8], cell: usize, direction: Direction) {
         let len = stored.len() / decoder.element_bytes();
         let (rounded, residues) = self.decoded[..2 * len].split_at_mut(len);
         decoder.values(stored, rounded);
@@ -100,7 +104,12 @@ impl Slab {
     }
 
     /// Adds what a parcel of any kind holds for these cells.
-    fn absorb(&mut self, decoder: &Decoder, cells: &Cells, parcel: &[u8]) -> Result<(), Error> {
+    fn absorb(
+        &mut self,
+        decoder: &ValueDecoder,
+        cells: &Cells,
+        parcel: &[u8],
+    ) -> Result<(), Error> {
         let width = decoder.element_bytes();
         match Parcel::parse(parcel, width)?.body {
             Body::Plain { pieces, elements } => {
@@ -142,21 +151,21 @@ impl Slab {
 
     pub fn finish(
         &self,
-        folding: &Folding,
+        folding: &Aggregates,
         cells: &Cells,
-        output: &mut Output,
+        output: &mut ResultWriter,
     ) -> Result<(), Error> {
         for (cell, &count) in self.range.clone().zip(&self.counts) {
             for ((field, reduction), accumulator) in folding.0.iter().zip(&self.accumulators) {
                 let answer = match count {
                     // As in xarray's resample, a period without any element has no sum, not even 0.
-                    0 if cells.rows_of(cell) == 0 => Answer::NONE,
-                    0 => Answer::Float(reduction.of_nothing),
+                    0 if cells.rows_of(cell) == 0 => Scalar::NONE,
+                    0 => Scalar::Float(reduction.of_nothing),
                     _ => accumulator.finish(cell - self.range.start, count),
                 };
                 match answer {
-                    Answer::Float(value) => output.set(*field, 0, cell, value),
-                    Answer::Integer(value) => output.set_integer(*field, cell, value)?,
+                    Scalar::Float(value) => output.set(*field, 0, cell, value),
+                    Scalar::Integer(value) => output.set_integer(*field, cell, value)?,
                 }
             }
         }
@@ -170,23 +179,29 @@ impl Slab {
 }
 
 /// A tile's accumulators at a reader, which need not keep the input chunks that it has added.
-pub struct Fold {
-    decoder: Decoder,
+pub struct PartialAggregate {
+    decoder: ValueDecoder,
     cells: Cells,
-    slab: Slab,
+    slab: Accumulators,
     account: Account,
     stored: Vec<u8>,
 }
 
-impl Fold {
-    pub(crate) fn new(folding: &Folding, decoder: Decoder, cells: Cells) -> Self {
-        let slab = Slab::new(folding, 0..cells.count);
-        Fold { decoder, cells, slab, account: Account::default(), stored: vec![0; 8 * RUN] }
+impl PartialAggregate {
+    pub(crate) fn new(folding: &Aggregates, decoder: ValueDecoder, cells: Cells) -> Self {
+        let slab = Accumulators::new(folding, 0..cells.count);
+        PartialAggregate {
+            decoder,
+            cells,
+            slab,
+            account: Account::default(),
+            stored: vec![0; 8 * RUN],
+        }
     }
 
     /// Folds in what the chunks owe the tile.
     pub fn add(&mut self, chunks: &[Chunk]) {
-        let batch = Batch::new(&self.cells, chunks);
+        let batch = TileInputs::new(&self.cells, chunks);
         batch.add_to(&mut self.account);
         let width = self.decoder.element_bytes();
         // Runs that continue each other are folded as one, in longer vector loops.

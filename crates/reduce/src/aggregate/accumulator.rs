@@ -8,17 +8,17 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error,
     cells::Direction,
-    output::Answer,
+    output::Scalar,
     simd::{InstructionSet, vectorised},
 };
 
 pub(super) const BAD_RECORD: Error = Error::Malformed("an accumulator cannot be decoded");
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Reduction {
+pub(crate) struct AccumulatorFactory {
     /// Accumulators for so many cells.
     pub(super) new: fn(usize) -> Box<dyn Accumulator>,
-    /// The most that a cell takes, given `Decoder::range_bits`.
+    /// The most that a cell takes, given `ValueDecoder::range_bits`.
     pub(super) cell_bytes: fn(usize) -> CellBytes,
     /// The result of a cell whose elements are all missing.
     pub(super) of_nothing: f64,
@@ -32,7 +32,7 @@ pub(super) trait Accumulator: Send {
     /// Takes what `encode` wrote from the start of `record`.
     fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error>;
     /// `count` is at least 1.
-    fn finish(&self, cell: usize, count: u64) -> Answer;
+    fn finish(&self, cell: usize, count: u64) -> Scalar;
 }
 
 /// The most that one cell takes, whatever its values.

@@ -1,15 +1,15 @@
 //! `min` and `max`, in the total order of keys, or for 64-bit integers in their own.
 
-use super::{Accumulator, CellBytes, Reduction, Values, put, take};
-use crate::{Error, key::Key, output::Answer};
+use super::{Accumulator, AccumulatorFactory, CellBytes, Values, put, take};
+use crate::{Error, key::SortKey, output::Scalar};
 
-pub(crate) const MAX: Reduction = reduction::<0>();
-pub(crate) const MIN: Reduction = reduction::<-1>();
-pub(crate) const INTEGER_MAX: Reduction = integer_reduction::<0>();
-pub(crate) const INTEGER_MIN: Reduction = integer_reduction::<-1>();
+pub(crate) const MAX: AccumulatorFactory = reduction::<0>();
+pub(crate) const MIN: AccumulatorFactory = reduction::<-1>();
+pub(crate) const INTEGER_MAX: AccumulatorFactory = integer_reduction::<0>();
+pub(crate) const INTEGER_MIN: AccumulatorFactory = integer_reduction::<-1>();
 
-const fn reduction<const FLIP: i64>() -> Reduction {
-    Reduction {
+const fn reduction<const FLIP: i64>() -> AccumulatorFactory {
+    AccumulatorFactory {
         new: |cells| Box::new(Extreme::<FLIP>(vec![i64::MISSING; cells])),
         cell_bytes: |_| CellBytes { memory: 8, encoded: 8 },
         of_nothing: f64::NAN,
@@ -33,13 +33,13 @@ impl<const FLIP: i64> Accumulator for Extreme<FLIP> {
         Ok(())
     }
 
-    fn finish(&self, cell: usize, _count: u64) -> Answer {
-        Answer::Float((self.0[cell] ^ FLIP).element())
+    fn finish(&self, cell: usize, _count: u64) -> Scalar {
+        Scalar::Float((self.0[cell] ^ FLIP).element())
     }
 }
 
-const fn integer_reduction<const FLIP: i128>() -> Reduction {
-    Reduction {
+const fn integer_reduction<const FLIP: i128>() -> AccumulatorFactory {
+    AccumulatorFactory {
         new: |cells| Box::new(IntegerExtreme::<FLIP>(vec![i128::MIN; cells])),
         cell_bytes: |_| CellBytes { memory: 16, encoded: 16 },
         of_nothing: f64::NAN,
@@ -67,7 +67,7 @@ impl<const FLIP: i128> Accumulator for IntegerExtreme<FLIP> {
         Ok(())
     }
 
-    fn finish(&self, cell: usize, _count: u64) -> Answer {
-        Answer::Integer(self.0[cell] ^ FLIP)
+    fn finish(&self, cell: usize, _count: u64) -> Scalar {
+        Scalar::Integer(self.0[cell] ^ FLIP)
     }
 }

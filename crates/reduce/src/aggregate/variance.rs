@@ -2,25 +2,34 @@
 //!
 //! In floats that formula cancels ruinously. In integers it is exact.
 
-use super::{Accumulator, Reduction, Values, exact::Sums, total::Total};
-use crate::{Error, output::Answer};
+use super::{
+    Accumulator, AccumulatorFactory, Values,
+    superaccumulator::{ExactSum, Superaccumulators},
+};
+use crate::{Error, output::Scalar};
 
-pub(crate) const VAR: Reduction = reduction::<false>();
-pub(crate) const STD: Reduction = reduction::<true>();
+pub(crate) const VAR: AccumulatorFactory = reduction::<false>();
+pub(crate) const STD: AccumulatorFactory = reduction::<true>();
 
-const fn reduction<const IS_STD: bool>() -> Reduction {
-    Reduction {
+const fn reduction<const IS_STD: bool>() -> AccumulatorFactory {
+    AccumulatorFactory {
         new: |cells| {
-            Box::new(Variance::<IS_STD> { sums: Sums::new(cells), squares: Sums::new(cells) })
+            Box::new(Variance::<IS_STD> {
+                sums: Superaccumulators::new(cells),
+                squares: Superaccumulators::new(cells),
+            })
         },
-        cell_bytes: |range_bits| Sums::cell_bytes(range_bits, 1) + Sums::cell_bytes(range_bits, 2),
+        cell_bytes: |range_bits| {
+            Superaccumulators::cell_bytes(range_bits, 1)
+                + Superaccumulators::cell_bytes(range_bits, 2)
+        },
         of_nothing: f64::NAN,
     }
 }
 
 struct Variance<const IS_STD: bool> {
-    sums: Sums,
-    squares: Sums,
+    sums: Superaccumulators,
+    squares: Superaccumulators,
 }
 
 impl<const IS_STD: bool> Accumulator for Variance<IS_STD> {
@@ -39,15 +48,15 @@ impl<const IS_STD: bool> Accumulator for Variance<IS_STD> {
         self.squares.merge(cell, record)
     }
 
-    fn finish(&self, cell: usize, count: u64) -> Answer {
+    fn finish(&self, cell: usize, count: u64) -> Scalar {
         // The first of the two divisions truncates, so it gets bits to spare.
         const SPARE_BITS: i32 = 128;
         let (sum, squares) = (self.sums.total(cell), self.squares.total(cell));
-        let Some((s, q)) = sum.integer().zip(squares.integer()) else { return Answer::NONE };
+        let Some((s, q)) = sum.integer().zip(squares.integer()) else { return Scalar::NONE };
         let exponent = squares.exponent.min(2 * sum.exponent) - SPARE_BITS;
         let numerator = ((q * count) << (squares.exponent - exponent))
             - ((&s * &s) << (2 * sum.exponent - exponent));
-        let variance = Total::from_integer(&(numerator / count), exponent).divided_by(count);
-        Answer::Float(if IS_STD { variance.sqrt() } else { variance })
+        let variance = ExactSum::from_integer(&(numerator / count), exponent).divided_by(count);
+        Scalar::Float(if IS_STD { variance.sqrt() } else { variance })
     }
 }

@@ -9,10 +9,11 @@
 //! A term has at most 85 bits, so a bin holds 2^42 terms. Encoding a sum carries from bin to
 //! bin, so a partial that is merged counts as one term.
 
-use super::{
-    BAD_RECORD, CellBytes, Values, put, take,
-    total::{Digits, NEGATIVE_INFINITY, POSITIVE_INFINITY, Total},
-};
+mod exact_sum;
+
+pub(super) use self::exact_sum::ExactSum;
+use self::exact_sum::{Digits, NEGATIVE_INFINITY, POSITIVE_INFINITY};
+use super::{BAD_RECORD, CellBytes, Values, put, take};
 use crate::{Error, cells::Direction, key::unaligned, simd::vectorised};
 
 /// Bit 0 of bin 0 is worth 2^-BIAS: less than the square of the least subnormal.
@@ -30,12 +31,12 @@ struct Bin {
 
 /// `integer * 2^(place - BIAS)`.
 #[derive(Clone, Copy)]
-struct Term {
+struct ScaledInteger {
     integer: i64,
     place: i64,
 }
 
-impl Term {
+impl ScaledInteger {
     /// A finite value exactly, and any other as 0.
     #[inline(always)]
     fn of(value: f64) -> Self {
@@ -44,20 +45,20 @@ impl Term {
         // A subnormal has the exponent of the least normal number, and no hidden bit.
         let steps = (magnitude >> 52).max(1) - 1;
         let mantissa = if value.is_finite() { magnitude - (steps << 52) } else { 0 };
-        Term { integer: (mantissa ^ sign) - sign, place: steps - 1074 + i64::from(BIAS) }
+        ScaledInteger { integer: (mantissa ^ sign) - sign, place: steps - 1074 + i64::from(BIAS) }
     }
 
     /// Two terms of at most 27 bits, whose products fit in an integer.
     #[inline(always)]
-    fn halves(self) -> [Term; 2] {
-        let low = Term { integer: self.integer & ((1 << 27) - 1), ..self };
-        [low, Term { integer: self.integer >> 27, place: self.place + 27 }]
+    fn halves(self) -> [ScaledInteger; 2] {
+        let low = ScaledInteger { integer: self.integer & ((1 << 27) - 1), ..self };
+        [low, ScaledInteger { integer: self.integer >> 27, place: self.place + 27 }]
     }
 
     #[inline(always)]
-    fn times(self, other: Term) -> Self {
+    fn times(self, other: ScaledInteger) -> Self {
         let integer = i64::from(self.integer as i32) * i64::from(other.integer as i32);
-        Term { integer, place: self.place + other.place - i64::from(BIAS) }
+        ScaledInteger { integer, place: self.place + other.place - i64::from(BIAS) }
     }
 
     /// Its bin, or -1 if it is 0.
@@ -79,7 +80,7 @@ impl Term {
 }
 
 /// An exact sum for each of some cells.
-pub(super) struct Sums {
+pub(in crate::aggregate) struct Superaccumulators {
     bins: Vec<Bin>,
     lowest_bin: usize,
     highest_bin: usize,
@@ -87,10 +88,10 @@ pub(super) struct Sums {
     infinities: Vec<u8>,
 }
 
-impl Sums {
+impl Superaccumulators {
     pub fn new(cells: usize) -> Self {
         let bins = vec![Bin::default(); BINS];
-        Sums { bins, lowest_bin: BINS, highest_bin: 0, infinities: vec![0; cells] }
+        Superaccumulators { bins, lowest_bin: BINS, highest_bin: 0, infinities: vec![0; cells] }
     }
 
     /// The most bytes of memory, and of encoding, for a sum of products of `factors` values.
@@ -102,7 +103,7 @@ impl Sums {
 
     /// Adds the values that are not NaN.
     pub fn add(&mut self, values: &Values) {
-        self.add_terms(values, Term::of);
+        self.add_terms(values, ScaledInteger::of);
         let is_any_infinite = vectorised!(values.isa, |_simd| {
             values.rounded.iter().fold(false, |is_any, value| is_any | value.is_infinite())
         });
@@ -113,23 +114,25 @@ impl Sums {
             }
         }
         for ((cell, _), &residue) in values.each().zip(values.residues) {
-            self.deposit(cell, Term::of(residue));
+            self.deposit(cell, ScaledInteger::of(residue));
         }
     }
 
     /// Adds the squares of the values that are finite. A square does not fit in a term, so it is
     /// added as h² + l² + 2hl, of the value's halves.
     pub fn add_squares(&mut self, values: &Values) {
-        let half = |value: f64, which: usize| Term::of(value).halves()[which];
+        let half = |value: f64, which: usize| ScaledInteger::of(value).halves()[which];
         self.add_terms(values, |value| half(value, 1).times(half(value, 1)));
         self.add_terms(values, |value| half(value, 0).times(half(value, 0)));
         self.add_terms(values, |value| {
             let product = half(value, 0).times(half(value, 1));
-            Term { place: product.place + 1, ..product }
+            ScaledInteger { place: product.place + 1, ..product }
         });
         for ((cell, value), &residue) in values.each().zip(values.residues) {
-            for factor in [2.0 * value, residue].into_iter().flat_map(|x| Term::of(x).halves()) {
-                for other in Term::of(residue).halves() {
+            for factor in
+                [2.0 * value, residue].into_iter().flat_map(|x| ScaledInteger::of(x).halves())
+            {
+                for other in ScaledInteger::of(residue).halves() {
                     self.deposit(cell, factor.times(other));
                 }
             }
@@ -138,7 +141,7 @@ impl Sums {
 
     /// Adds a term for each value, bin by bin from the highest.
     #[inline(always)]
-    fn add_terms(&mut self, values: &Values, term: impl Fn(f64) -> Term) {
+    fn add_terms(&mut self, values: &Values, term: impl Fn(f64) -> ScaledInteger) {
         vectorised!(values.isa, |_simd| {
             let mut bin = -1;
             for &value in values.rounded {
@@ -147,7 +150,7 @@ impl Sums {
             while bin >= 0 {
                 let (Bin { low, high }, mut next) = (self.open(bin as usize), -1);
                 let (low, high) = (&mut low[values.cell..], &mut high[values.cell..]);
-                let lower = |term: Term| if term.bin() < bin { term.bin() } else { -1 };
+                let lower = |term: ScaledInteger| if term.bin() < bin { term.bin() } else { -1 };
                 match values.direction {
                     Direction::Across => {
                         for ((low, high), &value) in low.iter_mut().zip(high).zip(values.rounded) {
@@ -179,7 +182,7 @@ impl Sums {
         });
     }
 
-    fn deposit(&mut self, cell: usize, term: Term) {
+    fn deposit(&mut self, cell: usize, term: ScaledInteger) {
         if term.integer != 0 {
             let Bin { low, high } = self.open(term.bin() as usize);
             term.add_to(term.bin(), &mut low[cell], &mut high[cell]);
@@ -197,7 +200,7 @@ impl Sums {
         &mut self.bins[bin]
     }
 
-    pub fn total(&self, cell: usize) -> Total {
+    pub fn total(&self, cell: usize) -> ExactSum {
         let (is_negative, mut digits) = match self.carry(cell, 1) {
             Some(digits) => (false, digits),
             None => (true, self.carry(cell, -1).unwrap_or_default()),
@@ -207,7 +210,7 @@ impl Sums {
         digits.drain(..zeros);
         let exponent =
             if digits.is_empty() { 0 } else { 32 * (self.lowest_bin + zeros) as i32 - BIAS };
-        Total { is_negative, digits, exponent, infinities: self.infinities[cell] }
+        ExactSum { is_negative, digits, exponent, infinities: self.infinities[cell] }
     }
 
     /// The digits of `sign` times the sum, unless that is negative.
@@ -225,7 +228,7 @@ impl Sums {
     }
 
     pub fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        let Total { is_negative, digits, exponent, infinities } = self.total(cell);
+        let ExactSum { is_negative, digits, exponent, infinities } = self.total(cell);
         let flags = infinities << 1 | u8::from(is_negative);
         put(&(flags, (exponent / 32) as i8, digits.len() as u8), record);
         record.extend_from_slice(bytemuck::cast_slice(&digits));
@@ -244,7 +247,10 @@ impl Sums {
         for (place, digit) in (first..).zip(unaligned::<u32>(digits)) {
             self.deposit(
                 cell,
-                Term { integer: sign * i64::from(digit), place: (32 * place + BIAS).into() },
+                ScaledInteger {
+                    integer: sign * i64::from(digit),
+                    place: (32 * place + BIAS).into(),
+                },
             );
         }
         Ok(())

@@ -4,26 +4,26 @@ use smallvec::SmallVec;
 
 /// One axis of a walk, with its stride in the array that is read and in the one that is written.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Step {
+pub(crate) struct Stride {
     pub len: usize,
     pub from: usize,
     pub to: usize,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Walk {
-    outer: SmallVec<[Step; 5]>,
+pub(crate) struct StridedIter {
+    outer: SmallVec<[Stride; 5]>,
     /// The innermost axis.
-    pub run: Step,
+    pub run: Stride,
 }
 
-impl Walk {
+impl StridedIter {
     /// Takes the axes from the innermost outwards, and joins those that continue each other.
     /// A run never skips over elements of the array that is written.
-    pub fn new(steps: impl Iterator<Item = Step>) -> Self {
+    pub fn new(steps: impl Iterator<Item = Stride>) -> Self {
         let mut steps = steps.filter(|step| step.len > 1).peekable();
-        let run = steps.next_if(|step| step.to <= 1).unwrap_or(Step { len: 1, from: 1, to: 1 });
-        let mut walk = Walk { outer: SmallVec::new(), run };
+        let run = steps.next_if(|step| step.to <= 1).unwrap_or(Stride { len: 1, from: 1, to: 1 });
+        let mut walk = StridedIter { outer: SmallVec::new(), run };
         for step in steps {
             let inner = walk.outer.last_mut().unwrap_or(&mut walk.run);
             if step.from == inner.from * inner.len && step.to == inner.to * inner.len {
@@ -36,13 +36,13 @@ impl Walk {
     }
 
     /// The axis next to the innermost. The two make a *sheet*.
-    pub fn rows(&self) -> Step {
-        self.outer.first().copied().unwrap_or(Step { len: 1, from: 0, to: 0 })
+    pub fn rows(&self) -> Stride {
+        self.outer.first().copied().unwrap_or(Stride { len: 1, from: 0, to: 0 })
     }
 
     /// Calls `visit` with the start of each sheet in both arrays, in C order.
     #[inline]
-    pub fn for_each_sheet(&self, from: usize, to: usize, mut visit: impl FnMut(usize, usize)) {
+    pub fn for_each_plane(&self, from: usize, to: usize, mut visit: impl FnMut(usize, usize)) {
         descend(self.outer.get(1..).unwrap_or_default(), from, to, &mut visit);
     }
 
@@ -53,7 +53,7 @@ impl Walk {
     }
 }
 
-fn descend(steps: &[Step], from: usize, to: usize, visit: &mut impl FnMut(usize, usize)) {
+fn descend(steps: &[Stride], from: usize, to: usize, visit: &mut impl FnMut(usize, usize)) {
     match steps {
         [] => visit(from, to),
         [step] => (0..step.len).for_each(|i| visit(from + i * step.from, to + i * step.to)),
