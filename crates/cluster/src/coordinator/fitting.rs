@@ -3,6 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
+use gridshift_store::Source;
 
 use super::admission::{Offer, seats};
 use crate::{
@@ -28,14 +29,21 @@ pub(super) struct SizingRequest {
 
 impl SizingRequest {
     /// Sizes the sub-shuffle. This goes through every tile several times, and can take seconds.
-    pub fn run(&self) -> Fitting {
-        match Fitting::new(self, &self.favoured) {
+    ///
+    /// `open` must open the source as the nodes will, since it says how much memory reading takes.
+    pub fn run(
+        &self,
+        open: impl FnOnce(&Task) -> gridshift_store::Result<Arc<dyn Source>>,
+    ) -> gridshift_store::Result<Fitting> {
+        let task = self.blueprint.task(self.blueprint.plan.sub_shuffle(self.index));
+        let source = open(&task)?;
+        Ok(match Fitting::new(self, task, &*source, &self.favoured) {
             // A node that has failed is better than none.
-            Fitting { sizing: None, .. } if self.favoured.len() < self.offers.len() => {
-                Fitting::new(self, &self.offers)
+            Fitting { task, sizing: None, .. } if self.favoured.len() < self.offers.len() => {
+                Fitting::new(self, task, &*source, &self.offers)
             }
             fitting => fitting,
-        }
+        })
     }
 }
 
@@ -50,9 +58,8 @@ pub(super) struct Fitting {
 
 impl Fitting {
     /// Cuts the requested sub-shuffle for the smallest of the `offers` that can take it.
-    fn new(request: &SizingRequest, offers: &[Offer]) -> Self {
-        let &SizingRequest { ref blueprint, index, uncommitted, cutoffs, .. } = request;
-        let task = blueprint.task(blueprint.plan.sub_shuffle(index));
+    fn new(request: &SizingRequest, task: Task, source: &dyn Source, offers: &[Offer]) -> Self {
+        let &SizingRequest { ref blueprint, uncommitted, cutoffs, .. } = request;
         let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
         let ranked = |key: fn(&Capacity) -> u64, share: f64| {
             let mut values: Vec<u64> = nodes.iter().map(key).collect();
@@ -85,7 +92,7 @@ impl Fitting {
             let cut = |width: u32| {
                 let width = width.min(nodes.len() as u32).max(1);
                 let gang = Gang { width, node, cutoffs, is_on_one_machine };
-                let sizing = Sizing::new(&task, blueprint.source(&task), gang);
+                let sizing = Sizing::new(&task, source, gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
             let (owners, sizing) = cut(appetite)?;

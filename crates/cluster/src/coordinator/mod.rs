@@ -212,9 +212,12 @@ impl Coordinator {
 
     /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
     async fn size(self: Arc<Self>, request: SizingRequest) {
-        let job = request.job;
-        let fitting = self.scope.blocking(move || panics::catch(|| request.run())).await;
-        let fitting = fitting.map_err(|panic| panic.into_error("sizing the job").to_string());
+        let (job, scope) = (request.job, self.scope.clone());
+        let size =
+            move || request.run(|task| scope.host().source(&task.source, task.absent_chunks));
+        let fitting = self.scope.blocking(|| panics::catch(size)).await;
+        let fitting = fitting.unwrap_or_else(|panic| Err(panic.into_error("sizing the job")));
+        let fitting = fitting.map_err(|error| error.to_string());
         self.decide(|scheduler, now| scheduler.on_sized(now, job, fitting));
     }
 

@@ -131,8 +131,12 @@ impl Cluster {
 /// Works out the sizings that `scheduler` asks for, as its compute threads would.
 fn finish_sizings(scheduler: &mut Scheduler) {
     while let Some(request) = scheduler.sizings.to_start.pop() {
-        scheduler.on_sized(Instant::now(), request.job, Ok(request.run()));
+        scheduler.on_sized(Instant::now(), request.job, Ok(size(&request)));
     }
+}
+
+fn size(request: &super::fitting::SizingRequest) -> super::fitting::Fitting {
+    request.run(|task| task.source.open(task.absent_chunks)).unwrap()
 }
 
 async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {

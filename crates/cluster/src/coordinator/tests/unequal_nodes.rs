@@ -79,6 +79,6 @@ async fn a_job_that_is_slow_to_size_holds_up_the_next_one_only_briefly() {
     assert_eq!(cluster.first().unwrap().job(), JobId(2));
     // Its result is used although a node has joined meanwhile.
     cluster.beat(NodeId(NODES), Vec::new());
-    cluster.scheduler.on_sized(Instant::now(), slow.job, Ok(slow.run()));
+    cluster.scheduler.on_sized(Instant::now(), slow.job, Ok(size(&slow)));
     assert_eq!(cluster.first().unwrap().job(), JobId(1));
 }
