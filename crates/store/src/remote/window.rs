@@ -4,10 +4,11 @@
 //! link, so a distant store needs hundreds of requests under way. Transferring does: too many at
 //! once overflow a switch's queue, and TCP then sends packets twice (journal 040).
 //!
-//! So the window grows by one for each reply while few requests are transferring, as in TCP's slow
-//! start, and shrinks by one while many are. By Little's law it settles at the store's delay times
-//! the request rate, plus those few. "Slow down" cuts it by a factor, after which it grows only by
-//! one for each round trip (additive increase, multiplicative decrease).
+//! So the window grows by one for each reply, as in TCP's slow start, until too many requests have
+//! been transferring for a whole round trip (a standing queue, as in RFC 8289). From then on it
+//! changes once for each round trip: it loses the excess, or grows by a few. By Little's law it
+//! settles at the store's delay times the request rate, plus the transfers allowed. "Slow down" cuts
+//! it by a factor, after which it grows by only one for each round trip (journal 053).
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -42,6 +43,10 @@ struct State {
     /// By priority, and then in order of arrival.
     waiting: BTreeMap<(u32, u64), oneshot::Sender<RequestPermit>>,
     arrivals: u64,
+    /// Since when too many bodies have been arriving at once, without a break.
+    crowded_since: Option<Instant>,
+    /// When the window last lost its excess. `None` during slow start.
+    last_trim: Option<Instant>,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
 }
@@ -63,6 +68,7 @@ impl Traffic {
             state.limits = limits;
             if state.in_flight == 0 && state.last_used.is_none_or(|at| at.elapsed() > STALE_AFTER) {
                 state.size = if state.is_cautious() { state.size } else { 0.0 };
+                state.last_trim = None;
             }
             state.resize(0.0);
             state.arrivals += 1;
@@ -97,6 +103,36 @@ impl State {
         TRANSFERS_PER_CORE * self.limits.cores
     }
 
+    /// How much the window changes for a reply that has just begun, `delay` after its request.
+    fn change_for_reply(&mut self, delay: Duration) -> f64 {
+        let excess = self.transferring.saturating_sub(self.max_transfers());
+        if excess > 0 {
+            let crowded_since = *self.crowded_since.get_or_insert_with(Instant::now);
+            // A trim shows its effect only in the replies to requests that were sent after it.
+            if self.last_trim.unwrap_or(crowded_since).elapsed() >= delay
+                && self.in_flight <= self.size as u32
+            {
+                self.last_trim = Some(Instant::now());
+                return -f64::from(excess);
+            }
+        }
+        if delay > MAX_USEFUL_DELAY {
+            -1.0
+        } else if self.in_flight > self.size as u32 {
+            // No request has been sent since the window shrank, so the next round trip starts later.
+            self.last_trim = self.last_trim.map(|_| Instant::now());
+            0.0
+        } else if self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
+            0.0
+        } else if self.is_cautious() {
+            self.size.recip()
+        } else if self.last_trim.is_some() {
+            f64::from(self.max_transfers()) / self.size
+        } else {
+            1.0
+        }
+    }
+
     fn is_cautious(&self) -> bool {
         self.last_slow_down.is_some_and(|at| at.elapsed() < CAUTIOUS_FOR)
     }
@@ -127,15 +163,7 @@ impl RequestPermit {
         let mut state = traffic.window.0.lock();
         self.is_transferring = true;
         state.transferring += 1;
-        let change = if state.transferring > state.max_transfers() || delay > MAX_USEFUL_DELAY {
-            -1.0
-        } else if state.waiting.is_empty() {
-            0.0
-        } else if state.is_cautious() {
-            state.size.recip()
-        } else {
-            1.0
-        };
+        let change = state.change_for_reply(delay);
         state.resize(change);
         state.grant(traffic);
     }
@@ -147,6 +175,9 @@ impl Drop for RequestPermit {
         let mut state = traffic.window.0.lock();
         state.in_flight -= 1;
         state.transferring -= u32::from(self.is_transferring);
+        if state.transferring <= state.max_transfers() {
+            state.crowded_since = None;
+        }
         state.last_used = Some(Instant::now());
         state.grant(&traffic);
     }
