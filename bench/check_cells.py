@@ -20,7 +20,7 @@ import xarray as xr
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from synthetic_reference import hours_of, noise_keys, values
+from support.data.synthetic_reference import hours_of, noise_keys, values
 
 
 @functools.cache

@@ -25,7 +25,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 import dask_p2p
 from answers import TILE, YEARS
 from gridshift.dask import down, up
-from rig import MAIN_JOB, gridshift
+from support import MAIN_JOB, gridshift
 
 
 def start_clusters(options, stack: contextlib.ExitStack) -> dict[str, str]:

@@ -26,7 +26,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 import answers
 import fields
 from measures import cpu_s
-from rig import MAIN_JOB, ROOT, Cluster, S3Server, binary, folder_bytes
+from support import MAIN_JOB, ROOT, Cluster, S3Server, binary, folder_bytes
 
 STORES = {
     "files": None,

@@ -28,9 +28,9 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import workload
 from check_cells import check_cells, check_counts
-from rig import Cluster, gridshift
-from rig.s3 import S3Server
-from synthetic_reference import hours_of
+from support import Cluster, gridshift
+from support.data.synthetic_reference import hours_of
+from support.servers.s3 import S3Server
 from workload import KINDS, YEARS, Request
 
 QUEUEING = {"fair": (), "first come": ("--first-come-first-served",)}
@@ -58,7 +58,7 @@ class Answer:
         return self.ended - self.began
 
 
-class Institute:
+class SharedCluster:
     """Asks a cluster as its users would, and has every answer checked as it comes."""
 
     def __init__(self, cluster: str, results: str):
@@ -135,44 +135,44 @@ def say(text: str):
     print(time.strftime("%H:%M:%S"), text, flush=True)
 
 
-def time_alone(institute: Institute, least_s: float) -> dict[str, float]:
+def time_alone(shared: SharedCluster, least_s: float) -> dict[str, float]:
     """Widens the grid until every kind of request takes long enough, and times each."""
-    institute.ask(institute.cold())
+    shared.ask(shared.cold())
     while True:
         alone_s = {
-            kind.name: statistics.median(institute.ask(institute.cold(kind)).wait_s for _ in "123")
+            kind.name: statistics.median(shared.ask(shared.cold(kind)).wait_s for _ in "123")
             for kind in KINDS
         }
         times = ", ".join(f"{name} {wait_s:.2f} s" for name, wait_s in alone_s.items())
-        say(f"alone at {ROWS}x{institute.columns}: {times}")
+        say(f"alone at {ROWS}x{shared.columns}: {times}")
         if (shortest_s := min(alone_s.values())) >= least_s:
             return alone_s
-        institute.columns = TILE * int(institute.columns / TILE * least_s / shortest_s + 1)
+        shared.columns = TILE * int(shared.columns / TILE * least_s / shortest_s + 1)
 
 
-def beside_a_long_job(institute: Institute, unit_s: float) -> dict:
+def beside_a_long_job(shared: SharedCluster, unit_s: float) -> dict:
     """Runs 45 years alone, and again with a cold request and its repeat now and then."""
-    long_alone_s = institute.ask(institute.cold(years=YEARS)).wait_s
+    long_alone_s = shared.ask(shared.cold(years=YEARS)).wait_s
     cold, repeats = [], []
     with ThreadPoolExecutor() as background:
-        long = background.submit(institute.ask, institute.cold(years=YEARS))
+        long = background.submit(shared.ask, shared.cold(years=YEARS))
         while time.sleep(random.uniform(1, 3) * unit_s) or not long.done():
-            cold.append(institute.ask(institute.cold(user=workload.USERS[len(cold) % 39 + 1])))
-            repeats.append(institute.ask(cold[-1].request))
+            cold.append(shared.ask(shared.cold(user=workload.USERS[len(cold) % 39 + 1])))
+            repeats.append(shared.ask(cold[-1].request))
     long = long.result()
     beside = [answer.wait_s / unit_s for answer in cold if answer.ended < long.ended]
     years_per_s = (len(YEARS) + 2 * len(cold)) / (max(long.ended, cold[-1].ended) - long.began)
     return {
         "cold beside 45 years, x alone": beside,
         "repeat beside 45 years, s": [answer.wait_s for answer in repeats],
-        "repeat on an idle cluster, s": [institute.ask(answer.request).wait_s for answer in cold],
+        "repeat on an idle cluster, s": [shared.ask(answer.request).wait_s for answer in cold],
         "45 years alone, s": long_alone_s,
         "throughput beside 45 years, x alone": years_per_s / (len(YEARS) / long_alone_s),
     }
 
 
-def a_day(institute: Institute, requests: list[Request], alone_s: dict, kill) -> dict:
-    unit_s, start, before = alone_s[KINDS[0].name], time.time(), institute.status()
+def a_day(shared: SharedCluster, requests: list[Request], alone_s: dict, kill) -> dict:
+    unit_s, start, before = alone_s[KINDS[0].name], time.time(), shared.status()
     nodes = len(before["nodes"])
     peak, end = (start + at * unit_s for at in (workload.peak(requests), requests[-1].at))
     start, peak = start + math.ceil(peak) - peak, math.ceil(peak)  # A second that `date` can name.
@@ -182,9 +182,9 @@ def a_day(institute: Institute, requests: list[Request], alone_s: dict, kill) ->
         asked = []
         for request in requests:
             sleep_until(start + request.at * unit_s)
-            asked.append(users.submit(institute.ask, request, unit_s))
+            asked.append(users.submit(shared.ask, request, unit_s))
     killing.result()
-    answers, after = [answer.result() for answer in asked], institute.status()
+    answers, after = [answer.result() for answer in asked], shared.status()
     return sum_up(answers, alone_s, peak) | {
         "nodes lost": nodes - len(after["nodes"]),
         "coordinators lost": int(before["coordinator"] != after["coordinator"]),
@@ -240,20 +240,20 @@ def sum_up(answers: list[Answer], alone_s: dict, peak: float) -> dict:
     }
 
 
-def measure(institute: Institute, options, kill) -> dict:
-    institute.columns = options.columns
-    alone_s = time_alone(institute, options.alone_s)
-    options.columns = institute.columns
-    figures = {"columns": institute.columns} | {f"{k} alone, s": s for k, s in alone_s.items()}
+def measure(shared: SharedCluster, options, kill) -> dict:
+    shared.columns = options.columns
+    alone_s = time_alone(shared, options.alone_s)
+    options.columns = shared.columns
+    figures = {"columns": shared.columns} | {f"{k} alone, s": s for k, s in alone_s.items()}
     if "beside" in options.parts:
-        figures |= beside_a_long_job(institute, alone_s[KINDS[0].name])
+        figures |= beside_a_long_job(shared, alone_s[KINDS[0].name])
         show({"not yet checked": figures})
     if "day" in options.parts:
         requests = workload.draw(options.seed, options.cold, options.burst)
-        figures |= a_day(institute, requests, alone_s, kill)
+        figures |= a_day(shared, requests, alone_s, kill)
         show({"not yet checked": figures})
-    with institute.checkers:
-        checked = [check.result() for check in institute.checks]
+    with shared.checkers:
+        checked = [check.result() for check in shared.checks]
     return figures | {"answers checked": len(checked)}
 
 
@@ -272,7 +272,7 @@ def measure_locally(options, node_options) -> dict:
         cluster = stack.enter_context(Cluster(home, f"{store}/cluster"))
         budgets = ("--threads=1", "--memory=2GiB", "--scratch-budget=4GiB", "--cache=32GiB")
         victim = random.choice(cluster.add(options.nodes, *budgets, *node_options))
-        return measure(Institute(cluster.location, f"{store}/results"), options, victim.kill)
+        return measure(SharedCluster(cluster.location, f"{store}/results"), options, victim.kill)
 
 
 def show(runs: dict[str, dict]):
@@ -323,8 +323,8 @@ def main():
         def kill():
             subprocess.run(options.kill_command, shell=True, check=True)
 
-        institute = Institute(options.cluster, options.results)
-        runs = {options.cluster: measure(institute, options, kill)}
+        shared = SharedCluster(options.cluster, options.results)
+        runs = {options.cluster: measure(shared, options, kill)}
     else:
         runs = {name: measure_locally(options, QUEUEING[name]) for name in options.queueing}
     if options.json:

@@ -16,9 +16,9 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import cpu_s, require_same_bytes
-from rig import MAIN_JOB, Cluster, wait_until
-from rig.network import Network
 from separate_machines import start
+from support import MAIN_JOB, Cluster, wait_until
+from support.faults.network import Network
 
 
 def lose_one(cluster: Cluster, network: Network, machines: list, is_silent: bool):

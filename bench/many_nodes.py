@@ -18,8 +18,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import cpu_s, require_same_bytes
-from rig import MAIN_JOB, Cluster, S3Server, gridshift, wait_until
-from rig.watch import resident_bytes
+from support import MAIN_JOB, Cluster, S3Server, gridshift, wait_until
+from support.watch import resident_bytes
 
 MB = 1e6
 LOGS = {"GRIDSHIFT_LOG": "info,gridshift_shuffle::leader=debug"}

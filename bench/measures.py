@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from rig import chunk_hashes
+from support import chunk_hashes
 
 
 def cpu_s(pid: int) -> float:

@@ -27,7 +27,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 import answers
 import fields
 from answers import QUANTILES, TILE, YEARS
-from rig import ROOT, Peak, binary, folder_bytes, gridshift
+from support import ROOT, Peak, binary, folder_bytes, gridshift
 
 REDUCTIONS = {
     "p90": ("--by=year", "--reduce=quantile:0.9"),

@@ -24,7 +24,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from answers import BAND_ROWS, QUANTILES, answer_band
 from measures import cpu_s
-from rig import MAIN_JOB, Cluster, Peak, binary, files, folder_bytes, gridshift, wait_until
+from support import MAIN_JOB, Cluster, Peak, binary, files, folder_bytes, gridshift, wait_until
 
 NODES, HOURS, HEIGHT, WIDTH = 16, 8760, 600, 150
 

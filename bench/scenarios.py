@@ -14,8 +14,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import cpu_s, require_same_bytes
-from rig import MAIN_JOB, Cluster, gridshift
-from rig.watch import resident_bytes
+from support import MAIN_JOB, Cluster, gridshift
+from support.watch import resident_bytes
 
 TWO_YEARS = (*MAIN_JOB, "--sel=time=2019..2020")
 

@@ -15,8 +15,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import require_same_bytes
-from rig import MAIN_JOB, Cluster
-from rig.network import Network
+from support import MAIN_JOB, Cluster
+from support.faults.network import Network
 
 JOBS = {"p90": MAIN_JOB, "median": (*MAIN_JOB[:-1], "--reduce=median")}
 

@@ -22,9 +22,9 @@ import xarray as xr
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import answers
-import archives
 from measures import require_same_bytes
-from rig import Cluster, Peak
+from support import Cluster, Peak
+from support.data import archives
 
 HOURS = 8760
 

@@ -16,7 +16,7 @@ from numcodecs import Blosc, blosc
 
 ROOT = Path(__file__).parents[1]
 sys.path.insert(0, str(ROOT / "tests"))
-import synthetic_reference  # noqa: E402
+from support.data import synthetic_reference  # noqa: E402
 
 
 def in_tiles(field):

@@ -11,7 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import cpu_s
-from rig import Cluster, gridshift, wait_until
+from support import Cluster, gridshift, wait_until
 
 TINY = ("synth://?years=2000&grid=4x4", "--reduce=max", "--no-reuse", "--user=bo")
 MAX_WAIT_S = 20

@@ -7,9 +7,9 @@ import os
 import pytest
 from hypothesis import HealthCheck, settings
 
-from rig import Cluster, S3Server
+from support import Cluster, S3Server
 
-pytest_plugins = ["budgeted"]
+pytest_plugins = ["support.budgeted"]
 
 IN_CI = os.environ.get("CI") == "true"
 

@@ -11,7 +11,7 @@ With `tests` on PYTHONPATH:
 
     python -m promises.local HOME --seed 3 --rounds 10 --s3    all of it, on one machine, as root
 
-    python -m promises.sampler CLUSTER RECORD                  beside the nodes, on each machine
+    python -m promises.observers.sampler CLUSTER RECORD        beside the nodes, on each machine
     python -m promises.driver CLUSTER FOLDER RECORD            clients and reader, until SIGTERM
     python -m promises.checker RECORD...                       afterwards, anywhere
 

@@ -7,7 +7,7 @@ import argparse
 from pathlib import Path
 
 from promises.checks import PROMISES
-from promises.figures import figures
+from promises.checks.figures import figures
 from promises.record import Record
 
 

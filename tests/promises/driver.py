@@ -2,7 +2,7 @@
 
 It judges nothing, and harms nothing but the cache. Every story is played at least once, and to its
 end. Four users never rest. A crowd of forty comes in bursts, and mostly wants the same few years.
-Beside them a few archivists change the sources of running jobs, and a few sticklers try the
+Beside them a few editors change the sources of running jobs, and a few users try the
 small print.
 """
 
@@ -15,15 +15,15 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.archivist import ARCHIVISTS_STORIES, Archivist
-from promises.client import MISSED, STORIES, Client
-from promises.command import heed_ctrl_c
-from promises.monitor import poll_metrics, poll_status, recall_endings
-from promises.office import Office, harm_the_cache
-from promises.readers import PROCESSES, Readers
+from promises.observers.monitor import poll_metrics, poll_status, recall_endings
+from promises.observers.reader_pool import PROCESSES, Readers
 from promises.record import Recorder
-from promises.stickler import STICKLERS_STORIES, Stickler
-from promises.workload import Workload, record_reference
+from promises.users.admin import Admin, harm_the_cache
+from promises.users.client import MISSED, STORIES, Client
+from promises.users.command import heed_ctrl_c
+from promises.users.edge_cases import EDGE_CASE_STORIES, EdgeCaseUser
+from promises.users.source_editor import SOURCE_EDITOR_STORIES, SourceEditor
+from promises.users.workload import Workload, record_reference
 
 # How long woken nodes get to do harm, and all nodes to drop their spill, before the last look.
 SETTLE_S = 10
@@ -98,7 +98,7 @@ def cast(seed: int, crowd: bool, *world) -> list[Part]:
     stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
     parts = [Part(user, STORIES[n::count], stories) for n, user in enumerate(users)]
     count = SPECIALISTS_IN_A_CROWD if crowd else SPECIALISTS
-    for kind, theirs in ((Archivist, ARCHIVISTS_STORIES), (Stickler, STICKLERS_STORIES)):
+    for kind, theirs in ((SourceEditor, SOURCE_EDITOR_STORIES), (EdgeCaseUser, EDGE_CASE_STORIES)):
         for n in range(count):
             specialist = kind(f"{kind.__name__.lower()}{n}", seed, *world)
             parts.append(Part(specialist, theirs[n::count], theirs))
@@ -133,7 +133,7 @@ def drive(cluster: str, folder: str, record: Recorder, cues: Cues, seed: int, cr
         references = pool.map(record_reference, workload, itertools.repeat(record))
         with Readers(record) as readers:
             list(references)
-            parts = cast(seed, crowd, Office(cluster, folder), workload, readers, record)
+            parts = cast(seed, crowd, Admin(cluster, folder), workload, readers, record)
             perform(parts, cluster, record, cues, seed, crowd)
             look_a_last_time([part.client for part in parts], readers)
     recall_endings(cluster, record)

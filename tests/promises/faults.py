@@ -11,10 +11,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.command import command, has_reached
 from promises.record import Recorder
-from rig import start, wait_until
-from rig.network import Machine, Network
+from promises.users.command import command, has_reached
+from support import start, wait_until
+from support.faults.network import Machine, Network
 
 NODE_OPTIONS = ("--threads=1", "--memory=96MiB", "--scratch-budget=32MiB")
 LINK_MBIT_S = 300

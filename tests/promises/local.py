@@ -7,13 +7,13 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from promises.command import heed_ctrl_c
 from promises.driver import Cues, drive
 from promises.faults import Lab, inflict
+from promises.observers.sampler import sample
 from promises.record import Recorder
-from promises.sampler import sample
-from rig import S3Server, wait_until
-from rig.network import HUB_ADDRESS, Network
+from promises.users.command import heed_ctrl_c
+from support import S3Server, wait_until
+from support.faults.network import HUB_ADDRESS, Network
 
 NODES = 6
 

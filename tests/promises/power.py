@@ -9,7 +9,7 @@ import json
 from pathlib import Path
 
 from promises.record import Record, Recorder
-from rig import Cluster, chunk_hashes, gridshift
+from support import Cluster, chunk_hashes, gridshift
 
 SOURCE = "synth://?years=2011..2020&grid=10x20&seed=7"
 TILES = "--chunks=time=year,lat=5,lon=10"

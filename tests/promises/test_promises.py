@@ -8,12 +8,12 @@ import sys
 import pytest
 
 from promises import checker
-from promises.figures import figures
-from promises.forgeries import FORGERIES
+from promises.checks.figures import figures
+from promises.checks.forgeries import FORGERIES
+from promises.observers.sampler import Node
 from promises.record import Record
-from promises.sampler import Node
-from rig import ROOT
-from rig.network import NEEDS, can_make_networks
+from support import ROOT
+from support.faults.network import NEEDS, can_make_networks
 
 
 @pytest.mark.long

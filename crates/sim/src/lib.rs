@@ -20,30 +20,15 @@
 //! Blocking work runs in one piece, so races *inside* it are not explored, and neither are TLS,
 //! gRPC or a file system's durability. The tests of real processes cover those.
 
-mod auditor;
-mod bucket;
-mod chance;
-mod condition;
-mod disk;
-mod executor;
-mod faults;
-mod log;
-mod network;
-mod oracle;
-mod places;
-mod process;
+mod checks;
+mod host;
 mod run;
 mod scenario;
-mod shortages;
-mod source;
-mod strike;
-mod traps;
 mod user;
-mod workload;
 mod world;
 
-pub use auditor::{Promise, Violation};
-pub use faults::{Fault, Harm, Phase, When, Whom};
-pub use run::{Report, Sweep, run, run_watching_the_end, sweep};
-pub use scenario::{Errand, InputStore, Interruption, Scenario};
-pub use workload::{Pattern, Quirk, Workload};
+pub use checks::auditor::{Promise, Violation};
+pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
+pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
+pub use scenario::workload::{ChunkFault, Pattern, Workload};
+pub use scenario::{InputStore, Interruption, Scenario, UserScript};

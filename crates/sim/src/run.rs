@@ -17,20 +17,20 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Errand, Harm, Promise, Quirk, Scenario, Violation,
-    auditor::Objects,
-    condition::NATURE,
-    log,
-    oracle::Reference,
-    process::{Fleet, Process, SILENCE},
-    source::Data,
+    ChunkFault, FaultKind, Promise, Scenario, UserScript, Violation,
+    checks::auditor::Objects,
+    checks::oracle::Reference,
+    host::process::{SILENCE, SimCluster, SimProcess},
+    host::source::InputData,
     user::User,
+    world::condition::SIMULATOR,
+    world::log,
 };
 
 /// Faults that have not struck by then never do.
-const STORMY_FOR: Duration = Duration::from_mins(2);
+const FAULT_PERIOD: Duration = Duration::from_mins(2);
 /// From the last fault's end to the last job's.
-const PATIENCE: Duration = Duration::from_mins(5);
+const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
 
 /// What the engine says when it gives a node up.
 const ALARMS: [&str; 4] =
@@ -43,7 +43,7 @@ const SECOND_LINES: [&str; 4] =
 
 /// What came of one run.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Report {
+pub struct RunReport {
     /// The first promise that was broken.
     pub violation: Option<Violation>,
     /// What the engine, the users and the faults said. Each line starts with its time in seconds.
@@ -56,7 +56,7 @@ pub struct Report {
     pub carried_bytes: u64,
 }
 
-impl Report {
+impl RunReport {
     /// The times at which something was said that holds `words`.
     pub fn times_s(&self, words: &str) -> Vec<f64> {
         let lines = self.log.lines().filter(|line| line.contains(words));
@@ -65,35 +65,39 @@ impl Report {
 }
 
 /// What is left of a world.
-struct Remains {
-    report: Report,
+struct FinishedRun {
+    report: RunReport,
     manifests: Vec<(usize, Manifest)>,
     successes: Vec<(usize, Objects)>,
 }
 
 /// Runs `scenario`, and checks every promise.
-pub fn run(scenario: &Scenario) -> Report {
+pub fn run(scenario: &Scenario) -> RunReport {
     run_watching_the_end(scenario, |end| end())
 }
 
 /// The same. `watch` must call what it is given, which ends the nodes and frees all that they hold.
-pub fn run_watching_the_end(scenario: &Scenario, watch: impl FnOnce(&dyn Fn())) -> Report {
-    let data: Vec<_> = scenario.workloads.iter().cloned().map(Data::new).collect();
+pub fn run_watching_the_end(scenario: &Scenario, watch: impl FnOnce(&dyn Fn())) -> RunReport {
+    let data: Vec<_> = scenario.workloads.iter().cloned().map(InputData::new).collect();
     let remains = live(scenario, data.clone(), watch);
     let checked =
         || check_log(scenario, &remains.report).and_then(|()| compare(scenario, &data, &remains));
     let violation = remains.report.violation.clone().or_else(|| checked().err());
-    Report { violation, ..remains.report }
+    RunReport { violation, ..remains.report }
 }
 
-fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())) -> Remains {
+fn live(
+    scenario: &Scenario,
+    data: Vec<Arc<InputData>>,
+    watch: impl FnOnce(&dyn Fn()),
+) -> FinishedRun {
     log::begin();
     let mut clock = tokio::runtime::Builder::new_current_thread();
     let clock = clock.enable_time().start_paused(true).build().expect("a runtime without I/O");
     let _inside = clock.enter();
-    let fleet = Fleet::new(scenario, data);
+    let fleet = SimCluster::new(scenario, data);
     let world = &fleet.world;
-    world.spawn(NATURE, unfold(fleet.clone()));
+    world.spawn(SIMULATOR, drive(fleet.clone()));
     let tasks = tokio::task::unconstrained(poll_fn(|cx| world.poll(cx)));
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| clock.block_on(tasks))) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -107,7 +111,7 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())
         processes.iter().filter(|process| process.is_node()).for_each(|node| node.kill());
         world.executor.clear();
     });
-    let report = Report {
+    let report = RunReport {
         violation: world.end(),
         log,
         trace,
@@ -116,40 +120,40 @@ fn live(scenario: &Scenario, data: Vec<Arc<Data>>, watch: impl FnOnce(&dyn Fn())
     };
     let mut auditor = fleet.bucket.auditor.lock();
     let manifests = std::mem::take(&mut auditor.manifests);
-    Remains { report, manifests, successes: std::mem::take(&mut auditor.successes) }
+    FinishedRun { report, manifests, successes: std::mem::take(&mut auditor.successes) }
 }
 
 /// The course of a run: faults and errands side by side, then calm, then a look at what is left.
-async fn unfold(fleet: Arc<Fleet>) {
+async fn drive(fleet: Arc<SimCluster>) {
     let (world, scenario) = (&fleet.world, &fleet.world.scenario);
-    scenario.sizes().for_each(|size| Process::node(&fleet, size, None));
-    fleet.data.iter().for_each(|data| world.spawn(NATURE, data.clone().change()));
-    let users: Vec<_> = scenario.errands.iter().map(|&errand| User::new(&fleet, errand)).collect();
+    scenario.sizes().for_each(|size| SimProcess::node(&fleet, size, None));
+    fleet.data.iter().for_each(|data| world.spawn(SIMULATOR, data.clone().change()));
+    let users: Vec<_> = scenario.users.iter().map(|&script| User::new(&fleet, script)).collect();
 
     let (done, calm) = (CancellationToken::new(), CancellationToken::new());
-    let faults = join_all(scenario.faults.iter().map(|fault| fault.strike(fleet.clone())));
+    let faults = join_all(scenario.faults.iter().map(|fault| fault.inject(fleet.clone())));
     let series = async {
         for fault in &scenario.series {
-            fault.strike(fleet.clone()).await;
+            fault.inject(fleet.clone()).await;
         }
     };
     let storm = async {
-        let disarm = timeout(STORMY_FOR, done.cancelled()).map(|_| world.traps.disarm());
+        let disarm = timeout(FAULT_PERIOD, done.cancelled()).map(|_| world.triggers.disarm());
         futures::join!(faults, series, disarm);
         calm.cancel();
-        sleep(PATIENCE).await;
+        sleep(MAX_RECOVERY_TIME).await;
     };
-    let errands = async {
+    let all_users = async {
         join_all(users.iter().map(User::run)).await;
         done.cancel();
         calm.cancelled().await;
         sleep(3 * SILENCE).await;
-        check_tidiness(&fleet, &users).await
+        check_cleanup(&fleet, &users).await
     };
     let outcome = tokio::select! {
         biased;
         () = storm => Promise::Liveness.demand(false, || "a job has not ended".into()),
-        outcome = errands => outcome,
+        outcome = all_users => outcome,
     };
     if let Err(Violation { promise, what }) = outcome {
         world.violate(promise, what);
@@ -157,7 +161,7 @@ async fn unfold(fleet: Arc<Fleet>) {
     world.end();
 }
 
-async fn check_tidiness(fleet: &Fleet, users: &[User]) -> Result<(), Violation> {
+async fn check_cleanup(fleet: &SimCluster, users: &[User]) -> Result<(), Violation> {
     let status = loop {
         match users[0].client.status().await {
             Ok(status) if status.jobs.iter().all(|job| job.state.has_ended()) => break status,
@@ -169,30 +173,30 @@ async fn check_tidiness(fleet: &Fleet, users: &[User]) -> Result<(), Violation> 
     Promise::Liveness.demand(nodes.len() == heard, || format!("{heard} nodes are members"))?;
     let mut nodes = status.nodes.iter();
     let holder = nodes.find(|node| node.memory_used_bytes + node.scratch_used_bytes > 0);
-    Promise::Tidiness.demand(holder.is_none(), || format!("{holder:?} holds reservations"))?;
+    Promise::Cleanup.demand(holder.is_none(), || format!("{holder:?} holds reservations"))?;
     let spill_bytes: u64 = fleet.nodes().iter().map(|node| node.disk.used_bytes()).sum();
-    Promise::Tidiness.demand(spill_bytes == 0, || format!("{spill_bytes} bytes are spilled"))?;
+    Promise::Cleanup.demand(spill_bytes == 0, || format!("{spill_bytes} bytes are spilled"))?;
 
     for user in users {
         let staging = || fleet.bucket.auditor.lock().staging(&user.dest);
         if staging().iter().any(|(_, is_late)| *is_late) {
             tracing::info!("a late writer has left staging for the next job to sweep");
             let kept = staging().into_iter().find(|(_, is_late)| !is_late);
-            Promise::Tidiness.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
-            user.see_through().await;
+            Promise::Cleanup.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
+            user.run_until_committed().await;
         }
         let kept = staging().pop();
-        Promise::Tidiness.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
+        Promise::Cleanup.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
     }
     Ok(())
 }
 
-fn check_log(scenario: &Scenario, report: &Report) -> Result<(), Violation> {
-    let is_deadly = scenario.workloads.iter().any(|w| w.quirk == Some(Quirk::Deadly));
-    let is_calm = !is_deadly && !report.log.contains("FAULT");
+fn check_log(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
+    let is_poison = scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
+    let is_calm = !is_poison && !report.log.contains("FAULT");
     let mut faults = scenario.faults.iter().chain(&scenario.series);
     let is_graceful =
-        !is_deadly && faults.all(|it| matches!(it.harm, Harm::Terminate | Harm::Join));
+        !is_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
     let alarms = SECOND_LINES.iter().chain(ALARMS.iter().filter(|_| is_calm));
     let alarms = alarms.chain(CHARGES.iter().filter(|_| is_calm || is_graceful));
     let alarm = report.log.lines().find(|line| alarms.clone().any(|alarm| line.contains(alarm)));
@@ -200,7 +204,11 @@ fn check_log(scenario: &Scenario, report: &Report) -> Result<(), Violation> {
 }
 
 /// Compares all that was committed or reported with a run on one node, and that with the oracle.
-fn compare(scenario: &Scenario, data: &[Arc<Data>], remains: &Remains) -> Result<(), Violation> {
+fn compare(
+    scenario: &Scenario,
+    data: &[Arc<InputData>],
+    remains: &FinishedRun,
+) -> Result<(), Violation> {
     let (mut references, mut committed) = (BTreeMap::new(), BTreeSet::new());
     for (workload, manifest) in &remains.manifests {
         // It is held to the original data if it has those versions, and else to the rewritten.
@@ -227,7 +235,7 @@ fn compare(scenario: &Scenario, data: &[Arc<Data>], remains: &Remains) -> Result
 
 fn refer(
     scenario: &Scenario,
-    data: &[Arc<Data>],
+    data: &[Arc<InputData>],
     workload: usize,
     is_rewritten: bool,
 ) -> Result<Reference, Violation> {
@@ -236,13 +244,13 @@ fn refer(
         nodes: 1,
         capacity: Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 1 },
         work_ms: 1,
-        errands: vec![Errand { start: Duration::ZERO, workload, interruption: None }],
+        users: vec![UserScript { start: Duration::ZERO, workload, interruption: None }],
         faults: Vec::new(),
         series: Vec::new(),
         other_sizes: Vec::new(),
         ..scenario.clone()
     };
-    let Remains { report, manifests, mut successes } = live(&alone, data.clone(), |end| end());
+    let FinishedRun { report, manifests, mut successes } = live(&alone, data.clone(), |end| end());
     report.violation.map_or(Ok(()), Err)?;
     let (_, objects) = successes.pop().expect("a run ends only once its errands have succeeded");
     let reference = Reference { objects, manifests: manifests.into_iter().map(|m| m.1).collect() };

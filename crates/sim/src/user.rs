@@ -6,29 +6,30 @@ use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Errand, Interruption, Promise, Quirk, places,
-    process::{Fleet, Process},
-    source::PANIC_MESSAGE,
+    ChunkFault, Interruption, Promise, UserScript,
+    host::locations,
+    host::process::{SimCluster, SimProcess},
+    host::source::PANIC_MESSAGE,
 };
 
 pub(crate) struct User {
-    fleet: Arc<Fleet>,
-    errand: Errand,
+    fleet: Arc<SimCluster>,
+    script: UserScript,
     pub client: Client,
     pub dest: String,
 }
 
 impl User {
-    pub fn new(fleet: &Arc<Fleet>, errand: Errand) -> Self {
-        let process = Process::client(fleet);
+    pub fn new(fleet: &Arc<SimCluster>, script: UserScript) -> Self {
+        let process = SimProcess::client(fleet);
         let dest = format!("dest{}", process.pid);
-        let client = Client::on(process, &places::cluster()).expect("the store always opens");
-        Self { fleet: fleet.clone(), errand, client, dest }
+        let client = Client::on(process, &locations::cluster()).expect("the store always opens");
+        Self { fleet: fleet.clone(), script, client, dest }
     }
 
     pub async fn run(&self) {
-        sleep(self.errand.start).await;
-        if let Some(Interruption { workload, after, cancel, wipe }) = self.errand.interruption {
+        sleep(self.script.start).await;
+        if let Some(Interruption { workload, after, cancel, wipe }) = self.script.interruption {
             let job = self.submit(workload).await;
             if timeout(after, self.watch(job, workload)).await.is_err() && cancel {
                 tracing::info!(%job, "the user cancels");
@@ -38,19 +39,19 @@ impl User {
                 self.fleet.bucket.wipe(&self.dest);
             }
         }
-        self.see_through().await;
+        self.run_until_committed().await;
     }
 
     /// Runs the errand's workload until it is committed.
-    pub async fn see_through(&self) {
-        let workload = self.errand.workload;
+    pub async fn run_until_committed(&self) {
+        let workload = self.script.workload;
         loop {
             let status = self.watch(self.submit(workload).await, workload).await;
             let Some(error) = status.error else { return };
             if error.contains("was committed\n") {
                 self.fleet.bucket.wipe(&self.dest);
             }
-            self.fleet.data[workload].defuse();
+            self.fleet.data[workload].remove_poison();
             sleep(Duration::from_secs(2)).await;
         }
     }
@@ -120,18 +121,20 @@ impl User {
     }
 
     fn wipes(&self) -> bool {
-        self.errand.interruption.is_some_and(|interruption| interruption.wipe)
+        self.script.interruption.is_some_and(|interruption| interruption.wipe)
     }
 
     /// A job may fail only for a reason that is true, and that keeps it from finishing.
     fn excuse(&self, workload: usize, error: &str) {
         let (world, says) =
             (&self.fleet.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
-        let quirk = world.scenario.workloads[workload].quirk;
-        let is_deadly = world.scenario.workloads.iter().any(|w| w.quirk == Some(Quirk::Deadly));
-        let is_excused = says(&["changed"]) && quirk.is_some_and(|quirk| quirk != Quirk::Deadly)
-            || says(&["node after node died", "after another was lost"]) && is_deadly
-            || says(&[PANIC_MESSAGE]) && quirk == Some(Quirk::Panics)
+        let chunk_fault = world.scenario.workloads[workload].chunk_fault;
+        let is_poison =
+            world.scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
+        let is_excused = says(&["changed"])
+            && chunk_fault.is_some_and(|chunk_fault| chunk_fault != ChunkFault::Poison)
+            || says(&["node after node died", "after another was lost"]) && is_poison
+            || says(&[PANIC_MESSAGE]) && chunk_fault == Some(ChunkFault::Panics)
             || says(&["was removed", "lost since"]) && self.wipes()
             || says(&["be reached", "not reach", "after another was lost"]) && world.was_stranded()
             || says(&["no node that is left"])

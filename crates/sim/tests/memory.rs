@@ -4,19 +4,22 @@ use std::time::Duration;
 
 use allocation_counter::measure;
 use gridshift_grid::Op;
-use gridshift_sim::{Errand, Scenario, Workload, run_watching_the_end};
+use gridshift_sim::{Scenario, UserScript, Workload, run_watching_the_end};
 
 /// After so many jobs of as many users: the bytes that are freed when the nodes end, and those
 /// that never are.
 fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
     let tiny = Workload { hours: 2, grid: (2, 4), tile: (2, 2), ..Workload::of(Some(Op::Median)) };
-    let errand =
-        |job| Errand { start: job * Duration::from_millis(150), workload: 0, interruption: None };
+    let script = |job| UserScript {
+        start: job * Duration::from_millis(150),
+        workload: 0,
+        interruption: None,
+    };
     let scenario = Scenario {
         nodes: 2,
         work_ms: 1,
         store_ms: 1,
-        errands: (0..jobs).map(errand).collect(),
+        users: (0..jobs).map(script).collect(),
         ..Scenario::calm(0, tiny).with_spare_memory(48 << 20)
     };
     let mut held_bytes = 0;

@@ -1,6 +1,6 @@
 //! A thousand scenarios that nobody thought of.
 
-use gridshift_sim::{Harm, InputStore, Scenario, run, sweep};
+use gridshift_sim::{FaultKind, InputStore, Scenario, run, sweep};
 
 /// What must have happened in some run, or the seeds prove less than they seem to.
 const MECHANISMS: &[&str] = &[
@@ -34,7 +34,7 @@ const PHASES: [&str; 7] =
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    let harms = Harm::ALL.map(|harm| format!("FAULT {harm:?} in"));
+    let harms = FaultKind::ALL.map(|kind| format!("FAULT {kind:?} in"));
     let phases = PHASES.iter().flat_map(|p| ["Kill", "Pause"].map(|h| format!("FAULT {h} in {p}")));
     let words: Vec<_> =
         MECHANISMS.iter().map(ToString::to_string).chain(harms).chain(phases).collect();

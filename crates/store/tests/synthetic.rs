@@ -48,7 +48,7 @@ async fn a_year_is_the_same_in_any_range_and_differs_by_seed() {
     assert_ne!(alone, read("synth://?years=1970&grid=9x20&seed=8", 0..50).await.unwrap());
 }
 
-/// The sum comes from `tests/synthetic_reference.py`, and holds on every processor.
+/// The sum comes from `tests/support/data/synthetic_reference.py`, and holds on every processor.
 #[tokio::test]
 async fn the_bits_are_those_of_the_reference() {
     let bits = read("synth://?years=2019&grid=31x2700&seed=7", (0..8760).step_by(173)).await;

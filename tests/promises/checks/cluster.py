@@ -5,8 +5,8 @@ import math
 from collections.abc import Iterator
 
 from promises.checks.evidence import Cases, failed_in_an_outage, promise, state, told
-from promises.command import ENDS
 from promises.record import Record
+from promises.users.command import ENDS
 
 
 def spans(record: Record) -> Iterator[tuple[dict, bool, float]]:

@@ -10,7 +10,7 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
     use Pattern::{Noise, Rain, Sparse, Trend};
     let by_month = |workload| Workload { by: Some(Period::Month), ..workload };
     let low = || reused(compressed(quantile(0.02)));
-    let restored = Quirk::Restored(Duration::from_millis(1283), Duration::from_millis(548));
+    let restored = ChunkFault::Restored(Duration::from_millis(1283), Duration::from_millis(548));
     let two_jobs = [
         shaped(reused(rechunk()), 2183, (15, 32), (8, 8), Trend),
         shaped(low(), 766, (14, 24), (11, 7), Sparse),
@@ -18,7 +18,7 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
     let three_jobs = [
         shaped(low(), 1071, (22, 27), (12, 15), Sparse),
         shaped(
-            Workload { quirk: Some(restored), ..compressed(rechunk()) },
+            Workload { chunk_fault: Some(restored), ..compressed(rechunk()) },
             1770,
             (12, 28),
             (7, 10),
@@ -44,13 +44,13 @@ fn an_owner_that_takes_over_twice_as_long_as_the_others_keeps_its_shards() {
     let calm = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
     let report = run(&calm);
     let usual_s = report.times_s("a manifest is written")[0] - report.times_s("are dealt")[0];
-    let mut held_up = fault(Whom::Member, Harm::NoStore, (Phase::Staging, 6), 0);
-    held_up.lasting = Duration::from_secs_f64(1.5 * usual_s);
-    let was_late = |report: &Report| report.log.contains("late owners are still waited for");
+    let mut held_up = fault(FaultTarget::Member, FaultKind::NoStore, (FaultPhase::Staging, 6), 0);
+    held_up.duration = Duration::from_secs_f64(1.5 * usual_s);
+    let was_late = |report: &RunReport| report.log.contains("late owners are still waited for");
     check_when(&Scenario { faults: vec![held_up], ..calm }, was_late, keeps_shards);
 }
 
-fn keeps_shards(report: &Report) -> bool {
+fn keeps_shards(report: &RunReport) -> bool {
     !report.log.contains("work is moved")
 }
 
@@ -58,9 +58,11 @@ fn keeps_shards(report: &Report) -> bool {
 /// lead every further attempt, until the job failed.
 #[test]
 fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
-    let walled = fault(Whom::Member, Harm::Wall, (Phase::Claiming, 0), 200);
-    let no_store = fault(Whom::Coordinator, Harm::DestGone, (Phase::Opening, 1), 40);
-    let both_failed = |report: &Report| {
+    let walled =
+        fault(FaultTarget::Member, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
+    let no_store =
+        fault(FaultTarget::Coordinator, FaultKind::DestGone, (FaultPhase::Opening, 1), 40);
+    let both_failed = |report: &RunReport| {
         let leaders = report.log.lines().filter_map(|it| it.split_once("a leader has failed"));
         leaders.map(|(_, leader)| leader).collect::<BTreeSet<_>>().len() == 2
     };

@@ -12,8 +12,8 @@ use std::time::Duration;
 use gridshift_grid::{Codec, Op, Period};
 use gridshift_shuffle::Capacity;
 use gridshift_sim::{
-    Errand, Fault, Harm, Interruption, Pattern, Phase, Quirk, Report, Scenario, When, Whom,
-    Workload, run,
+    ChunkFault, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern, RunReport,
+    Scenario, Trigger, UserScript, Workload, run,
 };
 use rayon::prelude::*;
 
@@ -25,12 +25,17 @@ fn rechunk() -> Workload {
     Workload::of(None)
 }
 
-fn fault(whom: Whom, harm: Harm, (phase, skip): (Phase, u32), lasting_s: u64) -> Fault {
-    let when = When { phase, skip, delay: Duration::ZERO };
-    Fault { when, whom, harm, lasting: Duration::from_secs(lasting_s) }
+fn fault(
+    target: FaultTarget,
+    kind: FaultKind,
+    (phase, skip): (FaultPhase, u32),
+    duration_s: u64,
+) -> Fault {
+    let when = Trigger { phase, skip, delay: Duration::ZERO };
+    Fault { when, target, kind, duration: Duration::from_secs(duration_s) }
 }
 
-const LATE_READ: (Phase, u32) = (Phase::Reading, 12);
+const LATE_READ: (FaultPhase, u32) = (FaultPhase::Reading, 12);
 
 fn scenario(workload: Workload, faults: &[Fault]) -> Scenario {
     Scenario { faults: faults.to_vec(), ..Scenario::calm(0, workload) }
@@ -39,22 +44,22 @@ fn scenario(workload: Workload, faults: &[Fault]) -> Scenario {
 /// Has the user cancel its job after so long, and then run it again.
 fn cancelling(after_ms: u64, mut scenario: Scenario) -> Scenario {
     let after = Duration::from_millis(after_ms);
-    scenario.errands[0].interruption =
+    scenario.users[0].interruption =
         Some(Interruption { workload: 0, after, cancel: true, wipe: false });
     scenario
 }
 
 /// Runs `scenario` under several seeds. Its faults must strike, no promise may break, and `holds`
 /// must be true of each run.
-fn check(scenario: &Scenario, holds: impl Fn(&Report) -> bool) {
+fn check(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) {
     checked_runs(scenario, holds);
 }
 
 /// The same, and what the scenario is about must have `occurred` in at least one run.
 fn check_when(
     scenario: &Scenario,
-    occurred: impl Fn(&Report) -> bool,
-    holds: impl Fn(&Report) -> bool,
+    occurred: impl Fn(&RunReport) -> bool,
+    holds: impl Fn(&RunReport) -> bool,
 ) {
     assert!(
         checked_runs(scenario, holds).iter().any(occurred),
@@ -62,12 +67,12 @@ fn check_when(
     );
 }
 
-fn checked_runs(scenario: &Scenario, holds: impl Fn(&Report) -> bool) -> Vec<Report> {
+fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<RunReport> {
     let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
     let runs: Vec<_> = runs.collect();
     for (seed, report) in runs.iter().enumerate() {
         let struck = report.times_s("FAULT").len() == scenario.faults.len() + scenario.series.len();
-        let Report { violation, log, reads, carried_bytes, .. } = report;
+        let RunReport { violation, log, reads, carried_bytes, .. } = report;
         assert!(
             violation.is_none() && struck && holds(report),
             "seed {seed} of {scenario:?}\n{log}\n{violation:?}, {reads} reads, {carried_bytes} bytes"
@@ -84,7 +89,7 @@ fn slow_cluster(
     workloads: &[Workload],
     starts: &[(u64, usize)],
 ) -> Scenario {
-    let errand = |&(start_ms, workload)| Errand {
+    let script = |&(start_ms, workload)| UserScript {
         start: Duration::from_millis(start_ms),
         workload,
         interruption: None,
@@ -97,7 +102,7 @@ fn slow_cluster(
         wire_ms,
         store_ms,
         workloads: workloads.to_vec(),
-        errands: starts.iter().map(errand).collect(),
+        users: starts.iter().map(script).collect(),
         ..calm
     }
     .with_spare_memory(spare_bytes)
@@ -130,21 +135,34 @@ const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
 /// The seconds from the first fault until `words` are said.
-fn wait_s(report: &Report, words: &str) -> f64 {
+fn wait_s(report: &RunReport, words: &str) -> f64 {
     let struck_s = report.times_s("FAULT")[0];
     let said_s = report.times_s(words).into_iter().find(|&said_s| said_s >= struck_s);
     said_s.map_or(f64::INFINITY, |said_s| said_s - struck_s)
 }
 
-fn commits_at_once(report: &Report) -> bool {
+fn commits_at_once(report: &RunReport) -> bool {
     !report.log.contains("the user hears Failed")
 }
 
 #[test]
 fn a_lost_coordinator_is_succeeded_within_ten_seconds() {
-    use Harm::{Deafen, Destroy, Isolate, Kill, Mute, Pause, Split, Terminate, Wall};
-    for harm in [Kill, Destroy, Terminate, Pause, Isolate, Mute, Deafen, Wall, Split] {
-        let lost = scenario(p90(), &[fault(Whom::Coordinator, harm, LATE_READ, 60)]);
+    use FaultKind::{
+        BlockInbound, Destroy, DropIncoming, DropOutgoing, Isolate, Kill, Partition, Pause,
+        Terminate,
+    };
+    for kind in [
+        Kill,
+        Destroy,
+        Terminate,
+        Pause,
+        Isolate,
+        DropOutgoing,
+        DropIncoming,
+        BlockInbound,
+        Partition,
+    ] {
+        let lost = scenario(p90(), &[fault(FaultTarget::Coordinator, kind, LATE_READ, 60)]);
         check(&lost, |report| {
             wait_s(report, "coordinates term=2") < 10.0 && wait_s(report, "hears Committed") < 30.0
         });
@@ -153,10 +171,14 @@ fn a_lost_coordinator_is_succeeded_within_ten_seconds() {
 
 #[test]
 fn nobody_waits_for_a_lost_or_deaf_owner_or_leader() {
-    use Harm::{Deafen, Destroy, Isolate, Kill, Mute, Pause, Terminate, Wall};
-    for whom in [Whom::Member, Whom::Leader] {
-        for harm in [Kill, Destroy, Terminate, Pause, Isolate, Mute, Deafen, Wall] {
-            let lost = scenario(p90(), &[fault(whom, harm, LATE_READ, 60)]);
+    use FaultKind::{
+        BlockInbound, Destroy, DropIncoming, DropOutgoing, Isolate, Kill, Pause, Terminate,
+    };
+    for target in [FaultTarget::Member, FaultTarget::Leader] {
+        for kind in
+            [Kill, Destroy, Terminate, Pause, Isolate, DropOutgoing, DropIncoming, BlockInbound]
+        {
+            let lost = scenario(p90(), &[fault(target, kind, LATE_READ, 60)]);
             check(&lost, |report| wait_s(report, "hears Committed") < 15.0);
         }
     }
@@ -167,10 +189,10 @@ fn only_lost_work_is_redone() {
     let calm = run(&scenario(rechunk(), &[]));
     assert_eq!(calm.reads, rechunk().hours);
     // By the time of staging, starting over would nearly double what is sent.
-    for when in [LATE_READ, (Phase::Staging, 0)] {
-        for whom in [Whom::Member, Whom::Leader, Whom::Coordinator] {
-            let lost = scenario(rechunk(), &[fault(whom, Harm::Kill, when, 60)]);
-            check(&lost, |Report { reads, carried_bytes, .. }| {
+    for when in [LATE_READ, (FaultPhase::Staging, 0)] {
+        for target in [FaultTarget::Member, FaultTarget::Leader, FaultTarget::Coordinator] {
+            let lost = scenario(rechunk(), &[fault(target, FaultKind::Kill, when, 60)]);
+            check(&lost, |RunReport { reads, carried_bytes, .. }| {
                 *reads <= 2 * calm.reads && *carried_bytes < calm.carried_bytes * 13 / 10
             });
         }
@@ -184,14 +206,17 @@ fn long() -> Workload {
 
 #[test]
 fn a_ten_times_slower_owner_has_its_work_moved() {
-    let slow = fault(Whom::Member, Harm::Slow, (Phase::Reading, 0), 100);
+    let slow = fault(FaultTarget::Member, FaultKind::Slow, (FaultPhase::Reading, 0), 100);
     let slow = Scenario { work_ms: 80, ..scenario(long(), &[slow]) };
     check(&slow, |report| report.times_s("why=Slow").len() == 1);
 }
 
 #[test]
 fn owners_that_are_merely_busy_keep_theirs() {
-    let busy = scenario(rechunk(), &[fault(Whom::All, Harm::Slow, (Phase::Claiming, 0), 400)]);
+    let busy = scenario(
+        rechunk(),
+        &[fault(FaultTarget::All, FaultKind::Slow, (FaultPhase::Claiming, 0), 400)],
+    );
     check(&Scenario { work_ms: 200, ..busy }, |report| {
         report.reads == rechunk().hours && !report.log.contains("work is moved")
     });
@@ -199,8 +224,9 @@ fn owners_that_are_merely_busy_keep_theirs() {
 
 #[test]
 fn nodes_that_join_are_used() {
-    let joined = scenario(long(), &[fault(Whom::All, Harm::Join, (Phase::Reading, 0), 1)]);
-    let end_s = |report: &Report| report.times_s("hears Committed")[0];
+    let joined =
+        scenario(long(), &[fault(FaultTarget::All, FaultKind::Join, (FaultPhase::Reading, 0), 1)]);
+    let end_s = |report: &RunReport| report.times_s("hears Committed")[0];
     let alone = Scenario { nodes: 1, faults: Vec::new(), ..joined.clone() };
     let alone_s = end_s(&run(&alone));
     check(&Scenario { nodes: 1, ..joined }, |report| end_s(report) < 0.9 * alone_s);
@@ -208,10 +234,13 @@ fn nodes_that_join_are_used() {
 
 #[test]
 fn a_third_or_all_of_the_nodes_killed_in_any_phase() {
-    use Phase::{Closing, Committing, Publishing, Spilling, Staging};
-    for whom in [Whom::Third, Whom::All] {
+    use FaultPhase::{Closing, Committing, Publishing, Spilling, Staging};
+    for target in [FaultTarget::Third, FaultTarget::All] {
         for phase in [(Spilling, 5), (Staging, 5), (Committing, 0), (Publishing, 5), (Closing, 0)] {
-            check(&scenario(rechunk(), &[fault(whom, Harm::Kill, phase, 5)]), commits_at_once);
+            check(
+                &scenario(rechunk(), &[fault(target, FaultKind::Kill, phase, 5)]),
+                commits_at_once,
+            );
         }
     }
 }
@@ -219,21 +248,21 @@ fn a_third_or_all_of_the_nodes_killed_in_any_phase() {
 #[test]
 fn owner_killed_while_staging() {
     for reduce in [p90().reduce, Some(Op::Median), Some(Op::Mean), None] {
-        let killed = fault(Whom::Actor, Harm::Kill, (Phase::Staging, 3), 60);
+        let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Staging, 3), 60);
         check(&scenario(Workload::of(reduce), &[killed]), commits_at_once);
     }
 }
 
 #[test]
 fn leader_wakes_to_commit_after_a_cancel() {
-    let paused = fault(Whom::Actor, Harm::Pause, (Phase::Committing, 0), 30);
+    let paused = fault(FaultTarget::Actor, FaultKind::Pause, (FaultPhase::Committing, 0), 30);
     let late = Scenario { work_ms: 1, ..cancelling(2500, scenario(p90(), &[paused])) };
     check(&late, |report| report.log.contains("hears Cancelled"));
 }
 
 #[test]
 fn a_cancel_that_comes_after_the_last_manifest_is_too_late() {
-    let paused = fault(Whom::Actor, Harm::Pause, (Phase::Publishing, 5), 30);
+    let paused = fault(FaultTarget::Actor, FaultKind::Pause, (FaultPhase::Publishing, 5), 30);
     let late = Scenario { work_ms: 1, ..cancelling(2500, scenario(p90(), &[paused])) };
     check(&late, |report| {
         report.log.contains("the user cancels") && !report.log.contains("hears Cancelled")
@@ -241,31 +270,31 @@ fn a_cancel_that_comes_after_the_last_manifest_is_too_late() {
 }
 
 /// Sub-shuffles enough to keep three nodes full for a while.
-fn many_days(harm: Harm) -> Scenario {
+fn many_days(kind: FaultKind) -> Scenario {
     let days = Workload { hours: 960, by: Some(Period::Day), ..p90() };
-    let lost = fault(Whom::Coordinator, harm, (Phase::Committing, 12), 60);
+    let lost = fault(FaultTarget::Coordinator, kind, (FaultPhase::Committing, 12), 60);
     Scenario { nodes: 3, work_ms: 100, ..scenario(days, &[lost]) }
 }
 
 #[test]
 fn a_successor_knows_at_once_what_is_committed() {
-    for harm in [Harm::Kill, Harm::Pause] {
-        check(&many_days(harm), |report| !report.log.contains("progress go back"));
+    for kind in [FaultKind::Kill, FaultKind::Pause] {
+        check(&many_days(kind), |report| !report.log.contains("progress go back"));
     }
 }
 
 #[test]
 fn a_lost_machine_is_given_up_sooner_than_a_coordinator_that_may_only_be_starved() {
-    let takeover_s = |report: &Report| wait_s(report, "coordinates term=2");
-    check(&many_days(Harm::Destroy), |report| takeover_s(report) < 5.0);
-    check(&many_days(Harm::Pause), |report| takeover_s(report) > 6.0);
+    let takeover_s = |report: &RunReport| wait_s(report, "coordinates term=2");
+    check(&many_days(FaultKind::Destroy), |report| takeover_s(report) < 5.0);
+    check(&many_days(FaultKind::Pause), |report| takeover_s(report) > 6.0);
 }
 
 /// Its tiles do not fit in memory, and all disks fail while all nodes are paused.
 #[test]
 fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
-    let paused = fault(Whom::All, Harm::Pause, (Phase::Reading, 0), 2);
-    let mut failed = fault(Whom::All, Harm::FailDisk, (Phase::Reading, 0), 1);
+    let paused = fault(FaultTarget::All, FaultKind::Pause, (FaultPhase::Reading, 0), 2);
+    let mut failed = fault(FaultTarget::All, FaultKind::FailDisk, (FaultPhase::Reading, 0), 1);
     failed.when.delay = Duration::from_millis(1500);
     let one_tile = Workload { tile: (24, 36), ..long() };
     let woken = Scenario { nodes: 2, ..scenario(one_tile, &[paused, failed]) };
@@ -274,7 +303,7 @@ fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
 
 #[test]
 fn failed_disks_are_blamed_for_a_job_that_fails_and_for_one_that_is_refused() {
-    let failed = fault(Whom::All, Harm::FailDisk, (Phase::Reading, 0), 100);
+    let failed = fault(FaultTarget::All, FaultKind::FailDisk, (FaultPhase::Reading, 0), 100);
     let one_tile = Workload { tile: (24, 36), ..long() };
     check(&Scenario { nodes: 1, ..scenario(one_tile, &[failed]) }, |report| {
         let blamed = report.times_s("scratch disks have failed on 1 of 1 nodes");
@@ -284,28 +313,28 @@ fn failed_disks_are_blamed_for_a_job_that_fails_and_for_one_that_is_refused() {
 
 #[test]
 fn a_job_fails_in_bounded_time_when_dest_is_gone() {
-    let gone = scenario(p90(), &[fault(Whom::All, Harm::DestGone, LATE_READ, 300)]);
+    let gone = scenario(p90(), &[fault(FaultTarget::All, FaultKind::DestGone, LATE_READ, 300)]);
     check(&gone, |report| wait_s(report, "hears Failed") < 180.0);
 }
 
 #[test]
 fn cut_offs_damaged_on_their_way_to_a_reader() {
-    let garbled = fault(Whom::Third, Harm::Garble, (Phase::Reading, 0), 30);
+    let garbled = fault(FaultTarget::Third, FaultKind::CorruptLinks, (FaultPhase::Reading, 0), 30);
     let workload = Workload { pattern: Pattern::Trend, hours: 4000, ..p90() };
     check(&scenario(workload, &[garbled]), commits_at_once);
 }
 
 #[test]
 fn coordinator_killed_while_it_fences_a_cancelled_job() {
-    let killed = fault(Whom::Actor, Harm::Kill, (Phase::Closing, 1), 60);
+    let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Closing, 1), 60);
     check(&cancelling(300, scenario(p90(), &[killed])), commits_at_once);
 }
 
 #[test]
 fn coordinator_killed_while_it_fences_a_failed_job() {
     let rewritten =
-        Workload { quirk: Some(Quirk::Rewritten(Duration::from_millis(1500))), ..p90() };
-    let killed = fault(Whom::Actor, Harm::Kill, (Phase::Closing, 1), 60);
+        Workload { chunk_fault: Some(ChunkFault::Rewritten(Duration::from_millis(1500))), ..p90() };
+    let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Closing, 1), 60);
     check(&scenario(rewritten, &[killed]), |report| !commits_at_once(report));
 }
 
@@ -313,20 +342,21 @@ fn coordinator_killed_while_it_fences_a_failed_job() {
 fn a_doomed_job_is_not_joined() {
     let mut wiped = Scenario { work_ms: 200, ..scenario(p90(), &[]) };
     let after = Duration::from_secs(1);
-    wiped.errands[0].interruption =
+    wiped.users[0].interruption =
         Some(Interruption { workload: 0, after, cancel: false, wipe: true });
     check(&wiped, commits_at_once);
 }
 
 #[test]
 fn every_node_paused_while_a_job_closes() {
-    let paused = fault(Whom::All, Harm::Pause, (Phase::Closing, 0), 60);
+    let paused = fault(FaultTarget::All, FaultKind::Pause, (FaultPhase::Closing, 0), 60);
     check(&scenario(p90(), &[paused]), commits_at_once);
 }
 
 #[test]
 fn a_node_that_cannot_work_is_not_given_the_same_sub_shuffle_again() {
     let days = Workload { hours: 240, by: Some(Period::Day), ..p90() };
-    let walled = fault(Whom::Member, Harm::Wall, (Phase::Claiming, 0), 200);
+    let walled =
+        fault(FaultTarget::Member, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
     check(&Scenario { nodes: 2, work_ms: 200, ..scenario(days, &[walled]) }, commits_at_once);
 }

@@ -3,18 +3,18 @@
 use super::*;
 
 fn poisoned(workload: Workload) -> Workload {
-    Workload { quirk: Some(Quirk::Deadly), ..workload }
+    Workload { chunk_fault: Some(ChunkFault::Poison), ..workload }
 }
 
 #[test]
 fn an_input_that_kills_its_readers_fails_the_job() {
-    let deadly = Workload { quirk: Some(Quirk::Deadly), ..p90() };
+    let deadly = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
     check(&scenario(deadly, &[]), |report| !commits_at_once(report));
 }
 
 #[test]
 fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
-    let panics = scenario(Workload { quirk: Some(Quirk::Panics), ..p90() }, &[]);
+    let panics = scenario(Workload { chunk_fault: Some(ChunkFault::Panics), ..p90() }, &[]);
     check(&panics, |report| {
         report.times_s("internal error while computing").len() == 1
             && report.times_s("a node starts").len() == panics.nodes
@@ -25,7 +25,7 @@ fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
 /// The evidence misleads in about one run of a thousand. Accusing one batch alone did in one of five.
 #[test]
 fn the_deadly_input_is_among_those_accused() {
-    let deadly = Workload { quirk: Some(Quirk::Deadly), ..p90() };
+    let deadly = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
     let culprit = format!("t2m/c/{}/0/0", deadly.hours / 2);
     let reports: Vec<_> =
         (0..32).into_par_iter().map(|seed| run(&Scenario::calm(seed, deadly.clone()))).collect();
@@ -39,11 +39,11 @@ fn the_deadly_input_is_among_those_accused() {
 #[test]
 fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
     use Pattern::{Noise, Rain, Sparse};
-    let restored = Quirk::Restored(Duration::from_millis(410), Duration::from_micros(639_500));
+    let restored = ChunkFault::Restored(Duration::from_millis(410), Duration::from_micros(639_500));
     let three_nodes = [
         shaped(poisoned(compressed(p90())), 2195, (19, 30), (5, 16), Rain),
         shaped(
-            Workload { quirk: Some(restored), ..compressed(p90()) },
+            Workload { chunk_fault: Some(restored), ..compressed(p90()) },
             793,
             (20, 27),
             (10, 13),
@@ -60,7 +60,7 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
         slow_cluster((3, 64 * MIB, 300 * KIB), (1, 10), &three_nodes, &starts[0]),
         cancelling(2978, slow_cluster((2, 64 * MIB, 300 * KIB), (1, 1), &two_nodes, &starts[1])),
     ] {
-        let killed_both = |report: &Report| {
+        let killed_both = |report: &RunReport| {
             report.log.contains("charged for a coordinator") && report.log.contains("LeaderLost")
         };
         check_when(&scenario, killed_both, |report| report.times_s("hears Failed")[0] < 300.0);
@@ -70,7 +70,7 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
 /// On these it takes up to half a minute to read as far as that input, and it kills all who know.
 #[test]
 fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
-    use Pattern::{Sparse, Spiteful, Trend};
+    use Pattern::{Adversarial, Sparse, Trend};
     let alone =
         |nodes, delays, workload| slow_cluster(nodes, delays, &[poisoned(workload)], &[(900, 0)]);
     let mean = Workload::of(Some(Op::Mean));
@@ -86,16 +86,16 @@ fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
             alone(
                 (3, 64 * MIB, MIB),
                 (1, 10),
-                shaped(reused(compressed(rechunk())), 2251, (24, 29), (12, 7), Spiteful),
+                shaped(reused(compressed(rechunk())), 2251, (24, 29), (12, 7), Adversarial),
             ),
         ),
         alone(
             (1, 700 * KIB, 0),
             (20, 40),
-            shaped(reused(p90()), 1813, (21, 36), (11, 7), Spiteful),
+            shaped(reused(p90()), 1813, (21, 36), (11, 7), Adversarial),
         ),
     ] {
-        let markers_told = |report: &Report| report.log.contains("crash markers are read most=");
+        let markers_told = |report: &RunReport| report.log.contains("crash markers are read most=");
         check_when(&scenario, markers_told, |report| {
             report.times_s("node after node died").first().is_some_and(|&ended_s| ended_s < 180.0)
         });

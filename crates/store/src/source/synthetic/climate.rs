@@ -7,7 +7,7 @@
 //! ```
 //!
 //! It is built from wrapping integers and single `f32` additions and multiplications, which every
-//! processor rounds alike, so there is no `sin`. `tests/synthetic_reference.py` states it again in
+//! processor rounds alike, so there is no `sin`. `tests/support/data/synthetic_reference.py` states it again in
 //! NumPy; the two must change together.
 
 use std::ops::Range;

@@ -1,0 +1,4 @@
+//! The checkers of the promises: some watch DEST during a run, and others judge a finished run.
+
+pub(crate) mod auditor;
+pub(crate) mod oracle;

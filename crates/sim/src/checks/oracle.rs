@@ -1,0 +1,129 @@
+//! What a workload's result must be, and the checkers that compare a run with it.
+
+use gridshift_grid::{Codec, Op};
+use gridshift_store::Manifest;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Promise, Violation, checks::auditor::Objects, host::source::InputData};
+
+/// What one node makes of a workload without faults.
+pub(crate) struct Reference {
+    pub objects: Objects,
+    pub manifests: Vec<Manifest>,
+}
+
+impl Reference {
+    /// Whether `manifest` was made from inputs in the same versions as this result.
+    pub fn has_versions_of(&self, manifest: &Manifest) -> bool {
+        let identity = |it: &Manifest| (it.sub_shuffle, it.versions);
+        self.manifests.iter().any(|ours| identity(ours) == identity(manifest))
+    }
+
+    pub fn check_manifest(&self, manifest: &Manifest) -> Result<(), Violation> {
+        let Manifest { label, counts, files, versions, .. } = manifest;
+        let ours = self.manifests.iter().find(|ours| ours.sub_shuffle == manifest.sub_shuffle);
+        let is_same = ours.is_some_and(|ours| {
+            (&ours.counts, &ours.versions, ours.files.len()) == (counts, versions, files.len())
+        });
+        Promise::ExactlyOnce
+            .demand(is_same, || format!("{label} was committed with {counts:?}"))?;
+        files.iter().try_for_each(|file| {
+            let is_same = self.objects.get(&file.key).map(|b| xxh3_64(b)) == Some(file.checksum);
+            Promise::SameBytes.demand(is_same, || {
+                format!("{} of {label} is not what the inputs in its manifest give", file.key)
+            })
+        })
+    }
+
+    pub fn check_success(&self, seen: &Objects) -> Result<(), Violation> {
+        let missing = self.objects.keys().find(|key| !seen.contains_key(*key));
+        Promise::HonestSuccess.demand(missing.is_none(), || format!("{missing:?} is missing"))?;
+        let other = seen.iter().find(|&(key, bytes)| self.objects.get(key) != Some(bytes));
+        let other = other.map(|(key, _)| key);
+        Promise::SameBytes.demand(other.is_none(), || format!("{other:?} has other bytes"))
+    }
+
+    /// Compares its values with those that sorting and adding give.
+    pub fn check_values(&self, data: &InputData) -> Result<(), Violation> {
+        let workload = &data.workload;
+        let hours: Vec<Vec<f32>> = (0..workload.hours).map(|h| data.hour(h).collect()).collect();
+        let valid = hours.iter().flatten().filter(|value| !value.is_nan()).count() as u64;
+        let counted: u64 = self.manifests.iter().map(|manifest| manifest.counts.valid).sum();
+        Promise::ExactlyOnce
+            .demand(counted == valid, || format!("{counted} of {valid} are valid"))?;
+
+        let Some(op) = &workload.reduce else {
+            let stored = self.array("t2m", workload.codec).into_iter().map(u32::from_le_bytes);
+            let is_same = stored.eq(hours.iter().flatten().map(|value| value.to_bits()));
+            return Promise::SameBytes.demand(is_same, || "the rechunk changed a value".into());
+        };
+        let (mut expected, mut rest) = (Vec::new(), &hours[..]);
+        for length in workload.periods() {
+            let period = rest.split_off(..length as usize).expect("periods add up to the hours");
+            expected.extend((0..period[0].len()).map(|cell| {
+                let values = period.iter().map(|hour| hour[cell]).filter(|value| !value.is_nan());
+                let mut values: Vec<f64> = values.map(f64::from).collect();
+                (reduce(op, &mut values).to_bits(), values.len() as u64)
+            }));
+        }
+        let [answers, counts] = ["t2m", "t2m_count"]
+            .map(|name| self.array(name, workload.codec).into_iter().map(u64::from_le_bytes));
+        let stored: Vec<_> = answers.zip(counts).collect();
+        let ulps = u64::from(*op == Op::Mean);
+        let is_same = |(a, b): (&(u64, u64), &(u64, u64))| a.0.abs_diff(b.0) <= ulps && a.1 == b.1;
+        let is_same = stored.len() == expected.len() && stored.iter().zip(&expected).all(is_same);
+        Promise::SameBytes.demand(is_same, || format!("the {op} is not the oracle's"))
+    }
+
+    /// The elements of a result array, in C order.
+    fn array<const N: usize>(&self, name: &str, codec: Codec) -> Vec<[u8; N]> {
+        let metadata = &self.objects[&format!("{name}/zarr.json")];
+        let metadata: serde_json::Value = serde_json::from_slice(metadata).expect("metadata");
+        let [shape, chunk] = ["/shape", "/chunk_grid/configuration/chunk_shape"].map(|at| {
+            let lengths = metadata.pointer(at).cloned().unwrap_or_default();
+            serde_json::from_value::<Vec<usize>>(lengths).expect("a shape")
+        });
+        let lift = |lengths: &[usize]| match *lengths {
+            [rows, columns] => [1, rows, columns],
+            _ => lengths.try_into().expect("three axes"),
+        };
+        let ([times, rows, columns], [long, high, wide]) = (lift(&shape), lift(&chunk));
+        let mut array = vec![[0xa5; N]; times * rows * columns];
+        for (key, bytes) in &self.objects {
+            let Some(index) = key.strip_prefix(&format!("{name}/c/")) else { continue };
+            let mut index = index.rsplit('/').map(|at| at.parse().expect("a chunk's index"));
+            let [x, y, t]: [usize; 3] = std::array::from_fn(|_| index.next().unwrap_or(0));
+            let bytes = match codec {
+                Codec::None => bytes.to_vec(),
+                _ => zstd::decode_all(&bytes[..]).expect("zstd"),
+            };
+            for (at, line) in bytes.as_chunks().0.chunks(wide).enumerate() {
+                let (time, row) = (t * long + at / high, y * high + at % high);
+                if time < times && row < rows {
+                    let len = wide.min(columns - x * wide);
+                    let start = (time * rows + row) * columns + x * wide;
+                    array[start..][..len].copy_from_slice(&line[..len]);
+                }
+            }
+        }
+        array
+    }
+}
+
+fn reduce(op: &Op, values: &mut [f64]) -> f64 {
+    let level = match op {
+        _ if values.is_empty() => return f64::NAN,
+        Op::Mean => return values.iter().sum::<f64>() / values.len() as f64,
+        Op::Median => 0.5,
+        Op::Quantile(levels) => levels[0],
+        _ => unreachable!("no workload asks for {op}"),
+    };
+    let place = (values.len() - 1) as f64 * level;
+    let [low, high] = [place.floor(), place.ceil()]
+        .map(|rank| *values.select_nth_unstable_by(rank as usize, f64::total_cmp).1);
+    // NumPy interpolates from the nearer end.
+    match place.fract() {
+        weight @ 0.5.. => high - (high - low) * (1.0 - weight),
+        weight => low + (high - low) * weight,
+    }
+}

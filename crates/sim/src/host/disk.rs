@@ -1,0 +1,92 @@
+//! A node's scratch disk, which may rot, fill or fail, and which checks the node's budget.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use gridshift_shuffle::SpillFile;
+use parking_lot::Mutex;
+
+use crate::{
+    FaultPhase, Promise,
+    world::World,
+    world::condition::{Condition, Pid},
+};
+
+pub(crate) struct SimDisk {
+    world: Arc<World>,
+    pid: Pid,
+    budget_bytes: u64,
+    /// The lengths of its files, holes included.
+    used_bytes: AtomicU64,
+}
+
+struct File {
+    disk: Arc<SimDisk>,
+    bytes: Mutex<Vec<u8>>,
+}
+
+impl SimDisk {
+    pub fn new(world: Arc<World>, pid: Pid, budget_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { world, pid, budget_bytes, used_bytes: AtomicU64::default() })
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub fn create(self: &Arc<Self>) -> io::Result<Box<dyn SpillFile>> {
+        self.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
+        tracing::debug!("a spill file is made");
+        Ok(Box::new(File { disk: self.clone(), bytes: Mutex::default() }))
+    }
+
+    fn fail_if(&self, condition: fn(Pid) -> Condition, kind: ErrorKind) -> io::Result<()> {
+        if self.world.has(condition(self.pid)) { Err(kind.into()) } else { Ok(()) }
+    }
+
+    fn grow(&self, bytes: u64) {
+        let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
+        let budget = self.budget_bytes;
+        if used > budget {
+            self.world.violate(Promise::Budgets, format!("{used} bytes of spill pass {budget}"));
+        }
+    }
+}
+
+impl SpillFile for File {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (disk, mut file) = (&self.disk, self.bytes.lock());
+        disk.world.triggers.fire(FaultPhase::Spilling, disk.pid);
+        disk.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
+        disk.fail_if(Condition::FullDisk, ErrorKind::StorageFull)?;
+        let end = offset as usize + bytes.len();
+        if end > file.len() {
+            disk.grow((end - file.len()) as u64);
+            file.resize(end, 0);
+        }
+        file[offset as usize..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let (disk, file) = (&self.disk, self.bytes.lock());
+        disk.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
+        let bytes = file.get(offset as usize..offset as usize + into.len());
+        into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        if disk.world.has(Condition::CorruptDisk(disk.pid)) && disk.world.one_in(3) {
+            into[disk.world.draw(0..into.len())] ^= 1 << disk.world.draw(0..8);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        self.disk.used_bytes.fetch_sub(self.bytes.lock().len() as u64, Relaxed);
+    }
+}

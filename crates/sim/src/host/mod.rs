@@ -1,0 +1,8 @@
+//! The simulated `Host`: a process, and the network, disk, object store and source that it uses.
+
+pub(crate) mod bucket;
+pub(crate) mod disk;
+pub(crate) mod locations;
+pub(crate) mod network;
+pub(crate) mod process;
+pub(crate) mod source;

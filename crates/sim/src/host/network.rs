@@ -1,0 +1,176 @@
+//! Calls and links between processes, as TCP makes them behave.
+//!
+//! What is sent across a partition is not lost. It arrives when the partition heals, which may be
+//! long after its sender has given up.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use gridshift_cluster::{Caller, Node, Service};
+use gridshift_shuffle::Stream;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
+
+use crate::{
+    world::World,
+    world::condition::{Condition, Pid, SIMULATOR},
+    world::log,
+};
+
+const SOCKET_BYTES: usize = 64 << 10;
+
+pub(crate) struct SimNetwork {
+    world: Arc<World>,
+    /// Who had each address last, and the node while it lives.
+    ports: Mutex<BTreeMap<Arc<str>, Port>>,
+    /// On all links.
+    pub carried_bytes: AtomicU64,
+}
+
+type Port = (Pid, Option<Arc<Node>>);
+
+impl SimNetwork {
+    pub fn new(world: Arc<World>) -> Arc<Self> {
+        Arc::new(Self { world, ports: Mutex::default(), carried_bytes: AtomicU64::default() })
+    }
+
+    pub fn listen(&self, address: Arc<str>, pid: Pid, node: Arc<Node>) {
+        self.ports.lock().insert(address, (pid, Some(node)));
+    }
+
+    pub fn close(&self, pid: Pid) {
+        let node = self.ports.lock().values_mut().find(|port| port.0 == pid).map(|p| p.1.take());
+        drop(node);
+    }
+
+    pub fn is_free(&self, address: &str) -> bool {
+        self.port(address).1.is_none()
+    }
+
+    /// The wire to `address`, and the node that listens there once a first packet has crossed it.
+    async fn reach(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<(Wire, Arc<Node>)> {
+        let wire = |to| Wire { network: self.clone(), from, to, listener: to };
+        wire(self.port(address).0).cross().await?;
+        let (to, node) = self.port(address);
+        if let Some(node) = node {
+            return Ok((wire(to), node));
+        }
+        wire(to).back().cross().await?;
+        Err(ErrorKind::ConnectionRefused.into())
+    }
+
+    pub async fn hail(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<()> {
+        self.reach(from, address).await?.0.back().cross().await
+    }
+
+    pub async fn call(
+        self: &Arc<Self>,
+        from: Pid,
+        address: &str,
+        request: Bytes,
+    ) -> io::Result<Bytes> {
+        let (network, address) = (self.clone(), address.to_owned());
+        let exchange = async move {
+            let (wire, node) = network.reach(from, &address).await?;
+            let answer = async move { node.answer(Caller::Operator, request).await };
+            let answer = network.world.detach(wire.to, answer).await;
+            wire.back().cross().await?;
+            answer.map_err(|_| ErrorKind::ConnectionReset.into())
+        };
+        self.world.detach(SIMULATOR, exchange).await.map_err(io::Error::other)?
+    }
+
+    pub async fn connect(
+        self: &Arc<Self>,
+        from: Pid,
+        address: &str,
+    ) -> io::Result<Box<dyn Stream>> {
+        let (wire, node) = self.reach(from, address).await?;
+        wire.back().cross().await?;
+        let ((dialled, near), (far, accepted)) = (duplex(SOCKET_BYTES), duplex(SOCKET_BYTES));
+        self.world.spawn(wire.to, async move { node.serve_frames(Box::new(accepted)).await });
+        self.world.spawn(SIMULATOR, async move {
+            let ((from_near, to_near), (from_far, to_far)) = (split(near), split(far));
+            tokio::select! {
+                biased;
+                _ = wire.back().carry(from_far, to_near) => {}
+                _ = wire.clone().carry(from_near, to_far) => {}
+            }
+        });
+        Ok(Box::new(dialled))
+    }
+
+    fn port(&self, address: &str) -> Port {
+        self.ports.lock()[address].clone()
+    }
+}
+
+/// One direction of a connection.
+#[derive(Clone)]
+struct Wire {
+    network: Arc<SimNetwork>,
+    from: Pid,
+    to: Pid,
+    listener: Pid,
+}
+
+impl Wire {
+    fn back(&self) -> Self {
+        Self { from: self.to, to: self.from, ..self.clone() }
+    }
+
+    fn has(&self, condition: fn(Pid) -> Condition) -> bool {
+        let world = &self.network.world;
+        world.has(condition(self.from)) || world.has(condition(self.to))
+    }
+
+    /// Waits until what is sent now has arrived.
+    async fn cross(&self) -> io::Result<()> {
+        use Condition::{Cut, DropIncoming, DropOutgoing, FlakyNetwork, InboundBlocked};
+        let Self { network, from, to, listener } = self;
+        let world = &network.world;
+        let is_flaky = self.has(FlakyNetwork);
+        world.lag(if is_flaky && world.one_in(20) { 1500 } else { world.scenario.wire_ms }).await;
+        world
+            .wait_until_cleared(&[
+                DropOutgoing(*from),
+                DropIncoming(*to),
+                Cut(*from, *to),
+                InboundBlocked(*listener),
+            ])
+            .await;
+        if is_flaky && world.one_in(10) { Err(ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+    }
+
+    /// Moves bytes until either end closes or the connection is reset.
+    async fn carry(
+        self,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let (world, mut bytes) = (&self.network.world, Vec::with_capacity(SOCKET_BYTES));
+        loop {
+            bytes.clear();
+            let len = from.read_buf(&mut bytes).await?;
+            self.cross().await?;
+            if len == 0 {
+                return Ok(());
+            }
+            log::digest(&bytes);
+            self.network.carried_bytes.fetch_add(len as u64, Relaxed);
+            if self.has(Condition::CorruptLinks) && world.one_in(5) {
+                let reach = if world.one_in(4) { len.min(128) } else { len };
+                bytes[world.draw(0..reach)] ^= 1 << world.draw(0..8);
+                tracing::debug!("a link flips a bit");
+            }
+            to.write_all(&bytes).await?;
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Input data that is as awkward as it can be, under the synthetic source's metadata.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use gridshift_grid::{Input, Region};
+use gridshift_store::{
+    Error, FetchLimits, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, Version,
+};
+use parking_lot::Mutex;
+
+use crate::{
+    ChunkFault, FaultPhase, InputStore, Pattern, Workload,
+    world::World,
+    world::condition::{Condition, Pid},
+};
+
+/// What a chunk with [`ChunkFault::Panics`] panics with. Any other panic is a bug in the engine.
+pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
+
+/// The input of one workload.
+pub(crate) struct InputData {
+    pub workload: Workload,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    /// For each hour that has been read, how many others were read before it.
+    ranks: BTreeMap<u64, u64>,
+    reads: u64,
+    is_rewritten: bool,
+    is_poison: bool,
+}
+
+impl InputData {
+    pub fn new(workload: Workload) -> Arc<Self> {
+        let is_poison =
+            matches!(workload.chunk_fault, Some(ChunkFault::Poison | ChunkFault::Panics));
+        let state = State { is_poison, ..State::default() };
+        Arc::new(Self { workload, state: Mutex::new(state) })
+    }
+
+    /// The same values at rest, with the quirky chunk as it was before or after its change.
+    pub fn at_rest(&self, is_rewritten: bool) -> Arc<Self> {
+        let state = State { is_rewritten, is_poison: false, ..self.state.lock().clone() };
+        let workload = Workload { chunk_fault: None, ..self.workload.clone() };
+        Arc::new(Self { workload, state: Mutex::new(state) })
+    }
+
+    /// Changes the quirky chunk when it is time.
+    pub async fn change(self: Arc<Self>) {
+        let times = match self.workload.chunk_fault {
+            Some(ChunkFault::Rewritten(after)) => vec![after],
+            Some(ChunkFault::Restored(after, duration)) => vec![after, duration],
+            _ => Vec::new(),
+        };
+        for time in times {
+            tokio::time::sleep(time).await;
+            tracing::info!("an input chunk changes");
+            self.state.lock().is_rewritten ^= true;
+        }
+    }
+
+    pub fn remove_poison(&self) {
+        self.state.lock().is_poison = false;
+    }
+
+    pub fn reads(&self) -> u64 {
+        self.state.lock().reads
+    }
+
+    fn faulty_hour(&self) -> u64 {
+        self.workload.hours / 2
+    }
+
+    /// Tells the rewritten chunk from all others.
+    pub const REWRITTEN: Version = Version(u64::MAX);
+
+    fn version(&self, hour: u64) -> Version {
+        let is_rewritten = hour == self.faulty_hour() && self.state.lock().is_rewritten;
+        if is_rewritten { Self::REWRITTEN } else { Version(hour + 1) }
+    }
+
+    /// The cells of one hour. All are small multiples of 1/64, so that their sums are exact.
+    pub fn hour(&self, hour: u64) -> impl Iterator<Item = f32> + use<> {
+        self.hour_in(hour, self.version(hour))
+    }
+
+    fn hour_in(&self, hour: u64, version: Version) -> impl Iterator<Item = f32> + use<> {
+        let (pattern, (rows, columns)) = (self.workload.pattern, self.workload.grid);
+        let is_rewritten = version == Self::REWRITTEN;
+        let ranks = &mut self.state.lock().ranks;
+        let read_before = ranks.len() as u64;
+        let rank = *ranks.entry(hour).or_insert(read_before);
+        (0..rows * columns).map(move |cell| {
+            let mixed = (hour << 20 | cell).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mixed = (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            let (noise, percent) = ((mixed >> 52) as f32 / 64.0, (mixed >> 32) % 100);
+            match pattern {
+                _ if is_rewritten => 9000.0,
+                Pattern::Noise if percent == 0 => f32::NAN,
+                Pattern::Sparse if percent < 95 || cell % 7 == 0 => f32::NAN,
+                Pattern::Noise | Pattern::Sparse => noise - 20.0,
+                Pattern::Trend => noise + hour as f32,
+                Pattern::Rain => percent.saturating_sub(88).div_ceil(4) as f32,
+                Pattern::Adversarial => noise - rank as f32,
+            }
+        })
+    }
+}
+
+/// The data, as one process reaches it.
+pub(crate) struct Reading {
+    pub data: Arc<InputData>,
+    pub world: Arc<World>,
+    pub pid: Pid,
+    /// What a deadly chunk does to it.
+    pub crash: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Reading {
+    fn reach(&self) -> Result<()> {
+        let Self { world, pid, .. } = self;
+        if world.has(Condition::StoreGone) || world.has(Condition::NoStore(*pid)) {
+            let cause = object_store::Error::Generic { store: "simulated", source: "gone".into() };
+            return Err(Error::store("read", "the source", cause));
+        }
+        Ok(())
+    }
+
+    fn write_values(&self, input: &Input, version: Version, into: &mut [u8]) {
+        let cells_above = input.region.0[1].start * self.data.workload.grid.1;
+        let values = self.data.hour_in(input.index[0], version).skip(cells_above as usize);
+        let values = values.take(input.region.elements() as usize);
+        values.zip(into.as_chunks_mut().0).for_each(|(value, bytes)| *bytes = value.to_ne_bytes());
+    }
+}
+
+#[async_trait]
+impl Source for Reading {
+    async fn fetch(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+        _: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        let Self { data, world, .. } = self;
+        world.lag(4 * world.scenario.store_ms).await;
+        self.reach()?;
+        data.state.lock().reads += inputs.len() as u64;
+        let fetch = |(input, into): (&Input, &mut [u8])| {
+            let version = data.version(input.index[0]);
+            match world.scenario.input_store {
+                // A "compressed" chunk is its hour, from which its values follow.
+                InputStore::CompressedObjects => {
+                    into.copy_from_slice(&input.index[0].to_ne_bytes());
+                }
+                _ => self.write_values(input, version, into),
+            }
+            FetchedChunk { version, len: Some(into.len()) }
+        };
+        Ok(inputs.iter().zip(into.chunks_mut(stride)).map(fetch).collect())
+    }
+
+    fn request_window(&self) -> u32 {
+        if self.world.scenario.input_store == InputStore::Files { 0 } else { 24 }
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let Self { data, world, pid, crash } = self;
+        let ReadBuffers { into, stride, fetched, stored, .. } = buffers;
+        world.triggers.fire(FaultPhase::Reading, *pid);
+        if world.scenario.input_store == InputStore::Files {
+            self.reach()?;
+            data.state.lock().reads += inputs.len() as u64;
+        }
+        let read = |(at, (input, into)): (usize, (&Input, &mut [u8]))| {
+            let hour = input.index[0];
+            if hour == data.faulty_hour() && data.state.lock().is_poison {
+                assert!(data.workload.chunk_fault != Some(ChunkFault::Panics), "{PANIC_MESSAGE}");
+                tracing::info!("an input chunk kills its reader");
+                crash();
+            }
+            let version = fetched.get(at).map_or_else(|| data.version(hour), |it| it.version);
+            match world.scenario.input_store {
+                InputStore::Files => self.write_values(input, version, into),
+                InputStore::UncompressedObjects => {}
+                InputStore::CompressedObjects => {
+                    assert_eq!(stored.as_chunks().0[at], hour.to_ne_bytes(), "its own bytes");
+                    self.write_values(input, version, into);
+                }
+            }
+            version
+        };
+        Ok(inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect())
+    }
+
+    /// To rows, as in an uncompressed archive.
+    fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
+        input.region.0[1] = wanted.0[1].clone();
+        input
+    }
+
+    fn read_memory(&self, inputs: usize, _: u64) -> ReadMemory {
+        let stored_stride_bytes = match self.world.scenario.input_store {
+            InputStore::Files => return ReadMemory::default(),
+            InputStore::UncompressedObjects => None,
+            InputStore::CompressedObjects => Some(8),
+        };
+        let fetch = FetchMemory { stored_stride_bytes, heap_bytes: 0, requests: inputs as u32 };
+        ReadMemory { fetch: Some(fetch), ..ReadMemory::default() }
+    }
+
+    async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+        let world = &self.world;
+        world.lag(4 * world.scenario.store_ms).await;
+        self.reach()?;
+        Ok(inputs.iter().map(|input| self.data.version(input.index[0])).collect())
+    }
+
+    fn name(&self, input: &Input) -> String {
+        format!("t2m/c/{}/0/0", input.index[0])
+    }
+}

@@ -1,0 +1,221 @@
+//! Everything that is decided before a run begins.
+
+pub(crate) mod faults;
+pub(crate) mod random;
+pub(crate) mod workload;
+
+use std::time::Duration;
+
+use futures::executor::block_on;
+use gridshift_cluster::{NodeOptions, Submission, estimate};
+use gridshift_shuffle::Capacity;
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+use crate::{Fault, Workload, scenario::random::pick};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// The engine never asks for less memory than this, so a node with less may fit no job.
+const MIN_SUFFICIENT_BYTES: u64 = 16 * MIB;
+
+/// A cluster, its users, and what goes wrong.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// At the start.
+    pub nodes: usize,
+    /// Of each node, but for those in `other_sizes`. Every workload fits it.
+    pub capacity: Capacity,
+    /// The sizes of the nodes that are unlike the rest. There are fewer of them than `nodes`.
+    pub other_sizes: Vec<Capacity>,
+    /// The mean time that a piece of blocking work takes on a core of its own.
+    pub work_ms: u64,
+    /// The longest that a packet takes, without a fault.
+    pub wire_ms: u64,
+    /// The longest that a request takes to reach the store, without a fault.
+    pub store_ms: u64,
+    /// How readers get the input's bytes.
+    pub input_store: InputStore,
+    /// What errands may ask for.
+    pub workloads: Vec<Workload>,
+    /// One for each user.
+    pub users: Vec<UserScript>,
+    /// In no order.
+    pub faults: Vec<Fault>,
+    /// Faults that strike one after the other, each once the last is mended: a rolling restart.
+    pub series: Vec<Fault>,
+}
+
+/// Where the input lies, which decides whether readers fetch it ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputStore {
+    /// Each chunk is read by the thread that decodes it.
+    Files,
+    /// Chunks are fetched straight to where their elements belong.
+    UncompressedObjects,
+    /// Chunks are fetched into a buffer, and decoded from there.
+    CompressedObjects,
+}
+
+/// What one user does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UserScript {
+    /// When it begins.
+    pub start: Duration,
+    /// Which of the scenario's workloads it must see committed.
+    pub workload: usize,
+    /// What it does first, in the same DEST.
+    pub interruption: Option<Interruption>,
+}
+
+/// A job that its user does not see through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interruption {
+    /// Unless this is the errand's own, DEST must be wiped.
+    pub workload: usize,
+    /// How long it is left to run.
+    pub after: Duration,
+    /// Whether it is cancelled then, or only abandoned.
+    pub cancel: bool,
+    /// Whether DEST is wiped then.
+    pub wipe: bool,
+}
+
+impl Scenario {
+    /// One user runs `workload` on six nodes that must spill, and nothing goes wrong.
+    pub fn calm(seed: u64, workload: Workload) -> Self {
+        Self {
+            seed,
+            nodes: 6,
+            capacity: Capacity { memory_bytes: 0, scratch_bytes: 64 * MIB, threads: 1 },
+            other_sizes: Vec::new(),
+            work_ms: 20,
+            wire_ms: 1,
+            store_ms: 5,
+            input_store: InputStore::Files,
+            workloads: vec![workload],
+            users: vec![UserScript {
+                start: Duration::from_secs(1),
+                workload: 0,
+                interruption: None,
+            }],
+            faults: Vec::new(),
+            series: Vec::new(),
+        }
+        .with_spare_memory(0)
+    }
+
+    /// The scenario of a seed.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (mut workloads, user_count) = (Vec::new(), pick(rng, [1, 1, 1, 2, 3]));
+        let users = (0..user_count).map(|_| draw_user(rng, &mut workloads)).collect();
+        let faults = pick(rng, [0, 1, 1, 2, 3, 4, 6, 9]);
+        let mut scenario = Self {
+            seed,
+            nodes: pick(rng, [1, 2, 3, 3, 4, 5, 6, 8]),
+            capacity: draw_size(rng),
+            other_sizes: Vec::new(),
+            work_ms: pick(rng, [1, 5, 20, 80, 200]),
+            wire_ms: pick(rng, [1, 1, 5, 20]),
+            store_ms: pick(rng, [1, 10, 40]),
+            input_store: InputStore::Files,
+            workloads,
+            users,
+            faults: (0..faults).map(|_| Fault::draw(rng)).collect(),
+            series: Vec::new(),
+        }
+        .with_spare_memory(draw_spare_bytes(rng));
+        if rng.random_ratio(1, 3) {
+            let others = rng.random_range(scenario.nodes / 2..scenario.nodes);
+            scenario.other_sizes = (0..others).map(|_| scenario.draw_other_size(rng)).collect();
+        }
+        if rng.random_ratio(1, 6) {
+            scenario.series = Fault::draw_rolling_restart(rng);
+            scenario.faults.truncate(pick(rng, [0, 1, 9]));
+        }
+        scenario
+    }
+
+    /// A node with other threads and scratch, and half of the time too little memory for some jobs.
+    fn draw_other_size(&self, rng: &mut impl Rng) -> Capacity {
+        let size = draw_size(rng);
+        let memory_bytes = if rng.random() {
+            12 * MIB + pick(rng, [500 * KIB, MIB, 2 * MIB])
+        } else {
+            self.least_memory_bytes(size) + draw_spare_bytes(rng)
+        };
+        Capacity { memory_bytes, ..size }
+    }
+
+    /// The size of each node at the start.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = Capacity> {
+        self.other_sizes.iter().copied().chain(std::iter::repeat(self.capacity)).take(self.nodes)
+    }
+
+    /// Whether a node of this `size` is sure to fit every workload.
+    pub(crate) fn is_sufficient(size: Capacity) -> bool {
+        size.memory_bytes >= MIN_SUFFICIENT_BYTES
+    }
+
+    /// Gives each node so much more memory than the least that the engine asks for.
+    #[must_use]
+    pub fn with_spare_memory(mut self, spare_bytes: u64) -> Self {
+        self.capacity.memory_bytes = self.least_memory_bytes(self.capacity) + spare_bytes;
+        self
+    }
+
+    /// The memory that every workload fits in, with the threads and scratch of `size`.
+    fn least_memory_bytes(&self, size: Capacity) -> u64 {
+        let Capacity { scratch_bytes, threads, .. } = size;
+        let roomy = NodeOptions {
+            memory_bytes: 1 << 30,
+            scratch_bytes,
+            threads: threads as usize,
+            ..NodeOptions::defaults(1)
+        };
+        let least = self.workloads.iter().enumerate().flat_map(|(index, workload)| {
+            let Submission { source, request, .. } = workload.submission(index, "dest");
+            [1, self.nodes].map(|nodes| {
+                let estimate = block_on(estimate(&source, &request, Some((nodes, &roomy))));
+                estimate.expect("every workload can be planned").least_memory_bytes
+            })
+        });
+        least.max().unwrap_or(0)
+    }
+}
+
+/// A node's scratch and threads. Its memory is left to be decided.
+fn draw_size(rng: &mut impl Rng) -> Capacity {
+    Capacity {
+        memory_bytes: 0,
+        scratch_bytes: pick(rng, [0, 700 * KIB, 2 * MIB, 64 * MIB, 64 * MIB]),
+        threads: pick(rng, [1, 1, 2, 4]),
+    }
+}
+
+fn draw_spare_bytes(rng: &mut impl Rng) -> u64 {
+    pick(rng, [0, 0, 300 * KIB, MIB, 4 * MIB, 48 * MIB])
+}
+
+fn draw_user(rng: &mut impl Rng, workloads: &mut Vec<Workload>) -> UserScript {
+    if workloads.is_empty() || rng.random_ratio(2, 3) {
+        workloads.push(Workload::draw(rng));
+    }
+    let workload = workloads.len() - 1;
+    let interruption = rng.random_ratio(1, 3).then(|| {
+        let (is_another, longest_ms) = (rng.random_ratio(1, 3), pick(rng, [500, 3000, 15_000]));
+        if is_another {
+            workloads.push(Workload::draw(rng));
+        }
+        Interruption {
+            workload: workloads.len() - 1,
+            after: Duration::from_millis(rng.random_range(0..longest_ms)),
+            cancel: rng.random_ratio(4, 5),
+            wipe: is_another || rng.random_ratio(1, 4),
+        }
+    });
+    UserScript { start: Duration::from_millis(rng.random_range(0..1000)), workload, interruption }
+}

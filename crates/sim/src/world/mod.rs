@@ -1,0 +1,258 @@
+//! All that the processes of one run share: chance, time, and what is broken just now.
+
+pub(crate) mod condition;
+pub(crate) mod executor;
+pub(crate) mod inject;
+pub(crate) mod log;
+pub(crate) mod shortages;
+pub(crate) mod triggers;
+
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use gridshift_shuffle::Capacity;
+use parking_lot::Mutex;
+use rand::{
+    RngExt, SeedableRng,
+    distr::uniform::{SampleRange, SampleUniform},
+    rngs::Xoshiro256PlusPlus,
+};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
+
+use crate::{
+    Promise, Scenario, Violation,
+    world::condition::{Condition, Pid},
+    world::executor::Executor,
+    world::shortages::Shortages,
+    world::triggers::Triggers,
+};
+
+/// So many polls in one instant mean that something spins.
+const MAX_POLLS_PER_INSTANT: u32 = 1_000_000;
+
+pub(crate) struct World {
+    pub scenario: Scenario,
+    pub executor: Executor,
+    pub triggers: Triggers,
+    /// Every node that there ever was.
+    nodes: Mutex<Vec<Pid>>,
+    /// Those of them that may be too small for a job.
+    small_nodes: Mutex<Vec<Pid>>,
+    /// The times when no node was to be had that is sure to fit every job.
+    pub shortages: Mutex<Shortages>,
+    began: Instant,
+    rng: Mutex<Xoshiro256PlusPlus>,
+    /// How many faults uphold each. Those that are over stay, with none.
+    conditions: Mutex<BTreeMap<Condition, u32>>,
+    mended: Notify,
+    stranded: AtomicBool,
+    verdict: OnceLock<Option<Violation>>,
+}
+
+impl World {
+    pub fn new(scenario: Scenario) -> Arc<Self> {
+        Arc::new(Self {
+            rng: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(!scenario.seed)),
+            began: Instant::now(),
+            executor: Executor::default(),
+            triggers: Triggers::default(),
+            nodes: Mutex::default(),
+            small_nodes: Mutex::default(),
+            shortages: Mutex::default(),
+            conditions: Mutex::default(),
+            mended: Notify::new(),
+            stranded: AtomicBool::default(),
+            verdict: OnceLock::new(),
+            scenario,
+        })
+    }
+
+    pub fn now(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub fn draw<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.rng.lock().random_range(range)
+    }
+
+    pub fn one_in(&self, odds: u32) -> bool {
+        self.draw(0..odds) == 0
+    }
+
+    /// Lets up to `most_ms` pass, and at least one.
+    pub async fn lag(&self, most_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(self.draw(1..=most_ms.max(1)))).await;
+    }
+
+    pub fn spawn(&self, owner: Pid, task: impl Future<Output = ()> + Send + 'static) {
+        self.executor.spawn(owner, Box::pin(task));
+    }
+
+    /// Runs tasks until the world has ended.
+    pub fn poll(&self, context: &Context<'_>) -> Poll<()> {
+        self.executor.notify(context.waker());
+        for _ in 0..MAX_POLLS_PER_INSTANT {
+            if self.has_ended() {
+                return Poll::Ready(());
+            }
+            let Some(id) = self.executor.pick(|ready| self.draw(0..ready.max(1))) else {
+                return Poll::Pending;
+            };
+            let Some(mut task) = self.executor.take(id) else { continue };
+            if self.has(Condition::Dead(task.owner)) {
+                continue;
+            }
+            if !self.has(Condition::Paused(task.owner)) {
+                log::enter(self.now(), task.owner, id);
+                if task.step() {
+                    continue;
+                }
+            }
+            self.executor.put_back(task);
+        }
+        self.violate(Promise::Liveness, "a task spins, and time stands still");
+        Poll::Ready(())
+    }
+
+    pub fn has(&self, condition: Condition) -> bool {
+        self.conditions.lock().get(&condition).is_some_and(|&faults| faults > 0)
+    }
+
+    pub fn impose(&self, condition: Condition) {
+        *self.conditions.lock().entry(condition).or_default() += 1;
+        self.update_excuses();
+    }
+
+    /// Notes what may excuse a failed job, now that a node or a condition has come or gone.
+    fn update_excuses(&self) {
+        self.stranded.fetch_or(self.is_stranded(), Relaxed);
+        let is_short = !self.small_nodes.lock().is_empty()
+            && self.sufficient_nodes().into_iter().all(|node| self.is_out_of_touch(node));
+        self.shortages.lock().note(self.now(), is_short);
+    }
+
+    /// The live nodes that are sure to fit every job.
+    fn sufficient_nodes(&self) -> Vec<Pid> {
+        self.nodes().into_iter().filter(|pid| !self.small_nodes.lock().contains(pid)).collect()
+    }
+
+    /// Whether the coordinator may be unable to hear from `node`.
+    fn is_out_of_touch(&self, node: Pid) -> bool {
+        use Condition as C;
+        self.conditions.lock().iter().filter(|&(_, &faults)| faults > 0).any(|(&it, _)| match it {
+            C::Paused(pid) | C::DropOutgoing(pid) | C::DropIncoming(pid) | C::NoStore(pid) => {
+                pid == node
+            }
+            C::Cut(from, to) => from == node || to == node,
+            C::StoreGone => true,
+            _ => false,
+        })
+    }
+
+    /// Whether there has been a time when nodes ran, and none of them could have finished a job.
+    pub fn was_stranded(&self) -> bool {
+        self.stranded.load(Relaxed)
+    }
+
+    pub fn has_had_a_bad_disk(&self) -> bool {
+        use Condition::{CorruptDisk, FailedDisk, FullDisk};
+        let conditions = self.conditions.lock();
+        conditions.keys().any(|it| matches!(it, FailedDisk(_) | FullDisk(_) | CorruptDisk(_)))
+    }
+
+    fn is_stranded(&self) -> bool {
+        use Condition as C;
+        let is_crippled = |pid| {
+            let cuts = [
+                C::DropOutgoing(pid),
+                C::DropIncoming(pid),
+                C::InboundBlocked(pid),
+                C::NoStore(pid),
+            ];
+            // A disk that has failed stays out of use for longer than its fault lasts.
+            let disks = [C::CorruptDisk(pid), C::FullDisk(pid), C::FailedDisk(pid)];
+            cuts.into_iter().any(|cut| self.has(cut))
+                || disks.iter().any(|disk| self.conditions.lock().contains_key(disk))
+        };
+        let mut running = self.sufficient_nodes();
+        running.retain(|&node| !self.has(C::Paused(node)));
+        self.has(C::StoreGone)
+            || self.has(C::DestGone)
+            || !running.is_empty() && running.into_iter().all(is_crippled)
+    }
+
+    /// Ends the `conditions` of one fault. Nodes that wake may find that they are stranded.
+    pub fn lift(&self, conditions: &[Condition]) {
+        for &condition in conditions {
+            self.conditions.lock().entry(condition).and_modify(|faults| *faults -= 1);
+            if let Condition::Paused(pid) = condition {
+                self.executor.wake_all(pid);
+            }
+            self.mended.notify_waiters();
+        }
+        // Only now, since no time passes between the first node's waking and the last's.
+        self.update_excuses();
+    }
+
+    /// Waits until none of `conditions` holds.
+    pub async fn wait_until_cleared(&self, conditions: &[Condition]) {
+        loop {
+            let mended = pin!(self.mended.notified());
+            if !conditions.iter().any(|&condition| self.has(condition)) {
+                return;
+            }
+            mended.await;
+        }
+    }
+
+    pub fn add_node(&self, pid: Pid, size: Capacity) {
+        self.nodes.lock().push(pid);
+        if !Scenario::is_sufficient(size) {
+            self.small_nodes.lock().push(pid);
+        }
+        self.update_excuses();
+    }
+
+    /// The nodes that are alive, oldest first.
+    pub fn nodes(&self) -> Vec<Pid> {
+        self.nodes.lock().iter().copied().filter(|&pid| !self.has(Condition::Dead(pid))).collect()
+    }
+
+    /// Has `owner` do `work`, whether or not anybody still waits. Fails if `owner` dies first.
+    pub fn detach<T: Send + 'static>(
+        &self,
+        owner: Pid,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (done, outcome) = oneshot::channel();
+        self.spawn(owner, async move { drop(done.send(work.await)) });
+        outcome
+    }
+
+    /// Ends the run with a broken promise.
+    pub fn violate(&self, promise: Promise, what: impl Into<String>) {
+        let violation = Violation { promise, what: what.into() };
+        tracing::error!("{violation}");
+        self.verdict.set(Some(violation)).ok();
+    }
+
+    /// Ends the run, with all promises kept unless one is broken already.
+    pub fn end(&self) -> Option<Violation> {
+        self.verdict.get_or_init(|| None).clone()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.verdict.get().is_some()
+    }
+}

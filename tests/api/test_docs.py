@@ -1,0 +1,69 @@
+"""The pages for new users stay true.
+
+Their `sh` and `python` blocks are run in order, as one session. A `text` block is what the block
+before it prints, with `...` for whatever is left out. Other blocks are not run.
+"""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+
+from support import BINARY, ROOT, gridshift
+
+REFERENCE = (ROOT / "docs/reference.md").read_text()
+BLOCK = re.compile(r"^```(sh|python)\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.M | re.S)
+END_OF_BLOCK = "-- end of block --"
+
+
+def as_one_script(blocks) -> str:
+    statements = []
+    for language, code, _ in blocks:
+        shell = f"__import__('subprocess').run(['sh', '-ec', {code!r}], check=True)"
+        statements += [shell if language == "sh" else code, f"print({END_OF_BLOCK!r})"]
+    return "\n".join(statements)
+
+
+def follow(blocks, folder) -> list[str]:
+    """What each block prints."""
+    env = os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    command = [sys.executable, "-u", "-c", as_one_script(blocks)]
+    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True)
+    if done.returncode != 0:
+        gridshift("down", folder / "cluster")
+        pytest.fail(done.stdout + done.stderr)
+    return done.stdout.split(END_OF_BLOCK)[:-1]
+
+
+def help_of(*command) -> str:
+    return subprocess.check_output([BINARY, *command, "--help"], text=True)
+
+
+@pytest.mark.parametrize("page", ["tutorial", "coming-from-dask", "reference"])
+def test_a_page_can_be_followed(tmp_path, page):
+    blocks = BLOCK.findall((ROOT / f"docs/{page}.md").read_text())
+    assert blocks
+    for (_, _, shown), printed in zip(blocks, follow(blocks, tmp_path), strict=True):
+        parts = (re.escape(part.strip()) for part in shown.split("..."))
+        assert re.search(".*".join(parts), printed, re.S), f"{shown}\nis not in\n{printed}"
+
+
+def test_the_reference_has_every_command_and_option_and_no_other():
+    commands = set(re.findall(r"^  ([a-z]+)  ", help_of(), re.M)) - {"help"}
+    helps = "".join(map(help_of, commands))
+    options = set(re.findall(r"^(?:  -\w, | {6})(--[a-z-]+)", helps, re.M))
+
+    assert "run" in commands
+    assert {command for command in commands if f"`{command} " not in REFERENCE} == set()
+    assert set(re.findall(r"--[a-z][a-z-]+", REFERENCE)) == options
+
+
+def test_the_reference_has_every_field(cluster, tmp_path):
+    source, dest = "synth://?years=2019..2019&grid=2x2", tmp_path / "out.zarr"
+    status = cluster.status()
+    answers = [gridshift("plan", source), cluster.run(source, dest, "--reduce=max")]
+    answers += [gridshift("verify", dest), status, status["nodes"][0]]
+
+    assert [field for it in answers for field in it if f"`{field}`" not in REFERENCE] == []

@@ -1,0 +1,224 @@
+"""Nodes on a real Slurm of three machines: by sbatch, by srun, and through dask-jobqueue."""
+
+import shlex
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+import zarr
+from dask_jobqueue import SLURMCluster
+from distributed import Client
+
+from gridshift.dask import folder_for
+from support import BINARY, S3Server, gridshift, wait_until
+from support.hosted import Years, gone, node_pids
+from support.servers.slurm import CORES, MACHINES, MEMORY_MIB, Slurm, why_slurm_cannot_run
+
+pytestmark = pytest.mark.skipif(bool(why_slurm_cannot_run()), reason=str(why_slurm_cannot_run()))
+
+
+@pytest.fixture
+def slurm(tmp_path_factory, monkeypatch):
+    zarr.zeros(1)  # Starts Zarr's thread, which later tests need outside Slurm's network.
+    home = tmp_path_factory.mktemp("slurm")  # Short, for the paths of sockets.
+    monkeypatch.setenv("SLURM_CONF", str(home / "slurm.conf"))
+    monkeypatch.delenv("SLURM_JOB_ID", raising=False)
+    monkeypatch.chdir(home)
+    with Slurm.running(home) as slurm:
+        yield slurm
+
+
+@pytest.fixture
+def years(tmp_path):
+    return Years(tmp_path)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "a cluster"
+
+
+def up(folder, *options, **expected):
+    return gridshift("up", folder, "--on=slurm", *options, **expected)
+
+
+def machines(status) -> list[str]:
+    return sorted(psutil.Process(pid).environ()["SLURMD_NODENAME"] for pid in node_pids(status))
+
+
+def test_up_run_down(slurm, folder, years, tmp_path):
+    local_disk = tmp_path / "local"
+    options = ("--nodes=3", "--partition=other", "--account=climate", "--time=0:10:00")
+
+    status = up(folder, *options, env={"SLURM_TMPDIR": str(local_disk)})
+
+    assert slurm.jobs("%T %P %a %l") == ["RUNNING other climate 10:00"]
+    assert machines(status) == list(MACHINES)
+    assert len(list(local_disk.iterdir())) == 3
+    years.run(folder)
+    years.check()
+
+    gridshift("down", folder)
+    assert gone(node_pids(status))
+    wait_until(lambda: not slurm.jobs(), "the job to end")
+    assert not list(local_disk.iterdir())
+
+
+def test_a_cluster_on_s3(slurm, years, tmp_path, monkeypatch):
+    with S3Server(tmp_path) as s3:  # Its own, on Slurm's network.
+        for name, value in (s3.env | {"XDG_STATE_HOME": str(tmp_path / "state")}).items():
+            monkeypatch.setenv(name, value)
+        folder = f"{s3.bucket()}/cluster"
+
+        assert machines(up(folder, "--nodes=3")) == list(MACHINES)
+        years.run(folder)
+
+        assert gridshift("down", folder)["nodes_stopped"] == 3
+    years.check()
+    wait_until(lambda: not slurm.jobs(), "the job to end")
+    assert len(list((tmp_path / "state").rglob("slurm-*.log"))) == 1
+
+
+def test_small_nodes_share_machines_and_keep_within_the_allocation(slurm, folder):
+    status = up(folder, "--nodes=5", "--threads=2")
+
+    assert slurm.jobs("%C") == ["10"]
+    assert len(machines(status)) == 5
+    for node in status["nodes"]:
+        assert node["threads"] == 2
+        assert node["memory_bytes"] < MEMORY_MIB * 2**20 * 2 / CORES
+
+
+def test_inside_an_allocation_the_nodes_are_a_step(slurm, folder, years):
+    slurm.ask("salloc", "--no-shell", "--nodes=2", "--exclusive")
+    (allocation,) = slurm.jobs()
+    inside = {"SLURM_JOB_ID": allocation}
+
+    status = up(folder, "--nodes=2", env=inside)
+
+    assert slurm.jobs() == [allocation]
+    assert machines(status) == list(MACHINES[:2])
+    years.run(folder)
+    years.check()
+    gridshift("down", folder, env=inside)
+    wait_until(lambda: not slurm.ask("squeue", "--steps", "--noheader"), "the step to end")
+    assert slurm.jobs("%T") == ["RUNNING"]
+
+
+def test_a_batch_script_runs_a_job_on_its_own_machines(slurm, folder, years):
+    commands = [
+        ("up", folder, "--on=slurm", "--nodes=3"),
+        ("run", years.source, years.dest, f"--cluster={folder}", *years.request),
+        ("down", folder),
+    ]
+    script = " && ".join(shlex.join(map(str, (BINARY, *command))) for command in commands)
+
+    job = slurm.ask("sbatch", "--parsable", "--nodes=3", "--exclusive", f"--wrap={script}")
+
+    wait_until(lambda: not slurm.jobs(), "the script to end")
+    assert "3 nodes stopped" in (slurm.home / f"slurm-{job}.out").read_text()
+    years.check()
+
+
+def test_one_killed_node_does_not_end_the_others(slurm, folder, years):
+    victim, *others = node_pids(up(folder, "--nodes=3"))
+
+    with years.standing_still(folder) as job:
+        psutil.Process(victim).kill()
+
+    gridshift("wait", folder, job)
+    years.check()
+    assert not any(gone([pid]) for pid in others)
+
+
+def test_a_job_resumes_in_the_allocation_after_the_time_limit(slurm, folder, years):
+    first = node_pids(up(folder, "--nodes=2", "--time=10"))
+    (allocation,) = slurm.jobs()
+
+    with years.standing_still(folder) as job:
+        # Slurm looks at the clock twice a minute, by when the held file may have been let go.
+        for pid in first:
+            psutil.Process(pid).suspend()
+        slurm.ask("scontrol", "update", f"JobId={allocation}", "EndTime=now+1")
+        wait_until(lambda: gone(first), "the time limit")
+    assert "JobState=TIMEOUT" in wait_until(
+        lambda: not slurm.jobs() and slurm.ask("scontrol", "show", "job", allocation), "its end"
+    )
+    gridshift("verify", years.dest, status=1)
+
+    up(folder, "--nodes=2")
+
+    assert gridshift("wait", folder, job)["state"] == "committed"
+    years.check()
+
+
+@pytest.mark.parametrize("ending", ["interrupt", "down"])
+def test_a_job_in_the_queue_is_shown_and_can_be_withdrawn(slurm, folder, ending):
+    slurm.ask("salloc", "--no-shell", "--nodes=3", "--exclusive")
+    command = [BINARY, "up", folder, "--on=slurm"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as waiting:
+        assert "queue" in waiting.stderr.readline()
+        if ending == "down":
+            gridshift("down", folder)
+        else:
+            waiting.send_signal(signal.SIGINT)
+        assert waiting.wait() == 1
+        assert "cancelled" in waiting.stderr.read()
+    assert slurm.jobs("%T") == ["RUNNING"]
+
+
+@pytest.mark.parametrize(
+    ("option", "words"),
+    [
+        ("--partition=none", "invalid partition"),
+        ("--time=2:00:00", "never start"),
+        ("--nodes=4", "--nodes"),
+    ],
+)
+def test_a_rejected_submission_says_why(slurm, folder, option, words):
+    assert words in up(folder, option, status=2)["error"]
+    assert not slurm.jobs()
+
+
+@pytest.mark.parametrize("where", ["--nodes=3", f"--slurm-option=--nodelist={MACHINES[-1]}"])
+def test_a_folder_that_a_machine_does_not_share_is_named(slurm, where):
+    error = up(slurm.unshared / "cluster", where, status=1)["error"]
+
+    assert str(slurm.unshared) in error
+    assert "not shared" in error
+    wait_until(lambda: not slurm.jobs(), "the job to be cancelled")
+
+
+def test_a_machine_without_the_binary_is_named(slurm, folder):
+    binary = slurm.unshared / "gridshift"
+    binary.write_bytes(BINARY.read_bytes())
+    binary.chmod(0o755)
+
+    done = subprocess.run([binary, "up", folder, "--on=slurm", "--nodes=3"], capture_output=True)
+
+    assert done.returncode == 1
+    assert "same path on every machine" in done.stderr.decode()
+
+
+def test_through_dask_jobqueue(slurm, years, tmp_path):
+    jobs = SLURMCluster(
+        cores=2,
+        processes=1,
+        memory="1GiB",
+        walltime="0:10:00",
+        python=sys.executable,
+        interface="lo",
+        local_directory=str(tmp_path / "local"),
+        scheduler_options={"dashboard_address": None},
+        n_workers=2,
+    )
+    with jobs, Client(jobs) as client:
+        client.wait_for_workers(2)
+        years.in_python().to_zarr(years.dest, cluster=client)
+
+        status = gridshift("status", folder_for(client, str(years.dest)))
+        assert len(machines(status)) == 2
+    years.check()
+    wait_until(lambda: gone(node_pids(status)), "the nodes to follow their workers")

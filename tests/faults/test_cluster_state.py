@@ -1,0 +1,280 @@
+"""Whatever CLUSTER holds, and however full it is, the cluster goes on or says why not."""
+
+import contextlib
+import json
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from support import chunk_hashes, files, folder_bytes, gridshift, wait_until
+from support.clients.wire import OK, PROBE, PROTOCOL, UNIMPLEMENTED, Channel
+from support.faults import Held, pause
+from support.multi_user import MultiUserCluster
+
+TINY = ("synth://?years=2000..2000&grid=2x2", "--reduce=max")
+YEARLY = ("--var=t2m", "--by=year", "--reduce=max")
+QUICK = "--silence=1s"
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("state") / "source.zarr"
+    gridshift("synth", folder, "--years=2000..2001", "--grid=2x2")
+    return folder
+
+
+@pytest.fixture
+def stranded(new_cluster, source, tmp_path):
+    """A cluster whose nodes were killed with the year 2000 of a job committed, and that job."""
+    cluster = new_cluster(1, QUICK)
+    with Held(source / "t2m/c/10000/0/0"):
+        job = cluster.submit(source, tmp_path / "out", *YEARLY)
+        wait_until(lambda: cluster.status(job)["sub_shuffles_committed"], "the first year")
+        cluster.kill()
+    return cluster, job
+
+
+def run_tiny_job(cluster, name="tiny"):
+    cluster.run(TINY[0], cluster.home / name, *TINY[1:])
+
+
+def edit(path, change):
+    path.write_text(json.dumps(change(json.loads(path.read_text()))))
+
+
+def newest_lease(cluster):
+    return max((cluster.location / "lease").glob("[0-9]" * 10))
+
+
+def is_reported(cluster, key) -> bool:
+    kept = (cluster.location / "damaged" / key.replace("/", "-")).exists()
+    return kept and any(f"{key} was set aside" in it for it in cluster.status()["faults"])
+
+
+@contextlib.contextmanager
+def renewed_by_another_version(lease):
+    """Does to the lease what a coordinator of version 0.1.0 would."""
+    stop, record = threading.Event(), {"term": 1, "nodes": 1, "state": "held"}
+    record["holder"] = {"id": "0000000000000001", "address": "127.0.0.1:1"}
+
+    def renew(renewals):
+        lease.with_suffix(".new").write_text(json.dumps(record | {"renewals": renewals}))
+        lease.with_suffix(".new").rename(lease)
+
+    def keep_renewing(renewals=0):
+        while not stop.wait(0.1):
+            renew(renewals := renewals + 1)
+
+    renew(0)
+    (thread := threading.Thread(target=keep_renewing)).start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def test_a_damaged_job_record_fails_only_its_job(stranded):
+    cluster, job = stranded
+    (cluster.location / "jobs" / job).write_bytes(b"")
+    cluster.add(1, QUICK)
+    run_tiny_job(cluster)
+    assert "damaged" in cluster.wait(job, status=1)["error"]
+    assert is_reported(cluster, f"jobs/{job}")
+
+
+def test_a_damaged_ending_of_an_open_job_is_set_aside(stranded):
+    cluster, job = stranded
+    (cluster.location / "ended" / job).write_bytes(b"{")
+    cluster.add(1, QUICK)
+    assert cluster.wait(job)["state"] == "committed"
+    assert is_reported(cluster, f"ended/{job}")
+
+
+def test_a_job_with_a_damaged_reason_for_closing_still_ends(stranded):
+    cluster, job = stranded
+    (cluster.location / "closing" / job).write_bytes(b"{")
+    cluster.add(1, QUICK)
+    assert cluster.wait(job, status=1)["state"] == "cancelled"
+    assert is_reported(cluster, f"closing/{job}")
+
+
+def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(stranded):
+    cluster, job = stranded
+    with Held(cluster.location / "jobs" / job):
+        cluster.add(1, QUICK)
+        run_tiny_job(cluster)
+        asked = gridshift("wait", cluster.location, job, "--patience=1s", status=1)
+        assert "not recovered yet" in asked["error"]
+    assert cluster.wait(job)["state"] == "committed"
+    assert not files(cluster.location / "damaged")
+
+
+@pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
+def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
+    cluster, job = stranded
+    edit(newest_lease(cluster), lambda it: it.get("record", it) | {"state": "shut_down"})
+    arguments = {
+        "run": (TINY[0], cluster.home / "tiny", "--cluster", cluster.location),
+        "wait": (cluster.location, job),
+        "cancel": (cluster.location, job),
+    }.get(command, (cluster.location,))
+    with Held(cluster.location / "jobs" / job) as record:
+        cluster.launch("--silence=30s")  # It waits for a record for two silences.
+        record.wait_for_reader()
+        outcome = gridshift(command, *arguments, "--patience=1s", status=1, timeout_s=40)
+    assert "still reading" in outcome["error"]
+
+
+def test_a_damaged_lease_is_succeeded_by_one_coordinator(new_cluster):
+    cluster = new_cluster(1, QUICK)
+    cluster.kill()
+    (damaged := newest_lease(cluster)).write_bytes(b"")
+    cluster.add(3)
+    run_tiny_job(cluster)
+    assert int(newest_lease(cluster).name) == int(damaged.name) + 1
+    assert is_reported(cluster, f"lease/{damaged.name}")
+
+
+def test_a_damaged_lease_does_not_depose_a_coordinator_that_lives(new_cluster):
+    cluster = new_cluster(1)
+    lease = newest_lease(cluster)
+    lease.write_bytes(b"")
+    cluster.add(1)
+    assert newest_lease(cluster) == lease
+
+
+def test_a_damaged_policy_stops_users_and_not_the_operator(new_cluster, tmp_path):
+    it = MultiUserCluster(new_cluster(1), tmp_path)
+    (it.folder / "policy.json").write_bytes(b"{")
+    assert "policy.json" in it.run("ada", it.era, it.ada / "out", status=1)["error"]
+    run_tiny_job(it.cluster)
+
+
+def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
+    cluster, job = stranded
+    edit(cluster.location / "jobs" / job, lambda it: it["record"] | {"blueprint": "ff"})
+    edit(newest_lease(cluster), lambda lease: lease["record"] | {"protocol": 1})
+    cluster.add(1, QUICK)
+    assert cluster.wait(job)["state"] == "committed"
+    cluster.run(source, tmp_path / "afresh", *YEARLY)
+    assert chunk_hashes(tmp_path / "out") == chunk_hashes(tmp_path / "afresh")
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        (lambda record: record | {"request_hash": "0" * 32}, "does not fit DEST"),
+        (lambda record: record | {"submission": record["submission"] | {"request": 7}}, "format 1"),
+    ],
+)
+def test_a_job_that_cannot_outlive_an_upgrade_says_why(stranded, change, reason):
+    cluster, job = stranded
+    edit(cluster.location / "jobs" / job, lambda it: change(it["record"]))
+    cluster.add(1, QUICK)
+    ending = cluster.wait(job, status=1)
+    assert reason in ending["error"]
+    assert ending["sub_shuffles_committed"] == 1
+
+
+def test_nodes_and_clients_are_refused_by_a_cluster_of_another_version(new_cluster):
+    cluster = new_cluster(1)
+    cluster.kill()
+    with renewed_by_another_version(lease := newest_lease(cluster)):
+        node = ("node", cluster.location, f"--scratch={cluster.scratch}")
+        for command in (node, ("status", cluster.location)):
+            error = gridshift(*command, status=2, timeout_s=60)["error"]
+            assert "another version" in error
+            assert "0.1.0" in error
+        assert newest_lease(cluster) == lease
+
+
+def test_a_node_answers_only_its_own_version_of_the_protocol(cluster):
+    address, identity = cluster.status()["nodes"][0]["address"], cluster.location / "identity.pem"
+    for package, status in [
+        ("gridshift", UNIMPLEMENTED),
+        (f"gridshift.v{PROTOCOL + 1}", UNIMPLEMENTED),
+        (f"gridshift.v{PROTOCOL}", OK),
+    ]:
+        with Channel(address, identity=identity, method=f"/{package}.Node/Call") as channel:
+            assert channel.call(PROBE).status == status
+
+
+def test_a_request_that_is_too_large_is_refused_as_such(new_cluster, tmp_path):
+    it = MultiUserCluster(new_cluster(1), tmp_path)
+    refusal = it.run("ada", it.era, it.ada / "out", f"--var={'x' * 40_000}", status=2)
+    assert "32.0 KiB" in refusal["error"]
+
+
+def test_the_operator_cancels_without_nodes_and_a_woken_node_commits_nothing(
+    new_cluster, source, tmp_path
+):
+    cluster = new_cluster(1)
+    with Held(source / "t2m/c/10000/0/0"):
+        job = cluster.submit(source, tmp_path / "out", *YEARLY)
+        wait_until(lambda: cluster.status(job)["sub_shuffles_committed"], "the first year")
+        pause(cluster.nodes[0].pid)
+    ending = gridshift("cancel", cluster.location, job, "--patience=1s")
+    assert (ending["state"], ending["sub_shuffles_committed"]) == ("cancelled", 1)
+    chunks = chunk_hashes(tmp_path / "out")
+
+    cluster.nodes[0].send_signal(signal.SIGCONT)
+    run_tiny_job(cluster)
+    wait_until(lambda: cluster.status(job)["state"] == "cancelled", "the node to agree")
+    assert chunk_hashes(tmp_path / "out") == chunks
+
+
+def test_a_cancel_that_cannot_close_dest_says_so_and_the_next_coordinator_does(stranded, tmp_path):
+    cluster, job = stranded
+    with Held(tmp_path / "out/__gridshift/claim.json"):
+        outcome = gridshift("cancel", cluster.location, job, "--patience=1s", status=1)
+    assert "is recorded, but" in outcome["error"]
+    cluster.add(1, QUICK)
+    ending = cluster.wait(job, status=1)
+    assert (ending["state"], ending["sub_shuffles_committed"]) == ("cancelled", 1)
+
+
+def test_a_user_is_told_that_a_cancel_needs_nodes(stranded):
+    cluster, job = stranded
+    token = {"GRIDSHIFT_TOKEN": gridshift("token", "create", cluster.location, "ada")["token"]}
+    outcome = gridshift("cancel", cluster.location, job, "--patience=1s", status=1, env=token)
+    assert "not known to be cancelled" in outcome["error"]
+    assert not files(cluster.location / "closing")
+
+
+@pytest.fixture
+def small_volume(tmp_path):
+    """A file system of 4 MiB, in a mount namespace that ends with the test."""
+    script = 'mount -t tmpfs -o size=4m none "$0" && echo && exec cat'
+    (folder := tmp_path / "volume").mkdir()
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(["unshare", "-m", "sh", "-c", script, folder], **pipes) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this account cannot mount a file system")
+        yield Path(f"/proc/{holder.pid}/root{folder}")
+
+
+def test_the_cache_leaves_room_on_its_volume(new_cluster, small_volume, tmp_path):
+    cluster = new_cluster(1, "--cache=32GiB", location=small_volume / "cluster")
+    daily = ("--reduce=mean", "--by=day", "--codec=none")
+    cluster.run("synth://?years=2000..2000&grid=30x30", tmp_path / "out", *daily)
+    assert 0 < folder_bytes(small_volume / "cluster/cache") < 0.9 * (4 << 20)
+    assert "CLUSTER is full" not in cluster.logs()
+
+
+def test_a_volume_that_the_cache_has_filled_recovers(new_cluster, small_volume):
+    cluster = new_cluster(1, QUICK, location=small_volume / "cluster")
+    cluster.kill()
+
+    def fill_cache():
+        for key in range(2000):
+            (result := cluster.location / f"cache/{key:032x}").mkdir(parents=True)
+            (result / "0").write_bytes(bytes(4096))
+
+    with pytest.raises(OSError, match="No space"):
+        fill_cache()
+    cluster.add(1, QUICK)
+    run_tiny_job(cluster)

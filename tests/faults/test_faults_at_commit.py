@@ -1,0 +1,216 @@
+"""Faults at exact steps of a commit, which are told by the requests that nodes send to S3."""
+
+import re
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support import S3Server, chunk_hashes, files, gridshift, wait_until
+from support.data import archives
+from support.data.oracle import open_zarr
+from support.faults import Gate, Proxy
+
+SOURCE = archives.synthetic("2019..2019", "20x30")
+TILES = ("--chunks=time=year,lat=10,lon=10", "--by=year")
+P90, MEAN = (*TILES, "--reduce=quantile:0.9"), (*TILES, "--reduce=mean")
+STEPS = {
+    "staging": (rb"PUT \S*/staging/.*content-length: [1-9]", 0),
+    "declaring its intent": (rb"PUT \S*/staging/\S*/intent", 0),
+    "writing the manifest": (rb"PUT \S*/slots/.*content-length: [1-9]", 0),
+    "publishing": (rb"PUT \S*/c/.*x-amz-copy-source", 3),
+}
+
+
+class Commit:
+    """Three nodes and a job of one sub-shuffle, with one of the nodes held at a step."""
+
+    def __init__(self, cluster, s3, gate: Gate):
+        self.cluster = cluster
+        self.gate = gate
+        self.url = f"{s3.bucket()}/result.zarr"
+        self.dest = s3.path(self.url)
+        self._s3 = s3
+        self.add_nodes(3)
+        self.job = cluster.submit(SOURCE, self.url, *P90)
+        self.node = cluster.nodes[gate.wait_for_sender()]
+
+    def add_nodes(self, count: int):
+        for _ in range(count):
+            self.cluster.add(1, "--threads=1", env=self.gate.door())
+
+    def strike(self, how: signal.Signals):
+        self.node.send_signal(how)
+        self.gate.admit_the_others()
+
+    def cancel(self) -> str:
+        cancel = ("cancel", self.cluster.location, self.job, "--patience=120s")
+        return gridshift(*cancel)["state"]
+
+    def wake(self):
+        """The paused node's requests arrive, and it carries on until it has joined afresh."""
+        self.gate.deliver()
+        self.node.send_signal(signal.SIGCONT)
+        wait_until(self._has_joined_and_is_idle, "the woken node to join again")
+        self.cluster.run(SOURCE, f"{self.url}-next", *MEAN)
+
+    def _has_joined_and_is_idle(self) -> bool:
+        nodes = self.cluster.status()["nodes"]
+        return any(n["pid"] == self.node.pid and not n["memory_used_bytes"] for n in nodes)
+
+    def wipe(self):
+        bucket, prefix = self.url.removeprefix("s3://").split("/")
+        client = self._s3.client()
+        for file in client.list_objects_v2(Bucket=bucket, Prefix=f"{prefix}/")["Contents"]:
+            client.delete_object(Bucket=bucket, Key=file["Key"])
+
+    def staged(self) -> list:
+        return [path for path in files(self.dest) if "staging" in path.parts]
+
+    def holds_the_result_of(self, request):
+        undisturbed = self.cluster.home / "undisturbed.zarr"
+        gridshift("run", SOURCE, undisturbed, *request, "--threads=1")
+        assert chunk_hashes(self.dest) == chunk_hashes(undisturbed) != {}
+        gridshift("verify", self.url, env=self._s3.env)
+
+
+@pytest.fixture
+def held_at(new_cluster, s3, request):
+    def start(step: str) -> Commit:
+        gate = Gate(s3, *STEPS[step])
+        request.addfinalizer(gate.__exit__)
+        return Commit(new_cluster(0, env=s3.env), s3, gate)
+
+    return start
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_node_killed_while(held_at, step):
+    commit = held_at(step)
+    commit.strike(signal.SIGKILL)
+    commit.gate.lose()
+    commit.cluster.wait(commit.job)
+    commit.holds_the_result_of(P90)
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_zombie_changes_no_committed_byte(held_at, step):
+    commit = held_at(step)
+    commit.strike(signal.SIGSTOP)
+    commit.cluster.wait(commit.job)
+    commit.wake()
+    commit.holds_the_result_of(P90)
+    wait_until(lambda: not commit.staged(), "what it staged too late to be removed")
+
+
+@pytest.mark.parametrize("step", ["staging", "writing the manifest"])
+def test_zombie_commits_nothing_after_a_cancel(held_at, s3, step):
+    commit = held_at(step)
+    commit.node.send_signal(signal.SIGSTOP)
+    assert commit.cancel() == "cancelled"
+    commit.wake()
+    assert not chunk_hashes(commit.dest)
+    found = gridshift("verify", commit.url, env=s3.env, status=1)
+    assert [part["committed"] for part in found["sub_shuffles"]] == [False]
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_zombie_leaves_a_new_job_in_the_same_dest_alone(held_at, step):
+    commit = held_at(step)
+    commit.strike(signal.SIGSTOP)
+    assert commit.cancel() in ("cancelled", "committed")
+    commit.wipe()
+    commit.cluster.run(SOURCE, commit.url, *MEAN)
+    commit.wake()
+    commit.holds_the_result_of(MEAN)
+
+
+def test_all_killed_before_the_first_manifest_shows_nothing_and_leaves_no_staging(held_at):
+    commit = held_at("writing the manifest")
+    commit.cluster.kill()
+    commit.gate.lose()
+    abandoned = commit.staged()
+    assert abandoned
+    assert not chunk_hashes(commit.dest)
+    result = open_zarr(commit.dest, mask_and_scale=False)
+    assert result["t2m"].isnull().all()
+    assert (result["t2m_count"] == -1).all()
+
+    commit.add_nodes(2)
+    commit.cluster.wait(commit.job)
+    commit.holds_the_result_of(P90)
+    wait_until(lambda: not commit.staged(), "the abandoned staging to be removed")
+
+
+def test_interrupted_publish_is_finished_without_reading_again(held_at, s3):
+    commit = held_at("publishing")
+    wait_until(lambda: chunk_hashes(commit.dest), "the first chunks")
+    commit.cluster.kill()
+    commit.gate.lose()
+    found = gridshift("verify", commit.url, env=s3.env, status=1)
+    assert [(part["committed"], part["published"]) for part in found["sub_shuffles"]] == [
+        (True, False)
+    ]
+
+    commit.add_nodes(2)
+    report = commit.cluster.wait(commit.job)
+    assert report["bytes_read"] <= report["bytes_planned"]
+    commit.holds_the_result_of(P90)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("holds", ["DEST", "DEST and CLUSTER"])
+def test_store_gone_is_reported_and_resumes(new_cluster, tmp_path, holds):
+    with S3Server(tmp_path / "s3") as s3, Gate(s3, *STEPS["writing the manifest"]) as gate:
+        bucket = s3.bucket()
+        location = f"{bucket}/cluster" if "CLUSTER" in holds else None
+        cluster = new_cluster(0, location=location, env=s3.env)
+        cluster.add(2, "--threads=1", env=gate.door())
+        client = cluster.follow(cluster.submit(SOURCE, f"{bucket}/result.zarr", *P90))
+        gate.wait_for_sender()
+        s3.process.send_signal(signal.SIGSTOP)  # Silence is harder to notice than a refusal.
+        gate.lose()
+        _, said = client.communicate(timeout=180)
+        assert client.returncode == 1, said[-1000:]
+        assert "is committed." in said
+
+        s3.process.send_signal(signal.SIGCONT)
+        cluster.run(SOURCE, f"{bucket}/result.zarr", *P90, "--patience=120s")
+        gridshift("verify", f"{bucket}/result.zarr", env=s3.env)
+
+
+@pytest.mark.long
+def test_input_that_kills_its_readers_fails_the_job(new_cluster, s3, tmp_path, request):
+    source = f"{s3.bucket()}/era.zarr"
+    s3.upload(archives.write(archives.weather(730), tmp_path / "era.zarr", {"time": 73}), source)
+    cluster = new_cluster(0, env=s3.env)
+    deadly = threading.Event()
+    deadly.set()
+
+    def add_node(start):
+        number = len(cluster.nodes)
+
+        def kill_reader(data: bytes):
+            if deadly.is_set() and re.match(rb"GET \S*/t2m/c/9/0/0", data):
+                cluster.nodes[number].kill()
+
+        proxy = Proxy(("127.0.0.1", 0), (s3.host, s3.port), kill_reader)
+        request.addfinalizer(proxy.__exit__)
+        start(env={"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"})
+
+    def has_ended_with_three_nodes_up(client) -> bool:
+        ended = client.done()
+        while sum(node.poll() is None for node in cluster.nodes) < 3:
+            add_node(cluster.launch)
+        return ended
+
+    add_node(cluster.add)  # Only the first is sure to live long enough to be seen to join.
+    with ThreadPoolExecutor() as pool:
+        client = pool.submit(cluster.run, source, tmp_path / "result.zarr", *MEAN, status=1)
+        wait_until(lambda: has_ended_with_three_nodes_up(client), "the job to fail", timeout_s=180)
+    assert "2019 is committed" in client.result()["error"]
+
+    deadly.clear()
+    cluster.run(source, tmp_path / "result.zarr", *MEAN)
+    gridshift("verify", tmp_path / "result.zarr")

@@ -1,0 +1,60 @@
+"""The operator's view: the cluster's status, its nodes' metrics, and the endings that it keeps."""
+
+import contextlib
+import http.client
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+from promises.record import Record, Recorder
+from promises.users.command import ENDS, PATIENCE, command
+
+# Of the 1,000 that are kept. The rest is room for jobs that are not in this record.
+ENDINGS_RECALLED = 800
+NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def status_of(cluster: str) -> dict:
+    return command("status", cluster, "--patience=1s")
+
+
+def poll_status(cluster: str, record: Recorder, done: Event):
+    while not done.wait(0.25):
+        outcome = status_of(cluster)
+        status = outcome["report"]
+        nodes = status.get("nodes", ())
+        open_jobs = [job for job in status.get("jobs", ()) if job["state"] not in ENDS]
+        record(
+            "status",
+            began=outcome["began"],
+            coordinator=status.get("coordinator"),
+            nodes=[node["id"] for node in nodes],
+            pids=[node["pid"] for node in nodes],
+            addresses=[node["address"] for node in nodes],
+            jobs={job["id"]: job["sub_shuffles_committed"] for job in open_jobs},
+        )
+
+
+def poll_metrics(cluster: str, record: Recorder, done: Event):
+    """Keeps the series of the nodes that answer, without the comments."""
+    while not done.wait(1):
+        nodes = status_of(cluster)["report"].get("nodes", ())
+        pages = {}
+        for address in (node["address"] for node in nodes):
+            with (
+                contextlib.suppress(OSError, http.client.HTTPException),
+                NO_PROXY.open(f"http://{address}/metrics", timeout=5) as page,
+            ):
+                lines = page.read().decode().splitlines()
+                series = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+                pages[address] = {name: float(value) for name, _, value in series if name}
+        record("metrics", pages=pages, whole=len(pages) == len(nodes) > 0)
+
+
+def recall_endings(cluster: str, record: Recorder):
+    def recall(job: str):
+        record("recalled", job=job, **command("status", cluster, job, PATIENCE))
+
+    histories = sorted(Record.load(record.folder).histories(), key=lambda calls: calls[-1]["at"])
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(recall, (it[-1]["report"]["id"] for it in histories[-ENDINGS_RECALLED:])))

@@ -1,0 +1,119 @@
+"""Records the memory and scratch of this machine's nodes, as the kernel counts them, until SIGTERM.
+
+A node must be started with `--memory=`, `--scratch-budget=` and a `--scratch=` of its own.
+"""
+
+import argparse
+import collections
+import contextlib
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+
+from promises.record import Recorder
+from support.watch import folder_bytes, resident_bytes
+
+UNITS = {"MiB": 2**20, "GiB": 2**30}
+SAMPLE_EVERY_S = 0.05
+RECORD_EVERY_S = 0.5
+
+
+class Node:
+    def __init__(self, pid: int, words: list[str]):
+        options = dict(
+            word.split("=", 1) for word in words if word.startswith("--") and "=" in word
+        )
+        self._pid = pid
+        self._scratch = Path(options["--scratch"])
+        self.facts = {
+            "node": f"{socket.gethostname()}/{pid}",
+            "memory_budget_bytes": size_bytes(options["--memory"]),
+            "scratch_budget_bytes": size_bytes(options["--scratch-budget"]),
+            "peak_memory_bytes": 0,
+            "peak_with_children_bytes": 0,
+            "peak_of_children_bytes": 0,
+            "peak_scratch_bytes": 0,
+        }
+
+    def sample(self):
+        with contextlib.suppress(OSError):  # It has just died, and its last sample stands.
+            taken = folder_bytes(self._scratch, [self._pid])
+            self.facts["scratch_bytes"] = taken
+            self._raise("peak_scratch_bytes", taken)
+            self.facts["peak_memory_bytes"] = resident_bytes(self._pid, "VmHWM")
+
+    def sample_children(self):
+        """Only what two looks both find, since one could count memory that changes hands twice."""
+        with contextlib.suppress(OSError):
+            first, second = self._family(), self._family()
+            taken = {pid: min(size, second.get(pid, 0)) for pid, size in first.items()}
+            self._raise("peak_with_children_bytes", sum(taken.values()))
+            self._raise("peak_of_children_bytes", sum(taken.values()) - taken[self._pid])
+
+    def _family(self) -> dict[int, int]:
+        """A child shares the binary's pages with the node, and until its `exec` all others too."""
+        sizes = {self._pid: resident_bytes(self._pid)}
+        for thread in Path(f"/proc/{self._pid}/task").iterdir():
+            with contextlib.suppress(OSError):  # It has just ended.
+                for child in map(int, (thread / "children").read_text().split()):
+                    if command_line(child)[1:2] != ["node"]:
+                        sizes[child] = resident_bytes(child, "RssAnon")
+        return sizes
+
+    def _raise(self, peak: str, value: int):
+        self.facts[peak] = max(value, self.facts[peak])
+
+
+def command_line(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
+
+
+def size_bytes(text: str) -> int:
+    return int(text[:-3]) * UNITS[text[-3:]]
+
+
+def count_children() -> collections.Counter[int]:
+    parents = collections.Counter()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):  # It has just ended.
+            after_its_name = (process / "stat").read_bytes().rpartition(b")")[2]
+            parents[int(after_its_name.split()[1])] += 1
+    return parents
+
+
+def find_nodes(cluster: str, known: dict[int, Node]) -> dict[int, Node]:
+    nodes = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            words = command_line(pid := int(process.name))
+            if words[1:3] == ["node", cluster]:
+                nodes[pid] = known.get(pid) or Node(pid, words)
+    return nodes
+
+
+def sample(cluster: str, record: Recorder, stop: threading.Event):
+    nodes = {}
+    last = False
+    while not last:
+        last = stop.is_set()
+        nodes = find_nodes(cluster, nodes)
+        for _ in range(round(RECORD_EVERY_S / SAMPLE_EVERY_S)):
+            for node in nodes.values():
+                node.sample()
+                node.sample_children()
+            time.sleep(SAMPLE_EVERY_S)
+        children = count_children() if last else {}
+        for pid, node in nodes.items():
+            record("node", last=last, children=children.get(pid), **node.facts)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster")
+    parser.add_argument("record", type=Path)
+    arguments = parser.parse_args()
+    terminated = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: terminated.set())
+    sample(arguments.cluster, Recorder(arguments.record, "sampler"), terminated)

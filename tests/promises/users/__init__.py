@@ -1,0 +1,1 @@
+"""The simulated users, the operator, and the requests that they send."""

@@ -1,0 +1,100 @@
+"""The operator, who lets people in, shuts them out, and is careless with the cache."""
+
+import contextlib
+import itertools
+import math
+import random
+import tempfile
+from pathlib import Path
+from threading import Event, Lock
+
+import fsspec
+
+from promises.record import Recorder
+from promises.users.command import DEADLINE_S, PATIENCE, command
+from support import wait_until
+
+CACHE_LASTS_S = (5, 15)
+HARMS = ("damaged", "deleted")
+
+
+class Admin:
+    """All may read `FOLDER/data`, and each user may write in `FOLDER/NAME`."""
+
+    def __init__(self, cluster: str, folder: str):
+        self.cluster = cluster
+        self.folder = folder
+        self._one_at_a_time = Lock()
+        self._do("allow", cluster, f"--read={folder}/data")
+        self.strangers_token = self.admit("stranger")
+        self.revoked_token = self.admit("leaver")
+        self._do("status", cluster, PATIENCE, token=self.revoked_token)
+        self._do("token", "revoke", cluster, "leaver")
+
+    def admit(self, user: str) -> str:
+        self.allow(user, f"{self.folder}/{user}")
+        return self._do("token", "create", self.cluster, user)["token"]
+
+    def dismiss(self, user: str):
+        self._do("token", "revoke", self.cluster, user)
+        self.allow(user, f"{self.folder}/{user}", "--withdraw")
+
+    def allow(self, user: str, place: str, *options):
+        self._do("allow", self.cluster, f"--user={user}", f"--write={place}", *options)
+
+    def strangers_status(self, *job: str) -> list[dict]:
+        """All that a stranger is told until a coordinator answers, errors too.
+
+        Asked of a copy of what users may read in CLUSTER, since we could read it all.
+        """
+        store, root = fsspec.url_to_fs(self.cluster, use_listings_cache=False)
+        told = []
+
+        def is_answered() -> bool:
+            with tempfile.TemporaryDirectory() as copy, contextlib.suppress(OSError):
+                Path(copy, "lease").mkdir()
+                for path in (f"{root}/certificate.pem", *store.find(f"{root}/lease")):
+                    Path(copy + path.removeprefix(root)).write_bytes(store.cat_file(path))
+                words = ("status", copy, *job, "--patience=2s")
+                told.append(command(*words, token=self.strangers_token))
+            return bool(told) and told[-1]["status"] == 0
+
+        wait_until(is_answered, "a coordinator to answer the stranger", DEADLINE_S)
+        return told
+
+    def _do(self, *words, token=None) -> dict:
+        with self._one_at_a_time:
+            outcome = command(*words, token=token)
+        if outcome["status"]:
+            raise RuntimeError(f"the operator was let down: {outcome}")
+        return outcome["report"]
+
+
+def flip_a_bit(store, path: str, dice: random.Random):
+    if content := bytearray(store.cat_file(path)):
+        content[dice.randrange(len(content))] ^= 1
+        store.pipe_file(path, bytes(content))
+
+
+def harm_the_cache(cluster: str, record: Recorder, seed: int, done: Event, harmed: Event):
+    """By turns flips a bit in a tenth of its files, and deletes it, whatever is using it.
+
+    Sets `harmed` once each of the two has found some file to strike.
+    """
+    store, cache = fsspec.url_to_fs(f"{cluster}/cache", use_listings_cache=False)
+    dice, struck = random.Random(seed), set()
+    for harm in itertools.cycle(HARMS):
+        if done.wait(dice.uniform(*CACHE_LASTS_S)):
+            return
+        with contextlib.suppress(OSError):  # The nodes change it meanwhile.
+            paths = [path for path in store.find(cache) if not path.endswith("/")]
+            if harm == "deleted":
+                store.rm(cache, recursive=True)
+            else:
+                paths = dice.sample(paths, math.ceil(len(paths) / 10))
+                for path in paths:
+                    flip_a_bit(store, path, dice)
+            record("cache", harm=harm, files=len(paths))
+            struck |= {harm} if paths else set()
+        if len(struck) == len(HARMS):
+            harmed.set()

@@ -1,0 +1,106 @@
+"""A user who has read the small print, and holds the cluster to it."""
+
+import functools
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import fsspec
+
+from promises.users.client import MISSED, Client
+from promises.users.command import ENDS, PATIENCE, command
+from promises.users.source_editor import copy
+
+# Of the last year, so that the years before it can commit.
+SPOILED_CHUNK = "t2m/c/60/0/0"
+# A fraction that even a job in the queue has passed.
+AT_ONCE = -1
+
+
+class EdgeCaseUser(Client):
+    def asks_for_a_rare_reduction(self, number: int):
+        self._run(self._new_dest(self._workload.rare[number]), "--no-reuse")
+
+    def asks_for_another_in_the_same_dest(self):
+        """While the first job is open or has only just ended, and again afterwards."""
+        dest = self._new_dest()
+        if not (job := self._run(dest, "--detach").get("id")):
+            return MISSED
+        another = self._request(self._workload.popular[0], dest.url)
+        self._trespass("overwrite", self._token, *another)
+        self._ask(dest, "wait", job)
+        self._trespass("overwrite", self._token, *another)
+        return None
+
+    def races_for_a_dest(self, rivals: tuple[int, int]):
+        """Sends two requests at once. Its DEST has two right answers if they differ."""
+        works = [self._workload.usual[rival] for rival in rivals]
+        dest = self._new_dest(works[0], kind="contested")
+
+        def enter(work):
+            outcome = command(*self._request(work, dest.url), "--no-reuse", token=self._token)
+            self._record("entry", dest=dest.name, work=work.name, **outcome)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(enter, works))
+        dest.reader.look("contested")
+
+    def stops_waiting(self):
+        def press_ctrl_c(job: str) -> bool:
+            words = ("wait", self._admin.cluster, job, PATIENCE)
+            return command(*words, token=self._token, interrupt_at=AT_ONCE)["interrupted"]
+
+        return self._abandon("interrupted", press_ctrl_c)
+
+    def is_shut_out(self):
+        """The operator then follows the job, and lets the user in again."""
+
+        def shut_out(_) -> bool:
+            self._admin.dismiss(self._name)
+            self._token = None
+            return True
+
+        missed = self._abandon("dismissed", shut_out)
+        self._token = self._token or self._admin.admit(self._name)
+        return missed
+
+    def has_a_bad_chunk(self, flaw: str):
+        original = self._workload.living[0]
+        work = replace(original, archive=self._url(self._name))
+        copy(original, work)
+        store, path = fsspec.url_to_fs(f"{work.archive}/{SPOILED_CHUNK}", use_listings_cache=False)
+        sound = store.cat_file(path)
+        if flaw == "missing":
+            store.rm_file(path)
+        else:
+            store.pipe_file(path, sound[: len(sound) // 2])
+        dest = self._new_dest(work)
+        self._record("spoiled", dest=dest.name, key=SPOILED_CHUNK, flaw=flaw)
+        self._run(dest)
+        store.pipe_file(path, sound)
+        self._record("mended", dest=dest.name)
+        self._run(dest)
+
+    def _abandon(self, how: str, leave):
+        dest = self._new_dest(self._workload.slow)
+        if not (job := self._run(dest, "--detach", "--no-reuse").get("id")):
+            return MISSED
+        in_time = leave(job) and self._ask(dest, "status", job).get("state") not in ENDS
+        self._record("abandoned", dest=dest.name, how=how, in_time=in_time)
+        self._ask(dest, "wait", job)
+        return None if in_time else MISSED
+
+
+EDGE_CASE_STORIES = (
+    EdgeCaseUser.stops_waiting,
+    EdgeCaseUser.is_shut_out,
+    EdgeCaseUser.asks_for_another_in_the_same_dest,
+    *(
+        functools.partial(EdgeCaseUser.has_a_bad_chunk, flaw=flaw)
+        for flaw in ("missing", "cut short")
+    ),
+    *(
+        functools.partial(EdgeCaseUser.races_for_a_dest, rivals=rivals)
+        for rivals in ((0, 0), (0, 1))
+    ),
+    *(functools.partial(EdgeCaseUser.asks_for_a_rare_reduction, number=n) for n in range(3)),
+)

@@ -1,0 +1,95 @@
+"""A short job runs while a long one is in the middle of its work, and the long one loses nothing.
+
+Nothing here is timed. Each long job is held in the store, or has batches that would take hours.
+"""
+
+import contextlib
+
+import pytest
+
+from support import chunk_hashes, gridshift, wait_until
+from support.data import archives
+from support.faults import Held
+
+MEAN = ("--var=t2m", "--reduce=mean")
+TINY = archives.synthetic("2000", "4x4")
+# Its accumulators are large, so its eight threads borrow nearly all of a node's memory.
+CROWDED_NODE, CROWDING_GRID = ("--threads=8", "--memory=256MiB"), "400x400"
+
+
+@pytest.fixture
+def stored(tmp_path):
+    """128 chunks of 256 KiB, which make more batches than a node takes at once."""
+    return archives.write(archives.weather(128, (256, 256)), tmp_path / "in.zarr", {"time": 1})
+
+
+@contextlib.contextmanager
+def held(source, steps):
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(Held(archives.chunk_path(source, step))) for step in steps]
+
+
+def begin_mean(cluster, source, dest) -> str:
+    job = cluster.submit(source, dest, *MEAN, "--user=ada")
+    wait_until(lambda: cluster.status(job)["input_chunks"], "the mean to begin")
+    return job
+
+
+def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, stored, tmp_path):
+    cluster = new_cluster(1, "--threads=1")
+    mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
+    with held(stored, range(128)):
+        short = cluster.submit(stored, tmp_path / "short", "--reduce=median", "--user=bo")
+        wait_until(lambda: cluster.status(mean)["waiting_for"] == "jobs that go first", "a pause")
+        assert cluster.status(short)["waiting_for"] != "jobs that go first"
+    cluster.wait(short)
+
+    paused = cluster.status(mean)
+    assert paused["bytes_sent"] == 0, "no batch has ended, or was cut short"
+    wait_until(lambda: cluster.status(mean)["input_chunks"] > paused["input_chunks"], "it to go on")
+
+
+def test_a_long_mean_gives_back_the_memory_that_it_borrowed(new_cluster, stored, tmp_path):
+    cluster = new_cluster(1, *CROWDED_NODE, "--log=gridshift_shuffle::reader=debug")
+    mean = begin_mean(cluster, archives.synthetic("1925..2024", CROWDING_GRID), tmp_path / "mean")
+    cluster.run(stored, tmp_path / "short", "--reduce=median", "--user=bo")
+    assert cluster.status(mean)["bytes_sent"] == 0, "no batch has ended"
+    assert "a batch gives its memory to another job" in cluster.logs()
+
+
+def test_a_mean_that_yields_again_and_again_has_the_same_bytes(new_cluster, stored, tmp_path):
+    cluster, source = new_cluster(1, *CROWDED_NODE), archives.synthetic("2019", CROWDING_GRID)
+    alone = cluster.run(source, tmp_path / "alone", *MEAN)
+    mean = cluster.submit(source, tmp_path / "mean", *MEAN, "--user=ada")
+    for number in range(3):
+        cluster.run(stored, tmp_path / f"{number}", "--reduce=median", "--user=bo")
+    assert cluster.wait(mean)["valid_elements"] == alone["valid_elements"]
+    assert chunk_hashes(tmp_path / "mean") == chunk_hashes(tmp_path / "alone") != {}
+
+
+def test_a_cancelled_mean_stops_in_the_middle_of_a_batch(new_cluster, tmp_path):
+    cluster = new_cluster(1, "--threads=1")
+    mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
+    gridshift("cancel", cluster.location, mean)
+    wait_until(lambda: not cluster.status()["nodes"][0]["memory_used_bytes"], "its memory")
+
+
+def test_work_that_cannot_be_paused_does_not_keep_the_cores(new_cluster, stored, tmp_path):
+    cluster = new_cluster(1, "--threads=1")
+    with held(stored, range(128)):
+        long = cluster.submit(stored, tmp_path / "long", "--reduce=median", "--user=ada")
+        wait_until(lambda: cluster.status(long)["waiting_for"] == "the store", "a stuck read")
+        cluster.run(TINY, tmp_path / "short", *MEAN, "--user=bo")
+        assert cluster.status(long)["input_chunks"] == 0, "the kernel breaks a lease after 45 s"
+    assert cluster.wait(long)["input_chunks"] == 128
+
+
+def test_a_job_of_several_passes_leaves_memory_for_a_small_one(new_cluster, stored, tmp_path):
+    cluster = new_cluster(1, "--threads=1", "--memory=64MiB", "--scratch-budget=0")
+    rechunk = "--chunks=time=all,lat=16,lon=16"
+    with held(stored, [127]) as [last_chunk]:
+        long = cluster.submit(stored, tmp_path / "long", rechunk, "--user=ada")
+        last_chunk.wait_for_reader()
+        cluster.run(TINY, tmp_path / "short", *MEAN, "--isel=time=0:100", "--user=bo")
+        assert cluster.status(long)["input_chunks"] < 128, "it is still in its first pass"
+    assert cluster.wait(long)["input_chunks"] > 128, "it did take several passes"

@@ -1,0 +1,126 @@
+"""One user's data may fail that user's job. It ends no node, and writes on nobody's terminal."""
+
+import json
+import os
+import signal
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+from zarr.codecs import BloscCodec
+
+import gridshift as client
+from support import BINARY, gridshift
+from support.data.archives import weather, write
+from support.faults import Held
+from support.multi_user import MEAN, MultiUserCluster
+
+# Clears the screen, by a C0 and by a C1 control, and then shows the rest from right to left.
+HOSTILE_NAME = "t\x1b[2J\x9b2J\u202e"
+
+
+@pytest.fixture
+def it(new_cluster, tmp_path) -> MultiUserCluster:
+    return MultiUserCluster(new_cluster(2), tmp_path)
+
+
+def assert_unharmed(it: MultiUserCluster):
+    assert [node.poll() for node in it.cluster.nodes] == [None, None]
+    it.run("bo", it.era, it.bo / "afterwards")
+
+
+def write_v2(folder: Path, **changes) -> Path:
+    """A lone array of one empty chunk."""
+    folder.mkdir(parents=True)
+    array = {"zarr_format": 2, "shape": [2, 2], "chunks": [2, 2], "dtype": "<f4", "order": "C"}
+    array |= {"compressor": None, "filters": None, "fill_value": None} | changes
+    (folder / ".zarray").write_text(json.dumps(array))
+    (folder / ".zattrs").write_text(json.dumps({"_ARRAY_DIMENSIONS": ["time", "x"]}))
+    (folder / "0.0").touch()
+    return folder
+
+
+def test_a_shuffle_filter_without_an_element_size_is_refused(it):
+    source = write_v2(it.ada / "v", filters=[{"id": "shuffle", "elementsize": 0}])
+    assert "elementsize" in it.run("ada", source, it.ada / "out", "--reduce=max", status=2)["error"]
+    assert_unharmed(it)
+
+
+def test_a_panic_in_a_library_fails_only_the_job(it):
+    """The date library panics on a file's time beyond the year 262,143, which tmpfs can hold."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as home:
+        gridshift("allow", it.folder, "--user=ada", f"--write={home}")
+        it.run("ada", it.era, f"{home}/out")
+        os.utime(next(Path(home).glob("out/__gridshift/*/slots/0.0")), (2**60, 2**60))
+        assert "internal error" in it.run("ada", it.era, f"{home}/out", status=1)["error"]
+    assert "a panic was caught" in it.cluster.logs()
+    assert_unharmed(it)
+
+
+def children_of(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for children in lists for child in children.read_text().split()]
+
+
+@pytest.mark.parametrize("crash", [signal.SIGSEGV, signal.SIGABRT, signal.SIGKILL])
+def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(it, crash):
+    pid = it.coordinator()["pid"]
+    with ThreadPoolExecutor() as pool:
+        with Held(it.era / "t2m/zarr.json") as held:
+            job = pool.submit(it.cluster.run, it.era, it.home / "out", *MEAN, status=1)
+            held.wait_for_reader()
+            (planner,) = children_of(pid)
+            os.kill(planner, crash)
+        error = job.result()["error"]
+    assert "crashed" in error
+    assert crash.name in error
+    assert "memory" not in error
+
+
+@pytest.mark.parametrize("labels", [900_000, 1_400_000])
+def test_a_planner_that_runs_out_of_memory_gets_more(tmp_path, cluster, labels):
+    """With the fewer labels it is Blosc that gets no memory, and follows the null pointer."""
+    data = xr.Dataset({"v": (("time", "x"), np.zeros((1, labels), "f4"))}, {"x": range(labels)})
+    blosc = BloscCodec(cname="lz4", blocksize=8 * labels)
+    encoding = {"x": {"chunks": labels, "compressors": [blosc]}}
+    data.to_zarr(tmp_path / "in", encoding=encoding, consolidated=False, write_empty_chunks=True)
+    cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=max", "--isel=x=0:10")
+
+
+def hostile_weather() -> xr.Dataset:
+    return weather().drop_vars("lat").rename(lat=HOSTILE_NAME)
+
+
+def assert_is_escaped(text: str):
+    assert r"\u202e" in text
+    assert not set(text) & set("\x1b\x9b\u202e")
+
+
+def test_a_users_control_characters_reach_no_terminal_and_no_log(it):
+    source = write(hostile_weather(), it.ada / "in", {"time": 100})
+    refused = it.run("ada", source, it.ada / "out", "--chunks=nowhere=1", status=2)
+    assert_is_escaped(refused.stderr)
+
+    source = write_v2(it.ada / "v").rename(it.ada / "v\x9b2J\u202e")
+    failed = it.run("ada", source, it.ada / "out", "--reduce=max", status=1)
+    assert "\x9b2J\u202e" in failed["error"]  # JSON keeps its meaning.
+    for form in ([], ["--json"]):
+        command = [BINARY, "status", it.folder, failed["job"], *form]
+        assert_is_escaped(subprocess.check_output(command, stderr=subprocess.STDOUT, text=True))
+    assert not set(it.cluster.logs()) & set("\x1b\x9b\u202e")
+
+
+def test_a_sources_control_characters_reach_no_exception_or_warning(tmp_path):
+    data = hostile_weather()
+    data["s\u202e"] = ("time", np.zeros(data.sizes["time"], complex))
+    data.to_zarr(tmp_path / "in", consolidated=False)
+    with pytest.warns(UserWarning, match="leaving out") as warned:
+        source = client.source(tmp_path / "in")
+    assert_is_escaped(str(warned[0].message))
+    with pytest.raises(client.RequestRefused) as refused:
+        source["t2m"].chunk(nowhere=1).plan()
+    assert_is_escaped(str(refused.value))

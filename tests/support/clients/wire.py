@@ -1,0 +1,135 @@
+"""A client that speaks to a node's port by itself, and so can say what the binary never would."""
+
+import contextlib
+import re
+import secrets
+import socket
+import ssl
+import struct
+from dataclasses import dataclass
+
+import h2.connection
+import h2.events
+
+from support.binary import ROOT
+
+_VERSIONS = (ROOT / "crates/shuffle/src/call.rs").read_text()
+(PROTOCOL,) = map(int, re.findall(r"PROTOCOL_VERSION: u32 = (\d+)", _VERSIONS))
+CALLS, FRAMES = "h2", f"gridshift-frames/{PROTOCOL}"
+METHOD = f"/gridshift.v{PROTOCOL}.Node/Call"
+OK, OUT_OF_RANGE, UNIMPLEMENTED, UNAUTHENTICATED = 0, 11, 12, 16
+
+# The first byte of a message says what it is, and the second which wish.
+PROBE, SUBMIT, STATUS, SHUT_DOWN = b"\x00", b"\x0d\x00", b"\x0d\x03", b"\x0d\x04"
+PENDING, ACCEPTED = b"\x01\x00", b"\x01\x01"
+
+
+def connect(address: str) -> socket.socket:
+    host, port = address.rsplit(":", 1)
+    link = socket.create_connection((host, int(port)), timeout=120)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return link
+
+
+def connect_tls(address: str, protocol=CALLS, identity=None) -> ssl.SSLSocket:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols([protocol])
+    if identity:
+        context.load_cert_chain(identity)
+    return context.wrap_socket(connect(address))
+
+
+def is_hung_up(link: socket.socket) -> bool:
+    """Reads until the node closes the connection, or until the socket's own timeout."""
+    try:
+        while link.recv(1 << 16):
+            pass
+    except TimeoutError:
+        return False
+    except OSError:
+        pass
+    return True
+
+
+@dataclass
+class Answer:
+    status: int | None  # gRPC's. None if the node hung up or reset the call.
+    message: bytes = b""
+
+
+class Channel(contextlib.AbstractContextManager):
+    """One gRPC connection."""
+
+    def __init__(self, address: str, token=None, identity=None, method=METHOD):
+        self.link, self.http = connect_tls(address, identity=identity), h2.connection.H2Connection()
+        self.headers = [(":method", "POST"), (":scheme", "https"), (":authority", "gridshift")]
+        self.headers += [(":path", method), ("content-type", "application/grpc")]
+        self.headers += [("authorization", f"Bearer {token}")] if token else []
+        self.http.initiate_connection()
+
+    def begin(self) -> int:
+        """Opens a call, and sends nothing of its message."""
+        stream = self.http.get_next_available_stream_id()
+        self.http.send_headers(stream, self.headers)
+        self.link.sendall(self.http.data_to_send())
+        return stream
+
+    def call(self, message: bytes, claimed_bytes=None) -> Answer:
+        unsent = struct.pack(">BI", 0, claimed_bytes or len(message)) + message
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            stream, body = self.begin(), b""
+            while True:
+                while size := min(len(unsent), 16384, self.http.local_flow_control_window(stream)):
+                    self.http.send_data(stream, unsent[:size], end_stream=size == len(unsent))
+                    unsent = unsent[size:]
+                self.link.sendall(self.http.data_to_send())
+                if not (data := self.link.recv(1 << 16)):
+                    break
+                for event in self.http.receive_data(data):
+                    if getattr(event, "stream_id", None) != stream:
+                        continue
+                    if isinstance(event, h2.events.StreamReset):
+                        return Answer(None)
+                    if isinstance(event, h2.events.DataReceived):
+                        body += event.data
+                        self.http.acknowledge_received_data(event.flow_controlled_length, stream)
+                    if status := dict(getattr(event, "headers", ())).get(b"grpc-status"):
+                        return Answer(int(status), body[5:])
+        return Answer(None)
+
+    def submit(self, message: bytes) -> bytes:
+        """The verdict on a submission, or nothing if the node gives none."""
+        while (reply := self.call(message).message) == PENDING:
+            pass
+        return reply
+
+    def __exit__(self, *_):
+        self.link.close()
+
+
+def number(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + number(value >> 7)
+
+
+def text(value) -> bytes:
+    encoded = str(value).encode()
+    return number(len(encoded)) + encoded
+
+
+def items(values) -> bytes:
+    return number(len(values)) + b"".join(values)
+
+
+def quantile(*levels: float) -> bytes:
+    return b"\0" + items([struct.pack("<d", level) for level in levels])
+
+
+def submission(source, dest, *, job=None, chunks=(), reduce=(b"\x02",), user=None) -> bytes:
+    """By default, asks for the mean of all variables. `chunks` are pairs of a name and a length."""
+    rules = items([text(dim) + b"\0" + number(length) for dim, length in chunks])
+    request = bytes(3) + rules + items(reduce) + bytes(9)
+    owner = b"\1" + text(user) if user else b"\0"
+    places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
+    # Trailing zeros are ignored, so this outlasts a new option that is off by default.
+    return SUBMIT + places + request + owner + bytes(8)

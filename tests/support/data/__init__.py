@@ -1,0 +1,1 @@
+"""Source data for tests, and independent references for the results."""

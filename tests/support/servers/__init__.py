@@ -1,0 +1,1 @@
+"""Real third-party servers that tests start: S3 and Slurm."""

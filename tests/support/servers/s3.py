@@ -1,0 +1,82 @@
+"""A real S3 server over a folder, so that a test can also see the objects as files."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import uuid
+from pathlib import Path
+
+from support.binary import ROOT
+from support.watch import wait_until
+
+KEY, SECRET = "gridshift", "gridshift-test-secret"
+
+
+def free_port() -> int:
+    """Left in TIME_WAIT, so that for a minute only who asks for it by number can get it."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        with socket.create_connection(probe.getsockname()):
+            probe.accept()[0].close()
+        return probe.getsockname()[1]
+
+
+class S3Server(contextlib.AbstractContextManager):
+    def __init__(self, home: Path, host="127.0.0.1"):
+        self.folder = home / "buckets"
+        self.folder.mkdir(parents=True)
+        self.host = host
+        self.port = free_port()
+        self.endpoint = f"http://{host}:{self.port}"
+        self.env = {
+            "AWS_ACCESS_KEY_ID": KEY,
+            "AWS_SECRET_ACCESS_KEY": SECRET,
+            "AWS_REGION": "us-east-1",
+            "AWS_ENDPOINT_URL": self.endpoint,
+            "AWS_ALLOW_HTTP": "true",
+        }
+        listen = ("--port", f"{host}:{self.port}", "--quiet", "--keep-alive")
+        self.process = subprocess.Popen(
+            [ROOT / ".tools/bin/versitygw", *listen, "posix", self.folder],
+            env=os.environ | {"ROOT_ACCESS_KEY": KEY, "ROOT_SECRET_KEY": SECRET},
+            stdout=subprocess.DEVNULL,
+            process_group=0,  # Or the kernel, to tidy up our group, may wake it from a SIGSTOP.
+        )
+        wait_until(self._listens, "the S3 server to listen")
+
+    def _listens(self) -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex((self.host, self.port)) == 0
+
+    def client(self):
+        import boto3  # Slow to import, and most users of the rig never need it.
+
+        return boto3.client(
+            "s3",
+            endpoint_url=self.endpoint,
+            region_name=self.env["AWS_REGION"],
+            aws_access_key_id=KEY,
+            aws_secret_access_key=SECRET,
+        )
+
+    def bucket(self) -> str:
+        """Makes a new bucket, and returns its URL."""
+        name = f"b{uuid.uuid4().hex}"
+        self.client().create_bucket(Bucket=name)
+        return f"s3://{name}"
+
+    def upload(self, folder: Path, url: str):
+        bucket, prefix = url.removeprefix("s3://").split("/", 1)
+        client = self.client()
+        for path in folder.rglob("*"):
+            if path.is_file():
+                key = f"{prefix}/{path.relative_to(folder)}"
+                client.put_object(Bucket=bucket, Key=key, Body=path.read_bytes())
+
+    def path(self, url: str) -> Path:
+        """Where the server keeps the objects under this URL."""
+        return self.folder / url.removeprefix("s3://")
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
