@@ -105,6 +105,9 @@ fn main() -> ExitCode {
     };
     start_logging(&cli);
     let output = cli.output;
+    if let Err(error) = show_tuning(&cli) {
+        return output.error(&output::Refused(error.to_string()).into()).into();
+    }
     execute(cli.command, output).unwrap_or_else(|error| output.error(&error)).into()
 }
 
@@ -142,6 +145,19 @@ fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
     // A read that hangs on a dead store must not keep the process alive.
     runtime.shutdown_timeout(Duration::from_millis(500));
     outcome
+}
+
+/// Checks the overrides in `GRIDSHIFT_TUNING`, and says which there are.
+fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> {
+    let overrides = gridshift_tuning::try_tuning()?.overrides().join(",");
+    match cli.command {
+        _ if overrides.is_empty() => {}
+        // Its stderr is kept for a crash report, and its node has said it already.
+        Command::Errand => {}
+        Command::Node(_) => tracing::warn!(overrides, "tuning is overridden"),
+        _ => cli.output.note(format_args!("tuning is overridden: {overrides}")),
+    }
+    Ok(())
 }
 
 fn start_logging(cli: &Cli) {

@@ -1,11 +1,9 @@
 //! Asking the kernel how much memory this process has, since that is what a budget promises.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
+use gridshift_tuning::tuning;
 use tokio::time::sleep;
-
-const OFTEN: Duration = Duration::from_millis(50);
-const SELDOM: Duration = Duration::from_millis(500);
 
 /// Keeps telling `weigh_in` by how much the process has grown since this was called: often, while
 /// that is over half of `budget_bytes`.
@@ -14,7 +12,12 @@ pub(crate) async fn watch(budget_bytes: u64, weigh_in: impl Fn(u64)) -> Infallib
     loop {
         let grown_bytes = resident_bytes().unwrap_or(0).saturating_sub(idle_bytes);
         weigh_in(grown_bytes);
-        sleep(if grown_bytes > budget_bytes / 2 { OFTEN } else { SELDOM }).await;
+        sleep(if grown_bytes > budget_bytes / 2 {
+            tuning().memory.fast_rss_interval
+        } else {
+            tuning().memory.slow_rss_interval
+        })
+        .await;
     }
 }
 

@@ -9,6 +9,7 @@ use gridshift_shuffle::{
     Assignment, Bells, Capacity, Crew, Host, NodeId, Peer, Probe, Question, Scope, Standing, Stream,
 };
 use gridshift_store::Location;
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
     task::JoinSet,
@@ -27,9 +28,6 @@ use crate::{
     protocol::{Directive, FetchTrace, Heartbeat, Knock, Listen, Nameplate, Wish},
     quota::Quota,
 };
-
-/// A node that has had no coordinator for this many silences drops its work, and frees its scratch.
-const ORPHANED_AFTER: u32 = 15;
 
 /// Runs a node on this machine until `leave` is cancelled or the cluster is shut down.
 pub async fn run_node(
@@ -70,7 +68,7 @@ pub struct Node {
     ended: CancellationToken,
     folder: Folder,
     nameplate: Nameplate,
-    silence: Duration,
+    timeouts: Timeouts,
     sharing: Sharing,
     quota: Quota,
     crew: Crew,
@@ -109,13 +107,14 @@ impl Node {
         silence: Duration,
         sharing: Sharing,
     ) -> Result<Arc<Self>, Error> {
+        let timeouts = Timeouts::new(silence);
         let (folder, ended) = (Folder::open(&*host, cluster)?, CancellationToken::new());
         let scope = Scope::new(host, ended.clone());
         let crew = Crew::new(
             scope.clone(),
             nameplate.peer.clone(),
             capacity,
-            silence,
+            timeouts,
             folder.cache.clone(),
             folder.crash_markers.clone(),
         );
@@ -124,7 +123,7 @@ impl Node {
             ended,
             folder,
             nameplate,
-            silence,
+            timeouts,
             sharing,
             quota: Quota::of(capacity),
             crew,
@@ -140,14 +139,16 @@ impl Node {
         let outcome = leave.run_until_cancelled(self.take_part()).await;
         let shut_down = matches!(outcome, Some(Ok(())));
         // Leaders first: once the coordinator knows, they would take this node for crashed.
-        self.crew.leave(if shut_down { Duration::ZERO } else { self.silence / 8 }).await;
+        self.crew
+            .leave(if shut_down { Duration::ZERO } else { self.timeouts.leave_notice() })
+            .await;
         let coordinator = self.coordinator.lock().clone();
         let farewell = async {
             let last = self.reported_to.lock().take();
             if let Some(lease) = last {
                 let heartbeat = Heartbeat { leaving: true, ..self.heartbeat(&lease) };
                 heartbeat
-                    .ask(self.scope.host(), &lease.holder.address, self.silence / 8)
+                    .ask(self.scope.host(), &lease.holder.address, self.timeouts.leave_notice())
                     .await
                     .ok();
             }
@@ -155,7 +156,12 @@ impl Node {
                 coordinator.retire().await;
             }
         };
-        timeout(if shut_down { 2 * self.silence } else { self.silence / 2 }, farewell).await.ok();
+        timeout(
+            if shut_down { self.timeouts.cluster_shutdown() } else { self.timeouts.node_exit() },
+            farewell,
+        )
+        .await
+        .ok();
         self.ended.cancel();
         outcome.unwrap_or(Ok(()))
     }
@@ -182,7 +188,8 @@ impl Node {
     async fn take_part(&self) -> Result<(), Error> {
         let (mut vigil, mut is_newcomer) = (Vigil::default(), true);
         let mut answered = Answered { at: Instant::now(), respite: Duration::ZERO };
-        let (mut pause, mut watcher) = (self.silence / 256, UnusableLeaseWatcher::default());
+        let (mut pause, mut watcher) =
+            (self.timeouts.min_election_backoff(), UnusableLeaseWatcher::default());
         loop {
             let elected = match Lease::newest(&self.folder).await.map(Option::transpose) {
                 Ok(Ok(newest)) => {
@@ -206,19 +213,19 @@ impl Node {
                         Parting::Unanswered(absence) => vigil.miss(&lease, absence),
                     }
                     if answered.at != before {
-                        pause = self.silence / 256;
+                        pause = self.timeouts.min_election_backoff();
                     }
                 }
                 Ok(None) => {}
                 Err(error) => tracing::warn!(%error, "cannot tell who coordinates"),
             }
-            if answered.overdue() > ORPHANED_AFTER * self.silence {
+            if answered.overdue() > self.timeouts.orphaned_node() {
                 self.crew.obey(&[], &[]);
             }
             // With jitter, so that a thousand nodes do not come to the store at once.
             let jitter = 0.5 + (self.scope.host().random() % 100) as f64 / 100.0;
             sleep(pause.max(answered.respite).mul_f64(jitter)).await;
-            pause = (2 * pause).min(self.silence / 16);
+            pause = (2 * pause).min(self.timeouts.max_election_backoff());
         }
     }
 
@@ -227,7 +234,7 @@ impl Node {
         lease: &UnusableLease,
         watcher: &UnusableLeaseWatcher,
     ) -> Result<(), Error> {
-        if lease.is_shut_down || watcher.is_vacant(self.silence) {
+        if lease.is_shut_down || watcher.is_vacant(self.timeouts) {
             lease.contest(&self.folder, &self.nameplate.peer).await?;
         }
         Ok(())
@@ -245,8 +252,8 @@ impl Node {
         let abstains = self.coordinator.lock().as_ref().is_some_and(|old| old.was_cut_off_lately());
         match &lease {
             Some(last) if last.state == LeaseState::ShutDown && !is_newcomer => {}
-            Some(last) if !vigil.is_vacant(last, self.silence) => {
-                if unanswered_for > self.silence / 2 && last.renewals > 2 {
+            Some(last) if !vigil.is_vacant(last, self.timeouts) => {
+                if unanswered_for > self.timeouts.coordinator_suspected() && last.renewals > 2 {
                     vigil.plead(folder, last, me.id).await?;
                 }
             }
@@ -261,7 +268,7 @@ impl Node {
                     &self.scope,
                     folder,
                     lease,
-                    self.silence,
+                    self.timeouts,
                     self.sharing,
                     self.quota,
                     self.crew.errands(),
@@ -275,7 +282,8 @@ impl Node {
     async fn follow(&self, lease: &Lease, vigil: &mut Vigil, answered: &mut Answered) -> Parting {
         let (host, address) = (self.scope.host(), &*lease.holder.address);
         let beating = async {
-            let is_missed = vigil.absence(lease).is_some() && answered.overdue() > self.silence / 2;
+            let is_missed = vigil.absence(lease).is_some()
+                && answered.overdue() > self.timeouts.coordinator_suspected();
             if let Err(absence) = self.greet(address, is_missed).await {
                 return Ok(Parting::Unanswered(absence));
             }
@@ -283,7 +291,7 @@ impl Node {
             loop {
                 let heartbeat = self.heartbeat(lease);
                 let Some((directive, respite)) =
-                    heartbeat.ask(host, address, self.silence / 2).await?
+                    heartbeat.ask(host, address, self.timeouts.rpc()).await?
                 else {
                     return Ok(Parting::Unanswered(Absence::Silent));
                 };
@@ -299,7 +307,11 @@ impl Node {
                 vigil.end(&self.folder).await;
                 // A leader's heartbeat carries the progress that users watch.
                 let leads = heartbeat.standing.attempts.iter().any(|a| a.leading.is_some());
-                let beat = self.silence / if leads { 16 } else { 4 } + respite;
+                let beat = if leads {
+                    self.timeouts.leader_heartbeat_interval()
+                } else {
+                    self.timeouts.heartbeat_interval()
+                } + respite;
                 timeout(beat, self.crew.news().notified()).await.ok();
             }
         };
@@ -316,7 +328,7 @@ impl Node {
 
     /// Probes a coordinator, and if it `is_missed` already, its machine too.
     async fn greet(&self, address: &str, is_missed: bool) -> Result<(), Absence> {
-        let (host, deadline) = (self.scope.host(), self.silence / 2);
+        let (host, deadline) = (self.scope.host(), self.timeouts.rpc());
         let unreachable =
             async { is_missed && timeout(deadline, host.hail(address)).await.is_err() };
         tokio::select! {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{sync::Notify, time::timeout};
@@ -12,10 +13,6 @@ use crate::{Host, NodeId};
 /// Covers all messages between clients, nodes and a node's child processes, and the layout of
 /// frames and of the data in them. Only equal versions talk to each other. Gridshift 0.1.0 counts as 1.
 pub const PROTOCOL_VERSION: u32 = 5;
-
-/// How long a listener is kept waiting for its bell.
-const LISTEN_FOR: Duration = Duration::from_secs(30);
-const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// Something that one process asks of another.
 pub trait Question: Serialize + DeserializeOwned + Sync {
@@ -88,7 +85,7 @@ impl Bells {
         let bell = self.of(node);
         // An earlier listener has lost its caller, and must not swallow the next ring.
         bell.notify_waiters();
-        timeout(LISTEN_FOR, bell.notified()).await.is_ok()
+        timeout(tuning().gang.long_poll_duration, bell.notified()).await.is_ok()
     }
 
     /// Forgets the nodes that are gone.
@@ -104,11 +101,11 @@ impl Bells {
         listen: Q,
         news: &Notify,
     ) -> std::convert::Infallible {
-        let (mut was_broken, mut pause) = (false, LISTEN_AGAIN_AFTER / 64);
+        let (mut was_broken, mut pause) = (false, tuning().gang.max_long_poll_backoff / 64);
         loop {
-            let answer = listen.ask(host, address, LISTEN_FOR * 2).await;
+            let answer = listen.ask(host, address, tuning().gang.long_poll_duration * 2).await;
             // One that answers, but has no bell, may be just about to hear of its appointment.
-            pause = if answer.is_ok() { pause } else { LISTEN_AGAIN_AFTER };
+            pause = if answer.is_ok() { pause } else { tuning().gang.max_long_poll_backoff };
             let rang = answer.ok().flatten();
             if rang.unwrap_or(!was_broken) {
                 news.notify_one();
@@ -116,7 +113,7 @@ impl Bells {
             was_broken = rang.is_none();
             if was_broken {
                 tokio::time::sleep(pause).await;
-                pause = LISTEN_AGAIN_AFTER.min(2 * pause);
+                pause = tuning().gang.max_long_poll_backoff.min(2 * pause);
             }
         }
     }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_store::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
+use gridshift_tuning::{Timeouts, tuning};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
@@ -25,9 +26,6 @@ use crate::{
     protocol::{Leaving, Listen, Report},
     site::Site,
 };
-
-/// How often idle buffers and links are let go.
-const TRIM_EVERY: Duration = Duration::from_secs(5);
 
 /// A node's members and leaders.
 pub struct Crew {
@@ -82,15 +80,15 @@ impl Crew {
         scope: Scope,
         me: Peer,
         capacity: Capacity,
-        silence: Duration,
+        timeouts: Timeouts,
         cache: Cache,
         crash_markers: CrashMarkers,
     ) -> Self {
-        let site = Arc::new(Site::new(me, capacity, silence, cache, crash_markers));
+        let site = Arc::new(Site::new(me, capacity, timeouts, cache, crash_markers));
         let idle = site.clone();
         scope.spawn(async move {
             loop {
-                tokio::time::sleep(TRIM_EVERY).await;
+                tokio::time::sleep(tuning().memory.trim_interval).await;
                 idle.budgets.recycler.trim();
                 idle.links.trim();
                 idle.recorder.trim();
@@ -223,7 +221,7 @@ impl Crew {
 
     /// Takes frames from `link` until it closes.
     pub async fn serve_frames(&self, link: Box<dyn Stream>) {
-        link::serve(link, self.site.silence, self).await;
+        link::serve(link, self.site.timeouts, self).await;
     }
 }
 

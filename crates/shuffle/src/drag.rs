@@ -13,17 +13,11 @@ use std::{
     time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::NodeId;
-
-const MOSTLY: f64 = 0.75;
-/// A culprit is cleared only below this, or blame would flicker for one that is near the limit.
-const LARGELY: f64 = 0.5;
-/// Time with nothing under way says nothing about any owner. If it counted in full, every pause
-/// between sub-shuffles would acquit a slow one. It counts a little, so that blame does not last.
-const LULLS_COUNT_ONE_IN: u32 = 32;
 
 /// Watches what a node's readers wait for, over all its attempts.
 pub(crate) struct Drag(Mutex<Watch>);
@@ -103,7 +97,8 @@ impl Watch {
         let now = Instant::now();
         let passed = now - std::mem::replace(&mut self.last_change, now);
         if self.working == 0 && self.awaited.is_empty() {
-            self.window_began += passed.saturating_sub(passed / LULLS_COUNT_ONE_IN);
+            self.window_began +=
+                passed.saturating_sub(passed / tuning().gang.straggler_idle_divisor);
         } else if self.working == 0 && self.awaited.len() <= self.owners.len().div_ceil(4) {
             for &owner in self.awaited.keys() {
                 self.owners.entry(owner).or_default().waited += passed;
@@ -125,12 +120,17 @@ impl Watch {
             owners.values().map(|seen| seen.sent_bytes).sum::<u64>() / owners.len().max(1) as u64;
         // One that is sent far more than the others, or has no others, may only be busy.
         let is_suspect = |id, &Traffic { sent_bytes, waited }| {
-            let share = if self.culprits.contains(id) { LARGELY } else { MOSTLY };
+            let share = if self.culprits.contains(id) {
+                tuning().gang.straggler_cleared_share
+            } else {
+                tuning().gang.straggler_blocked_share
+            };
             waited > length.mul_f64(share) && owners.len() >= 3 && sent_bytes <= 2 * mean_bytes
         };
         let suspects =
             owners.iter().filter(|(id, seen)| is_suspect(*id, seen)).map(|(&id, _)| id).collect();
-        let is_held_up = std::mem::take(&mut self.held_up) > length.mul_f64(LARGELY);
+        let is_held_up = std::mem::take(&mut self.held_up)
+            > length.mul_f64(tuning().gang.straggler_cleared_share);
         self.culprits = if is_held_up { &suspects & &self.suspects } else { BTreeSet::new() };
         self.suspects = suspects;
         // The wait for one owner may outlast a window. The others are not forgotten meanwhile.

@@ -5,17 +5,16 @@
 //! the memory that was set aside for it, and if it runs out, the next one gets twice as much. A
 //! child that crashes for any other reason is not tried again.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
+use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
-use crate::{Host, Question, budget::CHILD_BYTES, site::Site};
+use crate::{Host, Question, site::Site};
 
 /// What a user's errand may take. The operator's may have all of the node's memory.
 const CONFINED_BYTES: u64 = 256 << 20;
 const CONFINED_PROCESSOR_S: u64 = 5;
-/// Running work may hold its rations for hours, and those of a leader wait for its errand.
-const ROOM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A question that a child process answers.
 pub trait Errand: Question<Answer: Send> {
@@ -64,11 +63,13 @@ impl Errands {
     /// Has a child answer `errand`, or answers it here on a host that has no processes.
     pub async fn run<E: Errand>(&self, host: &dyn Host, errand: &E) -> Result<E::Answer, Undone> {
         let (budgets, is_confined) = (&self.0.budgets, errand.is_confined());
-        let most_bytes = CHILD_BYTES + budgets.memory.capacity();
+        let most_bytes = tuning().memory.initial_subprocess_bytes + budgets.memory.capacity();
         let most_bytes = if is_confined { most_bytes.min(CONFINED_BYTES) } else { most_bytes };
         let processor_s = is_confined.then_some(CONFINED_PROCESSOR_S);
-        let (mut memory_bytes, mut doubted) = (CHILD_BYTES, None);
-        while let Some(_lodging) = budgets.lodge(memory_bytes, ROOM_PATIENCE).await {
+        let (mut memory_bytes, mut doubted) = (tuning().memory.initial_subprocess_bytes, None);
+        while let Some(_lodging) =
+            budgets.lodge(memory_bytes, tuning().memory.subprocess_memory_wait).await
+        {
             let (bounds, is_last) =
                 (Bounds { memory_bytes, processor_s }, memory_bytes == most_bytes);
             match async { E::understand(&host.ask_child(errand.encode()?, bounds).await?) }.await {

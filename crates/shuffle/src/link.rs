@@ -12,6 +12,7 @@
 
 use std::{collections::BTreeMap, io, pin::pin, sync::Arc, time::Duration};
 
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -156,7 +157,8 @@ pub(crate) fn open_answer(answer: &[u8]) -> Result<Vec<Cutoffs>, Damaged> {
 }
 
 /// The owner's end of a link: gives each frame's header and unread body to `receive`.
-pub(crate) async fn serve(link: Box<dyn Stream>, silence: Duration, receiver: &impl Receiver) {
+pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, receiver: &impl Receiver) {
+    let silence = timeouts.peer();
     let (mut from_reader, mut to_reader) = tokio::io::split(link);
     let served: io::Result<()> = async {
         loop {
@@ -166,7 +168,7 @@ pub(crate) async fn serve(link: Box<dyn Stream>, silence: Duration, receiver: &i
             let body = Body { header, link: &mut from_reader, silence };
             let mut receiving = pin!(receiver.receive(body));
             let cutoffs = loop {
-                match timeout(silence / 4, &mut receiving).await {
+                match timeout(timeouts.link_keepalive_interval(), &mut receiving).await {
                     Ok(cutoffs) => break cutoffs?,
                     Err(_) => say(&mut to_reader, &[WORKING], silence).await?,
                 }

@@ -6,10 +6,10 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use gridshift_timing::{Activity, Timer};
+use gridshift_tuning::tuning;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -22,9 +22,6 @@ use crate::{
     reader::Reader,
     site::Site,
 };
-
-/// How often an owner looks whether others wait for the memory that it has borrowed.
-const MAKE_WAY_EVERY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Member {
     site: Arc<Site>,
@@ -114,7 +111,7 @@ impl Member {
             self.roles.get_or_init(|| (Arc::new(Reader::new(desk, owner.clone())), owner.clone()));
         outbox.news.notify_one();
         loop {
-            tokio::time::sleep(MAKE_WAY_EVERY).await;
+            tokio::time::sleep(tuning().memory.pressure_poll_interval).await;
             if site.budgets.memory.is_claimed() {
                 reader.make_way();
                 let (owner, timer) = (owner.clone(), self.timer.clone());
@@ -140,18 +137,19 @@ impl Member {
     }
 
     async fn converse(&self, leader: &Peer) -> Infallible {
-        let (host, silence) = (self.scope.host(), self.site.silence);
+        let (host, timeouts) = (self.scope.host(), self.site.timeouts);
         // Every call costs the leader, so a member that has nothing to say says it seldom.
-        let beat = silence / 6;
-        let (mut conversation, mut retry_after) = (Conversation::default(), silence / 1024);
+        let beat = timeouts.report_interval();
+        let (mut conversation, mut retry_after) =
+            (Conversation::default(), timeouts.min_report_backoff());
         let mut hears = true;
         loop {
             let exchange = async {
                 if !hears {
-                    Probe.ask(host, &leader.address, silence / 2).await?;
+                    Probe.ask(host, &leader.address, timeouts.rpc()).await?;
                 }
                 let report = self.report(&conversation);
-                let orders = report.ask(host, &leader.address, silence / 2).await?;
+                let orders = report.ask(host, &leader.address, timeouts.rpc()).await?;
                 Ok(orders.map(|orders| (report, orders)))
             };
             let answer = exchange.await;
@@ -161,9 +159,10 @@ impl Member {
                     let is_resting = orders.outlook == Outlook::Reads
                         && orders.reads.is_empty()
                         && report.reading.is_empty();
-                    let beat = if is_resting { beat / 3 } else { beat };
+                    let beat =
+                        if is_resting { timeouts.idle_reader_report_interval() } else { beat };
                     self.obey(leader, &mut conversation, &report, orders).await;
-                    retry_after = silence / 1024;
+                    retry_after = timeouts.min_report_backoff();
                     timeout(beat, self.outbox.news.notified()).await.ok();
                 }
                 // The leader may simply not have heard of its appointment yet.
@@ -173,7 +172,7 @@ impl Member {
                         self.site.note_failure(leader.id, &error);
                     }
                     tokio::time::sleep(retry_after).await;
-                    retry_after = (retry_after * 2).min(beat / 2);
+                    retry_after = (retry_after * 2).min(timeouts.max_report_backoff());
                 }
             }
         }
@@ -287,9 +286,9 @@ impl Member {
     /// Adopting and letting go of shards may wait for a slow disk. That must not look like silence.
     async fn stay_in_touch(&self, leader: &Peer, conversation: &Conversation) -> Infallible {
         loop {
-            tokio::time::sleep(self.site.silence / 8).await;
+            tokio::time::sleep(self.site.timeouts.inventory_keepalive_interval()).await;
             let report = Report { wants_reads: 0, ..self.report(conversation) };
-            report.ask(self.scope.host(), &leader.address, self.site.silence / 2).await.ok();
+            report.ask(self.scope.host(), &leader.address, self.site.timeouts.rpc()).await.ok();
         }
     }
 }

@@ -1,19 +1,14 @@
 //! What a member's reader and owner want the leader to know.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_store::Costs;
 use gridshift_timing::Breakdown;
+use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{NodeId, Wait, protocol::Trouble, receipts::Receipt};
-
-/// A wait shorter than this is just work.
-const WORTH_SHOWING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -79,7 +74,8 @@ impl Notes {
     /// A wait for the cores is shown only if the member `is_behind_another_job`. Otherwise it waits
     /// for its own job, which is at work.
     pub fn waiting_for(&self, is_behind_another_job: bool) -> Option<Wait> {
-        let long = self.waits.values().filter(|(_, since)| since.elapsed() > WORTH_SHOWING);
+        let long =
+            self.waits.values().filter(|(_, since)| since.elapsed() > tuning().gang.min_shown_wait);
         let waits = long.map(|&(wait, _)| wait);
         waits.filter(|&wait| wait != Wait::OtherJobs || is_behind_another_job).min()
     }

@@ -1,9 +1,10 @@
 //! What all the attempts on a node share.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeSet, io};
 
 use gridshift_store::{Cache, CrashMarkers};
 use gridshift_timing::{Recorder, Timer};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
@@ -14,8 +15,7 @@ use crate::{
 
 pub(crate) struct Site {
     pub me: Peer,
-    /// How long a peer may say nothing before it is done without.
-    pub silence: Duration,
+    pub timeouts: Timeouts,
     pub budgets: Budgets,
     pub links: Links,
     pub drag: Drag,
@@ -34,16 +34,16 @@ impl Site {
     pub fn new(
         me: Peer,
         capacity: Capacity,
-        silence: Duration,
+        timeouts: Timeouts,
         cache: Cache,
         crash_markers: CrashMarkers,
     ) -> Self {
         Self {
             me,
-            silence,
+            timeouts,
             budgets: Budgets::new(capacity),
-            links: Links::new(silence),
-            drag: Drag::new(silence / 3),
+            links: Links::new(timeouts.peer()),
+            drag: Drag::new(timeouts.straggler_window()),
             repute: Repute::default(),
             recorder: Recorder::new(capacity.threads),
             cache,

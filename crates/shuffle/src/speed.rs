@@ -10,14 +10,10 @@
 //!   read   ██          ███       ████
 //! ```
 
-use std::time::Duration;
-
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-/// A node that has had only short work since is taken to have recovered.
-const BELIEVED_FOR: Duration = Duration::from_mins(10);
 
 /// For each core, in percent of the gang's mean. None counts as faster than that, so that chance
 /// gives no owner much more than its share.
@@ -53,7 +49,8 @@ impl Repute {
     }
 
     pub fn speed(&self) -> Speed {
-        let recent = self.0.lock().filter(|(since, _)| since.elapsed() < BELIEVED_FOR);
+        let recent =
+            self.0.lock().filter(|(since, _)| since.elapsed() < tuning().gang.estimate_lifetime);
         recent.map_or(Speed::USUAL, |(_, speed)| speed)
     }
 }
@@ -78,7 +75,7 @@ mod tests {
         let repute = Repute::default();
         repute.learn(Speed::of(1.0, 0.0, 0.0));
         assert_eq!(repute.speed(), Speed::LEAST);
-        tokio::time::advance(BELIEVED_FOR).await;
+        tokio::time::advance(tuning().gang.estimate_lifetime).await;
         assert_eq!(repute.speed(), Speed::USUAL);
     }
 }

@@ -34,7 +34,7 @@ impl Coordinator {
             });
             match seen.flatten() {
                 Some(seen) => break seen,
-                None => sleep(self.silence / 256).await,
+                None => sleep(self.timeouts.coordinator_poll_interval()).await,
             }
         };
         let blueprint = blueprint.clone();

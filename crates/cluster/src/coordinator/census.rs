@@ -8,6 +8,7 @@ use std::{
 
 use gridshift_shuffle::{Attempt, AttemptId, Capacity, NodeId, Peer, Progress, Reuse, Standing};
 use gridshift_store::CacheKey;
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{
@@ -25,8 +26,6 @@ const CROWD: usize = 200;
 /// Its whole machine is spared, if that has no more than one node in this many.
 const SPARES_ONE_IN: usize = 32;
 
-/// A slow node is left out for this many silences at first.
-const SHUNNED_FOR: u32 = 16;
 const SHUN_DOUBLINGS: u32 = 4;
 
 pub(super) struct LiveNode {
@@ -129,13 +128,15 @@ impl Census {
 
     /// Leaves a slow node out of new gangs, for twice as long each time. A quarter of the nodes
     /// may be slow; beyond that, it is their usual speed.
-    pub fn shun(&mut self, now: Instant, id: NodeId, silence: Duration) {
+    pub fn shun(&mut self, now: Instant, id: NodeId, timeouts: Timeouts) {
         let shunned = self.nodes.values().filter(|node| node.shunned_until.is_some()).count();
         if shunned < self.nodes.len().div_ceil(4)
             && let Some(node) = self.nodes.get_mut(&id).filter(|node| node.shunned_until.is_none())
         {
-            node.shunned_until =
-                Some(now + silence * (SHUNNED_FOR << node.times_shunned.min(SHUN_DOUBLINGS)));
+            node.shunned_until = Some(
+                now + timeouts.straggler_quarantine()
+                    * (1 << node.times_shunned.min(SHUN_DOUBLINGS)),
+            );
             node.times_shunned += 1;
             self.note_fault(format!("node {id} is far slower than the others"));
         }

@@ -17,7 +17,7 @@ const NODES_ASKED: usize = 8;
 impl Coordinator {
     /// Steps down, and never returns, if one of `places` denies this node and admits another.
     pub(super) async fn yield_if_denied(&self, places: &[Location]) {
-        let (host, deadline) = (self.scope.host(), self.silence / 2);
+        let (host, deadline) = (self.scope.host(), self.timeouts.rpc());
         for place in places {
             let knock = Knock(place.clone());
             if timeout(deadline, knock.try_here(host)).await != Ok(Some(false)) {

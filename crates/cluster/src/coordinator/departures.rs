@@ -4,11 +4,8 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use gridshift_shuffle::{Capacity, NodeId};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
-
-/// A node that has gone is expected back for this many silences: two minutes by default, so that
-/// a job which waits for it in vain still fails within three.
-pub(super) const MAX_ABSENCE_SILENCES: u32 = 30;
 
 /// How a node went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +35,7 @@ pub(super) fn is_as_large(node: Capacity, other: Capacity) -> bool {
         && node.scratch_bytes + node.scratch_bytes / 8 >= other.scratch_bytes
 }
 
-/// What is remembered of the nodes that went within the last [`MAX_ABSENCE_SILENCES`].
+/// What is remembered of the nodes that went within the last [`Timeouts::node_absence`].
 pub(super) struct Departures {
     kept_for: Duration,
     /// The sizes of the largest, and when they went.
@@ -48,8 +45,8 @@ pub(super) struct Departures {
 }
 
 impl Departures {
-    pub fn new(silence: Duration) -> Self {
-        Self { kept_for: MAX_ABSENCE_SILENCES * silence, sizes: Vec::new(), left: BTreeMap::new() }
+    pub fn new(timeouts: Timeouts) -> Self {
+        Self { kept_for: timeouts.node_absence(), sizes: Vec::new(), left: BTreeMap::new() }
     }
 
     /// The node `id` has gone. Its `size` is unknown if it was never heard.

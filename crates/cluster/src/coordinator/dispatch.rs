@@ -12,17 +12,12 @@ use tokio::time::Instant;
 
 use super::{
     admission::{Booking, Held, Offer, choose_gang, least_busy},
-    departures::MAX_ABSENCE_SILENCES,
     fitting::Fitting,
     scheduler::Scheduler,
     shelf::Keepsake,
     sizings::SizingState,
 };
 use crate::{Error, JobId, JobState};
-
-/// A job that no live node is large enough for fails after this many silences, unless a larger
-/// node is expected back.
-const MAX_UNFIT_SILENCES: u32 = 10;
 
 /// No gang is sought for a job that stands behind this many that found none. So the length of the
 /// queue hardly adds to the cost of a round.
@@ -261,10 +256,10 @@ impl Scheduler {
         });
         let waited = now - *since;
         // A large node that has just come back is no longer awaited, and not yet in the sizing.
-        let is_hopeless = waited > MAX_UNFIT_SILENCES * self.silence
+        let is_hopeless = waited > self.timeouts.unschedulable_job()
             && self.sizings.is_current(id)
             && self.departures.awaited(&self.census.sizes()).is_empty();
-        if is_hopeless || waited > MAX_ABSENCE_SILENCES * self.silence {
+        if is_hopeless || waited > self.timeouts.node_absence() {
             let why = self.census.failed_disks().unwrap_or(Error::NoNodeFits);
             self.end(id, JobState::Failed, Some(why.to_string()));
         }

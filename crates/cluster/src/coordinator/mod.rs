@@ -68,6 +68,7 @@ use std::{
 
 use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
 use gridshift_store::{Destination, Location, panics};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -79,7 +80,7 @@ pub(crate) use self::{atlas::Map, offline_cancel::cancel_offline};
 use self::{
     departures::Departure,
     fitting::SizingRequest,
-    scheduler::{Action, Scheduler, TICKS_A_SILENCE},
+    scheduler::{Action, Scheduler},
     wishes::Intake,
 };
 use crate::{
@@ -98,7 +99,7 @@ pub(crate) struct Coordinator {
     folder: Folder,
     term: u64,
     me: Peer,
-    silence: Duration,
+    timeouts: Timeouts,
     /// When it took office.
     started: Instant,
     /// Set once the job records are read.
@@ -123,7 +124,7 @@ impl Coordinator {
         node: &Scope,
         folder: Folder,
         lease: Lease,
-        silence: Duration,
+        timeouts: Timeouts,
         sharing: Sharing,
         quota: Quota,
         errands: Errands,
@@ -136,7 +137,7 @@ impl Coordinator {
             folder,
             term: lease.term,
             me: lease.holder.clone(),
-            silence,
+            timeouts,
             started: Instant::now(),
             scheduler: OnceLock::new(),
             ready: CancellationToken::new(),
@@ -161,7 +162,7 @@ impl Coordinator {
     }
 
     pub async fn hear(self: Arc<Self>, heartbeat: Heartbeat) -> (Directive, Duration) {
-        timeout(self.silence / 4, self.ready.cancelled()).await.ok();
+        timeout(self.timeouts.coordinator_startup_wait(), self.ready.cancelled()).await.ok();
         let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.standing.attempts.is_empty());
         let answer = self.decide(|scheduler, now| {
             (scheduler.on_heartbeat(now, heartbeat), scheduler.grant_respite(now, id, was_busy))
@@ -223,7 +224,8 @@ impl Coordinator {
 
     /// A node whose port refuses, or is now another's, is not waited for.
     async fn probe(self: Arc<Self>, peer: Peer) {
-        let is_gone = match Probe.ask(self.scope.host(), &peer.address, self.silence).await {
+        let is_gone = match Probe.ask(self.scope.host(), &peer.address, self.timeouts.peer()).await
+        {
             Ok(id) => id != peer.id,
             Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
         };
@@ -240,7 +242,7 @@ impl Coordinator {
                 Ok(done) => return done,
                 Err(error) => tracing::warn!(%error, "trying the cluster folder again"),
             }
-            sleep(self.silence / 8).await;
+            sleep(self.timeouts.store_retry_interval()).await;
         }
     }
 
@@ -248,11 +250,12 @@ impl Coordinator {
         let jobs = self.insist(|| self.recover_jobs()).await;
         // If this is too slow, `follow_closings` will bring it.
         let closing = self.insist(|| records::closing_jobs(&self.folder));
-        let closing = timeout(self.silence, closing).await.unwrap_or_default();
+        let closing = timeout(self.timeouts.peer(), closing).await.unwrap_or_default();
         // If this is too slow, the next tidying will bring it.
-        let stock = timeout(self.silence / 4, self.folder.cache.stock()).await;
+        let stock = timeout(self.timeouts.optional_listing(), self.folder.cache.stock()).await;
         let (now, seed) = (Instant::now(), self.scope.host().random());
-        let mut scheduler = Scheduler::new(now, self.me.id, self.term, self.silence, sharing, seed);
+        let mut scheduler =
+            Scheduler::new(now, self.me.id, self.term, self.timeouts, sharing, seed);
         scheduler.departures.expect(now, lease.largest_nodes);
         scheduler.on_stock(stock.ok().flatten().unwrap_or_default());
         scheduler.take_over(now, jobs, lease.nodes);
@@ -262,24 +265,28 @@ impl Coordinator {
         }
         self.scheduler.get_or_init(|| Mutex::new(scheduler));
         self.ready.cancel();
-        self.scope.spawn(self.clone().follow_closings(self.silence / 2));
+        self.scope.spawn(self.clone().follow_closings(self.timeouts.closing_poll_interval()));
         loop {
             self.decide(Scheduler::on_tick);
-            sleep(self.silence / TICKS_A_SILENCE).await;
+            sleep(self.timeouts.coordinator_tick()).await;
         }
     }
 
     async fn keep_tidy(self: Arc<Self>, lease: Lease) {
         loop {
-            sleep(15 * self.silence).await;
+            sleep(self.timeouts.cleanup_interval()).await;
             self.view(|scheduler| {
                 self.bells.retain(|node| scheduler.census.nodes.contains_key(&node));
             });
             let tidied = futures::try_join!(lease.tidy(&self.folder), history::tidy(&self.folder));
             tracing::debug!(?tidied, "tidied the cluster folder");
             let is_open = |job| self.view(|s| s.jobs.contains_key(&JobId(job))) != Some(false);
-            timeout(15 * self.silence, self.folder.crash_markers.tidy(is_open)).await.ok();
-            if let Ok(Some(stock)) = timeout(15 * self.silence, self.folder.cache.stock()).await {
+            timeout(self.timeouts.cleanup_interval(), self.folder.crash_markers.tidy(is_open))
+                .await
+                .ok();
+            if let Ok(Some(stock)) =
+                timeout(self.timeouts.cleanup_interval(), self.folder.cache.stock()).await
+            {
                 self.decide(|scheduler, _| scheduler.on_stock(stock));
             }
         }

@@ -17,13 +17,13 @@ impl Coordinator {
 
     /// Whether this node should leave the next term to others.
     pub fn was_cut_off_lately(&self) -> bool {
-        self.cut_off.lock().is_some_and(|at| at.elapsed() < 2 * self.silence)
+        self.cut_off.lock().is_some_and(|at| at.elapsed() < self.timeouts.election_abstention())
     }
 
     /// Gives up the lease, so that nobody waits for it to go stale.
     pub async fn retire(&self) {
         while self.view(|s| s.shutting_down && !s.census.nodes.is_empty()) == Some(true) {
-            sleep(self.silence / 256).await;
+            sleep(self.timeouts.coordinator_poll_interval()).await;
         }
         self.retiring.cancel();
         self.scope.within(std::future::pending::<()>()).await;
@@ -40,9 +40,10 @@ impl Coordinator {
     pub(super) async fn keep_lease(self: Arc<Self>, mut lease: Lease) {
         let mut renewed = Instant::now();
         // Without the store it can neither take a job nor end one, and another node may have it.
-        while renewed.elapsed() < 3 * self.silence {
-            let retiring = timeout(Lease::renewal(self.silence), self.retiring.cancelled()).await;
-            match timeout(self.silence, self.renew(&mut lease, retiring.is_ok())).await {
+        while renewed.elapsed() < self.timeouts.lease_renewal_failure() {
+            let retiring =
+                timeout(self.timeouts.lease_renewal_interval(), self.retiring.cancelled()).await;
+            match timeout(self.timeouts.peer(), self.renew(&mut lease, retiring.is_ok())).await {
                 Ok(Ok(true)) => renewed = Instant::now(),
                 Ok(Ok(false)) => break,
                 _ if retiring.is_ok() => break,

@@ -23,7 +23,7 @@ impl Scheduler {
             self.mark_running(job);
         }
         if let Some(slow) = said.progress.slow.filter(|&slow| before.slow != Some(slow)) {
-            self.census.shun(now, slow, self.silence);
+            self.census.shun(now, slow, self.timeouts);
         }
         if let Some(outcome) = &said.outcome {
             self.on_outcome(attempt, outcome.clone());

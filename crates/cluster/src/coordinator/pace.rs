@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 /// In a cluster of up to this many nodes, idle ones report four times in a silence; and likewise
@@ -21,9 +22,9 @@ const MOST_NODES: usize = 1000;
 pub(super) const SENTRIES: usize = 4;
 
 /// How much longer than usual a node may wait with its next heartbeat, among so many `nodes`.
-pub(super) fn respite(silence: Duration, nodes: usize, is_busy: bool) -> Duration {
+pub(super) fn respite(timeouts: Timeouts, nodes: usize, is_busy: bool) -> Duration {
     let brisk = if is_busy { BRISK_BUSY } else { BRISK_IDLE };
-    (silence / 4).mul_f64((nodes.min(MOST_NODES) as f64 / brisk - 1.0).max(0.0))
+    timeouts.heartbeat_interval().mul_f64((nodes.min(MOST_NODES) as f64 / brisk - 1.0).max(0.0))
 }
 
 /// When a node's silence begins to count.

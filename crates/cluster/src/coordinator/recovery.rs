@@ -39,7 +39,7 @@ impl Coordinator {
         let this = self.clone();
         let mut recovery =
             Box::pin(async move { this.insist(|| this.recover(now, id, since_saved)).await });
-        if let Ok(job) = timeout(2 * self.silence, &mut recovery).await {
+        if let Ok(job) = timeout(self.timeouts.job_recovery(), &mut recovery).await {
             return job;
         }
         self.recovering.lock().insert(id);
@@ -104,7 +104,8 @@ impl Coordinator {
     async fn find_manifests(&self, job: &Job) -> Option<BTreeSet<u64>> {
         let dest = self.destination(&job.record.submission.dest).ok()?;
         let listing = panics::catch_async(dest.committed_sub_shuffles(job.record.claim?));
-        let mut found = timeout(self.silence / 4, listing).await.ok()?.ok()?.ok()?;
+        let mut found =
+            timeout(self.timeouts.optional_listing(), listing).await.ok()?.ok()?.ok()?;
         found.retain(|&index| index < job.sub_shuffles());
         Some(found)
     }

@@ -11,6 +11,7 @@ use std::{
 
 use gridshift_shuffle::{Assignment, AttemptId, NodeId, Peer};
 use gridshift_store::CacheKey;
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{
@@ -26,9 +27,6 @@ use crate::{
     JobId, JobState, JobStatus, Queueing, Sharing,
     protocol::{Directive, Heartbeat},
 };
-
-/// How often the state machine is told the time, if this process keeps up.
-pub(super) const TICKS_A_SILENCE: u32 = 32;
 
 /// The share of a sub-shuffle's work that counts as done once it is read. Finishing its tiles is
 /// the rest, so a long job does not go before short ones while it does that.
@@ -56,7 +54,7 @@ pub(super) struct Scheduler {
     pub me: NodeId,
     /// The term of this coordinator's lease.
     pub term: u64,
-    pub silence: Duration,
+    pub timeouts: Timeouts,
     queueing: Queueing,
     /// Attempt ids count up from a random number.
     pub next_attempt: u64,
@@ -84,14 +82,14 @@ impl Scheduler {
         now: Instant,
         me: NodeId,
         term: u64,
-        silence: Duration,
+        timeouts: Timeouts,
         sharing: Sharing,
         seed: u64,
     ) -> Self {
         Self {
             me,
             term,
-            silence,
+            timeouts,
             queueing: sharing.queueing,
             next_attempt: seed,
             settling: None,
@@ -103,7 +101,7 @@ impl Scheduler {
             shelf: Shelf::new(sharing.cache_bytes),
             order: Vec::new(),
             sizings: Sizings::default(),
-            departures: Departures::new(silence),
+            departures: Departures::new(timeouts),
             unfit_since: BTreeMap::new(),
             shutting_down: false,
             actions: Vec::new(),
@@ -173,7 +171,7 @@ impl Scheduler {
     pub fn is_cut_off(&self, now: Instant, pleaders: &[NodeId]) -> bool {
         let nodes = &self.census.nodes;
         pleaders.iter().filter(|node| !nodes.contains_key(node)).count() > nodes.len()
-            && self.last_arrival.silent_for(now) > self.silence / 4
+            && self.last_arrival.silent_for(now) > self.timeouts.cut_off_after_last_join()
     }
 
     /// How much longer than usual `id`, which has just been heard, may wait to report again.
@@ -181,7 +179,7 @@ impl Scheduler {
         let nodes = self.nodes_expected();
         let is_sentry = self.census.nodes.keys().take(SENTRIES).any(|&sentry| sentry == id);
         let Some(node) = self.census.nodes.get_mut(&id) else { return Duration::ZERO };
-        let respite = respite(self.silence, nodes, was_busy || !node.attempts.is_empty());
+        let respite = respite(self.timeouts, nodes, was_busy || !node.attempts.is_empty());
         let leads = |attempt| self.census.running[attempt].leader.id == id;
         let respite =
             if is_sentry || node.attempts.iter().any(leads) { Duration::ZERO } else { respite };
@@ -192,11 +190,11 @@ impl Scheduler {
     pub fn on_tick(&mut self, now: Instant) {
         self.allow_for_own_delay(now);
         // One that was given work while it rested has been rung.
-        let soon = now + respite(self.silence, self.census.nodes.len(), true);
+        let soon = now + respite(self.timeouts, self.census.nodes.len(), true);
         for node in self.census.nodes.values_mut().filter(|node| !node.attempts.is_empty()) {
             node.pulse.hasten(soon);
         }
-        for id in self.census.silent(now, self.silence) {
+        for id in self.census.silent(now, self.timeouts.peer()) {
             self.on_loss(now, id, Departure::FellSilent);
         }
         // Slow nodes are better than none, or than none that is large enough.
@@ -211,9 +209,9 @@ impl Scheduler {
     /// against nobody, and a coordinator at half its pace has twice the patience.
     fn allow_for_own_delay(&mut self, now: Instant) {
         let passed = now - std::mem::replace(&mut self.last_tick, now);
-        let delay = passed.saturating_sub(self.silence / TICKS_A_SILENCE);
+        let delay = passed.saturating_sub(self.timeouts.coordinator_tick());
         // Their calls have timed out by then, and they start from the beginning.
-        let forgiven = if passed > self.silence / 2 { Duration::MAX } else { delay };
+        let forgiven = if passed > self.timeouts.own_pause() { Duration::MAX } else { delay };
         let pulses = self.census.nodes.values_mut().map(|node| &mut node.pulse);
         pulses.chain([&mut self.last_arrival]).for_each(|pulse| pulse.forgive(now, forgiven));
         if let Some(settling) = &mut self.settling {

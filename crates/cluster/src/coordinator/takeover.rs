@@ -15,8 +15,8 @@ use crate::{JobId, JobState, retry_budget::COORDINATORS_LOST, width::Prospects};
 impl Scheduler {
     /// Takes over `jobs`, from a coordinator that had so many other nodes.
     pub fn take_over(&mut self, now: Instant, jobs: Vec<Job>, nodes: usize) {
-        self.settling =
-            (!jobs.is_empty()).then_some(Settling { until: now + self.silence / 2, nodes });
+        self.settling = (!jobs.is_empty())
+            .then_some(Settling { until: now + self.timeouts.recovery_window(), nodes });
         let exhausted = jobs.iter().filter(|job| job.record.retries.is_exhausted());
         let exhausted: Vec<_> = exhausted.map(|job| job.record.id).collect();
         self.on_jobs(now, jobs);
@@ -40,7 +40,7 @@ impl Scheduler {
         if let Some(Settling { until, .. }) = &mut self.settling
             && is_new
         {
-            *until = (*until).max(now + self.silence / 8);
+            *until = (*until).max(now + self.timeouts.recovery_window_extension());
         }
         for (attempt, told) in inherited {
             // A latecomer keeps what it holds, if its attempt goes on.

@@ -18,7 +18,7 @@ use super::{
     departures::Departure,
     job::Job,
     pace::SENTRIES,
-    scheduler::{Action, Scheduler, TICKS_A_SILENCE},
+    scheduler::{Action, Scheduler},
 };
 use crate::{
     JobId, JobState, Nameplate, Queueing, Sharing, Submission,
@@ -31,6 +31,7 @@ use crate::{
 const NODES: u64 = 4;
 const NODE: Capacity = Capacity { memory_bytes: 4 << 30, scratch_bytes: 100 << 30, threads: 1 };
 const SILENCE: Duration = Duration::from_secs(4);
+const TICKS_A_SILENCE: u32 = 32;
 
 struct Cluster {
     scheduler: Scheduler,
@@ -49,7 +50,14 @@ impl Cluster {
     /// On machines of one core.
     fn of(queueing: Queueing, nodes: u64, per_machine: u64, node: Capacity) -> Self {
         let sharing = Sharing { queueing, ..Sharing::default() };
-        let scheduler = Scheduler::new(Instant::now(), NodeId(0), 1, SILENCE, sharing, 0);
+        let scheduler = Scheduler::new(
+            Instant::now(),
+            NodeId(0),
+            1,
+            gridshift_tuning::Timeouts::new(SILENCE),
+            sharing,
+            0,
+        );
         let mut cluster = Self { scheduler, per_machine, node, ended: Vec::new(), shuffles: 0 };
         for node in 0..nodes {
             cluster.beat(NodeId(node), Vec::new());

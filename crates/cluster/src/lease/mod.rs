@@ -12,9 +12,10 @@
 
 mod unusable;
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io};
 
 use gridshift_shuffle::{Capacity, NodeId, Peer};
+use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -87,11 +88,6 @@ async fn terms(folder: &Folder) -> Result<BTreeMap<u64, ObjectMeta>, Error> {
 }
 
 impl Lease {
-    /// The holder renews it this often.
-    pub fn renewal(silence: Duration) -> Duration {
-        silence / 8
-    }
-
     /// `None` if no node has ever coordinated.
     pub async fn newest(folder: &Folder) -> Result<Option<Result<Self, UnusableLease>>, Error> {
         let Some((term, file)) = terms(folder).await?.pop_last() else { return Ok(None) };
@@ -211,7 +207,7 @@ impl Vigil {
     }
 
     /// Whether the holder of `lease` is taken to be gone.
-    pub fn is_vacant(&mut self, lease: &Lease, silence: Duration) -> bool {
+    pub fn is_vacant(&mut self, lease: &Lease, timeouts: Timeouts) -> bool {
         let absence = self.absence(lease).unwrap_or(Absence::Silent);
         self.seen.take_if(|(seen, _)| seen != lease);
         let (_, since) = self.seen.get_or_insert_with(|| (lease.clone(), Instant::now()));
@@ -221,7 +217,7 @@ impl Vigil {
             Absence::Silent => 6,
         };
         lease.state != LeaseState::Held
-            || since.elapsed() > renewals_missed * Lease::renewal(silence)
+            || since.elapsed() > renewals_missed * timeouts.lease_renewal_interval()
     }
 
     /// Pleads against the holder of `lease`, if it has been tried.

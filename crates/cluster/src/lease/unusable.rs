@@ -4,9 +4,8 @@
 //! listing. So such a lease is succeeded only after it has stood still for long, and then as any
 //! other is: by put-if-absent of the next term. It is never removed, so no term is given twice.
 
-use std::time::Duration;
-
 use gridshift_shuffle::Peer;
+use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use tokio::time::Instant;
 
@@ -93,8 +92,8 @@ impl UnusableLeaseWatcher {
     }
 
     /// Whether the lease has stood still for so long that its holder is taken to be gone.
-    pub fn is_vacant(&self, silence: Duration) -> bool {
-        let wait = MIN_MISSED_RENEWALS * Lease::renewal(silence);
+    pub fn is_vacant(&self, timeouts: Timeouts) -> bool {
+        let wait = MIN_MISSED_RENEWALS * timeouts.lease_renewal_interval();
         self.seen.as_ref().is_some_and(|(_, since)| since.elapsed() > wait)
     }
 }

@@ -8,9 +8,9 @@ use std::{
     collections::VecDeque,
     ops::{Deref, DerefMut},
     sync::Arc,
-    time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use memmap2::{MmapMut, UncheckedAdvice::DontNeed};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -19,10 +19,6 @@ use super::Room;
 
 const HUGE_PAGE: usize = 2 << 20;
 const SMALLEST_MAPPING: u64 = 64 << 10;
-/// A large mapping is used again for a buffer that differs from it by up to one part in this many.
-const LEEWAY: u64 = 16;
-const LITTER_BORNE_BYTES: u64 = 2 << 20;
-const KEPT_FOR: Duration = Duration::from_mins(1);
 
 /// The room that a buffer of `len` bytes takes. Sizes are rounded so that they recur.
 pub(crate) fn footprint(len: u64) -> u64 {
@@ -52,7 +48,7 @@ struct Mapping {
 impl Mapping {
     /// Addresses cost nothing until they are touched, so there are some to grow into.
     fn new(bytes: u64) -> Self {
-        let len = (bytes + bytes / LEEWAY) as usize;
+        let len = (bytes + bytes / tuning().memory.buffer_resize_divisor) as usize;
         // The surplus that aligns the mapping to a huge page is never touched, so never resident.
         let surplus = if bytes >= HUGE_PAGE as u64 { HUGE_PAGE } else { 0 };
         let map = MmapMut::map_anon(len + surplus).expect("reserved memory can be mapped");
@@ -73,7 +69,7 @@ impl Mapping {
     fn is_close_to(&self, bytes: u64) -> bool {
         let is_whole_pages = (self.bytes | bytes).is_multiple_of(HUGE_PAGE as u64);
         is_whole_pages
-            && self.bytes.abs_diff(bytes) <= bytes / LEEWAY
+            && self.bytes.abs_diff(bytes) <= bytes / tuning().memory.buffer_resize_divisor
             && self.start + bytes as usize <= self.map.len()
     }
 
@@ -167,7 +163,8 @@ impl Recycler {
         let budget_bytes = self.budget_bytes.saturating_sub(stock.withheld_bytes);
         let evicted = stock.shrink_to(budget_bytes);
         let spare_bytes = budget_bytes.saturating_sub(stock.resident_bytes);
-        let is_littered = stock.litter_bytes > spare_bytes + LITTER_BORNE_BYTES;
+        let is_littered =
+            stock.litter_bytes > spare_bytes + tuning().memory.max_heap_fragmentation_bytes;
         if is_littered {
             stock.litter_bytes = 0;
         }
@@ -210,7 +207,9 @@ impl Recycler {
     /// Gives back to the system what has lain unused for a while.
     pub fn trim(&self) {
         let mut stock = self.stock.lock();
-        let stale = stock.kept.partition_point(|(since, _)| since.elapsed() > KEPT_FOR);
+        let stale = stock
+            .kept
+            .partition_point(|(since, _)| since.elapsed() > tuning().memory.idle_buffer_lifetime);
         let evicted: Vec<_> = (0..stale).map(|_| stock.remove(0)).collect();
         drop(stock);
         drop(evicted);
@@ -276,6 +275,8 @@ impl AsRef<[u8]> for Buffer {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::{super::Pool, *};
 
     #[test]

@@ -5,18 +5,15 @@
 
 use std::time::Duration;
 
+use gridshift_tuning::tuning;
 use tokio::time::{sleep, timeout};
 
-use super::{Budgets, Capacity, MIB, Rank, Room};
-
-/// What a child is given at first: enough to plan from the hours of 45 years.
-pub(crate) const CHILD_BYTES: u64 = 16 * MIB;
-/// Berths are seldom held for longer, and a claim on the pool makes owners spill.
-const BERTH_PATIENCE: Duration = Duration::from_secs(1);
+use super::{Budgets, Capacity, Rank, Room};
 
 /// The memory of all berths of a `node`.
 pub(super) fn berths_bytes(node: Capacity) -> u64 {
-    (node.slack_bytes() / 3 / CHILD_BYTES).max(1) * CHILD_BYTES
+    (node.slack_bytes() / 3 / tuning().memory.initial_subprocess_bytes).max(1)
+        * tuning().memory.initial_subprocess_bytes
 }
 
 /// The memory of one child, given back on drop.
@@ -28,21 +25,22 @@ pub(crate) struct Lodging<'a> {
 }
 
 impl Budgets {
-    /// Sets `bytes` aside, unless those beyond [`CHILD_BYTES`] cannot be had with this `patience`.
+    /// Sets `bytes` aside, unless those beyond the initial limit cannot be had with this `patience`.
     pub async fn lodge(&self, bytes: u64, patience: Duration) -> Option<Lodging<'_>> {
         let first = Rank::default();
-        let extra = self.memory_queue.reserve(bytes - CHILD_BYTES, &first);
+        let extra =
+            self.memory_queue.reserve(bytes - tuning().memory.initial_subprocess_bytes, &first);
         let extra = timeout(patience, extra).await.ok()?;
         let pooled = async {
-            if let Some(room) = self.spare_room(CHILD_BYTES) {
+            if let Some(room) = self.spare_room(tuning().memory.initial_subprocess_bytes) {
                 return room;
             }
-            sleep(BERTH_PATIENCE).await;
-            self.memory.reserve(CHILD_BYTES).await
+            sleep(tuning().memory.subprocess_headroom_wait).await;
+            self.memory.reserve(tuning().memory.initial_subprocess_bytes).await
         };
         let (usual, berth_bytes) = tokio::select! {
             biased;
-            berth = self.berths.reserve(CHILD_BYTES) => (berth, CHILD_BYTES),
+            berth = self.berths.reserve(tuning().memory.initial_subprocess_bytes) => (berth, tuning().memory.initial_subprocess_bytes),
             room = pooled => (room, 0),
         };
         let pooled_bytes = bytes - berth_bytes;
@@ -65,7 +63,7 @@ impl Drop for Lodging<'_> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::MIB, *};
 
     const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -78,13 +76,24 @@ mod tests {
     async fn full_rations_keep_out_all_but_one_usual_child() {
         let budgets = small_node();
         let rations = budgets.memory.take(24 * MIB, 0).unwrap();
-        assert!(budgets.lodge(CHILD_BYTES + 1, PATIENCE).await.is_none());
+        assert!(
+            budgets.lodge(tuning().memory.initial_subprocess_bytes + 1, PATIENCE).await.is_none()
+        );
 
-        let _first = budgets.lodge(CHILD_BYTES, PATIENCE).await.unwrap();
-        assert!(timeout(9 * PATIENCE, budgets.lodge(CHILD_BYTES, PATIENCE)).await.is_err());
+        let _first =
+            budgets.lodge(tuning().memory.initial_subprocess_bytes, PATIENCE).await.unwrap();
+        assert!(
+            timeout(
+                9 * PATIENCE,
+                budgets.lodge(tuning().memory.initial_subprocess_bytes, PATIENCE)
+            )
+            .await
+            .is_err()
+        );
         drop(rations);
-        let _second = budgets.lodge(CHILD_BYTES, PATIENCE).await.unwrap();
-        assert_eq!(budgets.memory.used(), CHILD_BYTES);
+        let _second =
+            budgets.lodge(tuning().memory.initial_subprocess_bytes, PATIENCE).await.unwrap();
+        assert_eq!(budgets.memory.used(), tuning().memory.initial_subprocess_bytes);
     }
 
     #[tokio::test(start_paused = true)]
@@ -93,7 +102,10 @@ mod tests {
         drop(budgets.spare_buffer(16 << 20));
         budgets.weigh_in((16 + 6) * MIB);
 
-        let child = budgets.lodge(CHILD_BYTES + 4 * MIB, PATIENCE).await.unwrap();
+        let child = budgets
+            .lodge(tuning().memory.initial_subprocess_bytes + 4 * MIB, PATIENCE)
+            .await
+            .unwrap();
         assert_eq!(budgets.recycler.resident_bytes(), 0);
         assert!(budgets.memory.borrow(15 * MIB, 0).is_none());
         drop(child);

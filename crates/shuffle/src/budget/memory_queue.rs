@@ -9,13 +9,11 @@ use std::{
     time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Pool, Rank, Room};
-
-/// How often a request that waits looks at the others again. Ranks change without notice.
-const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// A priority queue in front of a node's memory pool.
 pub(crate) struct MemoryQueue {
@@ -51,7 +49,7 @@ impl MemoryQueue {
         self.waiting.lock().insert(queued.1, request);
         let until_first_is = |is_first: bool| async move {
             while self.any(|other| other.rank.preempts(rank)) == is_first {
-                sleep(POLL_EVERY).await;
+                sleep(tuning().memory.queue_poll_interval).await;
             }
         };
         loop {
@@ -76,7 +74,7 @@ impl MemoryQueue {
     /// Returns once [`Self::is_starving_ahead_of`] holds.
     pub async fn starvation_ahead_of(&self, rank: &Rank, patience: Duration) {
         while !self.is_starving_ahead_of(rank, patience) {
-            sleep(POLL_EVERY).await;
+            sleep(tuning().memory.queue_poll_interval).await;
         }
     }
 

@@ -20,16 +20,16 @@ mod pool;
 mod precedence;
 mod turns;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use gridshift_store::FetchLimits;
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
     buffer::{Buffer, Recycler, footprint},
-    lodging::CHILD_BYTES,
     memory_queue::MemoryQueue,
     pool::{Allowance, Pool, Room},
     precedence::Precedence,
@@ -40,11 +40,6 @@ const MIB: u64 = 1 << 20;
 
 /// The most that an idle connection to an object store keeps: the HTTP client's largest buffer.
 const IDLE_CONNECTION_BYTES: u64 = 512 << 10;
-
-const MAX_SHORT_JOB_BYTES: u64 = 128 * MIB;
-
-/// How long a scratch disk that failed is left alone.
-const SCRATCH_QUARANTINE: Duration = Duration::from_mins(1);
 
 /// The size of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,18 +60,22 @@ impl Capacity {
 
     /// The rest, for what libraries allocate and for coordinating.
     pub fn slack_bytes(&self) -> u64 {
-        (24 * MIB + self.memory_bytes / 10).min(self.memory_bytes / 2).clamp(12 * MIB, 512 * MIB)
+        let memory = &tuning().memory;
+        (memory.base_headroom_bytes + self.memory_bytes / memory.headroom_divisor)
+            .min(self.memory_bytes / 2)
+            .clamp(12 * MIB, memory.max_headroom_bytes)
     }
 
     /// The memory that long-lived reservations leave free if they can, so that a small job can
     /// start beside them: shards that are held in memory, batches, and tiles being finished.
     pub(crate) fn short_job_bytes(&self) -> u64 {
-        (self.usable_bytes() / 16).min(MAX_SHORT_JOB_BYTES)
+        (self.usable_bytes() / tuning().memory.short_job_divisor)
+            .min(tuning().memory.max_short_job_bytes)
     }
 
     /// How many batches or shards are worked on at once: a spare one hides the wait for the store.
     pub fn turns(&self) -> u32 {
-        self.threads + self.threads.div_ceil(8)
+        self.threads + self.threads.div_ceil(tuning().cpu.threads_per_spare_permit)
     }
 
     /// How hard this node may ask an object store. Its connections may keep half of the slack.
@@ -159,7 +158,12 @@ impl Budgets {
 
     pub fn spare_room(&self, bytes: u64) -> Option<Room> {
         let memory_bytes = self.memory.capacity();
-        self.memory.borrow(bytes, (memory_bytes / 10).max(64 * MIB).min(memory_bytes / 4))
+        self.memory.borrow(
+            bytes,
+            (memory_bytes / 10)
+                .max(tuning().memory.min_free_after_optional_bytes)
+                .min(memory_bytes / 4),
+        )
     }
 
     /// The process has been found to take so much more than when it was idle.
@@ -187,7 +191,7 @@ impl Budgets {
     pub fn scratch_fault(&self) -> Option<String> {
         let fault = self.scratch_fault.lock();
         let (since, why) = fault.as_ref()?;
-        (since.elapsed() < SCRATCH_QUARANTINE).then(|| why.clone())
+        (since.elapsed() < tuning().memory.scratch_quarantine).then(|| why.clone())
     }
 }
 

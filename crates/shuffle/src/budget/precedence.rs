@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 
+use gridshift_tuning::tuning;
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
@@ -20,10 +21,6 @@ use tokio::{
 
 use super::Rank;
 use crate::AttemptId;
-
-/// A finish is waited for at most this part of the time that the reading took. One that takes
-/// longer is waiting for a store, for room or for a lost node, and leaves the cores idle.
-const FINISH_ONE_IN: u32 = 3;
 
 /// The attempts that others give way to.
 #[derive(Default)]
@@ -58,7 +55,9 @@ impl Precedence {
         self.0.send_if_modified(|rights| {
             let Some(Right { stage, .. }) = rights.get_mut(&attempt) else { return false };
             let Stage::Reading { since } = *stage else { return false };
-            *stage = Stage::Finishing { until: Instant::now() + since.elapsed() / FINISH_ONE_IN };
+            *stage = Stage::Finishing {
+                until: Instant::now() + since.elapsed() / tuning().cpu.finish_wait_divisor,
+            };
             true
         });
     }

@@ -10,14 +10,11 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
-
-/// How long a job waits for a turn that a job behind it holds. Most work ends sooner than this.
-const PREEMPT_AFTER: Duration = Duration::from_millis(100);
 
 /// An attempt's place in line: lower goes first. It may change while the attempt waits.
 ///
@@ -91,7 +88,7 @@ impl Turns {
             self.grant_free_turns(&mut line);
         }
         loop {
-            match timeout(PREEMPT_AFTER, &mut granted).await {
+            match timeout(tuning().cpu.preempt_after, &mut granted).await {
                 Ok(turn) => return turn.expect("the line outlives those who stand in it"),
                 Err(_) => self.preempt_for(rank),
             }
@@ -180,7 +177,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_another_job_that_goes_first_takes_over_a_turn() {
-        let (turns, patience) = (Turns::new(1), 10 * PREEMPT_AFTER);
+        let (turns, patience) = (Turns::new(1), 10 * tuning().cpu.preempt_after);
         let held = turns.take(&Rank::new(1, 5)).await;
         for rank in [Rank::new(1, 0), Rank::new(2, 9)] {
             assert!(timeout(patience, turns.take(&rank)).await.is_err());

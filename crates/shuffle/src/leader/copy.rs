@@ -5,14 +5,10 @@ use gridshift_grid::fields;
 use gridshift_store::{
     CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version, VersionDigest,
 };
+use gridshift_tuning::tuning;
 
 use super::Outcome;
 use crate::{Attempt, Scope, budget::Rank, site::Site, slot::Writes};
-
-/// Each of them also waits for its memory.
-const FILES_IN_FLIGHT: usize = 128;
-/// A file up to this size is checksummed at once. The threads for long work may all be waiting.
-const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 /// One leader's try at a copy. It needs no gang and no turn at the cores.
 pub(super) struct Copyist<'a> {
@@ -55,8 +51,11 @@ impl Copyist<'_> {
             let shard = task.sub_shuffle.shard((number / fields) as u32);
             let key = task.encoder.key(number % fields, &shard);
             let sum = || (ResultFile::new(key, bytes), room);
-            let (file, room) =
-                if len <= SMALL_FILE_BYTES { sum() } else { self.scope.blocking(sum).await };
+            let (file, room) = if len <= tuning().gang.max_inline_checksum_bytes {
+                sum()
+            } else {
+                self.scope.blocking(sum).await
+            };
             if file.checksum != checksum {
                 return Err(Outcome::Missed);
             }
@@ -66,7 +65,8 @@ impl Copyist<'_> {
             };
             Ok(writes.add(stage).await?)
         };
-        let copies = stream::iter(0..entry.files.len()).map(copy).buffered(FILES_IN_FLIGHT);
+        let copies =
+            stream::iter(0..entry.files.len()).map(copy).buffered(tuning().gang.max_restored_files);
         let files: Vec<Staged> = copies.try_collect().await?;
         Ok(Manifest {
             sub_shuffle: task.sub_shuffle.index,

@@ -4,14 +4,11 @@ use std::sync::Arc;
 
 use gridshift_grid::SubShuffle;
 use gridshift_store::{Source, Version, VersionDigest};
+use gridshift_tuning::tuning;
 
 use super::Outcome;
 use crate::budget::{Pool, Room};
 
-/// An input and its key take some 250 bytes, and a mean over 45 years has 394,488 of them.
-const LOOKED_UP_AT_ONCE: u32 = 1024;
-/// Where they are listed, more are looked up at once if there is room for them and for their pages.
-const MOST_LISTED_AT_ONCE: u32 = 16 << 10;
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
 /// That takes no more than one part in this many of the node's memory.
 const LISTING_ONE_IN: u64 = 4;
@@ -32,7 +29,7 @@ impl Inputs<'_> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
         let room = self.room_to_list();
         let at_once = room.as_ref().map_or(0, |room| room.bytes() / LISTED_INPUT_BYTES) as usize
-            + LOOKED_UP_AT_ONCE as usize;
+            + tuning().gang.unreserved_version_lookups as usize;
         for first in (0..count).step_by(at_once) {
             let some = (first..count).take(at_once);
             let some: Vec<_> = some.map(|input| self.sub_shuffle.input(input)).collect();
@@ -43,9 +40,10 @@ impl Inputs<'_> {
 
     /// For the inputs beyond those that are always looked up at once.
     fn room_to_list(&self) -> Option<Room> {
-        let listed = self.sub_shuffle.inputs().min(MOST_LISTED_AT_ONCE);
-        let more =
-            listed.checked_sub(LOOKED_UP_AT_ONCE).filter(|_| self.source.lists_versions())?;
+        let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
+        let more = listed
+            .checked_sub(tuning().gang.unreserved_version_lookups)
+            .filter(|_| self.source.lists_versions())?;
         let most_bytes = self.memory.capacity() / LISTING_ONE_IN;
         self.memory.borrow(most_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
     }

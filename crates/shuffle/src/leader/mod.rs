@@ -24,11 +24,11 @@ mod term;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use gridshift_store::Costs;
 use gridshift_timing::Breakdown;
+use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
 pub(crate) use self::term::Term;
@@ -42,16 +42,6 @@ use crate::{
     protocol::{Lack, Orders, Outlook, Report, Routes, Tenure},
     receipts::Receipt,
 };
-
-/// A leader that cannot reach most of its gang resigns, unless this many have gone before it: then
-/// the fault is more likely the gang's.
-const RESIGNATIONS: u32 = 2;
-/// Moving an owner's work means reading again. If it is four times slower, which is when it is
-/// first blamed, that pays only until this share is done.
-const WORTH_MOVING_UNTIL: f64 = 0.75;
-
-/// How often the state machine is told the time.
-const TICKS_A_SILENCE: u32 = 32;
 
 /// What the leader wants done.
 #[derive(Debug, PartialEq)]
@@ -96,7 +86,7 @@ enum Phase {
 
 struct Leader {
     term: u64,
-    silence: Duration,
+    timeouts: Timeouts,
     may_resign: bool,
     weights: Vec<Weight>,
     roster: Roster,
@@ -127,17 +117,17 @@ impl Leader {
         now: Instant,
         me: NodeId,
         term: u64,
-        silence: Duration,
+        timeouts: Timeouts,
         epoch: u32,
         weights: Vec<Weight>,
         poison: PoisonTracker,
     ) -> Self {
         Self {
             term,
-            silence,
-            may_resign: epoch < RESIGNATIONS,
+            timeouts,
+            may_resign: epoch < tuning().gang.max_leader_resignations,
             weights,
-            roster: Roster::new(now, me, silence),
+            roster: Roster::new(now, me, timeouts),
             phase: Phase::Gathering { since: now },
             tenures: Vec::new(),
             tenures_made: 0,
@@ -220,10 +210,11 @@ impl Leader {
         }
         // The more its owner holds, the longer a hold-up is borne: it may be a spell of spilling.
         // Readers take up to a silence to notice one, and a short pass has no more time to spare.
-        let patience = (now - self.pass.held_since).saturating_sub(self.silence) / 4;
+        let patience = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
+            / tuning().gang.straggler_patience_divisor;
         if let Some(slow) = self.roster.lasting(self.roster.bottleneck(), patience) {
             self.roster.slow = Some(slow);
-            if self.progress().done < WORTH_MOVING_UNTIL {
+            if self.progress().done < tuning().gang.max_reassigned_progress_share {
                 self.roster.bench_as_slow(slow);
             }
         }
@@ -255,7 +246,9 @@ impl Leader {
         }
         match &self.phase {
             Phase::Gathering { since } => {
-                if now - *since > self.silence || self.roster.fit().all(roster::Seat::is_ready) {
+                if now - *since > self.timeouts.peer()
+                    || self.roster.fit().all(roster::Seat::is_ready)
+                {
                     self.inherit();
                     self.begin_audit(now);
                 }

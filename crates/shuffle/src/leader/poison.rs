@@ -6,11 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A batch that this many readers crashed with is taken to hold a poison input.
-const POISON_CRASHES: u32 = 6;
-/// Readers write crash markers once a sub-shuffle has spent this much of its retry budget, or one
-/// batch has seen this many crashes. Markers cost two requests to the store for each batch.
-const MIN_FAILURES_FOR_MARKERS: u32 = 2;
+use gridshift_tuning::tuning;
+
 /// The error names no more input chunks than this.
 const MAX_NAMED: usize = 10;
 
@@ -23,7 +20,7 @@ pub(super) struct PoisonTracker {
 impl PoisonTracker {
     /// For a sub-shuffle that has spent so much of its retry budget.
     pub fn after(retries_spent: u32) -> Self {
-        let needs_crash_markers = retries_spent >= MIN_FAILURES_FOR_MARKERS;
+        let needs_crash_markers = retries_spent >= tuning().gang.min_failures_for_markers;
         Self { needs_crash_markers, crashes: BTreeMap::new() }
     }
 
@@ -37,13 +34,14 @@ impl PoisonTracker {
     pub fn charge(&mut self, batch: u32) {
         let crashes = self.crashes.entry(batch).or_default();
         *crashes += 1;
-        self.needs_crash_markers |= *crashes >= MIN_FAILURES_FOR_MARKERS;
+        self.needs_crash_markers |= *crashes >= tuning().gang.min_failures_for_markers;
     }
 
     /// The batches with the most crashes, once one of them must hold a poison input. Those that
     /// are read together cannot be told apart.
     pub fn poisoned(&self) -> Option<Vec<u32>> {
-        let most = self.crashes.values().max().filter(|&&most| most >= POISON_CRASHES)?;
+        let most =
+            self.crashes.values().max().filter(|&&most| most >= tuning().gang.poison_crashes)?;
         let worst = self.crashes.iter().filter(|&(_, crashes)| crashes == most);
         Some(worst.map(|(&batch, _)| batch).collect())
     }

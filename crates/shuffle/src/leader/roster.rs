@@ -7,20 +7,14 @@ use std::{
     time::Duration,
 };
 
+use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
-use super::{TICKS_A_SILENCE, deal::Player};
+use super::deal::Player;
 use crate::{
     NodeId, Peer,
     protocol::{Audit, Report},
 };
-
-/// A leader that has this many members for each of its cores is kept busy by their reports.
-const MEMBERS_PER_CORE: u32 = 24;
-/// A reader tries an owner that it could not reach again after this many silences.
-const ACCUSED_FOR: u32 = 8;
-/// A read is late when it has taken this many times as long as usual.
-const LATE_AFTER: u32 = 5;
 
 /// Why a member that still reports is given no work.
 #[derive(Clone, Debug, PartialEq)]
@@ -73,7 +67,7 @@ impl Seat {
 
 pub(super) struct Roster {
     leader: NodeId,
-    silence: Duration,
+    timeouts: Timeouts,
     /// In the coordinator's order, which breaks ties.
     seats: Vec<Seat>,
     last_tick: Instant,
@@ -85,10 +79,10 @@ pub(super) struct Roster {
 }
 
 impl Roster {
-    pub fn new(now: Instant, leader: NodeId, silence: Duration) -> Self {
+    pub fn new(now: Instant, leader: NodeId, timeouts: Timeouts) -> Self {
         Self {
             leader,
-            silence,
+            timeouts,
             seats: Vec::new(),
             last_tick: now,
             usual_read: None,
@@ -133,7 +127,8 @@ impl Roster {
     /// spared: as an owner it would hold up every reader, and its loss would cost a second read.
     pub fn player(&self, seat: &Seat, owned_elements: u64) -> Option<Player> {
         let &Report { space, threads, speed, .. } = seat.report.as_ref()?;
-        let is_busy = self.seats.len() as u32 >= MEMBERS_PER_CORE * threads;
+        let is_busy =
+            self.seats.len() as u32 >= tuning().gang.busy_leader_members_per_core * threads;
         let is_spared = is_busy && seat.peer.id == self.leader;
         let strength = u64::from(threads) * speed.percent();
         Some(Player { space: space?, strength, owned_elements, is_spared })
@@ -171,13 +166,13 @@ impl Roster {
     /// Notices who has fallen silent.
     pub fn tick(&mut self, now: Instant) {
         // If this process itself was held up, the others' silence proves nothing.
-        let was_paused = now - self.last_tick > self.silence / 2;
+        let was_paused = now - self.last_tick > self.timeouts.own_pause();
         self.last_tick = now;
         for seat in &mut self.seats {
             if was_paused {
                 seat.heard = now;
             }
-            seat.silent |= now - seat.heard > self.silence;
+            seat.silent |= now - seat.heard > self.timeouts.peer();
         }
     }
 
@@ -202,7 +197,7 @@ impl Roster {
         let mut accused: BTreeMap<NodeId, usize> = BTreeMap::new();
         for seat in self.seats.iter_mut().filter(|seat| seat.is_fit()) {
             seat.accuses.retain(|owner, at| {
-                owners.contains(owner) && now - *at < ACCUSED_FOR * self.silence
+                owners.contains(owner) && now - *at < self.timeouts.unreachable_owner_backoff()
             });
             seat.accuses.keys().for_each(|&owner| *accused.entry(owner).or_default() += 1);
         }
@@ -235,7 +230,7 @@ impl Roster {
     /// Stops waiting for reads that take far longer than usual. For when no others are left.
     pub fn give_up_on_late_reads(&mut self, now: Instant) {
         let Some(usual) = self.usual_read else { return };
-        let patience = self.silence.max(LATE_AFTER * usual);
+        let patience = self.timeouts.peer().max(tuning().gang.late_read_factor * usual);
         let is_late = |seat: &Seat| seat.reading.values().any(|&given| now - given > patience);
         let prompt = self.seats.iter().filter(|seat| seat.may_read() && !is_late(seat)).count();
         if 2 * prompt >= self.fit().count() {
@@ -262,7 +257,7 @@ impl Roster {
     /// The `node` that is blamed at this tick, if it has been for `patience` longer than not. So
     /// spells of spilling do not add up, and nor does a flicker of blame acquit.
     pub fn lasting(&mut self, node: Option<NodeId>, patience: Duration) -> Option<NodeId> {
-        let tick = self.silence / TICKS_A_SILENCE;
+        let tick = self.timeouts.leader_tick();
         for seat in self.seats.iter_mut().filter(|seat| Some(seat.peer.id) != node) {
             seat.blamed_for = seat.blamed_for.saturating_sub(tick);
         }
@@ -295,7 +290,7 @@ mod tests {
     fn blame_lasts_only_if_it_is_there_most_of_the_time() {
         for (ticks_in_ten, lasts) in [(4, false), (8, true)] {
             let (now, id, silence) = (Instant::now(), NodeId(1), Duration::from_secs(4));
-            let mut roster = Roster::new(now, id, silence);
+            let mut roster = Roster::new(now, id, Timeouts::new(silence));
             roster.set_gang(now, &[Peer { id, address: "".into() }]);
             let mut blame = (0..1000).map(|tick| (tick % 10 < ticks_in_ten).then_some(id));
             assert_eq!(blame.any(|node| roster.lasting(node, silence).is_some()), lasts);

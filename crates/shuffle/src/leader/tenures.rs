@@ -5,17 +5,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{Action, Leader, Phase, deal::deal};
 use crate::{NodeId, protocol::Tenure, receipts::Receipt, speed::Speed};
-
-/// Healthy owners differ by up to twice: in their machines, their shards, and their other work.
-const SEVERAL_TIMES: u32 = 3;
-/// With fewer batches than this for each core, who read how much is mostly chance.
-const TELLING_BATCHES: u64 = 6;
-/// Nor does it tell anything without these for each member, since the first are given unearned.
-const UNEARNED_BATCHES: u64 = 2;
 
 /// The time since shards were last dealt.
 pub(super) struct Pass {
@@ -52,7 +46,9 @@ impl Leader {
         let cores: u64 = reports().map(|report| u64::from(report.threads)).sum();
         let members = reports().count() as u64;
         let is_telling = members > 1
-            && batches as u64 >= TELLING_BATCHES * cores + UNEARNED_BATCHES * members
+            && batches as u64
+                >= tuning().gang.min_estimate_batches_per_core * cores
+                    + tuning().gang.min_estimate_batches_per_member * members
             && (1..=batches / 4).contains(&queue.len());
         let own = reports().find(|report| is_telling && report.node == node)?;
         let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
@@ -150,11 +146,16 @@ impl Leader {
         let Pass { began, dealt_to, half_done, .. } = &mut self.pass;
         if 2 * owners.len() <= *dealt_to {
             let half_done = *half_done.get_or_insert(now);
-            if now - half_done > self.silence.max((SEVERAL_TIMES - 1) * (half_done - *began)) {
+            if now - half_done
+                > self
+                    .timeouts
+                    .peer()
+                    .max((tuning().gang.late_owner_factor - 1) * (half_done - *began))
+            {
                 for &owner in owners {
                     self.roster.bench_as_slow(owner);
                 }
-            } else if now - half_done > self.silence.max(half_done - *began) {
+            } else if now - half_done > self.timeouts.peer().max(half_done - *began) {
                 tracing::debug!(owners = owners.len(), "late owners are still waited for");
             }
         }
@@ -172,7 +173,15 @@ mod tests {
     fn the_last_owner_is_given_up_only_after_three_times_as_long_as_the_others() {
         let (began, silence) = (Instant::now(), Duration::from_secs(4));
         let poison = PoisonTracker::after(0);
-        let mut leader = Leader::new(began, NodeId(0), 1, silence, 0, Vec::new(), poison);
+        let mut leader = Leader::new(
+            began,
+            NodeId(0),
+            1,
+            gridshift_tuning::Timeouts::new(silence),
+            0,
+            Vec::new(),
+            poison,
+        );
         let gang = [0, 1, 2, 3].map(|id| Peer { id: NodeId(id), address: "".into() });
         leader.roster.set_gang(began, &gang);
         leader.pass = Pass::new(began, gang.len());

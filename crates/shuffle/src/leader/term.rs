@@ -201,16 +201,16 @@ impl Term {
         tracing::debug!(label, self.epoch, gang, batches, fold, sieve, thrifty, "this node leads");
         let weights = self.scope.blocking(move || weigh(&attempt)).await;
         let poison = self.poison_tracker().await;
-        let (now, silence) = (Instant::now(), self.site.silence);
+        let (now, timeouts) = (Instant::now(), self.site.timeouts);
         // Never 0, which is the term of a member that has heard no leader.
         let (me, term) = (self.site.me.id, self.scope.host().random() | 1);
-        let leader = Leader::new(now, me, term, silence, self.epoch, weights, poison);
+        let leader = Leader::new(now, me, term, timeouts, self.epoch, weights, poison);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let term = self.clone();
         self.scope.spawn(async move {
             loop {
-                tokio::time::sleep(silence / super::TICKS_A_SILENCE).await;
+                tokio::time::sleep(timeouts.leader_tick()).await;
                 term.decide(Leader::on_tick);
             }
         });

@@ -51,7 +51,11 @@ async fn a_job_waits_two_minutes_for_the_only_large_node_each_time_that_it_goes(
 async fn the_only_large_node_is_used_even_if_it_was_left_out_as_slow() {
     let mut cluster = Cluster::of(Queueing::Fair, 3, 1, SMALL);
     cluster.add_large_node(LARGE_NODE);
-    cluster.scheduler.census.shun(Instant::now(), LARGE_NODE, SILENCE);
+    cluster.scheduler.census.shun(
+        Instant::now(),
+        LARGE_NODE,
+        gridshift_tuning::Timeouts::new(SILENCE),
+    );
     cluster.submit(1, "ada", 1, "2020..2020").await;
     assert_eq!(cluster.scheduler.jobs[&JobId(1)].held, Some(Held::Unfit));
     cluster.pass(1).await;

@@ -1,0 +1,40 @@
+//! The settings, in a file for each part of the engine.
+
+#![allow(clippy::wildcard_imports, reason = "each section imports all of the units")]
+#![allow(clippy::struct_field_names, reason = "units end a name")]
+
+mod cluster;
+mod cpu;
+mod gang;
+mod memory;
+mod planner;
+mod reduce;
+mod scheduler;
+mod shuffle;
+mod store;
+mod timeouts;
+
+pub use timeouts::Timeouts;
+
+sections! {
+    /// Timeouts and intervals between nodes, as multiples of the peer timeout (`--silence`).
+    timeouts: TimeoutTuning,
+    /// A node's memory and scratch budgets, its buffer pool and its subprocesses.
+    memory: MemoryTuning,
+    /// How a node shares its cores between jobs.
+    cpu: CpuTuning,
+    /// How a leader runs its gang: stragglers, unreachable members and poison inputs.
+    gang: GangTuning,
+    /// The shuffle's data path: batches, frames, send buffers and spill.
+    shuffle: ShuffleTuning,
+    /// Partial aggregates and quantiles.
+    reduce: ReduceTuning,
+    /// How a request is cut into sub-shuffles and shards.
+    planner: PlannerTuning,
+    /// How the coordinator orders jobs and chooses gangs.
+    scheduler: SchedulerTuning,
+    /// Membership, election, connections and the status page.
+    cluster: ClusterTuning,
+    /// Requests to file systems and object stores.
+    store: StoreTuning,
+}
