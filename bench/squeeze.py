@@ -1,4 +1,4 @@
-"""How far and how fast parcels of real and awkward fields are squeezed, beside Blosc's LZ4.
+"""How far and how fast blocks of real and awkward fields are squeezed, beside Blosc's LZ4.
 
 cargo build --release -p gridshift-reduce --example squeeze && python bench/squeeze.py
 """
@@ -20,7 +20,7 @@ from support.data import synthetic_reference  # noqa: E402
 
 
 def in_tiles(field):
-    """The values in the order of parcels: tile by tile."""
+    """The values in the order of blocks: tile by tile."""
     rows, columns = (range(0, size, 75) for size in field.shape[-2:])
     return np.concatenate(
         [field[..., y : y + 75, x : x + 75].ravel() for y in rows for x in columns]

@@ -30,7 +30,7 @@ MUTANTS = {
         ),
     ],
     "tails-forget-what-was-only-counted": [
-        ("reduce/src/select/merge.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_FLOOR);"),
+        ("reduce/src/quantile/merge.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_FLOOR);"),
     ],
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),

@@ -1,12 +1,12 @@
 //! The kernels on one core, in GB of input a second: `cargo bench -p gridshift-reduce [-- FILTER]`.
 //!
 //! Each line is one tile of a year, from its input chunks to its result, and the best of three runs.
-//! A batch has just been read when it is packed, and parcels lie in huge pages, as on a node.
+//! A batch has just been read when it is packed, and blocks lie in huge pages, as on a node.
 
 #![allow(clippy::unwrap_used)]
 
 use gridshift_grid::{Dtype, Encoding, Method, Op, Region, Tile, fields};
-use gridshift_reduce::{Chunk, Cover, InstructionSet, Kernel, Parcels};
+use gridshift_reduce::{BatchSet, Blocks, Chunk, InstructionSet, Kernel};
 use memmap2::MmapMut;
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -18,7 +18,7 @@ const TILES: u64 = 4;
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
     Plain,
-    Sieved,
+    Filtered,
     Folded,
 }
 
@@ -48,14 +48,14 @@ fn jobs() -> Vec<Job> {
         isa,
     };
     let main = [
-        job("p90 sieved", "quantile:0.9", Way::Sieved),
+        job("p90 sieved", "quantile:0.9", Way::Filtered),
         job("p90 plain", "quantile:0.9", Way::Plain),
         job("rechunk", "", Way::Plain),
         job("mean folded", "mean", Way::Folded),
     ];
     let mut jobs = main.to_vec();
     jobs.extend([
-        job("median sieved", "median", Way::Sieved),
+        job("median sieved", "median", Way::Filtered),
         job("median plain", "median", Way::Plain),
         job("mean plain", "mean", Way::Plain),
     ]);
@@ -165,14 +165,14 @@ impl Job {
         let (tile, draws, mut buffer) = (self.tile(), inputs.len() as u64, huge_pages(20 << 20));
         let room = kernel.work_bytes(&tile, false).end;
         let mut stages =
-            if self.way == Way::Sieved { kernel.cutoff_stages(&tile, draws) } else { vec![] };
+            if self.way == Way::Filtered { kernel.cutoff_stages(&tile, draws) } else { vec![] };
         let per_read = if self.is_time_last { 1 } else { self.batch_hours };
         let batches = inputs.chunks(if self.way == Way::Folded {
             inputs.len().div_ceil(16)
         } else {
             per_read
         });
-        let (mut parcels, mut cutoffs, mut reader_s, mut owner_s) =
+        let (mut blocks, mut cutoffs, mut reader_s, mut owner_s) =
             (Vec::<&[u8]>::new(), None, 0.0, 0.0);
         let count = batches.len();
         for (number, batch) in (0..).zip(batches) {
@@ -189,14 +189,14 @@ impl Job {
                     kernel.pack(&tile, number, &chunks, cutoffs.as_deref(), spare)
                 })
             };
-            parcels.push(spare.split_off_mut(..packed.len).unwrap());
-            if stages.first().is_some_and(|stage| parcels.len() as f64 >= stage * count as f64) {
+            blocks.push(spare.split_off_mut(..packed.len).unwrap());
+            if stages.first().is_some_and(|stage| blocks.len() as f64 >= stage * count as f64) {
                 stages.remove(0);
                 let raise = || {
                     kernel.cutoffs(
                         &tile,
                         draws,
-                        Parcels::Resident(&parcels),
+                        Blocks::Resident(&blocks),
                         cutoffs.as_deref(),
                         room,
                     )
@@ -204,12 +204,12 @@ impl Job {
                 cutoffs = Some(timed(&mut owner_s, raise).unwrap());
             }
         }
-        let (cover, all): (Cover, _) = ((0..count as u32).collect(), Parcels::Resident(&parcels));
+        let (cover, all): (BatchSet, _) = ((0..count as u32).collect(), Blocks::Resident(&blocks));
         timed(&mut owner_s, || {
             kernel.finish(&tile, &cover, all, cutoffs.as_deref(), room, results)
         })
         .unwrap();
-        [reader_s, owner_s, parcels.iter().map(|parcel| parcel.len() as f64).sum()]
+        [reader_s, owner_s, blocks.iter().map(|block| block.len() as f64).sum()]
     }
 
     fn ops(&self) -> Vec<Op> {

@@ -6,7 +6,7 @@ use gridshift_grid::{Dtype, Encoding, Method, Region, Tile};
 use gridshift_reduce::{Chunk, InstructionSet, Kernel};
 
 /// Two hours of a tile of 75 x 75.
-const PARCEL_ELEMENTS: usize = 11_250;
+const BLOCK_ELEMENTS: usize = 11_250;
 const ROUNDS: usize = 20;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -17,8 +17,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for isa in InstructionSet::available() {
             let kernel = Kernel::new(&Encoding::plain(dtype), &[], Method::Linear);
             let kernel = kernel.with_instruction_set(isa);
-            let parcels = values.chunks(PARCEL_ELEMENTS * dtype.bytes());
-            let costs = parcels.map(|values| cost(&kernel, dtype, values));
+            let blocks = values.chunks(BLOCK_ELEMENTS * dtype.bytes());
+            let costs = blocks.map(|values| cost(&kernel, dtype, values));
             let [bytes, squeeze_s, expand_s] =
                 costs.fold([0.0; 3], |sum, cost| std::array::from_fn(|i| sum[i] + cost[i]));
             let gb = values.len() as f64 / 1e9;
@@ -29,18 +29,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     Ok(())
 }
 
-/// The bytes that are sent for one parcel of `values`, and the least seconds to and fro.
+/// The bytes that are sent for one block of `values`, and the least seconds to and fro.
 fn cost(kernel: &Kernel, dtype: Dtype, values: &[u8]) -> [f64; 3] {
     let elements = (values.len() / dtype.bytes()) as u64;
     let region = Region(vec![0..1, 0..elements]);
     let tile = Tile { region: region.clone(), groups: vec![None; 2], chunk_shape: region.shape() };
-    let mut parcel = vec![0; kernel.parcel_bound(elements, 1) as usize];
+    let mut block = vec![0; kernel.block_bound(elements, 1) as usize];
     let len =
-        kernel.pack(&tile, 0, &[Chunk { region: &region, bytes: values }], None, &mut parcel).len;
-    let (mut squeezed, mut sent) = (parcel.clone(), None);
-    let squeeze_s = least_seconds(|| sent = kernel.squeeze(&parcel[..len], &mut squeezed));
+        kernel.pack(&tile, 0, &[Chunk { region: &region, bytes: values }], None, &mut block).len;
+    let (mut squeezed, mut sent) = (block.clone(), None);
+    let squeeze_s = least_seconds(|| sent = kernel.squeeze(&block[..len], &mut squeezed));
     let expand_s =
-        least_seconds(|| drop(sent.map(|len| kernel.expand(&squeezed[..len], &mut parcel))));
+        least_seconds(|| drop(sent.map(|len| kernel.expand(&squeezed[..len], &mut block))));
     [sent.unwrap_or(len) as f64, squeeze_s, expand_s]
 }
 

@@ -1,25 +1,25 @@
-//! What the kernels can find wrong with parcels.
+//! What the kernels can find wrong with blocks.
 
-/// Why parcels could not be merged or finished. The output holds nothing of use after any of these.
+/// Why blocks could not be merged or finished. The output holds nothing of use after any of these.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// A cut-off dropped a value that the answer needs.
     #[error("a cut-off dropped a value that the answer needs; redo the tile without cut-offs")]
-    Missed,
-    /// Made by a stream of parcels that could not be replayed.
-    #[error("the tile's parcels could not be read back: {0}")]
+    FeedbackFailed,
+    /// Made by a stream of blocks that could not be replayed.
+    #[error("the tile's blocks could not be read back: {0}")]
     Unreadable(String),
     /// Bytes that no kernel for this request and tile can have written.
-    #[error("malformed parcel: {0}")]
+    #[error("malformed block: {0}")]
     Malformed(&'static str),
-    /// Two parcels cover the same batch.
+    /// Two blocks cover the same batch.
     #[error("batch {batch} would be counted twice")]
     Overlap {
         /// The first batch that both cover.
         batch: u32,
     },
-    /// The parcels do not cover exactly the expected batches.
-    #[error("the parcels lack {missing} of the tile's batches, and hold {unexpected} others")]
+    /// The blocks do not cover exactly the expected batches.
+    #[error("the blocks lack {missing} of the tile's batches, and hold {unexpected} others")]
     Incomplete {
         /// Batches that were expected and did not come.
         missing: usize,
@@ -31,7 +31,7 @@ pub enum Error {
     Miscounted {
         /// Elements in the tile.
         planned: u64,
-        /// Elements in the parcels.
+        /// Elements in the blocks.
         received: u64,
     },
     /// An integer answer does not fit the result's type. No other node would do better.
@@ -49,6 +49,6 @@ pub enum Error {
         dtype: gridshift_grid::Dtype,
     },
     /// See [`Kernel::merged_bound`](crate::Kernel::merged_bound).
-    #[error("these parcels do not merge into the space given; keep them as they are")]
+    #[error("these blocks do not merge into the space given; keep them as they are")]
     Unmergeable,
 }

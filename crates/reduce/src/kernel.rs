@@ -5,29 +5,30 @@ use std::ops::Range;
 use gridshift_grid::{CountRules, Encoding, Field, Method, Op, Tile, fields};
 
 use crate::{
-    Chunk, Cover, Error, InstructionSet, Packed, Parcels, PartialAggregate, abridge,
+    BatchSet, Blocks, Chunk, Error, InstructionSet, PartialAggregate, WrittenBlock,
     aggregate::Aggregates,
     algorithm::Algorithm,
-    batch::TileInputs,
-    cells::Cells,
-    decode::ValueDecoder,
-    ledger::Ledger,
+    block::bitpack,
+    block::check::CheckedBlocks,
+    block::writer::{self, Packer},
+    block::{BlockBuilder, COVER_WORD_BYTES, HEADER_BYTES, Kind},
+    gather,
+    layout::cells::Cells,
+    layout::inputs::TileInputs,
     output::{ResultWriter, fill},
-    pack::{self, Packer},
-    parcel::{COVER_WORD_BYTES, Draft, HEADER_BYTES, Kind},
-    rechunk,
-    select::{Cutoffs, Quantiles, Selection},
-    squeeze,
+    quantile::quantize,
+    quantile::{Bounds, Quantiles, Selection},
+    values::decode::ValueDecoder,
 };
 
-/// A merged parcel has room for a cover of this many words, which holds any batches below 524,288.
+/// A merged block has room for a cover of this many words, which holds any batches below 524,288.
 const MERGED_COVER_WORDS: u64 = 8192;
-/// What the audit of a tile's parcels is taken to allocate.
+/// What the audit of a tile's blocks is taken to allocate.
 const LEDGER_BYTES: usize = 256 << 10;
-/// Folding in less would work, but would take a pass over the parcels for every few cells.
+/// Folding in less would work, but would take a pass over the blocks for every few cells.
 const MODEST_FOLD_BYTES: usize = 2 << 20;
 
-/// Packs, merges and finishes the parcels of one variable for one request.
+/// Packs, merges and finishes the blocks of one variable for one request.
 #[derive(Clone, Debug)]
 pub struct Kernel {
     decoder: ValueDecoder,
@@ -91,12 +92,12 @@ impl Kernel {
     }
 
     /// The most bytes that [`pack`](Self::pack) needs, sieved or not.
-    pub fn parcel_bound(&self, elements: u64, pieces: u64) -> u64 {
-        pack::bound(&self.decoder, self.sides(), elements, pieces)
+    pub fn block_bound(&self, elements: u64, pieces: u64) -> u64 {
+        writer::bound(&self.decoder, self.sides(), elements, pieces)
     }
 
-    /// Writes the parcel that `chunks` owe `tile`. `out` must be as long as
-    /// [`parcel_bound`](Self::parcel_bound). Cut-offs that do not fit the tile are ignored.
+    /// Writes the block that `chunks` owe `tile`. `out` must be as long as
+    /// [`block_bound`](Self::block_bound). Cut-offs that do not fit the tile are ignored.
     pub fn pack(
         &self,
         tile: &Tile,
@@ -104,21 +105,21 @@ impl Kernel {
         chunks: &[Chunk],
         cutoffs: Option<&[u8]>,
         out: &mut [u8],
-    ) -> Packed {
+    ) -> WrittenBlock {
         let cells = Cells::new(tile);
         let cutoffs = self.sievable().and_then(|_| self.parse_cutoffs(&cells, cutoffs?).ok());
         let packer = Packer { decoder: &self.decoder, batch: TileInputs::new(&cells, chunks) };
-        packer.pack(batch, cutoffs, out).expect("the output is as long as parcel_bound")
+        packer.pack(batch, cutoffs, out).expect("the output is as long as block_bound")
     }
 
-    /// Writes `parcel` in fewer bytes and returns their number, unless that saves too little.
-    pub fn squeeze(&self, parcel: &[u8], out: &mut [u8]) -> Option<usize> {
-        squeeze::squeeze(&self.decoder, parcel, out)
+    /// Writes `block` in fewer bytes and returns their number, unless that saves too little.
+    pub fn squeeze(&self, block: &[u8], out: &mut [u8]) -> Option<usize> {
+        bitpack::squeeze(&self.decoder, block, out)
     }
 
-    /// Undoes [`squeeze`](Self::squeeze), and returns the [`expanded_len`](crate::expanded_len).
+    /// Undoes [`squeeze`](Self::squeeze), and returns the [`decompressed_len`](crate::decompressed_len).
     pub fn expand(&self, squeezed: &[u8], out: &mut [u8]) -> Result<usize, Error> {
-        squeeze::expand(&self.decoder, squeezed, out)
+        bitpack::expand(&self.decoder, squeezed, out)
             .ok_or(Error::Malformed("its squeezed blocks do not match its header"))
     }
 
@@ -127,7 +128,7 @@ impl Kernel {
         Some(self.foldable()?.memory_bytes(&self.decoder, Cells::new(tile).count) as u64)
     }
 
-    /// The usual length of a [`PartialAggregate`]'s parcel.
+    /// The usual length of a [`PartialAggregate`]'s block.
     pub fn folded_bytes_guess(&self, tile: &Tile) -> u64 {
         let record_bytes =
             self.folding.as_ref().map_or(0, |all| all.usual_record_bytes(&self.decoder));
@@ -159,33 +160,37 @@ impl Kernel {
         Some((HEADER_BYTES + cells.count * cell_bytes + padding) as u64 + cover_bytes)
     }
 
-    /// Writes one partial that stands for all of `parcels`, and returns its length.
+    /// Writes one partial that stands for all of `blocks`, and returns its length.
     pub fn merge(
         &self,
         tile: &Tile,
-        parcels: &[&[u8]],
+        blocks: &[&[u8]],
         room_bytes: u64,
         out: &mut [u8],
     ) -> Result<usize, Error> {
         let (cells, room_bytes) = (Cells::new(tile), net_of_ledger(room_bytes));
-        let mut ledger =
-            Ledger::new(Parcels::Resident(parcels), &cells, self.decoder.element_bytes(), None);
-        let (cover, account) = ledger.totals()?;
-        let mut draft = Draft::new(out, cover.words()).ok_or(Error::Unmergeable)?;
+        let mut checked = CheckedBlocks::new(
+            Blocks::Resident(blocks),
+            &cells,
+            self.decoder.element_bytes(),
+            None,
+        );
+        let (cover, coverage) = checked.totals()?;
+        let mut builder = BlockBuilder::new(out, cover.words()).ok_or(Error::Unmergeable)?;
         match self.selection(&cells, None, room_bytes) {
-            Some(selection) => selection.merge(&mut ledger, &mut draft)?,
-            None if self.folding.is_some() => draft.skip_sections(2),
+            Some(selection) => selection.merge(&mut checked, &mut builder)?,
+            None if self.folding.is_some() => builder.skip_sections(2),
             None => return Err(Error::Unmergeable),
         }
         let mut len = 0;
         if let Some(folding) = &self.folding {
-            folding.for_each_slab(&self.decoder, &cells, &mut ledger, room_bytes, |slab| {
-                len += slab.encode(&mut draft.rest()[len..]).ok_or(Error::Unmergeable)?;
+            folding.for_each_slab(&self.decoder, &cells, &mut checked, room_bytes, |slab| {
+                len += slab.encode(&mut builder.rest()[len..]).ok_or(Error::Unmergeable)?;
                 Ok(())
             })?;
         }
-        draft.close_section(len).ok_or(Error::Unmergeable)?;
-        Ok(draft.seal(Kind::Partial, account))
+        builder.close_section(len).ok_or(Error::Unmergeable)?;
+        Ok(builder.seal(Kind::Partial, coverage))
     }
 
     /// The shares of the tile's elements after which the owner should make new cut-offs. Empty
@@ -197,16 +202,16 @@ impl Kernel {
 
     /// The length of a tile's cut-offs.
     pub fn cutoff_bytes(&self, tile: &Tile) -> u64 {
-        Cutoffs::bytes(Cells::new(tile).count * self.decoder.key_bytes(), self.sides()) as u64
+        Bounds::bytes(Cells::new(tile).count * self.decoder.key_bytes(), self.sides()) as u64
     }
 
-    /// Cut-offs from the parcels so far, which should be a random sample of the tile's inputs.
+    /// Cut-offs from the blocks so far, which should be a random sample of the tile's inputs.
     /// They are never looser than `previous`. The result is allocated on top of `room_bytes`.
     pub fn cutoffs(
         &self,
         tile: &Tile,
         draws: u64,
-        parcels: Parcels,
+        blocks: Blocks,
         previous: Option<&[u8]>,
         room_bytes: u64,
     ) -> Result<Vec<u8>, Error> {
@@ -214,15 +219,15 @@ impl Kernel {
         let previous = previous.map(|bytes| self.parse_cutoffs(&cells, bytes)).transpose()?;
         let selection =
             self.sievable().and(self.selection(&cells, previous, net_of_ledger(room_bytes)));
-        let mut ledger = Ledger::new(parcels, &cells, self.decoder.element_bytes(), None);
+        let mut checked = CheckedBlocks::new(blocks, &cells, self.decoder.element_bytes(), None);
         selection
             .ok_or(Error::Malformed("this request takes no cut-offs"))?
-            .next_cutoffs(draws, &mut ledger)
+            .next_cutoffs(draws, &mut checked)
     }
 
     /// The length of what [`abridge`](Self::abridge) makes of them.
     pub fn abridged_bytes(&self, tile: &Tile) -> u64 {
-        abridge::bytes(Cells::new(tile).count, self.decoder.key_bytes(), self.sides()) as u64
+        quantize::bytes(Cells::new(tile).count, self.decoder.key_bytes(), self.sides()) as u64
     }
 
     /// What readers are told of `cutoffs`: a little looser, in about a byte a cell.
@@ -230,9 +235,9 @@ impl Kernel {
         let cutoffs = self.parse_cutoffs(&Cells::new(tile), cutoffs)?;
         let is_wide = self.decoder.has_wide_keys();
         Ok(if is_wide {
-            abridge::abridge::<i64>(cutoffs)
+            quantize::abridge::<i64>(cutoffs)
         } else {
-            abridge::abridge::<i32>(cutoffs)
+            quantize::abridge::<i32>(cutoffs)
         })
     }
 
@@ -241,7 +246,7 @@ impl Kernel {
         self.sievable().filter(|_| abridged.len() as u64 == self.abridged_bytes(tile))?;
         let out = out.get_mut(..self.cutoff_bytes(tile) as usize)?;
         let is_wide = self.decoder.has_wide_keys();
-        let restore = if is_wide { abridge::restore::<i64> } else { abridge::restore::<i32> };
+        let restore = if is_wide { quantize::restore::<i64> } else { quantize::restore::<i32> };
         restore(self.decoder.isa, abridged, self.sides(), out);
         Some(out)
     }
@@ -266,29 +271,30 @@ impl Kernel {
     pub fn finish(
         &self,
         tile: &Tile,
-        expected: &Cover,
-        parcels: Parcels,
+        expected: &BatchSet,
+        blocks: Blocks,
         cutoffs: Option<&[u8]>,
         room_bytes: u64,
         out: &mut [&mut [u8]],
-    ) -> Result<Finished, Error> {
+    ) -> Result<TileCounts, Error> {
         assert_eq!(out.len(), self.fields.len(), "one chunk for each field");
         let (cells, room_bytes) = (Cells::new(tile), net_of_ledger(room_bytes));
         let cutoffs = cutoffs.map(|bytes| self.parse_cutoffs(&cells, bytes)).transpose()?;
-        let expected = (expected, cutoffs.map(|cutoffs| cutoffs.lineage).unwrap_or_default());
-        let mut ledger = Ledger::new(parcels, &cells, self.decoder.element_bytes(), Some(expected));
+        let expected = (expected, cutoffs.map(|cutoffs| cutoffs.history).unwrap_or_default());
+        let mut checked =
+            CheckedBlocks::new(blocks, &cells, self.decoder.element_bytes(), Some(expected));
         if cells.count < cells.chunk_len {
             for (chunk, field) in out.iter_mut().zip(&self.fields) {
                 fill(chunk, field.dtype.bytes(), field.fill);
             }
         }
         if self.folding.is_none() && self.quantiles.is_none() {
-            let valid = rechunk::assemble(&self.decoder, &cells, &mut ledger, out[0])?;
-            return Ok(Finished { elements: ledger.totals()?.1.elements, valid });
+            let valid = gather::assemble(&self.decoder, &cells, &mut checked, out[0])?;
+            return Ok(TileCounts { elements: checked.totals()?.1.elements, valid });
         }
         let mut output = ResultWriter::new(&cells, &self.fields, out);
         if let Some(folding) = &self.folding {
-            folding.for_each_slab(&self.decoder, &cells, &mut ledger, room_bytes, |slab| {
+            folding.for_each_slab(&self.decoder, &cells, &mut checked, room_bytes, |slab| {
                 slab.finish(folding, &cells, &mut output)?;
                 if self.quantiles.is_none() {
                     slab.counts().for_each(|(cell, count)| output.set_count(cell, count));
@@ -297,12 +303,12 @@ impl Kernel {
             })?;
         }
         if let Some(selection) = self.selection(&cells, cutoffs, room_bytes) {
-            selection.finish(&mut ledger, &mut output)?;
+            selection.finish(&mut checked, &mut output)?;
         }
         if self.count_rules != CountRules::default() {
             output.obey(self.count_rules);
         }
-        Ok(Finished { elements: ledger.totals()?.1.elements, valid: output.valid })
+        Ok(TileCounts { elements: checked.totals()?.1.elements, valid: output.valid })
     }
 
     /// The reductions, if readers may fold them: no quantile needs the values themselves.
@@ -320,14 +326,14 @@ impl Kernel {
         self.sievable().map_or(0, Quantiles::sides)
     }
 
-    fn parse_cutoffs<'a>(&self, cells: &Cells, bytes: &'a [u8]) -> Result<Cutoffs<'a>, Error> {
-        Cutoffs::parse(bytes, cells.count * self.decoder.key_bytes(), self.sides().max(1))
+    fn parse_cutoffs<'a>(&self, cells: &Cells, bytes: &'a [u8]) -> Result<Bounds<'a>, Error> {
+        Bounds::parse(bytes, cells.count * self.decoder.key_bytes(), self.sides().max(1))
     }
 
     fn selection<'a>(
         &'a self,
         cells: &'a Cells,
-        cutoffs: Option<Cutoffs<'a>>,
+        cutoffs: Option<Bounds<'a>>,
         room_bytes: usize,
     ) -> Option<Selection<'a>> {
         let quantiles = self.quantiles.as_ref()?;
@@ -335,10 +341,10 @@ impl Kernel {
     }
 }
 
-/// What [`Kernel::finish`] counted in a tile's parcels.
+/// What [`Kernel::finish`] counted in a tile's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Finished {
-    /// The elements that the parcels stand for, whether they were sent, folded or filtered out.
+pub struct TileCounts {
+    /// The elements that the blocks stand for, whether they were sent, folded or filtered out.
     pub elements: u64,
     /// Those that are not missing or NaN.
     pub valid: u64,

@@ -2,7 +2,7 @@
 
 use gridshift_grid::{CountRules, Dtype, Field, MinCount, Op};
 
-use crate::{Error, cells::Cells};
+use crate::{Error, layout::cells::Cells};
 
 /// What a reduction gives for one cell.
 pub(crate) enum Scalar {

@@ -9,7 +9,7 @@
 //! waiting. So batches start small if readers sieve, and always end small.
 
 use gridshift_grid::SubShuffle;
-use gridshift_reduce::Cover;
+use gridshift_reduce::BatchSet;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
@@ -83,8 +83,8 @@ impl Batches {
         self.batch_of.get(input as usize).copied()
     }
 
-    /// The batches that owe `tile` a parcel.
-    pub fn owing(&self, sub_shuffle: &SubShuffle, tile: u32) -> Cover {
+    /// The batches that owe `tile` a block.
+    pub fn owing(&self, sub_shuffle: &SubShuffle, tile: u32) -> BatchSet {
         sub_shuffle.inputs_of(tile).map(|input| self.batch_of[input as usize]).collect()
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     Assignment, Attempt, AttemptId, Capacity, Errands, Leadership, NodeId, Peer, Question, Scope,
     Stream,
     leader::Term,
-    link::{self, Body, Cutoffs, Receiver},
+    link::{self, Body, Feedback, Receiver},
     member::Member,
     protocol::{Leaving, Listen, Report},
     site::Site,
@@ -226,7 +226,7 @@ impl Crew {
 }
 
 impl Receiver for Crew {
-    async fn receive(&self, body: Body<'_>) -> io::Result<Vec<Cutoffs>> {
+    async fn receive(&self, body: Body<'_>) -> io::Result<Vec<Feedback>> {
         let attempt = AttemptId(body.header.attempt);
         let owner = self
             .posts

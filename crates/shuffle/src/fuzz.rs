@@ -1,14 +1,14 @@
-//! Frames, spill, parcels and control messages from a hostile source.
+//! Frames, spill, blocks and control messages from a hostile source.
 
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Dtype, Encoding, Method, Op, Region, Tile, fields};
-use gridshift_reduce::{Chunk, Cover, Kernel, Parcels, expanded_len};
+use gridshift_reduce::{BatchSet, Blocks, Chunk, Kernel, decompressed_len};
 
 use crate::{
     AttemptId, NodeId, Peer, Question,
     budget::{Pool, Recycler},
-    frame::{Frame, Header, Label, checksum},
-    link::{Cutoffs, answer, open_answer},
+    frame::{BlockHeader, Frame, FrameHeader, checksum},
+    link::{Feedback, answer, open_answer},
     owner::records,
     protocol::{Backing, Listen, Orders, Outlook, Read, Report, Routes, Tenure},
     speed::Speed,
@@ -25,9 +25,9 @@ fn buffer(len: usize) -> crate::budget::Buffer {
 
 #[test]
 fn frames() {
-    let mut sound = Frame::new(buffer(1024), Header::default());
+    let mut sound = Frame::new(buffer(1024), FrameHeader::default());
     for len in [5, 0, 64] {
-        sound.push(|_| Label { len, ..Label::default() });
+        sound.push(|_| BlockHeader { len, ..BlockHeader::default() });
     }
     let sound = sound.bytes().to_vec();
     for_each_input!(|input: &[u8]| {
@@ -40,7 +40,7 @@ fn frames() {
             let mut main = buffer(bytes.len());
             main.copy_from_slice(bytes);
             if let Ok(frame) = Frame::check(main, bytes.len()) {
-                assert!(frame.parcels().all(|(label, parcel)| label.len == parcel.len() as u64));
+                assert!(frame.blocks().all(|(label, block)| label.len == block.len() as u64));
             }
         });
     });
@@ -48,7 +48,7 @@ fn frames() {
 
 #[test]
 fn answers() {
-    let sound = answer(&[Cutoffs { tile: 1, tenure: 2, values: vec![3; 20].into() }]);
+    let sound = answer(&[Feedback { tile: 1, tenure: 2, values: vec![3; 20].into() }]);
     for_each_input!(|input: &[u8]| {
         hold(input, &sound[9..sound.len() - 8], MESSAGE_BYTES, |bytes| {
             open_answer(bytes).ok();
@@ -80,7 +80,7 @@ fn control_messages() {
 }
 
 #[test]
-fn squeezed_parcels() {
+fn squeezed_blocks() {
     let region = Region(vec![0..1, 0..700]);
     let tile = Tile { region: region.clone(), groups: vec![None; 2], chunk_shape: region.shape() };
     let sound = [Dtype::U8, Dtype::I16, Dtype::F32, Dtype::F64].map(|dtype| {
@@ -90,10 +90,10 @@ fn squeezed_parcels() {
         let values: Vec<u8> =
             (0..700).flat_map(|at| element(at)[..dtype.bytes()].to_vec()).collect();
         let kernel = Kernel::new(&Encoding::plain(dtype), &[], Method::Linear);
-        let (mut parcel, mut squeezed) = ([0; 8192], [0; 8192]);
+        let (mut block, mut squeezed) = ([0; 8192], [0; 8192]);
         let chunks = [Chunk { region: &region, bytes: &values }];
-        let len = kernel.pack(&tile, 0, &chunks, None, &mut parcel).len;
-        let len = kernel.squeeze(&parcel[..len], &mut squeezed).unwrap();
+        let len = kernel.pack(&tile, 0, &chunks, None, &mut block).len;
+        let len = kernel.squeeze(&block[..len], &mut squeezed).unwrap();
         (kernel, squeezed[..len].to_vec())
     });
     for_each_input!(|input: &[u8]| {
@@ -101,7 +101,7 @@ fn squeezed_parcels() {
         let (kernel, sound) = &sound[usize::from(*dtype) % sound.len()];
         hold(input, sound, 0, |bytes| {
             if let Ok(len) = kernel.expand(bytes, &mut [0; 8192]) {
-                assert_eq!(expanded_len(bytes), Some(len));
+                assert_eq!(decompressed_len(bytes), Some(len));
             }
         });
     });
@@ -110,7 +110,7 @@ fn squeezed_parcels() {
 const HOURS: u64 = 300;
 const CELLS: u64 = 3;
 
-/// A tile, and a run of spill that holds every kind of parcel that its request can have.
+/// A tile, and a run of spill that holds every kind of block that its request can have.
 struct Spilled {
     kernel: Kernel,
     tile: Tile,
@@ -135,47 +135,48 @@ impl Spilled {
         let mut spilled = Self { kernel, tile, chunk_lens, cutoffs: None, run: Vec::new() };
 
         let (first, second) = (spilled.pack(0), spilled.pack(1));
-        let sample = Parcels::Resident(&[&first, &second]);
+        let sample = Blocks::Resident(&[&first, &second]);
         spilled.cutoffs = spilled.kernel.cutoffs(&spilled.tile, HOURS, sample, None, MIB).ok();
         let merged = spilled.merge(&[&first]).unwrap_or(first);
-        for parcel in [spilled.pack(2), merged, second] {
-            spilled.run.extend((parcel.len() as u64).to_le_bytes().into_iter().chain(parcel));
+        for block in [spilled.pack(2), merged, second] {
+            spilled.run.extend((block.len() as u64).to_le_bytes().into_iter().chain(block));
         }
         assert_eq!(spilled.read(&spilled.run), Ok(HOURS * CELLS));
         spilled
     }
 
-    /// The parcel of one of three batches.
+    /// The block of one of three batches.
     fn pack(&self, batch: u32) -> Vec<u8> {
         let (hours, start) = (HOURS / 3, HOURS / 3 * u64::from(batch));
         let values: Vec<f32> = (0..hours * CELLS).map(|at| (at * 37 % 101) as f32).collect();
         let region = Region(vec![start..start + hours, 0..CELLS]);
         let chunks = [Chunk { region: &region, bytes: bytemuck::cast_slice(&values) }];
-        let mut parcel = vec![0; self.kernel.parcel_bound(hours * CELLS, 1) as usize];
+        let mut block = vec![0; self.kernel.block_bound(hours * CELLS, 1) as usize];
         let cutoffs = self.cutoffs.as_deref();
-        let len = self.kernel.pack(&self.tile, batch, &chunks, cutoffs, &mut parcel).len;
-        parcel[..len].to_vec()
+        let len = self.kernel.pack(&self.tile, batch, &chunks, cutoffs, &mut block).len;
+        block[..len].to_vec()
     }
 
-    fn merge(&self, parcels: &[&[u8]]) -> Option<Vec<u8>> {
+    fn merge(&self, blocks: &[&[u8]]) -> Option<Vec<u8>> {
         let mut merged = vec![0; self.kernel.merged_bound(&self.tile)? as usize];
-        let len = self.kernel.merge(&self.tile, parcels, MIB, &mut merged).ok()?;
+        let len = self.kernel.merge(&self.tile, blocks, MIB, &mut merged).ok()?;
         Some(merged[..len].to_vec())
     }
 
     /// Does all that an owner does with a run.
     fn read(&self, run: &[u8]) -> Result<u64, gridshift_reduce::Error> {
         let Self { kernel, tile, .. } = self;
-        let (parcels, cutoffs): (Vec<_>, _) = (records(run).collect(), self.cutoffs.as_deref());
-        self.merge(&parcels);
-        kernel.cutoffs(tile, HOURS, Parcels::Resident(&parcels), cutoffs, MIB).ok();
+        let (blocks, cutoffs): (Vec<_>, _) = (records(run).collect(), self.cutoffs.as_deref());
+        self.merge(&blocks);
+        kernel.cutoffs(tile, HOURS, Blocks::Resident(&blocks), cutoffs, MIB).ok();
         let mut chunks: Vec<_> = self.chunk_lens.iter().map(|&len| vec![0; len]).collect();
         let mut chunks: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let owed: Cover = (0..3).collect();
-        let mut replay = |visit: gridshift_reduce::Visit<'_>| records(run).try_for_each(visit);
-        kernel.finish(tile, &owed, Parcels::Streamed(&mut replay), cutoffs, MIB, &mut chunks).ok();
+        let owed: BatchSet = (0..3).collect();
+        let mut replay =
+            |visit: gridshift_reduce::BlockVisitor<'_>| records(run).try_for_each(visit);
+        kernel.finish(tile, &owed, Blocks::Streamed(&mut replay), cutoffs, MIB, &mut chunks).ok();
         kernel
-            .finish(tile, &owed, Parcels::Resident(&parcels), cutoffs, MIB, &mut chunks)
+            .finish(tile, &owed, Blocks::Resident(&blocks), cutoffs, MIB, &mut chunks)
             .map(|finished| finished.valid)
     }
 }

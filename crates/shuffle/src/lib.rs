@@ -11,7 +11,7 @@
 //!
 //! Every node of a gang is a *member*: a reader and an owner. One of them also leads.
 //!
-//! **Invariant.** An owner takes each batch's parcel for a tile at most once; a manifest is made
+//! **Invariant.** An owner takes each batch's block for a tile at most once; a manifest is made
 //! only from receipts that equal the plan; and no byte is used before it is reserved. Everything
 //! else, from who is alive to whether a frame arrived, may be wrong at the cost of time.
 //!
@@ -26,7 +26,7 @@
 //!          ├ Member       reports to the leader, and passes its orders on
 //!          │ ├ Desk       the reserved memory and the handles that the next two share
 //!          │ ├ Reader     reads batches, and sends frames
-//!          │ └ Owner      holds shards ─► tiles ─► a Pile of parcels each, in memory or spilled
+//!          │ └ Owner      holds shards ─► tiles ─► a TileBuffer of blocks each, in memory or spilled
 //!          └ Term         if this node leads: the I/O around Leader, a pure state machine
 //! ```
 //!
@@ -38,7 +38,7 @@
 //! |---|---|
 //! | room | Reserved bytes of memory or scratch, given back when dropped. |
 //! | rations | The memory that a member reserves before it starts: the least that it can work in. |
-//! | shipment | A frame with its address. A short one waits at the reader's *dock* for more parcels. |
+//! | shipment | A frame with its address. A short one waits at the reader's *send_buffer* for more blocks. |
 //! | errand | Work for a child process, whose memory the kernel limits. |
 //! | turn | The right to keep one of the node's cores busy. |
 //! | rank | An attempt's place in line for turns. |

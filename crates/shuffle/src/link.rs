@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     Host, NodeId, Peer, Stream,
-    frame::{Damaged, Frame, HEADER_LEN, Header, checksum},
+    frame::{Damaged, Frame, FrameHeader, HEADER_LEN, checksum},
 };
 
 const WORKING: u8 = 0;
@@ -36,7 +36,7 @@ const IDLE_FOR: Duration = Duration::from_secs(20);
 
 /// The cut-offs of one tile, on their way back to a reader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Cutoffs {
+pub(crate) struct Feedback {
     pub tile: u32,
     pub tenure: u64,
     pub values: bytes::Bytes,
@@ -66,7 +66,7 @@ impl Links {
         lanes: usize,
         frame: &Frame,
         longest_answer: u64,
-    ) -> io::Result<Vec<Cutoffs>> {
+    ) -> io::Result<Vec<Feedback>> {
         let links = self.to(owner.id, lanes);
         let _lane = links.lanes.acquire().await.map_err(io::Error::other)?;
         let mut retries = 1;
@@ -120,7 +120,7 @@ async fn exchange(
     frame: &Frame,
     longest_answer: u64,
     silence: Duration,
-) -> io::Result<Vec<Cutoffs>> {
+) -> io::Result<Vec<Feedback>> {
     let (mut from_owner, mut to_owner) = tokio::io::split(link);
     let send = async {
         to_owner.write_all(frame.bytes()).await?;
@@ -141,7 +141,7 @@ async fn exchange(
 
 /// `DONE`, the length of the rest, the cut-offs, and their checksum. A cut-off that is raised on
 /// its way would drop values that its owner counts on, and nothing later could tell.
-pub(crate) fn answer(cutoffs: &[Cutoffs]) -> Vec<u8> {
+pub(crate) fn answer(cutoffs: &[Feedback]) -> Vec<u8> {
     let mut answer =
         postcard::to_extend(cutoffs, vec![DONE; PREFIX_LEN]).expect("cut-offs are plain data");
     answer.extend(checksum(&answer[PREFIX_LEN..]).to_le_bytes());
@@ -150,7 +150,7 @@ pub(crate) fn answer(cutoffs: &[Cutoffs]) -> Vec<u8> {
     answer
 }
 
-pub(crate) fn open_answer(answer: &[u8]) -> Result<Vec<Cutoffs>, Damaged> {
+pub(crate) fn open_answer(answer: &[u8]) -> Result<Vec<Feedback>, Damaged> {
     let intact =
         answer.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
     postcard::from_bytes(intact.ok_or(Damaged)?.0).map_err(|_| Damaged)
@@ -164,7 +164,7 @@ pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, receiver: &
         loop {
             let mut header = [0; HEADER_LEN];
             fill(&mut from_reader, &mut header, 3 * IDLE_FOR).await?;
-            let header: Header = bytemuck::pod_read_unaligned(&header);
+            let header: FrameHeader = bytemuck::pod_read_unaligned(&header);
             let body = Body { header, link: &mut from_reader, silence };
             let mut receiving = pin!(receiver.receive(body));
             let cutoffs = loop {
@@ -182,12 +182,12 @@ pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, receiver: &
 
 /// Whoever decides what becomes of incoming frames.
 pub(crate) trait Receiver: Sync {
-    fn receive(&self, body: Body<'_>) -> impl Future<Output = io::Result<Vec<Cutoffs>>> + Send;
+    fn receive(&self, body: Body<'_>) -> impl Future<Output = io::Result<Vec<Feedback>>> + Send;
 }
 
 /// A frame of which only the header has left the socket.
 pub(crate) struct Body<'a> {
-    pub header: Header,
+    pub header: FrameHeader,
     link: &'a mut (dyn AsyncRead + Send + Unpin),
     silence: Duration,
 }

@@ -23,7 +23,7 @@ pub(crate) struct Notes {
     pub receipts: Vec<Receipt>,
     /// The batches that are not yet delivered.
     pub reading: BTreeSet<u32>,
-    /// Those of them whose parcels were held back, to share frames with later ones.
+    /// Those of them whose blocks were held back, to share frames with later ones.
     pub held_back: BTreeSet<u32>,
     pub cannot_reach: BTreeSet<NodeId>,
     pub needs_audit: bool,

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use gridshift_reduce::Cover;
+use gridshift_reduce::BatchSet;
 use gridshift_store::Costs;
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub(crate) enum Backing {
     Memory,
 }
 
-/// Shards given to one owner at one time. A parcel is good only for the tenure that it names, so
+/// Shards given to one owner at one time. A block is good only for the tenure that it names, so
 /// nothing meant for an earlier owner, or sieved by its cut-offs, reaches a later one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tenure {
@@ -50,10 +50,10 @@ pub(crate) struct Audit {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Lack {
     pub shards: Vec<u32>,
-    pub batches: Cover,
+    pub batches: BatchSet,
 }
 
-/// Read this batch, and send these shards their parcels.
+/// Read this batch, and send these shards their blocks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Read {
     pub batch: u32,

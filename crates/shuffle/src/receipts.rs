@@ -3,13 +3,13 @@
 use std::ops::AddAssign;
 
 use gridshift_grid::{Region, SubShuffle};
-use gridshift_reduce::Finished;
+use gridshift_reduce::TileCounts;
 use gridshift_store::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
-/// What a reader vouches for in a parcel. Tallies add up.
+/// What a reader vouches for in a block. Tallies add up.
 #[derive(
     Clone,
     Copy,
@@ -50,7 +50,7 @@ pub(crate) struct Receipt {
     pub shard: u32,
     /// As the readers counted.
     pub read: Tally,
-    /// The elements in the parcels that the owner's kernel finished its tiles from.
+    /// The elements in the blocks that the owner's kernel finished its tiles from.
     pub received: u64,
     /// The valid elements of each tile, as that kernel counted them in the values themselves.
     pub valid: Vec<u64>,
@@ -59,7 +59,7 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     /// Adds the shard's next tile, as its readers and its owner's kernel counted it.
-    pub fn add_tile(&mut self, read: Tally, finished: Finished) {
+    pub fn add_tile(&mut self, read: Tally, finished: TileCounts) {
         self.read += read;
         self.received += finished.elements;
         self.valid.push(finished.valid);
@@ -177,7 +177,7 @@ impl<T> PerInputBox<T> {
 #[cfg(test)]
 mod tests {
     use gridshift_grid::{Dtype, Encoding, Method, Op, Plan, Request, Tile};
-    use gridshift_reduce::{Chunk, Kernel, Parcels};
+    use gridshift_reduce::{Blocks, Chunk, Kernel};
     use gridshift_store::Archive;
 
     use super::*;
@@ -244,19 +244,19 @@ mod tests {
     }
 
     /// What a kernel counts when it takes the maximum of these hours of two cells.
-    fn finish(hours: u64) -> Finished {
+    fn finish(hours: u64) -> TileCounts {
         let region = Region(vec![0..hours, 0..1, 0..2]);
         let (chunk_shape, groups) = (vec![1, 1, 2], vec![Some(vec![hours]), None, None]);
         let tile = Tile { region: region.clone(), chunk_shape, groups };
         let kernel = Kernel::new(&Encoding::plain(Dtype::F32), &[Op::Max], Method::default());
         let values = vec![1.0_f32; region.elements() as usize];
         let chunks = [Chunk { region: &region, bytes: bytemuck::cast_slice(&values) }];
-        let mut parcel = vec![0; kernel.parcel_bound(region.elements(), 1) as usize];
-        let len = kernel.pack(&tile, 0, &chunks, None, &mut parcel).len;
+        let mut block = vec![0; kernel.block_bound(region.elements(), 1) as usize];
+        let len = kernel.pack(&tile, 0, &chunks, None, &mut block).len;
         let (mut answers, mut counts) = ([0_u64; 2], [0_u64; 2]);
         let mut out = [&mut answers, &mut counts].map(|it| bytemuck::cast_slice_mut(&mut it[..]));
-        let parcels = Parcels::Resident(&[&parcel[..len]]);
-        kernel.finish(&tile, &(0..1).collect(), parcels, None, 1 << 20, &mut out).unwrap()
+        let blocks = Blocks::Resident(&[&block[..len]]);
+        kernel.finish(&tile, &(0..1).collect(), blocks, None, 1 << 20, &mut out).unwrap()
     }
 
     #[tokio::test]

@@ -4,8 +4,8 @@ use gridshift_schema::{Encoding, Schema, occurrences};
 
 use crate::{
     Bounds, PROTOCOL_VERSION, Probe, Question, Rereading,
-    frame::{Header, Label},
-    link::Cutoffs,
+    frame::{BlockHeader, FrameHeader},
+    link::Feedback,
     protocol::{Leaving, Listen, Report},
 };
 
@@ -25,9 +25,9 @@ fn messages() {
     let declared = occurrences("src".as_ref(), concat!("const TOPIC", ": u8 ="));
     assert_eq!(calls.len(), declared, "list every call of this crate here");
     (calls.iter().fold(Schema::default(), |schema, add| add(schema)))
-        .with::<Vec<Cutoffs>>("answer to a frame")
+        .with::<Vec<Feedback>>("answer to a frame")
         .with::<Bounds>("limits of a child process")
-        .with_fact(&format!("a frame's header has {} bytes", size_of::<Header>()))
-        .with_fact(&format!("a label has {} bytes", size_of::<Label>()))
+        .with_fact(&format!("a frame's header has {} bytes", size_of::<FrameHeader>()))
+        .with_fact(&format!("a label has {} bytes", size_of::<BlockHeader>()))
         .check("messages", Encoding::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
 }

@@ -39,7 +39,7 @@ const ALARMS: [&str; 4] =
 const CHARGES: [&str; 2] = ["a retry budget is charged", "a reader has crashed"];
 /// What it says when the kernel or the seal has caught what should never have come so far.
 const SECOND_LINES: [&str; 4] =
-    ["counted twice", "elements received are not", "the parcels lack", "malformed parcel"];
+    ["counted twice", "elements received are not", "the blocks lack", "malformed block"];
 
 /// What came of one run.
 #[derive(Clone, Debug, PartialEq)]

@@ -7,7 +7,7 @@ const MECHANISMS: &[&str] = &[
     "fold=true",
     "sieve=true",
     "thrifty=true",
-    "a tile's parcels are merged",
+    "a tile's blocks are merged",
     "a cut-off dropped a value",
     "a spill file is made",
     "squeezed=true at_once=true",

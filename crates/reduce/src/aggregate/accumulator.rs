@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error,
-    cells::Direction,
+    layout::cells::Direction,
     output::Scalar,
     simd::{InstructionSet, vectorised},
 };

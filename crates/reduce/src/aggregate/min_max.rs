@@ -1,7 +1,7 @@
 //! `min` and `max`, in the total order of keys, or for 64-bit integers in their own.
 
 use super::{Accumulator, AccumulatorFactory, CellBytes, Values, put, take};
-use crate::{Error, key::SortKey, output::Scalar};
+use crate::{Error, output::Scalar, values::key::SortKey};
 
 pub(crate) const MAX: AccumulatorFactory = reduction::<0>();
 pub(crate) const MIN: AccumulatorFactory = reduction::<-1>();

@@ -13,15 +13,15 @@ use std::ops::Range;
 pub(crate) use self::accumulator::AccumulatorFactory;
 use self::accumulator::{Accumulator, BAD_RECORD, CellBytes, Values, put, take};
 use crate::{
-    Chunk, Error, Packed,
-    account::Account,
-    batch::TileInputs,
-    cells::{Cells, Direction},
-    cover::word_of,
-    decode::ValueDecoder,
-    ledger::Ledger,
+    Chunk, Error, WrittenBlock,
+    block::batch_set::word_of,
+    block::check::CheckedBlocks,
+    block::coverage::Coverage,
+    block::{Block, BlockBuilder, Body, Kind, RUN},
+    layout::cells::{Cells, Direction},
+    layout::inputs::TileInputs,
     output::{ResultWriter, Scalar},
-    parcel::{Body, Draft, Kind, Parcel, RUN},
+    values::decode::ValueDecoder,
 };
 
 /// The reductions of a request that fold, each with its field. There may be none: it still counts.
@@ -51,20 +51,20 @@ impl Aggregates {
         buffers + cells * self.cell_bytes(decoder).memory
     }
 
-    /// Folds all parcels, in as few slabs as the room allows, and shows each slab to `visit`.
+    /// Folds all blocks, in as few slabs as the room allows, and shows each slab to `visit`.
     pub fn for_each_slab(
         &self,
         decoder: &ValueDecoder,
         cells: &Cells,
-        ledger: &mut Ledger,
+        checked: &mut CheckedBlocks,
         room_bytes: usize,
         mut visit: impl FnMut(&Accumulators) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let room_bytes = room_bytes.saturating_sub(self.memory_bytes(decoder, 0));
         for range in cells.slabs((room_bytes / self.cell_bytes(decoder).memory).max(1)) {
             let mut slab = Accumulators::new(self, range);
-            ledger
-                .pass(|parcels| parcels.iter().try_for_each(|p| slab.absorb(decoder, cells, p)))?;
+            checked
+                .pass(|blocks| blocks.iter().try_for_each(|p| slab.absorb(decoder, cells, p)))?;
             visit(&slab)?;
         }
         Ok(())
@@ -103,15 +103,10 @@ impl Accumulators {
         self.accumulators.iter_mut().for_each(|accumulator| accumulator.fold(&values));
     }
 
-    /// Adds what a parcel of any kind holds for these cells.
-    fn absorb(
-        &mut self,
-        decoder: &ValueDecoder,
-        cells: &Cells,
-        parcel: &[u8],
-    ) -> Result<(), Error> {
+    /// Adds what a block of any kind holds for these cells.
+    fn absorb(&mut self, decoder: &ValueDecoder, cells: &Cells, block: &[u8]) -> Result<(), Error> {
         let width = decoder.element_bytes();
-        match Parcel::parse(parcel, width)?.body {
+        match Block::parse(block, width)?.body {
             Body::Plain { pieces, elements } => {
                 pieces.for_each_span(cells, &self.range.clone(), |span| {
                     let stored = &elements[span.start * width..][..span.len * width];
@@ -119,7 +114,7 @@ impl Accumulators {
                 })
             }
             Body::Partial { records, .. } => self.merge(records),
-            Body::Sieved { .. } => Err(Error::Malformed("sieved values cannot be folded")),
+            Body::Filtered { .. } => Err(Error::Malformed("sieved values cannot be folded")),
         }
     }
 
@@ -183,7 +178,7 @@ pub struct PartialAggregate {
     decoder: ValueDecoder,
     cells: Cells,
     slab: Accumulators,
-    account: Account,
+    coverage: Coverage,
     stored: Vec<u8>,
 }
 
@@ -194,7 +189,7 @@ impl PartialAggregate {
             decoder,
             cells,
             slab,
-            account: Account::default(),
+            coverage: Coverage::default(),
             stored: vec![0; 8 * RUN],
         }
     }
@@ -202,7 +197,7 @@ impl PartialAggregate {
     /// Folds in what the chunks owe the tile.
     pub fn add(&mut self, chunks: &[Chunk]) {
         let batch = TileInputs::new(&self.cells, chunks);
-        batch.add_to(&mut self.account);
+        batch.add_to(&mut self.coverage);
         let width = self.decoder.element_bytes();
         // Runs that continue each other are folded as one, in longer vector loops.
         let (mut cell, mut direction, mut len) = (0, Direction::Across, 0);
@@ -219,19 +214,19 @@ impl PartialAggregate {
         self.slab.fold(&self.decoder, &self.stored[..len * width], cell, direction);
     }
 
-    /// Writes a parcel that covers `batch`. `out` must be as long as
+    /// Writes a block that covers `batch`. `out` must be as long as
     /// [`Kernel::merged_bound`](crate::Kernel::merged_bound).
-    pub fn pack(self, batch: u32, out: &mut [u8]) -> Packed {
+    pub fn pack(self, batch: u32, out: &mut [u8]) -> WrittenBlock {
         let len = self.write(batch, out).expect("the output is as long as merged_bound");
-        Packed { len, elements: self.account.elements, valid: self.slab.counts.iter().sum() }
+        WrittenBlock { len, elements: self.coverage.elements, valid: self.slab.counts.iter().sum() }
     }
 
     fn write(&self, batch: u32, out: &mut [u8]) -> Option<usize> {
-        let mut draft = Draft::new(out, [word_of(batch)].into_iter())?;
+        let mut builder = BlockBuilder::new(out, [word_of(batch)].into_iter())?;
         // It has no tails.
-        draft.skip_sections(2);
-        let len = self.slab.encode(draft.rest())?;
-        draft.close_section(len)?;
-        Some(draft.seal(Kind::Partial, self.account))
+        builder.skip_sections(2);
+        let len = self.slab.encode(builder.rest())?;
+        builder.close_section(len)?;
+        Some(builder.seal(Kind::Partial, self.coverage))
     }
 }

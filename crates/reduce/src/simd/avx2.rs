@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 use bytemuck::{Pod, cast_slice, pod_read_unaligned};
 
 use super::{LANES, Lanes, Portable, Simd, recast, store};
-use crate::key::SortKey;
+use crate::values::key::SortKey;
 
 /// For each mask of 8 lanes, where each compressed lane comes from.
 static PERMUTATIONS: [[u8; 8]; 256] = {

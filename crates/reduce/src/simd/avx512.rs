@@ -7,7 +7,7 @@ use std::arch::x86_64::*;
 use bytemuck::Pod;
 
 use super::{LANES, Lanes, Portable, Simd, recast, store};
-use crate::key::SortKey;
+use crate::values::key::SortKey;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Avx512(());

@@ -9,7 +9,7 @@ mod avx512;
 
 use bytemuck::{Pod, bytes_of};
 
-use crate::key::SortKey;
+use crate::values::key::SortKey;
 
 pub(crate) const LANES: usize = 16;
 
@@ -63,7 +63,7 @@ pub(crate) enum Level {
 }
 
 /// An instruction set that this processor has. All give the same results, and read each other's
-/// parcels.
+/// blocks.
 #[derive(Clone, Copy, Debug)]
 pub struct InstructionSet(pub(crate) Level);
 

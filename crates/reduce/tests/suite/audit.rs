@@ -1,8 +1,8 @@
-//! Parcels that overlap, leave a gap or are damaged give an error, never a result or a panic.
+//! Blocks that overlap, leave a gap or are damaged give an error, never a result or a panic.
 
 use std::collections::BTreeSet;
 
-use gridshift_reduce::{Cover, Error};
+use gridshift_reduce::{BatchSet, Error};
 use proptest::prelude::{Strategy, any, prop, proptest};
 use rand::prelude::*;
 
@@ -13,23 +13,23 @@ use crate::{
 
 proptest! {
     #[test]
-    fn a_parcel_twice_is_an_overlap(seed in any::<u64>()) {
+    fn a_block_twice_is_an_overlap(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let case = Case::random(rng);
         let mut run = at_random(&case, rng);
-        run.parcels.push(run.parcels.choose(rng).unwrap().clone());
+        run.blocks.push(run.blocks.choose(rng).unwrap().clone());
         assert!(matches!(run.finish(), Err(Error::Overlap { .. })));
         if run.kernel.merged_bound(&case.tile).is_some() {
-            assert!(matches!(run.merge(run.parcels.len()), Err(Error::Overlap { .. })));
+            assert!(matches!(run.merge(run.blocks.len()), Err(Error::Overlap { .. })));
         }
     }
 
     #[test]
-    fn a_lost_parcel_is_a_gap(seed in any::<u64>()) {
+    fn a_lost_block_is_a_gap(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let case = Case::random(rng);
         let mut run = at_random(&case, rng);
-        run.parcels.pop();
+        run.blocks.pop();
         assert!(matches!(run.finish(), Err(Error::Incomplete { missing: 1.., unexpected: 0 })));
     }
 
@@ -49,16 +49,16 @@ proptest! {
     }
 
     #[test]
-    fn damaged_parcels_never_panic(seed in any::<u64>()) {
+    fn damaged_blocks_never_panic(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let case = Case::random(rng);
         let mut run = at_random(&case, rng);
-        let sound = run.parcels.clone();
-        run.parcels[0].truncate(sound[0].len() - 8);
+        let sound = run.blocks.clone();
+        run.blocks[0].truncate(sound[0].len() - 8);
         assert!(matches!(run.finish(), Err(Error::Malformed(_))));
         for _ in 0..8 {
-            run.parcels.clone_from(&sound);
-            damage(run.parcels.choose_mut(rng).unwrap(), rng);
+            run.blocks.clone_from(&sound);
+            damage(run.blocks.choose_mut(rng).unwrap(), rng);
             // Damage to values alone cannot be seen here: checksums guard the wire and the spill.
             let _ = run.finish();
             let _ = run.raise_cutoffs(100);
@@ -70,14 +70,14 @@ proptest! {
 
     #[test]
     fn a_cover_is_a_set([a, b] in [batches(), batches()]) {
-        let mut cover: Cover = a.iter().copied().collect();
+        let mut cover: BatchSet = a.iter().copied().collect();
         let outcome = cover.merge(&b.iter().copied().collect());
         let overlap = a.intersection(&b).next().map(|&batch| Error::Overlap { batch });
         assert_eq!(outcome.clone().err(), overlap);
         let expected = if outcome.is_ok() { &a | &b } else { a };
         assert!(cover.iter().eq(expected.iter().copied()) && cover.len() == expected.len());
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&cover).unwrap()), Ok(cover.clone()));
-        assert_eq!(serde_json::from_str::<Cover>(&serde_json::to_string(&cover).unwrap()).unwrap(), cover);
+        assert_eq!(serde_json::from_str::<BatchSet>(&serde_json::to_string(&cover).unwrap()).unwrap(), cover);
     }
 }
 
@@ -85,13 +85,13 @@ fn batches() -> impl Strategy<Value = BTreeSet<u32>> {
     prop::collection::btree_set((0..300u32).prop_map(|batch| batch.wrapping_sub(100)), 0..30)
 }
 
-pub fn damage(parcel: &mut [u8], rng: &mut StdRng) {
-    let reach = parcel.len().min(*[160, 300, usize::MAX].choose(rng).unwrap());
+pub fn damage(block: &mut [u8], rng: &mut StdRng) {
+    let reach = block.len().min(*[160, 300, usize::MAX].choose(rng).unwrap());
     let start = rng.random_range(0..reach / 8) * 8;
     match rng.random_range(0..4) {
-        0 => parcel[start] = rng.random(),
-        1 => parcel[start + rng.random_range(0..8)] ^= 1 << rng.random_range(0..8),
-        2 => parcel[start..start + 8].fill(0xff),
-        _ => rng.fill(&mut parcel[start..]),
+        0 => block[start] = rng.random(),
+        1 => block[start + rng.random_range(0..8)] ^= 1 << rng.random_range(0..8),
+        2 => block[start..start + 8].fill(0xff),
+        _ => rng.fill(&mut block[start..]),
     }
 }

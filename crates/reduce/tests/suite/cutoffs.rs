@@ -60,9 +60,9 @@ fn share_sent(case: &Case) -> f64 {
         run.move_to_random_machine(rng);
         run.kernel = run.kernel.with_instruction_set(isa);
         assert_eq!(run.finish().unwrap(), expected);
-        run.parcels.shuffle(rng);
+        run.blocks.shuffle(rng);
         if run.kernel.merged_bound(&case.tile).is_some() {
-            run.merge(run.parcels.len() / 2).unwrap();
+            run.merge(run.blocks.len() / 2).unwrap();
             assert_eq!(run.finish().unwrap(), expected);
         }
     }
@@ -137,7 +137,7 @@ fn a_median_misses_below_its_floor_and_above_its_ceiling() {
         let mut run = sieved(&case, &(0..case.inputs.len()).collect::<Vec<_>>(), |_| ());
         for room_bytes in [None, Some(0)] {
             run.room_bytes = room_bytes;
-            assert_eq!(run.finish(), Err(Error::Missed));
+            assert_eq!(run.finish(), Err(Error::FeedbackFailed));
         }
     }
 }
@@ -183,11 +183,11 @@ fn a_sample_that_is_not_random_misses_and_says_so() {
         let mut run = sieved(&case, &order, |_| ());
         for is_merged in [false, true] {
             if is_merged {
-                run.merge(run.parcels.len()).unwrap();
+                run.merge(run.blocks.len()).unwrap();
             }
             for room_bytes in [None, Some(0)] {
                 run.room_bytes = room_bytes;
-                assert_eq!(run.finish(), Err(Error::Missed));
+                assert_eq!(run.finish(), Err(Error::FeedbackFailed));
             }
         }
     }
@@ -201,23 +201,23 @@ fn nothing_is_proved_against_older_cutoffs_than_were_used() {
         sieved(&case, &shuffled(&case), |run| first = first.take().or(run.cutoffs.clone()));
     for stale in [first, None] {
         run.cutoffs = stale;
-        assert_eq!(run.finish(), Err(Error::Missed));
+        assert_eq!(run.finish(), Err(Error::FeedbackFailed));
     }
 }
 
 #[test]
-fn damaged_sieved_parcels_never_panic() {
+fn damaged_sieved_blocks_never_panic() {
     let rng = &mut StdRng::seed_from_u64(6);
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
     let mut run = sieved(&case, &shuffled(&case), |_| ());
-    let sound = run.parcels.pop().unwrap();
-    run.merge(run.parcels.len()).unwrap();
+    let sound = run.blocks.pop().unwrap();
+    run.merge(run.blocks.len()).unwrap();
     let mut refused = 0;
     for _ in 0..300 {
-        run.parcels.push(sound.clone());
-        damage(&mut run.parcels[1], rng);
+        run.blocks.push(sound.clone());
+        damage(&mut run.blocks[1], rng);
         refused += u32::from(run.finish().is_err());
-        run.parcels.pop();
+        run.blocks.pop();
     }
     assert!(refused > 100);
 }

@@ -50,7 +50,7 @@ fn quantile(values: &[u64], q: f64, method: &str) -> u64 {
     case.method = method.parse().unwrap();
     let mut run = Run::plain(&case);
     if run.kernel.merged_bound(&case.tile).is_some() {
-        run.merge(run.parcels.len()).unwrap();
+        run.merge(run.blocks.len()).unwrap();
     }
     run.finish().unwrap().fields[0][0]
 }

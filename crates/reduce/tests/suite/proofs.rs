@@ -56,9 +56,9 @@ fn with_stale_cutoffs<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
         run.cutoffs.clone_from(made.iter().rev().take(3).choose(rng).unwrap());
         run.pack(batch);
         run.cutoffs.clone_from(made.last().unwrap());
-        run.parcels.shuffle(rng);
+        run.blocks.shuffle(rng);
         if run.kernel.merged_bound(&case.tile).is_some() && rng.random_ratio(1, 8) {
-            run.merge(rng.random_range(1..=run.parcels.len())).unwrap();
+            run.merge(rng.random_range(1..=run.blocks.len())).unwrap();
         }
         if made.len() < 5 && rng.random_ratio(1, 8) {
             run.raise_cutoffs(HOURS).unwrap();
@@ -80,7 +80,7 @@ fn an_answer_is_right_or_missed() {
         for _ in 0..3 {
             run.move_to_random_machine(rng);
             let outcome = run.finish();
-            if outcome == Err(Error::Missed) {
+            if outcome == Err(Error::FeedbackFailed) {
                 missed += 1;
             } else {
                 assert_eq!(outcome.as_ref(), Ok(&expected), "seed {seed}");

@@ -2,7 +2,8 @@
 
 use gridshift_grid::fields;
 use gridshift_reduce::{
-    Chunk, Cover, Error, InstructionSet, Kernel, Packed, Parcels, Visit, expanded_len,
+    BatchSet, BlockVisitor, Blocks, Chunk, Error, InstructionSet, Kernel, WrittenBlock,
+    decompressed_len,
 };
 use rand::prelude::*;
 
@@ -19,14 +20,14 @@ pub struct Run<'a> {
     pub case: &'a Case,
     pub kernel: Kernel,
     bytes: Vec<Vec<u8>>,
-    pub parcels: Vec<Vec<u8>>,
-    pub cover: Cover,
+    pub blocks: Vec<Vec<u8>>,
+    pub cover: BatchSet,
     pub cutoffs: Option<Vec<u8>>,
     pub is_streamed: bool,
     /// The most useful if `None`.
     pub room_bytes: Option<u64>,
     /// Summed over all that the readers sent.
-    pub sent: Packed,
+    pub sent: WrittenBlock,
 }
 
 fn dirty(len: u64) -> Vec<u8> {
@@ -43,12 +44,12 @@ impl<'a> Run<'a> {
             case,
             kernel: Kernel::new(&case.encoding, &case.ops, case.method),
             bytes: case.inputs.iter().map(|(_, bits)| stored(bits)).collect(),
-            parcels: vec![],
-            cover: Cover::default(),
+            blocks: vec![],
+            cover: BatchSet::default(),
             cutoffs: None,
             is_streamed: false,
             room_bytes: None,
-            sent: Packed { len: 0, elements: 0, valid: 0 },
+            sent: WrittenBlock { len: 0, elements: 0, valid: 0 },
         }
     }
 
@@ -89,7 +90,7 @@ impl<'a> Run<'a> {
             inputs.iter().filter_map(|&input| self.case.inputs[input].0.intersect(&tile.region));
         let mut out = dirty(
             self.kernel
-                .parcel_bound(pieces.map(|piece| piece.elements()).sum(), inputs.len() as u64),
+                .block_bound(pieces.map(|piece| piece.elements()).sum(), inputs.len() as u64),
         );
         let mut restored = dirty(self.kernel.cutoff_bytes(tile));
         let cutoffs = self.cutoffs.as_deref().map(|cutoffs| {
@@ -108,29 +109,32 @@ impl<'a> Run<'a> {
         self.receive(fold.pack(self.next_batch(), &mut out), out);
     }
 
-    fn receive(&mut self, packed: Packed, mut parcel: Vec<u8>) {
+    fn receive(&mut self, packed: WrittenBlock, mut block: Vec<u8>) {
         assert_eq!(packed.len % 8, 0);
-        parcel.truncate(packed.len);
-        self.squeezed_len(&parcel);
-        self.parcels.push(parcel);
+        block.truncate(packed.len);
+        self.squeezed_len(&block);
+        self.blocks.push(block);
         self.cover.insert(self.next_batch());
         self.sent.len += packed.len;
         self.sent.elements += packed.elements;
         self.sent.valid += packed.valid;
     }
 
-    /// Squeezes `parcel`, and checks that every kind of processor gets it back.
-    pub fn squeezed_len(&self, parcel: &[u8]) -> usize {
-        let mut squeezed = dirty(parcel.len() as u64);
-        let Some(len) = self.kernel.squeeze(parcel, &mut squeezed) else { return parcel.len() };
-        assert_eq!((expanded_len(parcel), expanded_len(&squeezed)), (None, Some(parcel.len())));
+    /// Squeezes `block`, and checks that every kind of processor gets it back.
+    pub fn squeezed_len(&self, block: &[u8]) -> usize {
+        let mut squeezed = dirty(block.len() as u64);
+        let Some(len) = self.kernel.squeeze(block, &mut squeezed) else { return block.len() };
+        assert_eq!(
+            (decompressed_len(block), decompressed_len(&squeezed)),
+            (None, Some(block.len()))
+        );
         for isa in InstructionSet::available() {
             let (kernel, mut back) =
-                (self.kernel.clone().with_instruction_set(isa), dirty(parcel.len() as u64));
-            assert_eq!(kernel.squeeze(parcel, &mut back), Some(len));
+                (self.kernel.clone().with_instruction_set(isa), dirty(block.len() as u64));
+            assert_eq!(kernel.squeeze(block, &mut back), Some(len));
             assert!(back[..len] == squeezed[..len]);
-            assert_eq!(kernel.expand(&squeezed[..len], &mut back), Ok(parcel.len()));
-            assert!(back == parcel);
+            assert_eq!(kernel.expand(&squeezed[..len], &mut back), Ok(block.len()));
+            assert!(back == block);
         }
         len
     }
@@ -139,32 +143,32 @@ impl<'a> Run<'a> {
         self.room_bytes.unwrap_or(self.kernel.work_bytes(&self.case.tile, self.is_streamed).end)
     }
 
-    /// Merges the last `count` parcels.
+    /// Merges the last `count` blocks.
     pub fn merge(&mut self, count: usize) -> Result<(), Error> {
-        let taken = self.parcels.split_off(self.parcels.len() - count);
+        let taken = self.blocks.split_off(self.blocks.len() - count);
         let taken: Vec<&[u8]> = taken.iter().map(Vec::as_slice).collect();
         let mut out = dirty(self.kernel.merged_bound(&self.case.tile).unwrap());
         let len = self.kernel.merge(&self.case.tile, &taken, self.room(), &mut out)?;
         out.truncate(len);
         self.squeezed_len(&out);
-        self.parcels.push(out);
+        self.blocks.push(out);
         Ok(())
     }
 
-    fn with_parcels<R>(&self, work: impl FnOnce(Parcels) -> R) -> R {
-        let parcels: Vec<&[u8]> = self.parcels.iter().map(Vec::as_slice).collect();
-        let mut replay = |visit: Visit| parcels.iter().try_for_each(|parcel| visit(parcel));
+    fn with_blocks<R>(&self, work: impl FnOnce(Blocks) -> R) -> R {
+        let blocks: Vec<&[u8]> = self.blocks.iter().map(Vec::as_slice).collect();
+        let mut replay = |visit: BlockVisitor| blocks.iter().try_for_each(|block| visit(block));
         work(if self.is_streamed {
-            Parcels::Streamed(&mut replay)
+            Blocks::Streamed(&mut replay)
         } else {
-            Parcels::Resident(&parcels)
+            Blocks::Resident(&blocks)
         })
     }
 
     pub fn raise_cutoffs(&mut self, draws: u64) -> Result<(), Error> {
         let (tile, previous) = (&self.case.tile, self.cutoffs.as_deref());
-        let cutoffs = self.with_parcels(|parcels| {
-            self.kernel.cutoffs(tile, draws, parcels, previous, self.room())
+        let cutoffs = self.with_blocks(|blocks| {
+            self.kernel.cutoffs(tile, draws, blocks, previous, self.room())
         })?;
         assert_eq!(cutoffs.len() as u64, self.kernel.cutoff_bytes(tile));
         self.cutoffs = Some(cutoffs);
@@ -177,11 +181,11 @@ impl<'a> Run<'a> {
         let mut chunks: Vec<_> =
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();
         let mut out: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let counted = self.with_parcels(|parcels| {
+        let counted = self.with_blocks(|blocks| {
             self.kernel.finish(
                 tile,
                 &self.cover,
-                parcels,
+                blocks,
                 self.cutoffs.as_deref(),
                 self.room(),
                 &mut out,
@@ -215,9 +219,9 @@ pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
         } else {
             run.pack(batch);
         }
-        run.parcels.shuffle(rng);
+        run.blocks.shuffle(rng);
         if run.kernel.merged_bound(&case.tile).is_some() && rng.random_ratio(1, 4) {
-            run.merge(rng.random_range(1..=run.parcels.len())).unwrap();
+            run.merge(rng.random_range(1..=run.blocks.len())).unwrap();
         }
         if takes_cutoffs && rng.random_ratio(1, 3) {
             // The elements of a random case are independent, so each is a draw of its own.

@@ -10,11 +10,11 @@ use crate::{
 
 const CELLS: u64 = 5625;
 
-/// The share of a parcel of such elements that is left, once it has come back exactly.
+/// The share of a block of such elements that is left, once it has come back exactly.
 fn share(dtype: Dtype, cells: u64, mut bits: impl FnMut(u64) -> u64) -> f64 {
     let case = Case::table(Encoding::plain(dtype), &[], [1, cells, 1], |_, cell| bits(cell));
     let run = Run::plain(&case);
-    run.squeezed_len(&run.parcels[0]) as f64 / run.parcels[0].len() as f64
+    run.squeezed_len(&run.blocks[0]) as f64 / run.blocks[0].len() as f64
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn every_width_shift_and_pair_of_ends_comes_back() {
             let odd = [0, u64::MAX, 1 << (width - 1), rng.random()];
             let (odd, odd_share) = (&odd[rng.random_range(0..4)..], rng.random::<f64>().powi(3));
             let left = share(dtype, cells, |cell| match rng.random_bool(odd_share) {
-                // Flat blocks first, so that even the widest blocks are in a parcel that is squeezed.
+                // Flat blocks first, so that even the widest blocks are in a block that is squeezed.
                 _ if cell < 1024 => base,
                 true => *odd.choose(rng).unwrap(),
                 false => base ^ rng.random::<u64>().unbounded_shr(64 - bits).unbounded_shl(shift),

@@ -3,7 +3,7 @@
 //! ```text
 //!   memory ┬ slack      sockets, TLS, stacks, the allocator, coordinating, child processes
 //!          ├ rations    for each member: one batch, one frame each way, one shard to finish
-//!          └ the rest   borrowed, when free, for more of each and for holding parcels
+//!          └ the rest   borrowed, when free, for more of each and for holding blocks
 //!   scratch  one reservation for each tenure: all that its tiles can ever need
 //! ```
 //!

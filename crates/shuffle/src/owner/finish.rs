@@ -8,7 +8,7 @@ use gridshift_grid::{Field, Tile};
 use gridshift_store::{Claim, ResultEncoder, ResultFile, Staged};
 use gridshift_timing::Activity;
 
-use super::{HeldShard, loss::Loss};
+use super::{OwnedShard, error::ShardError};
 use crate::{
     Reuse, Wait,
     budget::{Buffer, Room, footprint},
@@ -77,7 +77,7 @@ impl ShardBuffers {
     }
 
     /// Appends the chunks to their files.
-    fn encode(&mut self, encoder: &ResultEncoder, tile: &Tile) -> Result<(), Loss> {
+    fn encode(&mut self, encoder: &ResultEncoder, tile: &Tile) -> Result<(), ShardError> {
         for (field, file) in self.files.iter_mut().enumerate() {
             let len = if file.in_place {
                 encoder.encode_in_place(field, &mut file.buffer, file.chunk_start)
@@ -91,7 +91,7 @@ impl ShardBuffers {
         Ok(())
     }
 
-    fn into_files(self, encoder: &ResultEncoder, shard: &HeldShard) -> Vec<ResultFile> {
+    fn into_files(self, encoder: &ResultEncoder, shard: &OwnedShard) -> Vec<ResultFile> {
         let files = self.files.into_iter().enumerate().map(|(field, mut file)| {
             let (end, index) = (file.end(), encoder.shard_index(&shard.shard, &file.lengths));
             file.buffer[end..][..index.len()].copy_from_slice(&index);
@@ -109,7 +109,7 @@ impl FileBuffer {
 }
 
 /// Finishes every tile of a complete shard, and stages its files.
-pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<HeldShard>) -> Result<Receipt, Loss> {
+pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<OwnedShard>) -> Result<Receipt, ShardError> {
     let turn = desk.turn().await;
     let (at, held) = (desk.clone(), shard.clone());
     let wanted_bytes = desk.scope.blocking(move || wanted_bytes(&at, &held)).await;
@@ -153,7 +153,7 @@ async fn keep(desk: &Desk, shard: u32, files: &[ResultFile]) {
     }
 }
 
-fn wanted_bytes(desk: &Desk, shard: &HeldShard) -> u64 {
+fn wanted_bytes(desk: &Desk, shard: &OwnedShard) -> u64 {
     let workspaces = shard.tiles.iter().map(|tile| tile.lock().workspace_bytes(desk));
     let first = desk.sub_shuffle().tile(shard.shard.tiles[0].0);
     ShardBuffers::bytes(&desk.attempt.task.encoder, &desk.fields, &first, shard.tiles.len())
@@ -162,9 +162,9 @@ fn wanted_bytes(desk: &Desk, shard: &HeldShard) -> u64 {
 
 fn finish(
     desk: &Desk,
-    shard: &HeldShard,
+    shard: &OwnedShard,
     mut room: Room,
-) -> Result<(Receipt, Vec<ResultFile>), Loss> {
+) -> Result<(Receipt, Vec<ResultFile>), ShardError> {
     let encoder = &desk.attempt.task.encoder;
     let first = desk.sub_shuffle().tile(shard.shard.tiles[0].0);
     let mut buffers = ShardBuffers::carve(desk, &mut room, &first, shard.tiles.len());

@@ -1,7 +1,7 @@
-//! Owning shards: taking in parcels, each once, until a shard can be staged.
+//! Owning shards: taking in blocks, each once, until a shard can be staged.
 //!
 //! ```text
-//!   frame ► credit ► check ► tile ─► pile ─ memory ⇄ spill ─► finish ► stage ► receipt
+//!   frame ► credit ► check ► tile ─► tile_buffer ─ memory ⇄ spill ─► finish ► stage ► receipt
 //!                             │  ▲              │
 //!                  cut-offs ◄─┘  └──── merge ◄──┘
 //! ```
@@ -9,12 +9,12 @@
 //! Whatever goes wrong with a shard, the owner lets go of it and asks for an audit. The leader
 //! then finds it a new tenure, and has its inputs read again.
 
-mod arrival;
+mod error;
 mod finish;
-mod loss;
-mod pile;
+mod receive;
 mod spill;
 mod tile;
+mod tile_buffer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,19 +25,21 @@ use std::{
 };
 
 use gridshift_grid::Shard;
-use gridshift_reduce::Cover;
+use gridshift_reduce::BatchSet;
 use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 #[cfg(test)]
-pub(crate) use self::pile::records;
-pub(crate) use self::{finish::ShardBuffers, pile::RECORD_OVERHEAD, spill::stretch_bytes};
+pub(crate) use self::tile_buffer::records;
 use self::{
-    loss::Loss,
-    pile::Pile,
+    error::ShardError,
     spill::{Spill, SpillError},
-    tile::{HeldTile, Lacking},
+    tile::{Lacking, OwnedTile},
+    tile_buffer::TileBuffer,
+};
+pub(crate) use self::{
+    finish::ShardBuffers, spill::spill_range_bytes, tile_buffer::RECORD_OVERHEAD,
 };
 use crate::{
     desk::Desk,
@@ -57,26 +59,26 @@ pub(crate) struct Owner {
 
 #[derive(Default)]
 struct Holdings {
-    shards: BTreeMap<u32, Arc<HeldShard>>,
+    shards: BTreeMap<u32, Arc<OwnedShard>>,
     /// Every tenure that was ever offered. None is adopted twice.
     tenures: BTreeMap<u64, Tenure>,
     damages: u32,
 }
 
-struct HeldShard {
+struct OwnedShard {
     index: u32,
     shard: Shard,
     tenure: u64,
     /// In the order of `shard.tiles`. Locked only on blocking threads: a holder may be spilling.
-    tiles: Vec<Mutex<HeldTile>>,
+    tiles: Vec<Mutex<OwnedTile>>,
     lacking: Vec<Lacking>,
     incomplete: AtomicUsize,
     elements: AtomicU64,
 }
 
-impl HeldShard {
+impl OwnedShard {
     /// Locks a tile. Its holder may be spilling, so waiting for it is not recorded as computing.
-    fn lock_tile(&self, place: usize) -> MutexGuard<'_, HeldTile> {
+    fn lock_tile(&self, place: usize) -> MutexGuard<'_, OwnedTile> {
         self.tiles[place].try_lock().unwrap_or_else(|| blocked(|| self.tiles[place].lock()))
     }
 }
@@ -107,7 +109,7 @@ impl Owner {
     }
 
     /// The empty shards of `tenure`, if there is room for all that they can need.
-    fn adopt(&self, tenure: &Tenure) -> Option<Vec<Arc<HeldShard>>> {
+    fn adopt(&self, tenure: &Tenure) -> Option<Vec<Arc<OwnedShard>>> {
         let (desk, sub_shuffle) = (&*self.desk, self.desk.sub_shuffle());
         let (task, sizing, kernel) = (&desk.attempt.task, desk.sizing(), &desk.kernel);
         let needs = tenure.shards.iter().map(|&s| sizing.shard_need_bytes(task, kernel, s));
@@ -118,11 +120,11 @@ impl Owner {
             let pieces = sub_shuffle.input_box(index).elements();
             let (start, bytes) =
                 (offset, sizing.tile_bytes(kernel, &sub_shuffle.tile(index), pieces));
-            offset += stretch_bytes(bytes);
+            offset += spill_range_bytes(bytes);
             let owed =
                 owed.get(sub_shuffle, index, || Arc::new(desk.batches.owing(sub_shuffle, index)));
-            let pile = Pile::new(spill.clone(), start, bytes);
-            Mutex::new(HeldTile::new(desk, index, owed.clone(), pile, tenure.sieve))
+            let tile_buffer = TileBuffer::new(spill.clone(), start, bytes);
+            Mutex::new(OwnedTile::new(desk, index, owed.clone(), tile_buffer, tenure.sieve))
         };
         let shards = tenure.shards.iter().map(|&index| {
             let shard = sub_shuffle.shard(index);
@@ -130,12 +132,12 @@ impl Owner {
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
             let lacking = tiles.iter().map(|tile| tile.lock().lacking()).collect();
             let (tenure, elements) = (tenure.number, AtomicU64::default());
-            Arc::new(HeldShard { index, shard, tenure, tiles, lacking, incomplete, elements })
+            Arc::new(OwnedShard { index, shard, tenure, tiles, lacking, incomplete, elements })
         });
         Some(shards.collect())
     }
 
-    fn shards(&self) -> Vec<Arc<HeldShard>> {
+    fn shards(&self) -> Vec<Arc<OwnedShard>> {
         self.holdings.lock().shards.values().cloned().collect()
     }
 
@@ -148,9 +150,10 @@ impl Owner {
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
-            let mut covers: Vec<Cover> = held.lacking.iter().map(|it| it.lock().clone()).collect();
+            let mut covers: Vec<BatchSet> =
+                held.lacking.iter().map(|it| it.lock().clone()).collect();
             covers.dedup();
-            let batches: Cover = covers.iter().flat_map(Cover::iter).collect();
+            let batches: BatchSet = covers.iter().flat_map(BatchSet::iter).collect();
             match lacks.last_mut() {
                 Some(lack) if lack.batches == batches => lack.shards.push(held.index),
                 _ => lacks.push(Lack { shards: vec![held.index], batches }),
@@ -184,7 +187,7 @@ impl Owner {
         }
     }
 
-    async fn stage(self: Arc<Self>, held: Arc<HeldShard>) {
+    async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
         match finish::stage(&self.desk, held.clone()).await {
             // Both under one lock: an audit must find the shard held, or its receipt.
             Ok(receipt) => {
@@ -202,7 +205,7 @@ impl Owner {
 
     /// Lets go of a shard that cannot be finished here, and of all that share its spill if that
     /// is the reason.
-    fn lose(&self, held: &HeldShard, loss: Loss) {
+    fn lose(&self, held: &OwnedShard, loss: ShardError) {
         let (desk, mut holdings) = (&self.desk, self.holdings.lock());
         if holdings.shards.get(&held.index).is_none_or(|now| now.tenure != held.tenure) {
             return;
@@ -210,24 +213,24 @@ impl Owner {
         tracing::warn!(shard = held.index, %loss, "a shard must be read again");
         holdings.shards.remove(&held.index);
         match loss {
-            Loss::Spill(error) => {
+            ShardError::Spill(error) => {
                 holdings.shards.retain(|_, other| other.tenure != held.tenure);
                 holdings.damages += 1;
                 if matches!(error, SpillError::Disk(_)) || holdings.damages > DAMAGES_FORGIVEN {
                     desk.site.budgets.quarantine_scratch(error.to_string());
                 }
             }
-            Loss::Kernel(gridshift_reduce::Error::Missed) => {
+            ShardError::Kernel(gridshift_reduce::Error::FeedbackFailed) => {
                 desk.outbox.notes().missed.push(held.index);
             }
-            Loss::Kernel(error @ gridshift_reduce::Error::Inexact { .. }) => {
+            ShardError::Kernel(error @ gridshift_reduce::Error::Inexact { .. }) => {
                 desk.outbox.give_up(Trouble { message: error.to_string(), local: false });
             }
-            Loss::Kernel(error) => {
+            ShardError::Kernel(error) => {
                 let message = format!("the partials of shard {} are wrong: {error}", held.index);
                 desk.outbox.give_up(Trouble { message, local: true });
             }
-            Loss::Store(error) => desk.outbox.give_up(error),
+            ShardError::Store(error) => desk.outbox.give_up(error),
         }
         desk.outbox.tell(|notes| notes.needs_audit = true);
     }

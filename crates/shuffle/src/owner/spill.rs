@@ -1,4 +1,4 @@
-//! Where parcels go when memory is short.
+//! Where blocks go when memory is short.
 //!
 //! A tenure has one file, in which each tile has a stretch as long as it can ever need. So the
 //! file never outgrows its reservation, and a tile is read back in one sweep. Spill can be
@@ -35,16 +35,16 @@ pub(super) enum Spill {
     Memory(RwLock<Buffer>),
 }
 
-/// A disk takes whole blocks straight from memory. Going through the page cache instead touches
+/// A disk takes whole pages straight from memory. Going through the page cache instead touches
 /// fresh memory for every byte, which on a small machine is slower than the disk.
-pub(super) const BLOCK_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 
-/// A shorter run is not padded to whole blocks. So padding adds at most a sixteenth.
-const PADDED_FROM_BYTES: u64 = 32 * BLOCK_BYTES;
+/// A shorter run is not padded to whole pages. So padding adds at most a sixteenth.
+const PADDED_FROM_BYTES: u64 = 32 * PAGE_BYTES;
 
 /// The most that runs of `bytes` in all take of a spill file.
-pub(crate) fn stretch_bytes(bytes: u64) -> u64 {
-    let padded = || (bytes + bytes / 16).next_multiple_of(BLOCK_BYTES);
+pub(crate) fn spill_range_bytes(bytes: u64) -> u64 {
+    let padded = || (bytes + bytes / 16).next_multiple_of(PAGE_BYTES);
     if bytes < PADDED_FROM_BYTES { bytes } else { padded() }
 }
 
@@ -65,7 +65,7 @@ impl Extent {
             digest.update(part);
         }
         let len = digest.get_amount();
-        let step = if len < PADDED_FROM_BYTES { 1 } else { BLOCK_BYTES };
+        let step = if len < PADDED_FROM_BYTES { 1 } else { PAGE_BYTES };
         let start = end.next_multiple_of(step);
         let place = start..start + len.next_multiple_of(step);
         Self { place, len: len as usize, checksum: digest.finalize() }

@@ -1,13 +1,13 @@
-//! One tile at its owner: which batches it has, and what it does with the next parcel.
+//! One tile at its owner: which batches it has, and what it does with the next block.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_grid::Tile;
-use gridshift_reduce::{Cover, Finished};
+use gridshift_reduce::{BatchSet, TileCounts};
 use parking_lot::Mutex;
 
-use super::{loss::Loss, pile::Pile, spill::SpillError};
+use super::{error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
 use crate::{
     NodeId,
     budget::{Buffer, Room, footprint},
@@ -15,13 +15,13 @@ use crate::{
     receipts::Tally,
 };
 
-/// What became of a parcel.
+/// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Intake {
+pub(super) enum InsertOutcome {
     /// The tile has this batch already, or is not owed it.
     Dropped,
     /// The tile must be merged first. Nothing has changed.
-    Crowded,
+    NeedsCompaction,
     Kept,
     /// The tile now has enough of a sample for new cut-offs.
     Sampled,
@@ -31,15 +31,15 @@ pub(super) enum Intake {
 
 /// The batches that a tile lacks. It has a lock of its own, since nobody reads during an audit, and
 /// the tile's may be held for a sample or a spill.
-pub(super) type Lacking = Arc<Mutex<Cover>>;
+pub(super) type Lacking = Arc<Mutex<BatchSet>>;
 
-pub(super) struct HeldTile {
+pub(super) struct OwnedTile {
     index: u32,
     tile: Tile,
-    owed: Arc<Cover>,
-    /// Those that are not in `pile`. The two, and `tally`, change together or not at all.
+    owed: Arc<BatchSet>,
+    /// Those that are not in `tile_buffer`. The two, and `tally`, change together or not at all.
     lacking: Lacking,
-    pile: Pile,
+    tile_buffer: TileBuffer,
     pub tally: Tally,
     /// The numbers of elements at which cut-offs are due, last first.
     stages: Vec<u64>,
@@ -50,8 +50,14 @@ pub(super) struct HeldTile {
     told: BTreeSet<NodeId>,
 }
 
-impl HeldTile {
-    pub fn new(desk: &Desk, index: u32, owed: Arc<Cover>, pile: Pile, sieve: bool) -> Self {
+impl OwnedTile {
+    pub fn new(
+        desk: &Desk,
+        index: u32,
+        owed: Arc<BatchSet>,
+        tile_buffer: TileBuffer,
+        sieve: bool,
+    ) -> Self {
         let tile = desk.sub_shuffle().tile(index);
         let mut stages = Vec::new();
         if sieve && desk.sizing().sieve {
@@ -62,9 +68,9 @@ impl HeldTile {
         Self {
             index,
             tile,
-            lacking: Arc::new(Mutex::new(Cover::clone(&owed))),
+            lacking: Arc::new(Mutex::new(BatchSet::clone(&owed))),
             owed,
-            pile,
+            tile_buffer,
             tally: Tally::default(),
             stages,
             cutoffs: None,
@@ -81,19 +87,19 @@ impl HeldTile {
         self.lacking.clone()
     }
 
-    /// Takes a parcel in. A merge that is due first uses up `room_to_merge`, if there is some.
+    /// Takes a block in. A merge that is due first uses up `room_to_merge`, if there is some.
     pub fn take(
         &mut self,
         desk: &Desk,
         batch: u32,
         tally: Tally,
-        parcel: &[u8],
+        block: &[u8],
         room_to_merge: &mut Option<Room>,
-    ) -> Result<Intake, Loss> {
-        match self.take_unless_crowded(desk, batch, tally, parcel)? {
-            Intake::Crowded if let Some(room) = room_to_merge.take() => {
+    ) -> Result<InsertOutcome, ShardError> {
+        match self.take_unless_crowded(desk, batch, tally, block)? {
+            InsertOutcome::NeedsCompaction if let Some(room) = room_to_merge.take() => {
                 self.merge(desk, room)?;
-                Ok(self.take_unless_crowded(desk, batch, tally, parcel)?)
+                Ok(self.take_unless_crowded(desk, batch, tally, block)?)
             }
             intake => Ok(intake),
         }
@@ -104,60 +110,60 @@ impl HeldTile {
         desk: &Desk,
         batch: u32,
         tally: Tally,
-        parcel: &[u8],
-    ) -> Result<Intake, SpillError> {
+        block: &[u8],
+    ) -> Result<InsertOutcome, SpillError> {
         if !self.lacking.lock().contains(batch) {
-            return Ok(Intake::Dropped);
+            return Ok(InsertOutcome::Dropped);
         }
-        if desk.sizing().merge && self.should_merge_before(desk, parcel) {
-            return Ok(Intake::Crowded);
+        if desk.sizing().merge && self.should_merge_before(desk, block) {
+            return Ok(InsertOutcome::NeedsCompaction);
         }
-        self.pile.push(desk, parcel)?;
+        self.tile_buffer.push(desk, block)?;
         self.lacking.lock().remove(batch);
         self.tally += tally;
 
         let stages = self.stages.len();
         self.stages.retain(|&due| due > self.tally.elements);
         Ok(if self.is_complete() {
-            Intake::Complete
+            InsertOutcome::Complete
         } else if self.stages.len() < stages {
-            Intake::Sampled
+            InsertOutcome::Sampled
         } else {
-            Intake::Kept
+            InsertOutcome::Kept
         })
     }
 
     /// A merge is due when the reservation is used up, or when it saves a trip to the disk.
-    fn should_merge_before(&mut self, desk: &Desk, parcel: &[u8]) -> bool {
-        !self.pile.has_room_for(parcel)
-            || !self.pile.make_room_in_memory(desk, parcel)
-                && self.pile.resident_bytes() > 2 * self.merged_bytes(desk) + 64
+    fn should_merge_before(&mut self, desk: &Desk, block: &[u8]) -> bool {
+        !self.tile_buffer.has_room_for(block)
+            || !self.tile_buffer.make_room_in_memory(desk, block)
+                && self.tile_buffer.resident_bytes() > 2 * self.merged_bytes(desk) + 64
     }
 
     fn merged_bytes(&self, desk: &Desk) -> u64 {
         desk.kernel.merged_bound(&self.tile).unwrap_or(0)
     }
 
-    /// Replaces all parcels by one, in `room`, which is the attempt's finishing ration.
-    fn merge(&mut self, desk: &Desk, mut room: Room) -> Result<(), Loss> {
+    /// Replaces all blocks by one, in `room`, which is the attempt's finishing ration.
+    fn merge(&mut self, desk: &Desk, mut room: Room) -> Result<(), ShardError> {
         let recycler = &desk.site.budgets.recycler;
         let mut merged = recycler.carve(&mut room, self.merged_bytes(desk));
-        let mut loaded = recycler.buffer(room, self.pile.loading_bytes() as usize);
+        let mut loaded = recycler.buffer(room, self.tile_buffer.loading_bytes() as usize);
         let work_bytes = loaded.leftover_bytes();
         let merge =
-            |parcels: &[&[u8]]| desk.kernel.merge(&self.tile, parcels, work_bytes, &mut merged);
-        let len = self.pile.load(&desk.kernel, &mut loaded, merge)?;
-        tracing::debug!(self.index, len, "a tile's parcels are merged");
-        let was_squeezed = self.pile.is_squeezed();
-        self.pile.clear();
+            |blocks: &[&[u8]]| desk.kernel.merge(&self.tile, blocks, work_bytes, &mut merged);
+        let len = self.tile_buffer.load(&desk.kernel, &mut loaded, merge)?;
+        tracing::debug!(self.index, len, "a tile's blocks are merged");
+        let was_squeezed = self.tile_buffer.is_squeezed();
+        self.tile_buffer.clear();
         let merged = &merged[..len];
         // A tail is squeezed if its parts were, in the memory that they have left.
         let squeezed = was_squeezed.then(|| desk.kernel.squeeze(merged, &mut loaded)).flatten();
-        Ok(self.pile.push(desk, squeezed.map_or(merged, |len| &loaded[..len]))?)
+        Ok(self.tile_buffer.push(desk, squeezed.map_or(merged, |len| &loaded[..len]))?)
     }
 
     pub fn evict(&mut self, desk: &Desk) -> Result<(), SpillError> {
-        self.pile.evict(desk)
+        self.tile_buffer.evict(desk)
     }
 
     /// The room in which this tile is worked on at full speed.
@@ -165,38 +171,43 @@ impl HeldTile {
         footprint(self.ample_bytes(desk)) + self.work_bytes(desk).end
     }
 
-    /// A buffer for its parcels that is long enough, and as long as other tiles', so that one serves all.
+    /// A buffer for its blocks that is long enough, and as long as other tiles', so that one serves all.
     fn ample_bytes(&self, desk: &Desk) -> u64 {
-        let streaming_bytes = self.pile.streaming_bytes();
-        // Assembling a chunk looks at each parcel once, so it gains nothing by loading all.
+        let streaming_bytes = self.tile_buffer.streaming_bytes();
+        // Assembling a chunk looks at each block once, so it gains nothing by loading all.
         let is_rechunk = desk.attempt.task.reduce.is_empty();
-        let len = if is_rechunk { streaming_bytes } else { self.pile.loading_bytes() };
-        if len == 0 { 0 } else { len.next_power_of_two().min(self.pile.limit_bytes()).max(len) }
+        let len = if is_rechunk { streaming_bytes } else { self.tile_buffer.loading_bytes() };
+        if len == 0 {
+            0
+        } else {
+            len.next_power_of_two().min(self.tile_buffer.limit_bytes()).max(len)
+        }
     }
 
-    /// The least and the most that the kernel can use, however it is given the parcels.
+    /// The least and the most that the kernel can use, however it is given the blocks.
     fn work_bytes(&self, desk: &Desk) -> Range<u64> {
         let [at_once, in_slabs] = [false, true].map(|s| desk.kernel.work_bytes(&self.tile, s));
         let least = at_once.start.max(in_slabs.start);
         least..at_once.end.max(least)
     }
 
-    /// Makes a buffer in `room` for parcels that must be read back or expanded: for all if they fit.
+    /// Makes a buffer in `room` for blocks that must be read back or expanded: for all if they fit.
     pub fn workspace(&self, desk: &Desk, room: Room) -> Buffer {
-        let (work, pile) = (self.work_bytes(desk), &self.pile);
-        let choices = [(self.ample_bytes(desk), work.end), (pile.loading_bytes(), work.start)];
+        let (work, tile_buffer) = (self.work_bytes(desk), &self.tile_buffer);
+        let choices =
+            [(self.ample_bytes(desk), work.end), (tile_buffer.loading_bytes(), work.start)];
         let fitting =
             choices.into_iter().find(|&(len, work)| footprint(len) + work <= room.bytes());
-        // It is reduced in slabs, then, and each of them takes a sweep over all its parcels.
+        // It is reduced in slabs, then, and each of them takes a sweep over all its blocks.
         if fitting.is_none() && !desk.attempt.task.reduce.is_empty() {
-            pile.spill().expect_rereads();
+            tile_buffer.spill().expect_rereads();
         }
-        let len = fitting.map_or(pile.streaming_bytes(), |(len, _)| len);
+        let len = fitting.map_or(tile_buffer.streaming_bytes(), |(len, _)| len);
         desk.site.budgets.recycler.buffer(room, len as usize)
     }
 
     /// Tightens the cut-offs, from all that the tile has so far.
-    pub fn make_cutoffs(&mut self, desk: &Desk, room: Room) -> Result<(), Loss> {
+    pub fn make_cutoffs(&mut self, desk: &Desk, room: Room) -> Result<(), ShardError> {
         // An owner that is so late would take nearly as long as to finish, and save little.
         let is_too_late =
             self.cutoffs.is_some() && 2 * self.tally.elements > self.tile.region.elements();
@@ -206,8 +217,8 @@ impl HeldTile {
         let mut workspace = self.workspace(desk, room);
         let (work_bytes, previous) = (workspace.leftover_bytes(), self.cutoffs.as_deref());
         let draws = desk.attempt.task.draws(&self.tile, self.index);
-        let cutoffs = self.pile.open(&desk.kernel, &mut workspace, |parcels| {
-            desk.kernel.cutoffs(&self.tile, draws, parcels, previous, work_bytes)
+        let cutoffs = self.tile_buffer.open(&desk.kernel, &mut workspace, |blocks| {
+            desk.kernel.cutoffs(&self.tile, draws, blocks, previous, work_bytes)
         })?;
         self.abridged = Some(desk.kernel.abridge(&self.tile, &cutoffs)?.into());
         self.cutoffs = Some(cutoffs);
@@ -222,20 +233,20 @@ impl HeldTile {
         self.told.insert(reader).then(|| cutoffs.clone())
     }
 
-    /// Writes the tile's chunk of each field, lets go of its parcels, and counts what they held.
+    /// Writes the tile's chunk of each field, lets go of its blocks, and counts what they held.
     pub fn finish(
         &mut self,
         desk: &Desk,
         workspace: &mut Buffer,
         chunks: &mut [&mut [u8]],
-    ) -> Result<Finished, Loss> {
+    ) -> Result<TileCounts, ShardError> {
         let (work_bytes, cutoffs) = (workspace.leftover_bytes(), self.cutoffs.take());
         self.abridged = None;
-        let finished = self.pile.open(&desk.kernel, workspace, |parcels| {
+        let finished = self.tile_buffer.open(&desk.kernel, workspace, |blocks| {
             let cutoffs = cutoffs.as_deref();
-            desk.kernel.finish(&self.tile, &self.owed, parcels, cutoffs, work_bytes, chunks)
+            desk.kernel.finish(&self.tile, &self.owed, blocks, cutoffs, work_bytes, chunks)
         })?;
-        self.pile.clear();
+        self.tile_buffer.clear();
         Ok(finished)
     }
 

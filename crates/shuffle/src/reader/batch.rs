@@ -1,7 +1,7 @@
 //! One batch in a reader's memory, and what it owes each tile.
 //!
 //! ```text
-//!   inputs ► read ─┬─ values, sieved if the tile has cut-offs ► squeezed ─┬► a parcel for each debt
+//!   inputs ► read ─┬─ values, sieved if the tile has cut-offs ► squeezed ─┬► a block for each debt
 //!             ▲    └─ fold ─┬─ accumulators ──────────────────────────────┘
 //!             └─────────────┘
 //! ```
@@ -11,34 +11,34 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_grid::{Input, Region};
-use gridshift_reduce::{Chunk, Packed, PartialAggregate};
+use gridshift_reduce::{Chunk, PartialAggregate, WrittenBlock};
 use gridshift_store::ReadBuffers;
 use gridshift_timing::{Activity, during};
 
 use super::{
+    feedback::{FeedbackCache, Yield},
     inputs::BatchInputs,
     prefetch::FetchedRound,
-    sieves::{Sieves, Yield},
 };
 use crate::{
     budget::{Buffer, Room},
     desk::Desk,
-    frame::{Frame, Label},
+    frame::{BlockHeader, Frame},
     protocol::{Read, Routes},
     receipts::{Tally, stamp},
 };
 
 pub(super) struct Batch {
     contents: Contents,
-    /// Where each parcel is packed before it is squeezed. Empty if none is.
+    /// Where each block is packed before it is squeezed. Empty if none is.
     /// It is used again and again, like the next, and so stays in the cache.
-    parcel: Buffer,
-    /// Where the cut-offs of each parcel's tile are restored.
+    block: Buffer,
+    /// Where the cut-offs of each block's tile are restored.
     cutoffs: Buffer,
     inputs: Arc<BatchInputs>,
     rounds_read: usize,
-    /// In the order of sending, which keeps each owner's parcels together.
-    debts: Vec<Debt>,
+    /// In the order of sending, which keeps each owner's blocks together.
+    debts: Vec<PendingBlock>,
     paid: usize,
 }
 
@@ -54,7 +54,7 @@ struct Contents {
 }
 
 /// What a batch owes one tile.
-struct Debt {
+struct PendingBlock {
     tile: u32,
     /// A place among the tenures of the routes.
     tenure: usize,
@@ -92,12 +92,12 @@ impl Batch {
         let (sizing, recycler) = (desk.sizing(), &desk.site.budgets.recycler);
         let (_, debts) = debts(desk, read, routes);
         let rounds_read = if debts.is_empty() { inputs.rounds() } else { 0 };
-        let parcel = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
+        let block = recycler.carve(&mut room, if sizing.squeeze { sizing.frame_bytes } else { 0 });
         let cutoffs = recycler.carve(&mut room, sizing.cutoff_bytes);
         let buffer = Some(recycler.carve(&mut room, sizing.decoded_bytes()));
         let scratch = recycler.buffer(room, sizing.read_memory.scratch_bytes as usize);
         let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer, scratch };
-        Self { contents, parcel, cutoffs, inputs, rounds_read, debts, paid: 0 }
+        Self { contents, block, cutoffs, inputs, rounds_read, debts, paid: 0 }
     }
 
     /// Reads the next round, which has been `fetched` if the source needs that, and folds it if the
@@ -156,36 +156,36 @@ impl Batch {
     pub fn pack(
         &mut self,
         desk: &Desk,
-        sieves: Option<&Sieves>,
+        sieves: Option<&FeedbackCache>,
         routes: &Routes,
         frame: &mut Frame,
     ) {
-        let Self { contents, parcel, cutoffs, debts, paid, .. } = self;
+        let Self { contents, block, cutoffs, debts, paid, .. } = self;
         let (batch, owed_to) = (contents.batch, debts[*paid].tenure);
         let tenure = &routes.tenures[owed_to];
         // On one machine a reduction gains no time by it, and expands whole tiles into more memory.
         let squeezes = desk.sizing().squeeze
             && (desk.attempt.task.reduce.is_empty()
                 || !tenure.owner.shares_host_with(&desk.site.me));
-        let mut pack_values = |debt: &mut Debt, out: &mut [u8]| {
+        let mut pack_values = |debt: &mut PendingBlock, out: &mut [u8]| {
             contents.pack(desk, sieves, debt, tenure.number, cutoffs, out)
         };
-        while frame.parcel_bytes() < desk.sizing().frame_target_bytes
+        while frame.block_bytes() < desk.sizing().frame_target_bytes
             && let Some(debt) = debts.get_mut(*paid).filter(|debt| debt.tenure == owed_to)
         {
             frame.push(|out| {
                 let packed = if let Some(fold) = debt.fold.take() {
                     fold.pack(batch, out)
                 } else if squeezes {
-                    let packed = pack_values(debt, parcel);
-                    Packed { len: squeeze(desk, &parcel[..packed.len], out), ..packed }
+                    let packed = pack_values(debt, block);
+                    WrittenBlock { len: squeeze(desk, &block[..packed.len], out), ..packed }
                 } else {
                     pack_values(debt, out)
                 };
                 let (elements, valid) = (packed.elements, packed.valid);
                 let (tile, len) = (debt.tile, packed.len as u64);
                 let tally = Tally { elements, valid, stamps: debt.stamps };
-                Label { tenure: tenure.number, tile, batch, len, tally }
+                BlockHeader { tenure: tenure.number, tile, batch, len, tally }
             });
             *paid += 1;
         }
@@ -232,7 +232,7 @@ impl Contents {
 
     /// The chunks in memory that `debt` needs, of which the first has place `first` in the batch.
     /// They are added to the debt's stamps.
-    fn chunks(&self, desk: &Desk, debt: &mut Debt, first: usize) -> Vec<Chunk<'_>> {
+    fn chunks(&self, desk: &Desk, debt: &mut PendingBlock, first: usize) -> Vec<Chunk<'_>> {
         let present = debt.pieces.iter().filter_map(|&place| {
             let at = (place as usize).checked_sub(first)?;
             let (input, stamp) = self.inputs.get(at)?;
@@ -249,12 +249,12 @@ impl Contents {
     fn pack(
         &self,
         desk: &Desk,
-        sieves: Option<&Sieves>,
-        debt: &mut Debt,
+        sieves: Option<&FeedbackCache>,
+        debt: &mut PendingBlock,
         tenure: u64,
         cutoffs: &mut [u8],
         out: &mut [u8],
-    ) -> Packed {
+    ) -> WrittenBlock {
         let tile = desk.sub_shuffle().tile(debt.tile);
         let abridged = sieves.and_then(|sieves| sieves.of(debt.tile, tenure));
         let cutoffs = abridged.and_then(|it| desk.kernel.restore(&tile, &it, cutoffs));
@@ -270,7 +270,7 @@ impl Contents {
 }
 
 /// The inputs to read, and the tiles that they serve. Each reader begins with another owner.
-fn debts(desk: &Desk, read: &Read, routes: &Routes) -> (Vec<u32>, Vec<Debt>) {
+fn debts(desk: &Desk, read: &Read, routes: &Routes) -> (Vec<u32>, Vec<PendingBlock>) {
     let sub_shuffle = desk.sub_shuffle();
     let mut tenure_of = vec![None; sub_shuffle.shards() as usize];
     for (index, tenure) in routes.tenures.iter().enumerate() {
@@ -292,7 +292,7 @@ fn debts(desk: &Desk, read: &Read, routes: &Routes) -> (Vec<u32>, Vec<Debt>) {
     }
     let owed = pieces.into_iter().filter_map(|(tile, pieces)| {
         let tenure = tenure_of(tile)?;
-        Some(Debt { tile, tenure, pieces, fold: None, stamps: 0 })
+        Some(PendingBlock { tile, tenure, pieces, fold: None, stamps: 0 })
     });
     let mut debts: Vec<_> = owed.collect();
     debts.sort_by_key(|debt| (debt.tenure + read.batch as usize) % routes.tenures.len());
@@ -301,16 +301,16 @@ fn debts(desk: &Desk, read: &Read, routes: &Routes) -> (Vec<u32>, Vec<Debt>) {
 
 /// The smallest box around the tiles of `debts`. An owner's tiles are neighbours, so what is
 /// lost with it is a band of rows.
-fn hull(desk: &Desk, debts: &[Debt]) -> Option<Region> {
+fn hull(desk: &Desk, debts: &[PendingBlock]) -> Option<Region> {
     let regions = debts.iter().map(|debt| desk.sub_shuffle().tile(debt.tile).region);
     regions.reduce(|hull, region| hull.hull(&region))
 }
 
-/// Writes `parcel`, squeezed if that is worth it, and returns the length.
-fn squeeze(desk: &Desk, parcel: &[u8], out: &mut [u8]) -> usize {
-    desk.kernel.squeeze(parcel, out).unwrap_or_else(|| {
-        out[..parcel.len()].copy_from_slice(parcel);
-        parcel.len()
+/// Writes `block`, squeezed if that is worth it, and returns the length.
+fn squeeze(desk: &Desk, block: &[u8], out: &mut [u8]) -> usize {
+    desk.kernel.squeeze(block, out).unwrap_or_else(|| {
+        out[..block.len()].copy_from_slice(block);
+        block.len()
     })
 }
 

@@ -1,20 +1,20 @@
 //! Reading a batch, and sending each owner what it is owed.
 //!
 //! ```text
-//!   fetch ► turn ► Batch: read, pack ► Dock: frames fill ► window ► owners
+//!   fetch ► turn ► Batch: read, pack ► SendBuffer: frames fill ► window ► owners
 //!                               ▲                                    │
-//!                               └───────── Sieves: cut-offs ◄────────┘
+//!                               └───────── FeedbackCache: cut-offs ◄────────┘
 //! ```
 //!
 //! A reader makes no promise that its frames arrive. Owners know what they lack.
 
 mod batch;
 mod crash_marker;
-mod dock;
+mod feedback;
 mod inputs;
 mod preemption;
 mod prefetch;
-mod sieves;
+mod send_buffer;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -22,13 +22,13 @@ use gridshift_timing::Activity;
 use tokio::sync::{Semaphore, watch};
 
 use self::{
-    dock::{Dock, Shipment, Ticket},
-    sieves::Sieves,
+    feedback::FeedbackCache,
+    send_buffer::{InFlightBatch, OutgoingFrame, SendBuffer},
 };
 use crate::{
     Peer, Wait,
     desk::Desk,
-    frame::{Frame, Header},
+    frame::{Frame, FrameHeader},
     owner::Owner,
     protocol::{Read, Routes, Tenure},
 };
@@ -39,8 +39,8 @@ pub(crate) struct Reader {
     owner: Arc<Owner>,
     routes: watch::Sender<Arc<Routes>>,
     /// `None` if there was no room to keep cut-offs.
-    sieves: Option<Sieves>,
-    dock: Dock,
+    sieves: Option<FeedbackCache>,
+    send_buffer: SendBuffer,
     /// One permit for each batch in memory. Paused batches hold no turn, so turns do not limit them.
     in_memory: Semaphore,
 }
@@ -55,10 +55,10 @@ impl Reader {
             0
         };
         let room = budgets.memory.take(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
-        let sieves = room.map(|room| Sieves::new(budgets.recycler.buffer(room, 0)));
+        let sieves = room.map(|room| FeedbackCache::new(budgets.recycler.buffer(room, 0)));
         let in_memory = Semaphore::new(budgets.capacity.turns() as usize);
-        let (routes, dock) = Default::default();
-        Self { desk, owner, routes, sieves, dock, in_memory }
+        let (routes, send_buffer) = Default::default();
+        Self { desk, owner, routes, sieves, send_buffer, in_memory }
     }
 
     pub fn follow(&self, routes: Arc<Routes>) {
@@ -66,7 +66,7 @@ impl Reader {
     }
 
     pub fn start(self: &Arc<Self>, read: Read) {
-        if let Some(ticket) = Ticket::issue(&self.desk.outbox, read.batch) {
+        if let Some(ticket) = InFlightBatch::issue(&self.desk.outbox, read.batch) {
             self.desk.scope.spawn(self.clone().serve(read, ticket));
         }
     }
@@ -84,22 +84,22 @@ impl Reader {
 
     /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
     pub fn make_way(self: &Arc<Self>) {
-        for shipment in self.dock.clear() {
+        for shipment in self.send_buffer.clear() {
             let reader = self.clone();
             self.desk.scope.spawn(async move { reader.dispatch(shipment).await });
         }
     }
 
-    async fn serve(self: Arc<Self>, read: Read, ticket: Arc<Ticket>) {
+    async fn serve(self: Arc<Self>, read: Read, ticket: Arc<InFlightBatch>) {
         let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
         desk.give_way().await;
-        self.dock.expect(ticket.batch);
+        self.send_buffer.expect(ticket.batch);
         if let Err(error) = self.read_and_pack(read, &ticket).await {
             desk.outbox.give_up(error);
         }
         let enough_bytes =
             if budgets.memory.is_claimed() { 0 } else { desk.sizing().frame_target_bytes / 2 };
-        let Some(mut shipments) = self.dock.packed(ticket.batch, enough_bytes) else {
+        let Some(mut shipments) = self.send_buffer.packed(ticket.batch, enough_bytes) else {
             desk.outbox.tell(|notes| notes.held_back.insert(ticket.batch));
             return;
         };
@@ -116,7 +116,7 @@ impl Reader {
     async fn read_and_pack(
         self: &Arc<Self>,
         read: Read,
-        ticket: &Arc<Ticket>,
+        ticket: &Arc<InFlightBatch>,
     ) -> gridshift_store::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
         let (mut batch, mut routes, _permits) = self.read_batch(&read).await?;
@@ -138,8 +138,8 @@ impl Reader {
                 (batch, shipment)
             });
             (batch, shipment) = desk.site.drag.during(packing).await;
-            let is_full = shipment.frame.parcel_bytes() >= sizing.frame_target_bytes;
-            if let Some(shipment) = self.dock.keep(shipment, is_full) {
+            let is_full = shipment.frame.block_bytes() >= sizing.frame_target_bytes;
+            if let Some(shipment) = self.send_buffer.keep(shipment, is_full) {
                 self.dispatch(shipment).await;
             }
         }
@@ -147,8 +147,8 @@ impl Reader {
     }
 
     /// A frame that is waiting for `tenure`, or a new one once there is room.
-    async fn shipment_for(&self, tenure: &Tenure) -> Shipment {
-        if let Some(shipment) = self.dock.take(tenure.number) {
+    async fn shipment_for(&self, tenure: &Tenure) -> OutgoingFrame {
+        if let Some(shipment) = self.send_buffer.take(tenure.number) {
             return shipment;
         }
         let (desk, bytes) = (&self.desk, self.desk.sizing().frame_room_bytes());
@@ -157,10 +157,14 @@ impl Reader {
             None => (desk.outbox.wait(Wait::Network, desk.outbound.take(bytes)).await, false),
         };
         let (attempt, reader) = (desk.attempt.id.0, desk.site.me.id.0);
-        let header =
-            Header { attempt, reader, sieves: self.sieves.is_some().into(), ..Header::default() };
+        let header = FrameHeader {
+            attempt,
+            reader,
+            sieves: self.sieves.is_some().into(),
+            ..FrameHeader::default()
+        };
         let frame = Frame::new(desk.frame_buffer(room), header);
-        Shipment {
+        OutgoingFrame {
             frame,
             owner: tenure.owner.clone(),
             tenure: tenure.number,
@@ -170,11 +174,11 @@ impl Reader {
     }
 
     /// Waits for a place in the window, and lets `shipment` go its way.
-    async fn dispatch(self: &Arc<Self>, shipment: Shipment) {
+    async fn dispatch(self: &Arc<Self>, shipment: OutgoingFrame) {
         let (reader, window) = (self.clone(), self.desk.site.budgets.window.clone());
         let permit = self.desk.outbox.wait(Wait::Network, window.acquire_owned()).await;
         self.desk.scope.spawn(async move {
-            let Shipment { frame, owner, tenure, tickets, .. } = shipment;
+            let OutgoingFrame { frame, owner, tenure, tickets, .. } = shipment;
             reader.desk.outbox.wait(Wait::Network, reader.send(&owner, tenure, frame)).await;
             drop((permit, tickets));
         });

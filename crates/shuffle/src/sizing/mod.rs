@@ -3,19 +3,19 @@
 //!
 //! Nothing decided here changes the answer.
 
-mod cutter;
+mod sizer;
 
 use gridshift_grid::Tile;
 use gridshift_reduce::Kernel;
 use gridshift_store::{ReadMemory, Source};
 use serde::{Deserialize, Serialize};
 
-use self::cutter::Cutter;
+use self::sizer::Sizer;
 use crate::{
     Capacity, Space, Task,
     batches::Batching,
     budget::footprint,
-    owner::{RECORD_OVERHEAD, stretch_bytes},
+    owner::{RECORD_OVERHEAD, spill_range_bytes},
 };
 
 const KIB: u64 = 1 << 10;
@@ -53,7 +53,7 @@ pub struct Sizing {
     pub read_inputs: u32,
     /// Readers fold, and send accumulators.
     pub fold: bool,
-    /// Owners merge a tile's parcels when they take too much room.
+    /// Owners merge a tile's blocks when they take too much room.
     pub merge: bool,
     /// Room is so short that they merge whatever memory it takes, and twice as often.
     pub thrifty: bool,
@@ -63,7 +63,7 @@ pub struct Sizing {
     pub sieve: bool,
     /// Bytes are cheap, so less work is spent on cut-offs.
     pub is_on_one_machine: bool,
-    /// Parcels may be squeezed.
+    /// Blocks may be squeezed.
     pub squeeze: bool,
     /// The distance between decoded input chunks in a reader's buffer.
     pub stride_bytes: u64,
@@ -73,7 +73,7 @@ pub struct Sizing {
     pub frame_target_bytes: u64,
     /// No frame is longer.
     pub frame_bytes: u64,
-    /// Owners gather a tile's parcels in runs this long.
+    /// Owners gather a tile's blocks in runs this long.
     pub run_bytes: u64,
     /// What the source needs to read `read_inputs` chunks.
     pub read_memory: ReadMemory,
@@ -100,26 +100,26 @@ pub struct Sizing {
 impl Sizing {
     /// Cuts `task` for `gang`. The result may not fit: ask [`Self::space_on`].
     pub fn new(task: &Task, source: &dyn Source, gang: Gang) -> Self {
-        let cutter = Cutter::new(task, source, gang);
+        let sizer = Sizer::new(task, source, gang);
         let memory_bytes = gang.node.usable_bytes();
-        let mut usual = cutter.cut(memory_bytes, false);
+        let mut usual = sizer.cut(memory_bytes, false);
         if usual.space_on(gang.node).is_none() {
             // Leave more of the memory to the shards, at the price of small batches and many slabs.
-            usual = cutter.cut(0, false);
+            usual = sizer.cut(0, false);
         }
         let passes = |sizing: &Self| sizing.passes(gang).unwrap_or(u64::MAX);
         if passes(&usual) == 1 {
             return usual;
         }
-        let mut thrifty = [memory_bytes / 2, 0].into_iter().map(|bytes| cutter.cut(bytes, true));
+        let mut thrifty = [memory_bytes / 2, 0].into_iter().map(|bytes| sizer.cut(bytes, true));
         thrifty.find(|sizing| sizing.merge && passes(sizing) < passes(&usual)).unwrap_or(usual)
     }
 
     /// The least `--memory` under which `task` runs, on nodes that are otherwise like `gang`'s.
     pub fn least_memory_bytes(task: &Task, source: &dyn Source, mut gang: Gang) -> u64 {
         gang.node.memory_bytes = 16 * MIB;
-        let cutter = Cutter::new(task, source, gang);
-        let tight = [false, true].map(|thrifty| cutter.cut(0, thrifty));
+        let sizer = Sizer::new(task, source, gang);
+        let tight = [false, true].map(|thrifty| sizer.cut(0, thrifty));
         while tight.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
             gang.node.memory_bytes += (gang.node.memory_bytes / 16).next_multiple_of(MIB);
         }
@@ -184,22 +184,21 @@ impl Sizing {
         Some(self.total_bytes.div_ceil(node_bytes.saturating_mul(gang.width.into())).max(1))
     }
 
-    /// The most that the parcels of a tile, cut from `pieces` inputs, take at its owner.
+    /// The most that the blocks of a tile, cut from `pieces` inputs, take at its owner.
     pub(crate) fn tile_bytes(&self, kernel: &Kernel, tile: &Tile, pieces: u64) -> u64 {
-        let parcels = pieces.min(self.batches.into());
-        let parcel_bytes = self.parcel_bytes(kernel, tile) + RECORD_OVERHEAD;
+        let blocks = pieces.min(self.batches.into());
+        let block_bytes = self.block_bytes(kernel, tile) + RECORD_OVERHEAD;
         let unmerged = if self.fold {
-            parcels * parcel_bytes
+            blocks * block_bytes
         } else {
-            kernel.parcel_bound(tile.region.elements(), pieces)
-                + parcels * (kernel.parcel_bound(0, 0) + RECORD_OVERHEAD)
+            kernel.block_bound(tile.region.elements(), pieces)
+                + blocks * (kernel.block_bound(0, 0) + RECORD_OVERHEAD)
         };
         // At three times the merged size, a merge frees twice what it keeps.
         let merged = kernel.merged_bound(tile).filter(|_| self.merge);
         let times = if self.thrifty { 2 } else { 3 + u64::from(self.roomy) };
-        merged.map_or(unmerged, |bytes| {
-            unmerged.min(times * (bytes + RECORD_OVERHEAD) + parcel_bytes)
-        })
+        merged
+            .map_or(unmerged, |bytes| unmerged.min(times * (bytes + RECORD_OVERHEAD) + block_bytes))
     }
 
     /// The room that a shard's owner reserves for it.
@@ -207,17 +206,17 @@ impl Sizing {
         let sub_shuffle = &task.sub_shuffle;
         let tiles = sub_shuffle.shard(shard).tiles.into_iter().map(|(tile, _)| {
             let pieces = sub_shuffle.input_box(tile).elements();
-            stretch_bytes(self.tile_bytes(kernel, &sub_shuffle.tile(tile), pieces))
+            spill_range_bytes(self.tile_bytes(kernel, &sub_shuffle.tile(tile), pieces))
         });
         tiles.sum::<u64>().next_multiple_of(4 * KIB)
     }
 
     /// The most that one batch sends to `tile`.
-    fn parcel_bytes(&self, kernel: &Kernel, tile: &Tile) -> u64 {
+    fn block_bytes(&self, kernel: &Kernel, tile: &Tile) -> u64 {
         kernel.merged_bound(tile).filter(|_| self.fold).unwrap_or_else(|| {
             let pieces = u64::from(self.batching.most);
             let elements = pieces * self.piece_elements;
-            kernel.parcel_bound(elements.min(tile.region.elements()), pieces)
+            kernel.block_bound(elements.min(tile.region.elements()), pieces)
         })
     }
 

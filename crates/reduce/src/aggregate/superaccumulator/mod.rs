@@ -14,7 +14,7 @@ mod exact_sum;
 pub(super) use self::exact_sum::ExactSum;
 use self::exact_sum::{Digits, NEGATIVE_INFINITY, POSITIVE_INFINITY};
 use super::{BAD_RECORD, CellBytes, Values, put, take};
-use crate::{Error, cells::Direction, key::unaligned, simd::vectorised};
+use crate::{Error, layout::cells::Direction, simd::vectorised, values::key::unaligned};
 
 /// Bit 0 of bin 0 is worth 2^-BIAS: less than the square of the least subnormal.
 const BIAS: i32 = 2176;

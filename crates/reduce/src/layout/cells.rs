@@ -1,0 +1,275 @@
+//! The geometry of one tile: which cell each of its elements belongs to.
+//!
+//! Cells are numbered group by group, and inside a group in C order of the kept axes. Whatever the
+//! axes are, a piece then falls into *slices*, one for each group that it touches, and a slice is
+//! a plain table of rows and cells. So the kernels know two layouts, and nothing of dimensions.
+
+use std::ops::Range;
+
+use gridshift_grid::{Region, Tile};
+use smallvec::SmallVec;
+
+use crate::{
+    layout::strided::{Stride, StridedIter},
+    simd::LANES,
+};
+
+/// A box that is not empty, counted from the tile's corner.
+pub(crate) type TileBox = SmallVec<[Range<usize>; 5]>;
+
+#[derive(Clone, Debug)]
+struct CellAxis {
+    /// The source index at which the tile starts.
+    start: u64,
+    len: usize,
+    /// Where each group ends, if the axis is reduced.
+    ends: Option<SmallVec<[usize; 2]>>,
+    /// What one step along the axis adds to the number of a cell.
+    cell_stride: usize,
+    /// What it adds to a place in the result chunk.
+    chunk_stride: usize,
+}
+
+impl CellAxis {
+    fn cells(&self) -> usize {
+        self.ends.as_ref().map_or(self.len, SmallVec::len)
+    }
+
+    /// The place of the cell that holds `index`, and how far a slice that starts there may reach.
+    fn locate(&self, index: usize) -> (usize, usize) {
+        self.ends.as_ref().map_or((index, self.len), |ends| {
+            let group = ends.partition_point(|&end| end <= index);
+            (group, ends[group])
+        })
+    }
+}
+
+/// The cells of one tile.
+#[derive(Clone, Debug)]
+pub(crate) struct Cells {
+    axes: SmallVec<[CellAxis; 4]>,
+    pub count: usize,
+    /// Elements in the result chunk, with its padding.
+    pub chunk_len: usize,
+}
+
+/// The part of a piece that lies in one group.
+#[derive(Clone, Debug)]
+pub(crate) struct GroupSlice {
+    pub extent: TileBox,
+    pub first_cell: usize,
+    pub cells: usize,
+    pub rows: usize,
+    pub direction: Direction,
+}
+
+/// The order in which the elements of a slice lie in a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    /// Row by row: consecutive elements belong to consecutive cells.
+    Across,
+    /// Cell by cell: consecutive elements belong to the same cell.
+    Along,
+}
+
+impl Direction {
+    /// The cell of the element that comes `elements` after one in `cell`.
+    pub fn advance(self, cell: usize, elements: usize) -> usize {
+        if self == Direction::Across { cell + elements } else { cell }
+    }
+}
+
+impl Cells {
+    pub fn new(tile: &Tile) -> Self {
+        let describe = |(range, groups): (&Range<u64>, &Option<Vec<u64>>)| {
+            let mut end = 0;
+            let running_total = |&len: &u64| {
+                end += len as usize;
+                end
+            };
+            let ends = groups.as_ref().map(|groups| groups.iter().map(running_total).collect());
+            let len = (range.end - range.start) as usize;
+            CellAxis { start: range.start, len, ends, cell_stride: 0, chunk_stride: 0 }
+        };
+        let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
+        let mut cells = Cells { axes, count: 1, chunk_len: 1 };
+        for (axis, &len) in cells.axes.iter_mut().zip(&tile.chunk_shape).rev() {
+            axis.chunk_stride = cells.chunk_len;
+            cells.chunk_len *= len as usize;
+        }
+        // Kept axes run fastest, so that the cells of one group are consecutive.
+        for reduced in [false, true] {
+            for axis in cells.axes.iter_mut().rev().filter(|axis| axis.ends.is_some() == reduced) {
+                axis.cell_stride = cells.count.max(1);
+                cells.count *= axis.cells();
+            }
+        }
+        cells
+    }
+
+    pub fn elements(&self) -> u64 {
+        self.axes.iter().map(|axis| axis.len as u64).product()
+    }
+
+    pub fn whole(&self) -> TileBox {
+        self.axes.iter().map(|axis| 0..axis.len).collect()
+    }
+
+    /// The rows of all groups together.
+    pub fn all_rows(&self) -> usize {
+        self.axes.iter().filter(|axis| axis.ends.is_some()).map(|axis| axis.len).product()
+    }
+
+    /// The rows of the longest group.
+    pub fn max_rows(&self) -> usize {
+        let longest = |ends: &[usize]| (0..ends.len()).map(|i| group_len(ends, i)).max();
+        let groups = self.axes.iter().filter_map(|axis| axis.ends.as_deref());
+        groups.map(|ends| longest(ends).unwrap_or(0)).product()
+    }
+
+    pub fn rows_of(&self, cell: usize) -> usize {
+        let len = |axis: &CellAxis| Some(group_len(axis.ends.as_ref()?, place(axis, cell)));
+        self.axes.iter().filter_map(len).product()
+    }
+
+    /// Where a cell lies in the result chunk.
+    pub fn chunk_index(&self, cell: usize) -> usize {
+        self.axes.iter().map(|axis| place(axis, cell) * axis.chunk_stride).sum()
+    }
+
+    /// The part of an input chunk that lies in the tile, axis by axis.
+    pub fn clip(&self, chunk: &Region) -> impl Iterator<Item = Range<usize>> {
+        self.axes.iter().zip(&chunk.0).map(|(axis, range)| {
+            let inside = |index: u64| (index.saturating_sub(axis.start) as usize).min(axis.len);
+            inside(range.start)..inside(range.end)
+        })
+    }
+
+    /// A piece's first and last element in C order of the tile: 16 bytes, however many axes.
+    pub fn corners(&self, piece: &TileBox) -> [u64; 2] {
+        self.axes.iter().zip(piece).fold([0, 0], |[first, last], (axis, range)| {
+            let len = axis.len as u64;
+            [first * len + range.start as u64, last * len + range.end as u64 - 1]
+        })
+    }
+
+    /// The inverse of [`corners`](Self::corners), for numbers that cannot be trusted.
+    pub fn piece_between(&self, corners: [u64; 2]) -> Option<TileBox> {
+        let [mut first, mut last] = corners.map(|corner| corner as usize);
+        let mut piece = self.whole();
+        for range in piece.iter_mut().rev() {
+            let len = range.end;
+            *range = first.checked_rem(len)?..last % len + 1;
+            (first, last) = (first / len, last / len);
+        }
+        (first == 0 && last == 0 && !piece.iter().any(Range::is_empty)).then_some(piece)
+    }
+
+    /// Calls `visit` with each slice of a piece, in C order of their groups.
+    pub fn for_each_slice(&self, piece: &TileBox, mut visit: impl FnMut(&GroupSlice)) {
+        let mut slice = self.block_at(piece, piece);
+        loop {
+            visit(&slice);
+            let unfinished = (0..piece.len()).rfind(|&i| slice.extent[i].end < piece[i].end);
+            let Some(axis) = unfinished else { return };
+            let mut corner = slice.extent;
+            corner[axis].start = corner[axis].end;
+            corner[axis + 1..].clone_from_slice(&piece[axis + 1..]);
+            slice = self.block_at(&corner, piece);
+        }
+    }
+
+    /// The slice of `piece` that starts where `corner` does.
+    fn block_at(&self, corner: &TileBox, piece: &TileBox) -> GroupSlice {
+        let (mut extent, mut first_cell, mut cells, mut rows) = (TileBox::new(), 0, 1, 1);
+        let mut is_innermost_reduced = false;
+        for ((axis, &Range { start, .. }), range) in self.axes.iter().zip(corner).zip(piece) {
+            let (place, reach) = axis.locate(start);
+            let len = reach.min(range.end) - start;
+            extent.push(start..start + len);
+            first_cell += place * axis.cell_stride;
+            if axis.ends.is_some() {
+                rows *= len;
+            } else {
+                cells *= len;
+            }
+            if len > 1 {
+                is_innermost_reduced = axis.ends.is_some();
+            }
+        }
+        // The input's own order needs no transposing, but runs shorter than a vector cost more.
+        let is_along = if rows.min(cells) >= LANES { is_innermost_reduced } else { rows > cells };
+        let direction = if is_along { Direction::Along } else { Direction::Across };
+        GroupSlice { extent, first_cell, cells, rows, direction }
+    }
+
+    /// Whether a piece is one slice of rows, to which the rows of others can be added.
+    pub fn is_stackable(&self, piece: &TileBox) -> bool {
+        let slice = self.block_at(piece, piece);
+        slice.direction == Direction::Across && slice.extent == *piece
+    }
+
+    /// Whether two input chunks differ only by a shift that stays inside one group.
+    pub fn are_alike(&self, a: &Region, b: &Region) -> bool {
+        self.axes.iter().zip(a.0.iter().zip(&b.0)).all(|(axis, (a, b))| {
+            let (start, end) = (a.start.min(b.start), a.end.max(b.end));
+            let is_in_one_group = || {
+                let inside = axis.start <= start && end <= axis.start + axis.len as u64;
+                inside
+                    && (end - axis.start) as usize <= axis.locate((start - axis.start) as usize).1
+            };
+            a == b || axis.ends.is_some() && a.end - a.start == b.end - b.start && is_in_one_group()
+        })
+    }
+
+    /// A slice's start in its input chunk, and the walk from the chunk to the slice's cells.
+    pub fn walk_chunk(&self, slice: &GroupSlice, chunk: &Region) -> (usize, StridedIter) {
+        let (mut start, mut stride) = (0, 1);
+        let mut steps = SmallVec::<[Stride; 5]>::new();
+        for ((axis, range), stored) in self.axes.iter().zip(&slice.extent).zip(&chunk.0).rev() {
+            let to = if axis.ends.is_some() { 0 } else { axis.cell_stride };
+            steps.push(Stride { len: range.len(), from: stride, to });
+            start += (axis.start + range.start as u64 - stored.start) as usize * stride;
+            stride *= (stored.end - stored.start) as usize;
+        }
+        let is_inner = |step: &Stride| (step.to == 0) == (slice.direction == Direction::Along);
+        let inner = steps.iter().copied().filter(is_inner);
+        (start, StridedIter::new(inner.chain(steps.iter().copied().filter(|step| !is_inner(step)))))
+    }
+
+    /// The walk from one dense row of a slice to its cells.
+    pub fn walk_cells(&self, slice: &GroupSlice) -> StridedIter {
+        self.walk_kept(&slice.extent, |axis| axis.cell_stride)
+    }
+
+    /// A piece's start in the result chunk of a rechunk, and the walk from the dense piece to it.
+    pub fn walk_result(&self, piece: &TileBox) -> (usize, StridedIter) {
+        let starts = self.axes.iter().zip(piece).map(|(axis, at)| at.start * axis.chunk_stride);
+        (starts.sum(), self.walk_kept(piece, |axis| axis.chunk_stride))
+    }
+
+    fn walk_kept(&self, extent: &TileBox, stride: impl Fn(&CellAxis) -> usize) -> StridedIter {
+        let mut dense = 1;
+        let kept = self.axes.iter().zip(extent).rev().filter(|(axis, _)| axis.ends.is_none());
+        StridedIter::new(kept.map(|(axis, range)| {
+            let step = Stride { len: range.len(), from: dense, to: stride(axis) };
+            dense *= range.len();
+            step
+        }))
+    }
+
+    /// All cells, in consecutive slabs of at most `width`.
+    pub fn slabs(&self, width: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+        let count = self.count;
+        (0..count).step_by(width).map(move |first| first..count.min(first + width))
+    }
+}
+
+/// A cell's coordinate on one axis.
+fn place(axis: &CellAxis, cell: usize) -> usize {
+    cell / axis.cell_stride % axis.cells()
+}
+
+fn group_len(ends: &[usize], group: usize) -> usize {
+    ends[group] - group.checked_sub(1).map_or(0, |before| ends[before])
+}

@@ -1,0 +1,159 @@
+//! What a batch of input chunks owes one tile, as runs of elements in the order of a block.
+
+use gridshift_grid::Region;
+use smallvec::SmallVec;
+
+use crate::{
+    block::coverage::Coverage,
+    block::{PieceEntry, RUN},
+    layout::cells::{Cells, Direction, TileBox},
+    layout::strided::{Stride, gather},
+    simd::{LANES, prefetch},
+};
+
+/// A tile's rows lie too far apart in a chunk for the processor's own prefetcher, so they are
+/// prefetched this many ahead.
+const RUNS_AHEAD: usize = 8;
+
+/// A decoded input chunk: its stored type, in native order and C layout.
+#[derive(Clone, Copy, Debug)]
+pub struct Chunk<'a> {
+    /// The stored chunk, or the part of it that was read, in source indices.
+    pub region: &'a Region,
+    /// One element for each index of `region`.
+    pub bytes: &'a [u8],
+}
+
+/// Elements of an input chunk that go to consecutive cells, or to one. At most [`RUN`].
+pub(crate) struct ElementRun<'a> {
+    bytes: &'a [u8],
+    stride: usize,
+    pub len: usize,
+    pub cell: usize,
+    pub direction: Direction,
+}
+
+impl<'a> ElementRun<'a> {
+    /// The bytes from the first element on, if the elements lie next to each other.
+    #[inline(always)]
+    pub fn in_place(&self) -> Option<&'a [u8]> {
+        (self.stride == 1).then_some(self.bytes)
+    }
+
+    /// Fills `to` with the elements.
+    #[inline]
+    pub fn copy(&self, width: usize, to: &mut [u8]) {
+        gather(self.bytes, self.stride, width, to);
+    }
+}
+
+/// Runs at equal distances: as much as a kernel can take in one loop.
+pub(crate) struct Plane<'a> {
+    bytes: &'a [u8],
+    /// The same sheet of the next chunk. After the last, a guess: that of the next tile.
+    next: &'a [u8],
+    width: usize,
+    run: Stride,
+    rows: Stride,
+    cell: usize,
+    direction: Direction,
+}
+
+impl<'a> Plane<'a> {
+    #[inline(always)]
+    pub fn for_each_run(&self, mut visit: impl FnMut(ElementRun<'a>)) {
+        let Plane { width, run, rows, direction, .. } = *self;
+        for row in 0..rows.len {
+            let (later, later_row) = match (row + RUNS_AHEAD).checked_sub(rows.len) {
+                None => (self.bytes, row + RUNS_AHEAD),
+                Some(_) if rows.len <= RUNS_AHEAD => (self.next, row),
+                Some(beyond) => (self.next, beyond),
+            };
+            for done in (0..run.len).step_by(RUN) {
+                let len = RUN.min(run.len - done);
+                if run.from == 1 && !later.is_empty() {
+                    // Kernels load whole vectors, and the last may reach into one more line.
+                    let start = (later_row * rows.from + done) * width;
+                    prefetch(later, start, len.next_multiple_of(LANES) * width);
+                }
+                let bytes = &self.bytes[(row * rows.from + done * run.from) * width..];
+                let cell = direction.advance(self.cell + row * rows.to, done);
+                visit(ElementRun { bytes, stride: run.from, len, cell, direction });
+            }
+        }
+    }
+}
+
+/// Chunks in a row that fill the same cells alike, such as the hours of a year. Their geometry is
+/// worked out once, which matters for small tiles.
+struct ChunkStack<'a> {
+    /// The piece of the first chunk.
+    piece: TileBox,
+    chunks: &'a [Chunk<'a>],
+}
+
+/// The chunks of a batch that overlap one tile.
+pub(crate) struct TileInputs<'a> {
+    cells: &'a Cells,
+    stacks: SmallVec<[ChunkStack<'a>; 1]>,
+}
+
+impl<'a> TileInputs<'a> {
+    pub fn new(cells: &'a Cells, mut chunks: &'a [Chunk<'a>]) -> Self {
+        let mut stacks = SmallVec::new();
+        while let [first, others @ ..] = chunks {
+            let piece: TileBox = cells.clip(first.region).collect();
+            let alike =
+                others.iter().take_while(|next| cells.are_alike(first.region, next.region)).count();
+            let overlaps = piece.iter().all(|range| !range.is_empty());
+            let stacks_up = alike > 0 && overlaps && cells.is_stackable(&piece);
+            let stack;
+            (stack, chunks) = chunks.split_at(if stacks_up { 1 + alike } else { 1 });
+            if overlaps {
+                stacks.push(ChunkStack { piece, chunks: stack });
+            }
+        }
+        TileInputs { cells, stacks }
+    }
+
+    pub fn add_to(&self, coverage: &mut Coverage) {
+        for chunk in self.stacks.iter().flat_map(|stack| stack.chunks) {
+            coverage.add_piece(self.cells.clip(chunk.region));
+        }
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = PieceEntry> {
+        let entry = |stack: &ChunkStack| PieceEntry {
+            corners: self.cells.corners(&stack.piece),
+            copies: stack.chunks.len() as u64,
+        };
+        self.stacks.iter().map(entry)
+    }
+
+    /// `width` is the size of an element.
+    #[inline]
+    pub fn for_each_run(&self, width: usize, mut visit: impl FnMut(ElementRun)) {
+        self.for_each_plane(width, |sheet| sheet.for_each_run(&mut visit));
+    }
+
+    #[inline]
+    pub fn for_each_plane(&self, width: usize, mut visit: impl FnMut(Plane)) {
+        for ChunkStack { piece, chunks } in &self.stacks {
+            self.cells.for_each_slice(piece, |slice| {
+                let (start, walk) = self.cells.walk_chunk(slice, chunks[0].region);
+                let (run, rows, direction) = (walk.run, walk.rows(), slice.direction);
+                for (index, chunk) in chunks.iter().enumerate() {
+                    walk.for_each_plane(start, slice.first_cell, |from, cell| {
+                        let bytes = &chunk.bytes[from * width..];
+                        let next = match chunks.get(index + 1) {
+                            Some(next) => next.bytes.get(from * width..),
+                            None => chunks[0].bytes.get((from + run.len) * width..),
+                        };
+                        let next = next.unwrap_or_default();
+                        visit(Plane { bytes, next, width, run, rows, cell, direction });
+                    });
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! From stored bits to values and keys, masked and scaled as xarray does.
+//!
+//! Scaling never changes the order of two elements, except that a negative scale reverses it. So
+//! selection works on keys of the *stored* elements, and only its few answers are scaled.
+
+use gridshift_grid::{Dtype, Encoding};
+use num_traits::AsPrimitive;
+
+use crate::{
+    simd::{InstructionSet, LANES, Lanes, vectorised},
+    values::key::{SortKey, Stored, mask, unaligned},
+};
+
+/// Evaluates `$body` with `$T` as the Rust type of a [`Dtype`].
+macro_rules! with_type {
+    ($dtype:expr, $T:ident => $body:expr) => {
+        with_type!($dtype, $T, $body,
+            I8 i8, I16 i16, I32 i32, I64 i64, U8 u8, U16 u16, U32 u32, U64 u64,
+            F16 half::f16, F32 f32, F64 f64)
+    };
+    ($dtype:expr, $T:ident, $body:expr, $($variant:ident $type:ty),*) => {
+        match $dtype {
+            $(gridshift_grid::Dtype::$variant => {
+                type $T = $type;
+                $body
+            })*
+        }
+    };
+}
+pub(crate) use with_type;
+
+/// The most bits between the highest bit of any finite `f32` and the lowest bit of any, and the
+/// same for `f64`.
+const F32_RANGE_BITS: usize = 128 + 149;
+const F64_RANGE_BITS: usize = 1024 + 1074;
+
+#[derive(Clone, Debug)]
+pub(crate) struct ValueDecoder {
+    pub isa: InstructionSet,
+    /// The stored type, after CF's `_Unsigned`.
+    pub dtype: Dtype,
+    decoded: Dtype,
+    /// Masked elements. xarray compares them as floats, so a zero is here with both signs.
+    missing: Vec<f64>,
+    scale: Option<f64>,
+    offset: Option<f64>,
+    /// Whether greater keys stand for smaller stored elements.
+    flipped: bool,
+}
+
+impl ValueDecoder {
+    /// With `descending`, greater keys stand for smaller values.
+    pub fn new(encoding: &Encoding, descending: bool) -> Self {
+        let dtype = encoding.dtype.with_unsigned(encoding.unsigned);
+        let mut missing = Vec::new();
+        for &bits in &encoding.missing {
+            let element = element_of(dtype, bits);
+            if !element.is_nan() && !missing.contains(&element) {
+                missing.push(element);
+                missing.extend((element == 0.0).then_some(-element));
+            }
+        }
+        ValueDecoder {
+            isa: InstructionSet::best(),
+            dtype,
+            decoded: encoding.decoded,
+            missing,
+            scale: encoding.scale,
+            offset: encoding.offset,
+            flipped: descending != encoding.scale.is_some_and(|scale| scale < 0.0),
+        }
+    }
+
+    pub fn element_bytes(&self) -> usize {
+        self.dtype.bytes()
+    }
+
+    pub fn has_wide_keys(&self) -> bool {
+        self.key_bytes() == 8
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        with_type!(self.dtype, T => size_of::<<T as Stored>::Key>())
+    }
+
+    /// Writes one key for each element in `stored`, for as many as `keys` holds.
+    pub fn keys<K: SortKey>(&self, stored: &[u8], keys: &mut [K]) {
+        let flip = self.flip();
+        with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
+            // Written vector by vector, since the compiler's own loop is slow on a few dozen
+            // elements. Masking must stay inside this loop: on its own, the compiler vectorises
+            // it across the wrong dimension, with gathers.
+            let (vectors, mut done) = (stored.chunks_exact(size_of::<Lanes<T>>()), 0);
+            for (keys, elements) in keys.as_chunks_mut().0.iter_mut().zip(vectors) {
+                *keys = K::of_lanes::<T, LANES>(&bytemuck::pod_read_unaligned(elements), flip);
+                for masked in self.masked_keys() {
+                    mask(keys, masked);
+                }
+                done += LANES;
+            }
+            let rest = unaligned::<T>(&stored[done * size_of::<T>()..]);
+            for (key, element) in keys[done..].iter_mut().zip(rest) {
+                *key = K::of(element, flip);
+            }
+            for masked in self.masked_keys() {
+                mask(&mut keys[done..], masked);
+            }
+        }));
+    }
+
+    pub fn value_of<K: SortKey>(&self, key: K) -> f64 {
+        let mut value = [(key ^ self.flip()).element()];
+        self.scale(&mut value);
+        value[0]
+    }
+
+    /// Writes the value of each element in `stored`, or NaN where it is masked.
+    pub fn values(&self, stored: &[u8], values: &mut [f64]) {
+        with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
+            for (value, element) in values.iter_mut().zip(unaligned::<T>(stored)) {
+                *value = element.as_();
+            }
+            for missing in &self.missing {
+                for value in values.iter_mut() {
+                    *value = if value.to_bits() == missing.to_bits() { f64::NAN } else { *value };
+                }
+            }
+            self.scale(values);
+        }));
+    }
+
+    /// Whether values are 64-bit integers, and so have [`residues`](Self::residues).
+    pub fn is_wide_integer(&self) -> bool {
+        self.dtype.is_wide_integer() && self.decoded.is_wide_integer()
+    }
+
+    /// What the `rounded` [`values`](Self::values) lack of 64-bit integers: 0 where they are
+    /// masked. Other types have nothing.
+    pub fn residues<'a>(&self, stored: &[u8], rounded: &[f64], out: &'a mut [f64]) -> &'a [f64] {
+        fn fill<T: Stored + AsPrimitive<i128>>(stored: &[u8], rounded: &[f64], out: &mut [f64]) {
+            for ((residue, element), &rounded) in
+                out.iter_mut().zip(unaligned::<T>(stored)).zip(rounded)
+            {
+                let exact: i128 = element.as_();
+                *residue = if rounded.is_nan() { 0.0 } else { (exact - rounded as i128) as f64 };
+            }
+        }
+        match self.dtype {
+            _ if !self.is_wide_integer() => return &[],
+            Dtype::I64 => fill::<i64>(stored, rounded, out),
+            _ => fill::<u64>(stored, rounded, out),
+        }
+        out
+    }
+
+    pub fn count_valid(&self, stored: &[u8]) -> u64 {
+        if self.has_wide_keys() { self.count::<i64>(stored) } else { self.count::<i32>(stored) }
+    }
+
+    fn count<K: SortKey>(&self, stored: &[u8]) -> u64 {
+        // 32-bit counters fill a vector twice as well, and this many bytes cannot overflow one.
+        const STEP_BYTES: usize = 1 << 16;
+        let mut invalid = 0;
+        with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
+            for step in stored.chunks(STEP_BYTES) {
+                let mut count = 0;
+                for element in unaligned::<T>(step) {
+                    count += u32::from(K::of(element, K::zeroed()) == K::MISSING);
+                }
+                for &missing in &self.missing {
+                    let masked = K::of(missing, K::zeroed());
+                    for element in unaligned::<T>(step) {
+                        count += u32::from(K::of(element, K::zeroed()) == masked);
+                    }
+                }
+                invalid += u64::from(count);
+            }
+        }));
+        (stored.len() / self.element_bytes()) as u64 - invalid
+    }
+
+    /// The width of a fixed-point number that holds any of its finite values exactly.
+    pub fn range_bits(&self) -> usize {
+        let all = if self.decoded == Dtype::F32 { F32_RANGE_BITS } else { F64_RANGE_BITS };
+        let is_scaled = self.scale.is_some() || self.offset.is_some();
+        match self.dtype {
+            Dtype::F16 | Dtype::F32 if !is_scaled => F32_RANGE_BITS,
+            Dtype::F16 | Dtype::F32 | Dtype::F64 => all,
+            _ if !is_scaled => 8 * self.element_bytes() + 1,
+            _ => {
+                // Every value is a multiple of the last bit of the scale or of the offset.
+                let exponent = |x: f64| (x.to_bits() >> 52 & 0x7ff) as usize;
+                let scale = exponent(self.scale.unwrap_or(1.0));
+                let offset = self.offset.filter(|&offset| offset != 0.0).map_or(scale, exponent);
+                all.min(scale.abs_diff(offset) + 8 * self.element_bytes() + 56)
+            }
+        }
+    }
+
+    /// The keys that masked elements would have, if they were values.
+    #[inline(always)]
+    pub fn masked_keys<K: SortKey>(&self) -> impl Iterator<Item = K> {
+        self.missing.iter().map(|&missing| K::of(missing, self.flip()))
+    }
+
+    /// All ones if keys are flipped, and otherwise zero.
+    pub fn flip<K: SortKey>(&self) -> K {
+        if self.flipped { !K::zeroed() } else { K::zeroed() }
+    }
+
+    #[inline(always)]
+    fn scale(&self, values: &mut [f64]) {
+        if self.scale.is_none() && self.offset.is_none() {
+            return;
+        }
+        // Adding -0.0 changes nothing, not even the sign of a zero.
+        let (scale, offset) = (self.scale.unwrap_or(1.0), self.offset.unwrap_or(-0.0));
+        if self.decoded == Dtype::F32 {
+            for value in values {
+                *value = f64::from(*value as f32 * scale as f32 + offset as f32);
+            }
+        } else {
+            for value in values {
+                *value = *value * scale + offset;
+            }
+        }
+    }
+}
+
+fn element_of(dtype: Dtype, bits: u64) -> f64 {
+    let bytes = bits.to_le_bytes();
+    with_type!(dtype, T => T::from_le_bytes(std::array::from_fn(|i| bytes[i])).as_())
+}

@@ -1,0 +1,4 @@
+//! From stored bits to masked and scaled values, and to integer keys that sort like them.
+
+pub(crate) mod decode;
+pub(crate) mod key;

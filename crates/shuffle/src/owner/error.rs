@@ -1,0 +1,13 @@
+//! Why an owner loses a tile.
+
+use super::spill::SpillError;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ShardError {
+    #[error(transparent)]
+    Spill(#[from] SpillError),
+    #[error(transparent)]
+    Kernel(#[from] gridshift_reduce::Error),
+    #[error(transparent)]
+    Store(#[from] gridshift_store::Error),
+}

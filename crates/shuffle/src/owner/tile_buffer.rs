@@ -1,0 +1,280 @@
+//! The blocks of one tile: in memory while there is room, then in the tile's stretch of spill.
+//!
+//! ```text
+//!   run:  │ length │ block ░│ length │ block ░░│ ...      the same in memory and on disk
+//! ```
+//!
+//! Squeezed blocks stay so until a kernel needs them. They count against the tile's limit as if
+//! they were not, since that also bounds the memory in which they are expanded.
+
+use std::{ops::Range, sync::Arc};
+
+use gridshift_reduce::{BlockVisitor, Blocks, Error, Kernel, decompressed_len};
+
+use super::{
+    error::ShardError,
+    spill::{Extent, PAGE_BYTES, Spill, SpillError},
+};
+use crate::{budget::Buffer, desk::Desk};
+
+/// The most that a run adds to a block: its length, and padding.
+pub(crate) const RECORD_OVERHEAD: u64 = 16;
+
+pub(super) struct TileBuffer {
+    spill: Arc<Spill>,
+    /// Where its stretch begins.
+    start: u64,
+    /// The most that its runs may hold, wherever they are.
+    limit_bytes: u64,
+    held_bytes: u64,
+    /// The most that any squeezed block expands to. Zero if there is none.
+    widest_bytes: u64,
+    extents: Vec<Extent>,
+    runs: Vec<Run>,
+    resident_bytes: u64,
+}
+
+struct Run {
+    buffer: Buffer,
+    len: usize,
+}
+
+impl Run {
+    fn bytes(&self) -> &[u8] {
+        &self.buffer[..self.len]
+    }
+
+    fn fits(&self, block: &[u8]) -> bool {
+        self.len + record_len(block) <= self.buffer.len()
+    }
+
+    fn push(&mut self, block: &[u8]) {
+        let (length, body) = self.buffer[self.len..].split_at_mut(8);
+        length.copy_from_slice(&(block.len() as u64).to_le_bytes());
+        body[..block.len()].copy_from_slice(block);
+        self.len += record_len(block);
+    }
+}
+
+fn record_len(block: &[u8]) -> usize {
+    8 + block.len().next_multiple_of(8)
+}
+
+fn whole_len(block: &[u8]) -> usize {
+    decompressed_len(block).unwrap_or(block.len())
+}
+
+/// What `block` takes of its tile's limit.
+fn weight_bytes(block: &[u8]) -> u64 {
+    record_len(block).max(8 + whole_len(block)) as u64
+}
+
+/// The blocks in a run, or in runs laid end to end.
+pub(crate) fn records(mut run: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let len = u64::from_le_bytes(*run.split_off(..8)?.as_array()?);
+        let padded = run.split_off(..len.checked_next_multiple_of(8)? as usize)?;
+        Some(&padded[..len as usize])
+    })
+}
+
+impl TileBuffer {
+    pub fn new(spill: Arc<Spill>, start: u64, limit_bytes: u64) -> Self {
+        Self {
+            spill,
+            start,
+            limit_bytes,
+            held_bytes: 0,
+            widest_bytes: 0,
+            extents: Vec::new(),
+            runs: Vec::new(),
+            resident_bytes: 0,
+        }
+    }
+
+    /// The part of its stretch that is used.
+    fn spilled(&self) -> Range<u64> {
+        self.start..self.extents.last().map_or(self.start, |extent| extent.place.end)
+    }
+
+    fn spilled_bytes(&self) -> u64 {
+        self.spilled().end - self.start
+    }
+
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// Whether any block is.
+    pub fn is_squeezed(&self) -> bool {
+        self.widest_bytes > 0
+    }
+
+    pub fn spill(&self) -> &Spill {
+        &self.spill
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        self.resident_bytes
+    }
+
+    /// Whether everything would still fit the stretch, with `block` added.
+    pub fn has_room_for(&self, block: &[u8]) -> bool {
+        self.held_bytes + weight_bytes(block) <= self.limit_bytes
+    }
+
+    /// Whether `block` can be kept without going to the disk.
+    pub fn make_room_in_memory(&mut self, desk: &Desk, block: &[u8]) -> bool {
+        if self.runs.last().is_some_and(|run| run.fits(block)) {
+            return true;
+        }
+        // A large block would leave too much of a run unused, so it gets one of its own size.
+        let (len, usual) = (record_len(block), desk.sizing().run_bytes as usize);
+        let len = if len > usual / 4 { len.next_multiple_of(PAGE_BYTES as usize) } else { usual };
+        let Some(buffer) = desk.site.budgets.spare_buffer(len) else { return false };
+        self.runs.push(Run { buffer, len: 0 });
+        true
+    }
+
+    pub fn push(&mut self, desk: &Desk, block: &[u8]) -> Result<(), SpillError> {
+        assert!(self.has_room_for(block), "a tile's blocks stay within its reservation");
+        self.held_bytes += weight_bytes(block);
+        self.widest_bytes = self.widest_bytes.max(decompressed_len(block).unwrap_or(0) as u64);
+        if !self.make_room_in_memory(desk, block) {
+            // Memory is short. The last run goes to the disk, and its buffer is filled again.
+            let emptied = self.spill_run(desk)?.filter(|run| run.fits(block));
+            match emptied {
+                Some(run) => self.runs.push(run),
+                None => return self.spill_block(desk, block),
+            }
+        }
+        self.runs.last_mut().expect("room was just made").push(block);
+        self.resident_bytes += record_len(block) as u64;
+        Ok(())
+    }
+
+    /// Gives up all memory.
+    pub fn evict(&mut self, desk: &Desk) -> Result<(), SpillError> {
+        while self.spill_run(desk)?.is_some() {}
+        Ok(())
+    }
+
+    fn spill_run(&mut self, desk: &Desk) -> Result<Option<Run>, SpillError> {
+        let Some(run) = self.runs.pop() else { return Ok(None) };
+        self.resident_bytes -= run.len as u64;
+        let extent = Extent::after(self.spilled().end, &[run.bytes()]);
+        let Range { start, end } = extent.place;
+        self.spill.write(desk, start, &run.buffer[..(end - start) as usize])?;
+        self.extents.push(extent);
+        Ok(Some(Run { len: 0, ..run }))
+    }
+
+    /// With no memory at all, a block makes a run on the disk by itself.
+    fn spill_block(&mut self, desk: &Desk, block: &[u8]) -> Result<(), SpillError> {
+        const ZEROS: [u8; PAGE_BYTES as usize + 8] = [0; _];
+        let length = (block.len() as u64).to_le_bytes();
+        let padding = &ZEROS[..record_len(block) - 8 - block.len()];
+        let extent = Extent::after(self.spilled().end, &[&length, block, padding]);
+        let Range { start, end } = extent.place;
+        let block_end = start + 8 + block.len() as u64;
+        self.spill.write(desk, start, &length)?;
+        self.spill.write(desk, start + 8, block)?;
+        self.spill.write(desk, block_end, &ZEROS[..(end - block_end) as usize])?;
+        self.extents.push(extent);
+        Ok(())
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.spill.clone(), self.start, self.limit_bytes);
+    }
+
+    /// The buffer in which all blocks can be shown at once.
+    pub fn loading_bytes(&self) -> u64 {
+        if self.is_squeezed() {
+            self.staging_bytes() + self.held_bytes
+        } else {
+            self.spilled_bytes()
+        }
+    }
+
+    /// The buffer in which they can be shown one by one.
+    pub fn streaming_bytes(&self) -> u64 {
+        self.staging_bytes() + self.widest_bytes
+    }
+
+    /// What any one run takes when it is read back.
+    fn staging_bytes(&self) -> u64 {
+        let lens = self.extents.iter().map(|extent| extent.place.end - extent.place.start);
+        lens.max().unwrap_or(0)
+    }
+
+    /// Shows `work` all blocks at once, expanded. `buffer` has the [`Self::loading_bytes`].
+    pub fn load<T>(
+        &self,
+        kernel: &Kernel,
+        buffer: &mut [u8],
+        work: impl FnOnce(&[&[u8]]) -> Result<T, Error>,
+    ) -> Result<T, ShardError> {
+        let mut blocks: Vec<&[u8]> = Vec::new();
+        if self.is_squeezed() {
+            let (staging, mut rest) = buffer.split_at_mut(self.staging_bytes() as usize);
+            self.replay(staging, |block| {
+                let place = rest.split_off_mut(..whole_len(block)).expect("it was counted as held");
+                if decompressed_len(block).is_some() {
+                    kernel.expand(block, place)?;
+                } else {
+                    place.copy_from_slice(block);
+                }
+                blocks.push(place);
+                Ok(())
+            })?;
+        } else {
+            let spilled = self.spill.read(self.spilled(), buffer)?;
+            blocks.extend(self.runs.iter().flat_map(|run| records(run.bytes())));
+            for extent in &self.extents {
+                blocks.extend(records(extent.run_in(spilled, self.start)?));
+            }
+        }
+        Ok(work(&blocks)?)
+    }
+
+    /// Shows `work` the blocks, expanded: all at once if `buffer` allows, and otherwise one by one,
+    /// as often as it asks.
+    pub fn open<T>(
+        &self,
+        kernel: &Kernel,
+        buffer: &mut [u8],
+        work: impl FnOnce(Blocks<'_>) -> Result<T, Error>,
+    ) -> Result<T, ShardError> {
+        let at_once = self.loading_bytes() <= buffer.len() as u64;
+        tracing::debug!(squeezed = self.is_squeezed(), at_once, "a tile's blocks are opened");
+        if at_once {
+            return self.load(kernel, buffer, |blocks| work(Blocks::Resident(blocks)));
+        }
+        let (staging, bench) = buffer.split_at_mut(self.staging_bytes() as usize);
+        let mut lost = None;
+        let mut replay = |visit: BlockVisitor<'_>| {
+            let replayed = self.replay(staging, |block| {
+                let Some(len) = decompressed_len(block) else { return visit(block) };
+                kernel.expand(block, bench)?;
+                visit(&bench[..len])
+            });
+            replayed.map_err(|loss| Error::Unreadable(lost.insert(loss).to_string()))
+        };
+        let done = work(Blocks::Streamed(&mut replay));
+        lost.map_or(done.map_err(ShardError::from), Err)
+    }
+
+    /// Shows each block as it is held. Spilled runs pass through `staging`.
+    fn replay(
+        &self,
+        staging: &mut [u8],
+        mut visit: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<(), ShardError> {
+        for extent in &self.extents {
+            let bytes = self.spill.read(extent.place.clone(), staging)?;
+            records(extent.run_in(bytes, extent.place.start)?).try_for_each(&mut visit)?;
+        }
+        Ok(self.runs.iter().flat_map(|run| records(run.bytes())).try_for_each(visit)?)
+    }
+}
