@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
-use gridshift_grid::{ChunkRule, Codec};
+use gridshift_plan::{ChunkRule, Codec};
 use gridshift_store::{Location, SynthOptions, Synthetic, write_synthetic};
 use serde_json::json;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{Plan, Request, SubShuffle, VariablePlan};
+use gridshift_plan::{PhysicalPlan, Request, Stage, SubShuffle};
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
 use gridshift_store::{Archive, Copied, Location, ResultEncoder, Source, SourceArray};
 use serde::Serialize;
@@ -20,11 +20,11 @@ const SUB_SHUFFLE_BYTES: u64 = 64;
 const UNPACKED: u64 = 4;
 
 /// What an encoded plan holds, after its format's version.
-pub(crate) type StoredPlan = (Plan, Vec<SourceArray>);
+pub(crate) type StoredPlan = (PhysicalPlan, Vec<SourceArray>);
 
 /// What is kept of a planned request while its job runs. Nothing in it grows with the chunks.
 pub(crate) struct Blueprint {
-    pub plan: Plan,
+    pub plan: PhysicalPlan,
     /// The most that the coordinator holds for a job with this plan.
     pub held_bytes: u64,
     /// For each variable.
@@ -33,23 +33,24 @@ pub(crate) struct Blueprint {
 
 impl Blueprint {
     pub fn new(archive: &Archive, request: &Request) -> Result<Self, Error> {
-        let plan = Plan::new(archive.dataset(), request).map_err(gridshift_store::Error::from)?;
-        let array = |it: &VariablePlan| archive.array(&it.name).within(&it.selection);
-        let arrays = plan.variables().iter().map(array).collect();
+        let plan =
+            PhysicalPlan::new(archive.dataset(), request).map_err(gridshift_store::Error::from)?;
+        let array = |it: &Stage| archive.array(&it.name).within(&it.selection);
+        let arrays = plan.stages().iter().map(array).collect();
         Self::open(plan, arrays)
     }
 
     /// The same, for a result that holds the `copied` coordinates.
     pub fn beside(self, copied: &Copied) -> Result<Self, Error> {
-        let arrays = self.arrays.into_iter().zip(self.plan.variables());
+        let arrays = self.arrays.into_iter().zip(self.plan.stages());
         let arrays = arrays.map(|((array, _), it)| array.beside(copied, &it.dims)).collect();
         Self::open(self.plan, arrays)
     }
 
     /// Touches no source.
-    fn open(plan: Plan, arrays: Vec<SourceArray>) -> Result<Self, Error> {
+    fn open(plan: PhysicalPlan, arrays: Vec<SourceArray>) -> Result<Self, Error> {
         let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
-        let parts: usize = plan.variables().iter().map(|variable| variable.parts.len()).sum();
+        let parts: usize = plan.stages().iter().map(|variable| variable.parts.len()).sum();
         let held_bytes = JOB_BYTES
             + UNPACKED * encoded_bytes.expect("plans are plain data") as u64
             + PART_BYTES * parts as u64
@@ -83,7 +84,7 @@ impl Blueprint {
         Task {
             source: self.arrays[sub_shuffle.variable].0.clone().within(&sub_shuffle.region()),
             absent_chunks: request.absent_chunks,
-            encoding: self.plan.variables()[sub_shuffle.variable].encoding.clone(),
+            encoding: self.plan.stages()[sub_shuffle.variable].encoding.clone(),
             reduce: request.reduce.clone(),
             method: request.method,
             count_rules: request.count_rules,

@@ -9,7 +9,7 @@
 //! The hours of 45 years take 10 MB to read, for a plan of a few kilobytes.
 
 use bytes::Bytes;
-use gridshift_grid::Request;
+use gridshift_plan::Request;
 use gridshift_shuffle::{Errand, Errands, Host, Question, Undone};
 use gridshift_store::{
     Archive, Error as StoreError, Location, Outline, SourceError, outline, request_hash,

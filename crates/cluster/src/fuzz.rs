@@ -4,7 +4,8 @@ use std::panic::AssertUnwindSafe;
 
 use futures::executor::block_on;
 use gridshift_fuzz::{for_each_input, hold};
-use gridshift_grid::{ChunkRule, Codec, Isel, Op, Period, Plan, Request, Sel};
+use gridshift_grid::{Isel, Op, Period, Sel};
+use gridshift_plan::{ChunkRule, Codec, PhysicalPlan, Request};
 use gridshift_shuffle::{Assignment, Attempt, Capacity, Question};
 use gridshift_store::{Archive, Location, Manifest, Staged, Version};
 
@@ -79,7 +80,7 @@ fn requests() {
     for_each_input!(|input: &[u8]| {
         hold(input, &sound, 16 * MIB, |bytes| {
             let Ok(request) = postcard::from_bytes::<Request>(bytes) else { return };
-            if Plan::new(full_size.dataset(), &request).is_ok()
+            if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
                 && let Ok(blueprint) = Blueprint::new(&small, &request)
             {
                 blueprint.estimate(3, node).ok();

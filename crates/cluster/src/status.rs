@@ -1,6 +1,6 @@
 //! What clients ask for, and what they are shown.
 
-use gridshift_grid::Request;
+use gridshift_plan::Request;
 use gridshift_shuffle::{NodeId, identifier};
 use gridshift_store::Location;
 use gridshift_timing::Breakdown;

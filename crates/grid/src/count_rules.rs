@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::InvalidRequest;
 
 /// xarray's `ddof`, `min_count` and `skipna`. By default a count changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,11 +40,13 @@ impl fmt::Display for MinCount {
 }
 
 impl FromStr for MinCount {
-    type Err = Refusal;
+    type Err = InvalidRequest;
 
-    fn from_str(text: &str) -> Result<Self, Refusal> {
+    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
         let count = if text == "all" { Ok(Self::All) } else { text.parse().map(Self::AtLeast) };
         let option = format!("--min-count {text}");
-        count.map_err(|_| Refusal::option(option, "this cannot be read", "write a number, or all"))
+        count.map_err(|_| {
+            InvalidRequest::option(option, "this cannot be read", "write a number, or all")
+        })
     }
 }

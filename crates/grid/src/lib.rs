@@ -1,54 +1,20 @@
-//! Axes, calendars and selections: from a request to a plan. No I/O happens here.
-//!
-//! Each axis is planned alone. It is cut twice, into the input chunks that are stored and the
-//! tiles that are wanted, and where both cuts fall together no piece crosses:
-//!
-//! ```text
-//! input chunks  |···:--|-----|-----|-----|-----|-----|--:··|·····|
-//! tiles             |----|---------|-------|---------|--|
-//! spans             [              )[                )[ )
-//!                   └──────────── selection ────────────┘
-//! ```
-//!
-//! A [`SubShuffle`] is one span of each axis. A [`Plan`] keeps the axes and multiplies them out on
-//! demand, so it costs the sum of their lengths and not the product.
-//!
-//! **Invariant.** Every selected element lies in exactly one piece (an input chunk's overlap with
-//! a tile) of exactly one sub-shuffle, and the sub-shuffles depend on the source's metadata and the
-//! request alone.
+//! Gridded arrays as the rest of Gridshift sees them: regions, calendars, types and selections.
 
-mod codec;
 mod count_rules;
-mod cuts;
-mod dataset;
-mod encoding;
+mod error;
 mod field;
 mod geometry;
-mod integers;
-mod lattice;
+pub mod index;
+mod keyword_enum;
 mod op;
-mod plan;
-mod refusal;
-mod request;
+mod schema;
 mod select;
-mod span;
-mod sub_shuffle;
 mod time;
-mod words;
-
-pub use codec::{BloscCompressor, Codec};
 pub use count_rules::{CountRules, MinCount};
-pub use cuts::Cuts;
-pub use dataset::{Dataset, Labels, Variable};
-pub use encoding::{Dtype, Encoding};
+pub use error::{InvalidRequest, list};
 pub use field::{Field, fields};
-pub use geometry::{Input, Region, Shard, Tile};
-pub use integers::Integers;
+pub use geometry::{AxisChunks, Input, Region, Shard, Tile};
 pub use op::{Method, Op};
-pub use plan::{Part, Plan, Role, Sheet, VariablePlan};
-pub use refusal::Refusal;
-pub use request::{
-    AbsentChunks, ChunkRule, ChunkSize, Grouping, Isel, Layout, Period, Request, Sel, Wanted,
-};
-pub use sub_shuffle::SubShuffle;
-pub use time::{PERIOD_UNITS, RawTimes, Times};
+pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, Variable};
+pub use select::{Isel, LabelQuery, Sel, select};
+pub use time::{PERIOD_UNITS, Period, RawTimes, Times};

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, words::words};
+use crate::{InvalidRequest, keyword_enum};
 
 /// A reduction. All skip NaNs and masked values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ impl Op {
     }
 
     /// Refuses quantiles that have no meaning. An op may come from the wire, and not the parser.
-    pub(crate) fn check(&self) -> Result<(), Refusal> {
+    pub fn check(&self) -> Result<(), InvalidRequest> {
         match self {
             Self::Quantile(levels)
                 if levels.is_empty() || !levels.iter().all(|q| (0.0..=1.0).contains(q)) =>
@@ -69,8 +69,8 @@ impl Op {
     }
 }
 
-fn bad_quantile(op: impl fmt::Display) -> Refusal {
-    Refusal::option(
+fn bad_quantile(op: impl fmt::Display) -> InvalidRequest {
+    InvalidRequest::option(
         format!("--reduce {op}"),
         "a quantile must be a number between 0 and 1",
         "write the 90th percentile as quantile:0.9",
@@ -89,9 +89,9 @@ impl fmt::Display for Op {
 }
 
 impl FromStr for Op {
-    type Err = Refusal;
+    type Err = InvalidRequest;
 
-    fn from_str(text: &str) -> Result<Self, Refusal> {
+    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
         if let ("quantile", levels) = text.split_once(':').unwrap_or((text, "")) {
             let levels: Result<_, _> = levels.split(',').map(|q| q.trim().parse()).collect();
             let op = Self::Quantile(levels.map_err(|_| bad_quantile(text))?);
@@ -99,12 +99,12 @@ impl FromStr for Op {
         }
         Self::WITHOUT_ARGUMENTS.into_iter().find(|op| op.name() == text).ok_or_else(|| {
             let others = Self::WITHOUT_ARGUMENTS.map(|op| op.name());
-            Refusal::unknown("reduction", text, ["quantile:Q[,Q...]"].iter().chain(&others))
+            InvalidRequest::unknown("reduction", text, ["quantile:Q[,Q...]"].iter().chain(&others))
         })
     }
 }
 
-words! {
+keyword_enum! {
     /// How a quantile that falls between two values is estimated: the methods of NumPy.
     #[derive(Default)]
     Method as "quantile method" {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{AbsentChunks, CountRules, Encoding, Method, Op, SubShuffle, Tile, fields};
+use gridshift_grid::{CountRules, Encoding, Method, Op, Tile, fields};
+use gridshift_plan::{AbsentChunks, SubShuffle};
 use gridshift_reduce::Kernel;
 use gridshift_store::{CacheKey, Claim, Location, RESULT_FORMAT, ResultEncoder, SourceArray};
 use serde::{Deserialize, Serialize};

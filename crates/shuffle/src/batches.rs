@@ -8,7 +8,7 @@
 //! when cut-offs are made travels without them, and the slowest of the last batches keeps everyone
 //! waiting. So batches start small if readers sieve, and always end small.
 
-use gridshift_grid::SubShuffle;
+use gridshift_plan::SubShuffle;
 use gridshift_reduce::BatchSet;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Serialize};

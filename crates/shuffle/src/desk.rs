@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{Field, SubShuffle, fields};
+use gridshift_grid::{Field, fields};
+use gridshift_plan::SubShuffle;
 use gridshift_reduce::Kernel;
 use gridshift_store::{Destination, Source};
 use gridshift_timing::{Activity, Timer};

@@ -9,7 +9,7 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_grid::AbsentChunks;
+use gridshift_plan::AbsentChunks;
 use gridshift_store::{Error as StoreError, Location, Source, SourceArray};
 use object_store::ObjectStore;
 use tokio::io::{AsyncRead, AsyncWrite};

@@ -2,7 +2,8 @@
 
 use std::ops::AddAssign;
 
-use gridshift_grid::{Region, SubShuffle};
+use gridshift_grid::Region;
+use gridshift_plan::SubShuffle;
 use gridshift_reduce::TileCounts;
 use gridshift_store::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
@@ -176,7 +177,8 @@ impl<T> PerInputBox<T> {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_grid::{Dtype, Encoding, Method, Op, Plan, Request, Tile};
+    use gridshift_grid::{Dtype, Encoding, Method, Op, Tile};
+    use gridshift_plan::{PhysicalPlan, Request};
     use gridshift_reduce::{Blocks, Chunk, Kernel};
     use gridshift_store::Archive;
 
@@ -191,7 +193,7 @@ mod tests {
         };
         let source = "synth://?years=2019&grid=2x2".parse().unwrap();
         let archive = Archive::open(&source, &request).await.unwrap();
-        let sub_shuffle = Plan::new(archive.dataset(), &request).unwrap().sub_shuffle(0);
+        let sub_shuffle = PhysicalPlan::new(archive.dataset(), &request).unwrap().sub_shuffle(0);
         let stamps = [0, 1, 2].map(|input| stamp(input, Version(7)));
         let stamps = stamps.into_iter().fold(0, u64::wrapping_add);
         let receipt = |shard| Receipt {

@@ -4,7 +4,8 @@
 
 use std::time::Instant;
 
-use gridshift_grid::{AbsentChunks, Cuts, Input, Region, Request};
+use gridshift_grid::{AxisChunks, Input, Region};
+use gridshift_plan::{AbsentChunks, Request};
 use gridshift_store::Archive;
 use zarrs::array::ArraySubset;
 
@@ -24,7 +25,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let variable = archive.dataset().variables.get(name).ok_or("there is no such variable")?;
     let source = archive.array(name).open(AbsentChunks::Fill)?;
     let cuts = &variable.chunks;
-    let grid = ArraySubset::new_with_shape(cuts.iter().map(Cuts::count).collect());
+    let grid = ArraySubset::new_with_shape(cuts.iter().map(AxisChunks::count).collect());
     let input = |index: &[u64]| Input {
         index: index.to_vec(),
         region: Region(cuts.iter().zip(index).map(|(cuts, &chunk)| cuts.range(chunk)).collect()),
@@ -36,7 +37,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("{} versions in {:.1?}", inputs.len(), start.elapsed());
 
     let element_bytes = variable.encoding.dtype.bytes();
-    let stride = cuts.iter().map(Cuts::longest).product::<u64>() as usize * element_bytes;
+    let stride = cuts.iter().map(AxisChunks::longest).product::<u64>() as usize * element_bytes;
     let batch = ((64 << 20) / stride).max(1);
     let mut memory = vec![1; batch * stride];
     let start = Instant::now();

@@ -16,7 +16,7 @@ pub enum Error {
 
     /// The request cannot be run on this source.
     #[error(transparent)]
-    Refused(#[from] gridshift_grid::Refusal),
+    Refused(#[from] gridshift_grid::InvalidRequest),
 
     /// The text is not the address of a store.
     #[error("cannot use {location:?}: {problem}")]

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use gridshift_grid::{Dtype, Labels, Request};
+use gridshift_grid::{Dtype, Labels};
+use gridshift_plan::Request;
 use gridshift_store::{Archive, Result};
 use serde_json::{Value, json};
 use tempfile::TempDir;

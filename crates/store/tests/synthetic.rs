@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::{AbsentChunks, Input, Labels, Region, Request};
+use gridshift_grid::{Input, Labels, Region};
+use gridshift_plan::{AbsentChunks, Request};
 use gridshift_store::{Archive, Location, Result, SynthOptions, Synthetic, write_synthetic};
 use zarrs::{array::Array, filesystem::FilesystemStore};
 

@@ -6,7 +6,8 @@ use std::{num::NonZeroUsize, time::Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use gridshift_grid::{Plan, Request, Sel};
+use gridshift_grid::Sel;
+use gridshift_plan::{PhysicalPlan, Request};
 use gridshift_store::{Archive, Location, Source, read_chunks};
 use tokio::task::JoinSet;
 
@@ -42,7 +43,7 @@ async fn main() -> Result<()> {
     let request =
         Request { vars: vec![options.var.clone()], sel: options.sel, ..Request::default() };
     let archive = Archive::open(&options.source, &request).await?;
-    let plan = std::sync::Arc::new(Plan::new(archive.dataset(), &request)?);
+    let plan = std::sync::Arc::new(PhysicalPlan::new(archive.dataset(), &request)?);
     let source = archive.array(&options.var).open(request.absent_chunks)?;
 
     let began = Instant::now();
@@ -60,7 +61,12 @@ async fn main() -> Result<()> {
 }
 
 /// Reads every `shares`th input chunk, and returns their decoded bytes.
-fn read_share(plan: &Plan, source: &dyn Source, share: usize, shares: usize) -> Result<usize> {
+fn read_share(
+    plan: &PhysicalPlan,
+    source: &dyn Source,
+    share: usize,
+    shares: usize,
+) -> Result<usize> {
     let inputs: Vec<_> = (0..plan.sub_shuffles())
         .map(|index| plan.sub_shuffle(index))
         .flat_map(|sub_shuffle| {
@@ -69,7 +75,7 @@ fn read_share(plan: &Plan, source: &dyn Source, share: usize, shares: usize) -> 
         .skip(share)
         .step_by(shares)
         .collect();
-    let element_bytes = plan.variables()[0].encoding.dtype.bytes();
+    let element_bytes = plan.stages()[0].encoding.dtype.bytes();
     let sizes = || inputs.iter().map(|input| input.region.elements() as usize * element_bytes);
     let stride = sizes().max().unwrap_or(1).next_multiple_of(8);
     let batch_len = BATCH_BYTES.div_ceil(stride);

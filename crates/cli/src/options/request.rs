@@ -1,10 +1,8 @@
 //! A request, as it is spelled on the command line.
 
 use clap::Args;
-use gridshift_grid::{
-    AbsentChunks, ChunkRule, Codec, CountRules, Grouping, Isel, Layout, Method, MinCount, Op,
-    Request, Sel,
-};
+use gridshift_grid::{CountRules, Isel, Method, MinCount, Op, Sel};
+use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, Request};
 
 #[derive(Args)]
 #[command(next_help_heading = "Request")]

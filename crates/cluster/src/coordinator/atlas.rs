@@ -51,7 +51,7 @@ impl Coordinator {
 /// Notes which periods are committed. The rest is put off, so as not to hold up the scheduler.
 pub(super) fn survey(job: &Job) -> impl FnOnce() -> Vec<Map> + use<> {
     let (blueprint, submission) = (job.blueprint.clone(), &job.record.submission);
-    let sheets = blueprint.plan.sheets().take(if submission.sink { 0 } else { MOST_MAPS });
+    let sheets = blueprint.plan.result_maps().take(if submission.sink { 0 } else { MOST_MAPS });
     let mut sheets: Vec<_> = sheets.enumerate().collect();
     sheets.retain(|(_, sheet)| sheet.sub_shuffles.clone().all(|index| job.has_committed(index)));
     let dest = submission.dest.clone();

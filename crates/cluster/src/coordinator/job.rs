@@ -119,7 +119,7 @@ impl Job {
     /// The average work of its sub-shuffles. Chunks are read whole, but only what is selected of
     /// them is shuffled, and either may be what takes the time.
     pub fn sub_shuffle_work_bytes(&self) -> f64 {
-        let selected = self.blueprint.plan.variables().iter().map(|variable| {
+        let selected = self.blueprint.plan.stages().iter().map(|variable| {
             variable.selection.elements() as f64 * variable.encoding.dtype.bytes() as f64
         });
         self.sub_shuffle_bytes().midpoint(selected.sum::<f64>() / self.sub_shuffles().max(1) as f64)
@@ -241,7 +241,7 @@ impl Job {
         let is_queued = running.is_empty() && !self.has_begun() && self.ending.is_none();
         let waits = running.values().filter_map(|progress| progress.waiting_for);
         let admission = self.waiting_for().filter(|_| running.is_empty());
-        let parts = plan.variables().iter().flat_map(|variable| &variable.parts);
+        let parts = plan.stages().iter().flat_map(|variable| &variable.parts);
         let groups: BTreeSet<_> = parts.map(|part| &part.group).filter(|g| !g.is_empty()).collect();
         let (blank, time_s) = (self.record.blank_status(), self.clock.breakdown(now));
         JobStatus {
@@ -294,7 +294,7 @@ impl Job {
     /// Points out the periods in which far fewer values are valid than in the others.
     pub fn warnings(&self) -> Vec<String> {
         let mut warnings = Vec::new();
-        for (index, variable) in self.blueprint.plan.variables().iter().enumerate() {
+        for (index, variable) in self.blueprint.plan.stages().iter().enumerate() {
             let periods =
                 self.periods.iter().filter(|((of, _), counts)| *of == index && counts.planned > 0);
             let share = |counts: &Counts| counts.valid as f64 / counts.planned as f64;

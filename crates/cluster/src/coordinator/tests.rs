@@ -5,7 +5,8 @@ mod unequal_nodes;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gridshift_grid::{Period, Request};
+use gridshift_grid::Period;
+use gridshift_plan::Request;
 use gridshift_shuffle::{
     AttemptId, Capacity, Enlistment, Leadership, NodeId, Outcome, Peer, Progress, Reuse, Standing,
 };

@@ -3,6 +3,7 @@
 mod calendar;
 mod epoch;
 mod parse;
+mod period;
 mod rounding;
 mod series;
 
@@ -10,13 +11,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::series::RawTimes;
 use self::{
     calendar::{Calendar, Date},
     epoch::Epoch,
     series::{Series, Value},
 };
-use crate::{Cuts, Period, Refusal, geometry::bisect, refusal::list};
+pub use self::{period::Period, series::RawTimes};
+use crate::{AxisChunks, InvalidRequest, index::bisect, list};
 
 /// Nanoseconds since the calendar's day 0.
 pub(crate) type Instant = i128;
@@ -48,8 +49,8 @@ pub struct Times {
 
 impl Times {
     /// Reads a coordinate by its CF `units` and `calendar`.
-    pub fn decode(raw: RawTimes, units: &str, calendar: &str) -> Result<Self, Refusal> {
-        let refuse = |problem: String| Refusal::Times { units: units.into(), problem };
+    pub fn decode(raw: RawTimes, units: &str, calendar: &str) -> Result<Self, InvalidRequest> {
+        let refuse = |problem: String| InvalidRequest::Times { units: units.into(), problem };
         let calendar = Calendar::named(calendar).ok_or_else(|| {
             let known = list(Calendar::NAMES.map(|(name, _)| name));
             refuse(format!("the calendar `{calendar}` is none of {known}"))
@@ -107,6 +108,11 @@ impl Times {
         }
     }
 
+    /// Whether the times at two indices are the same instant.
+    pub fn are_equal(&self, first: u64, second: u64) -> bool {
+        self.instant(first) == self.instant(second)
+    }
+
     pub(crate) fn instant(&self, index: u64) -> Instant {
         self.epoch
             + match self.raw.get(index) {
@@ -125,16 +131,16 @@ impl Times {
 
     /// The numbers of the periods from the first of `indices` to the last, empty ones included.
     /// `None` if those times ever go backwards.
-    pub(crate) fn periods(&self, period: Period, indices: &Range<u64>) -> Option<Range<i64>> {
+    pub fn periods(&self, period: Period, indices: &Range<u64>) -> Option<Range<i64>> {
         let number = |index| self.calendar.period_of(period, day_of(self.instant(index)));
         let ascends = indices.clone().map(|index| self.raw.get(index)).is_sorted();
         ascends.then(|| number(indices.start)..number(indices.end - 1) + 1)
     }
 
     /// How many of `indices` fall in each of their [`Self::periods`].
-    pub(crate) fn split(&self, period: Period, numbers: Range<i64>, indices: &Range<u64>) -> Cuts {
+    pub fn split(&self, period: Period, numbers: Range<i64>, indices: &Range<u64>) -> AxisChunks {
         let mut rest = indices.clone();
-        Cuts::from_lengths(numbers.map(|number| {
+        AxisChunks::from_lengths(numbers.map(|number| {
             let next = self.start_of(period, number + 1);
             let start = rest.start;
             rest.start = bisect(&rest, |index| self.instant(index) < next);
@@ -143,14 +149,14 @@ impl Times {
     }
 
     /// The start of each of these periods and the end of the last, in [`PERIOD_UNITS`].
-    pub(crate) fn edges(&self, period: Period, numbers: &Range<i64>) -> Vec<i64> {
+    pub fn edges(&self, period: Period, numbers: &Range<i64>) -> Vec<i64> {
         let origin = self.calendar.first_day(Period::Year, 1970);
         let edge = |number| self.calendar.first_day(period, number) - origin;
         (numbers.start..=numbers.end).map(edge).collect()
     }
 
     /// How many whole `inner` periods the `outer` period with this `number` holds.
-    pub(crate) fn periods_within(&self, outer: Period, number: i64, inner: Period) -> u64 {
+    pub fn periods_within(&self, outer: Period, number: i64, inner: Period) -> u64 {
         let first = |number| self.calendar.period_of(inner, self.calendar.first_day(outer, number));
         (first(number + 1) - first(number)) as u64
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_grid::SubShuffle;
+use gridshift_plan::SubShuffle;
 use gridshift_store::{Source, Version, VersionDigest};
 use gridshift_tuning::tuning;
 

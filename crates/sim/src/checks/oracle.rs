@@ -1,6 +1,7 @@
 //! What a workload's result must be, and the checkers that compare a run with it.
 
-use gridshift_grid::{Codec, Op};
+use gridshift_grid::Op;
+use gridshift_plan::Codec;
 use gridshift_store::Manifest;
 use xxhash_rust::xxh3::xxh3_64;
 

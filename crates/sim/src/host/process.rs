@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Nameplate, Node, Sharing};
-use gridshift_grid::AbsentChunks;
+use gridshift_plan::AbsentChunks;
 use gridshift_shuffle::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_store::{Location, Source, SourceArray, Synthetic};
 use object_store::ObjectStore;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridshift_cluster::Submission;
-use gridshift_grid::{ChunkRule, ChunkSize, Codec, Isel, Op, Period, Request};
+use gridshift_grid::{Isel, Op, Period};
+use gridshift_plan::{ChunkRule, ChunkSize, Codec, Request};
 use rand::{Rng, RngExt};
 
 use crate::{host::locations, scenario::random::pick};

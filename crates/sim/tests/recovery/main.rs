@@ -9,7 +9,8 @@ mod restarts;
 
 use std::time::Duration;
 
-use gridshift_grid::{Codec, Op, Period};
+use gridshift_grid::{Op, Period};
+use gridshift_plan::Codec;
 use gridshift_shuffle::Capacity;
 use gridshift_sim::{
     ChunkFault, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern, RunReport,

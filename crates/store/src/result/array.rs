@@ -1,6 +1,7 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
-use gridshift_grid::{Dtype, Field, Part, Request, Role, VariablePlan, fields};
+use gridshift_grid::{Dtype, Field, fields};
+use gridshift_plan::{AxisRole, OutputGroup, Request, Stage};
 use serde_json::{Value, json};
 
 use super::{QUANTILE, compress};
@@ -9,14 +10,14 @@ use crate::{Attributes, location::key_in};
 /// One field of one variable, in one group.
 pub(super) struct ResultArray<'a> {
     pub request: &'a Request,
-    pub variable: &'a VariablePlan,
-    pub part: &'a Part,
+    pub variable: &'a Stage,
+    pub part: &'a OutputGroup,
     pub field: Field,
 }
 
 impl<'a> ResultArray<'a> {
     /// The arrays of `part`, in the order of [`fields`].
-    pub fn all(request: &'a Request, variable: &'a VariablePlan, part: &'a Part) -> Vec<Self> {
+    pub fn all(request: &'a Request, variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
         let fields = fields(&request.reduce, &variable.encoding);
         fields.into_iter().map(|field| Self { request, variable, part, field }).collect()
     }
@@ -37,7 +38,7 @@ impl<'a> ResultArray<'a> {
     /// The source axes that are not collapsed.
     pub fn axes(&self) -> impl Iterator<Item = usize> {
         let roles = &self.variable.roles;
-        (0..roles.len()).filter(|&axis| roles[axis] != Role::Collapsed)
+        (0..roles.len()).filter(|&axis| roles[axis] != AxisRole::Collapsed)
     }
 
     pub fn is_sharded(&self) -> bool {

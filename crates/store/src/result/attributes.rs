@@ -1,6 +1,7 @@
 //! What a result's attributes keep of the source's, and what they add by the CF conventions.
 
-use gridshift_grid::{Method, Op, Request, Role};
+use gridshift_grid::{Method, Op};
+use gridshift_plan::{AxisRole, Request};
 use serde_json::Value;
 
 use super::{QUANTILE, array::ResultArray};
@@ -60,7 +61,8 @@ pub(super) fn of_array(source: &Attributes, array: &ResultArray, count: &str) ->
         add_coordinates(&mut attributes, [QUANTILE]);
     }
     let axes = array.variable.dims.iter().zip(&array.variable.roles);
-    let reduced = axes.filter(|(_, role)| **role != Role::Kept).map(|(dim, _)| format!("{dim}:"));
+    let reduced =
+        axes.filter(|(_, role)| **role != AxisRole::Kept).map(|(dim, _)| format!("{dim}:"));
     let words: Vec<_> = reduced.chain([cell_method(op, request.method)]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
     attributes

@@ -3,7 +3,8 @@
 use std::io::{self, Cursor, Write};
 
 use flate2::{Compression, write::GzEncoder};
-use gridshift_grid::{BloscCompressor, Codec, Dtype};
+use gridshift_grid::Dtype;
+use gridshift_plan::{BloscCompressor, Codec};
 use serde_json::{Value, json};
 use zarrs::array::codec::bytes_to_bytes::blosc;
 use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};

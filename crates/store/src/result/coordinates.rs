@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_grid::{Refusal, Region};
+use gridshift_grid::{InvalidRequest, Region};
 use serde_json::{Value, json};
 use zarrs::{
     array::{
@@ -56,7 +56,9 @@ impl<'a> Selected<'a> {
         let region = Region(ranges_of(coordinate, selection));
         if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
             let problem = "is too large for a coordinate";
-            return Err(Refusal::variable(name, problem, "select less of it at a time").into());
+            return Err(
+                InvalidRequest::variable(name, problem, "select less of it at a time").into()
+            );
         }
         let values = archive.copy_coordinate(name, &region, copied).await?;
         Ok(Self { coordinate, ranges: region.0, values, last: None })

@@ -1,6 +1,7 @@
 //! From finished tiles to the files of a result.
 
-use gridshift_grid::{Codec, Dtype, Plan, Shard, SubShuffle, Tile};
+use gridshift_grid::{Dtype, Shard, Tile};
+use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
 use serde::{Deserialize, Serialize};
 
 use super::{array::ResultArray, compress, shard::ShardShape};
@@ -39,8 +40,8 @@ struct Target {
 
 impl ResultEncoder {
     /// The encoder for one of the plan's sub-shuffles.
-    pub fn new(plan: &Plan, sub_shuffle: &SubShuffle) -> Self {
-        let variable = &plan.variables()[sub_shuffle.variable];
+    pub fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
+        let variable = &plan.stages()[sub_shuffle.variable];
         let arrays = ResultArray::all(plan.request(), variable, &variable.parts[sub_shuffle.part]);
         let target = |array: &ResultArray| Target {
             path: array.path(),

@@ -27,7 +27,7 @@ pub(crate) mod tree;
 
 use std::collections::BTreeSet;
 
-use gridshift_grid::{AbsentChunks, Plan, Request, Role};
+use gridshift_plan::{AbsentChunks, AxisRole, PhysicalPlan, Request};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::{
@@ -49,9 +49,9 @@ pub const RESULT_FORMAT: u32 = 3;
 
 /// Equal for two jobs only if one may resume the other: they write the same files, and number
 /// their sub-shuffles alike.
-pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {
+pub fn request_hash(archive: &Archive, plan: &PhysicalPlan, source: &Location) -> u128 {
     // The fingerprint has no labels and no shapes, so what the plan has made of them is added.
-    let variables: Vec<_> = (plan.variables().iter())
+    let variables: Vec<_> = (plan.stages().iter())
         .map(|it| {
             let parts =
                 it.parts.iter().map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
@@ -69,11 +69,11 @@ pub fn request_hash(archive: &Archive, plan: &Plan, source: &Location) -> u128 {
 /// The request, in one spelling for all that give the same result: defaults are written out, and
 /// dimensions sorted. `--absent-chunks` is left out, so that a job which failed on a missing chunk
 /// can resume with `fill`.
-fn canonical_request(plan: &Plan) -> Request {
-    let axes = plan.variables().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
-    let reduced = axes.filter(|(_, role)| **role != Role::Kept).map(|(dim, _)| dim.clone());
+fn canonical_request(plan: &PhysicalPlan) -> Request {
+    let axes = plan.stages().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
+    let reduced = axes.filter(|(_, role)| **role != AxisRole::Kept).map(|(dim, _)| dim.clone());
     let mut request = Request {
-        vars: plan.variables().iter().map(|variable| variable.name.clone()).collect(),
+        vars: plan.stages().iter().map(|variable| variable.name.clone()).collect(),
         over: reduced.collect::<BTreeSet<_>>().into_iter().collect(),
         absent_chunks: AbsentChunks::default(),
         ..plan.request().clone()
@@ -88,9 +88,9 @@ fn canonical_request(plan: &Plan) -> Request {
 }
 
 /// The dimension that is grouped into periods, if it is the same in all variables.
-fn grouped_dim(plan: &Plan) -> Option<String> {
-    let axes = plan.variables().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
-    let mut grouped = axes.filter(|(_, role)| **role == Role::Grouped).map(|(dim, _)| dim);
+fn grouped_dim(plan: &PhysicalPlan) -> Option<String> {
+    let axes = plan.stages().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
+    let mut grouped = axes.filter(|(_, role)| **role == AxisRole::Grouped).map(|(dim, _)| dim);
     let first = grouped.next()?;
     grouped.all(|dim| dim == first).then(|| first.clone())
 }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{Op, Part, Plan, Region, Role, VariablePlan, fields};
+use gridshift_grid::{Op, Region, fields};
+use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
 
 use super::{
     QUANTILE, SPLIT,
@@ -18,11 +19,11 @@ use crate::{Archive, Attributes, Coordinate, Copied, Limits, Location, Outline, 
 /// read from the source for it.
 pub async fn outline(
     archive: &Archive,
-    plan: &Plan,
+    plan: &PhysicalPlan,
     source: &Location,
 ) -> Result<(Outline, Copied)> {
     let request = canonical_request(plan);
-    let selection = extent(plan.variables().iter().map(|variable| (variable, &variable.selection)));
+    let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
     let mut inherited = attributes::of_group(archive.attributes(), &request);
     let auxiliary = auxiliary_coordinates(archive);
     let (mut tree, mut selected, mut copied) =
@@ -54,19 +55,19 @@ pub async fn outline(
 /// The label of each sub-shuffle, and the limits of their manifests, in one pass over the plan.
 /// `keys` are those of the result's metadata.
 fn labels_and_limits<'a>(
-    plan: &Plan,
+    plan: &PhysicalPlan,
     keys: impl Iterator<Item = &'a str>,
 ) -> (Vec<String>, Limits) {
     let json_bytes = |text: &str| serde_json::json!(text).to_string().len() as u64;
     // A chunk's key has its array's folder, and a number for each axis and for the quantile.
-    let axes = plan.variables().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
+    let axes = plan.stages().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
     let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
     let max_key_bytes = keys.map(json_bytes).max().unwrap_or(0) + index_bytes;
     let mut limits =
         Limits { sub_shuffles: plan.sub_shuffles(), max_key_bytes, ..Limits::default() };
     let mut labels = Vec::new();
     for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
-        let encoding = &plan.variables()[sub_shuffle.variable].encoding;
+        let encoding = &plan.stages()[sub_shuffle.variable].encoding;
         let arrays = fields(&plan.request().reduce, encoding).len() as u64;
         let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
         limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
@@ -77,12 +78,12 @@ fn labels_and_limits<'a>(
     (labels, limits)
 }
 
-type Members<'a> = Vec<(&'a VariablePlan, &'a Part)>;
+type Members<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
 
 /// One Zarr group of the result, with its share of each variable.
 struct Group<'a> {
     archive: &'a Archive,
-    plan: &'a Plan,
+    plan: &'a PhysicalPlan,
     name: &'a str,
     members: Members<'a>,
     auxiliary: &'a BTreeSet<&'a str>,
@@ -97,7 +98,7 @@ impl<'a> Group<'a> {
             variables().flat_map(|variable| variable.dims.iter().zip(&variable.roles)).collect();
         let all = self.archive.coordinates().iter().map(|(name, it)| (name.as_str(), it));
         let unreduced = all.filter(|(_, coordinate)| {
-            coordinate.dims.iter().all(|dim| roles.get(dim).is_none_or(|it| **it == Role::Kept))
+            coordinate.dims.iter().all(|dim| roles.get(dim).is_none_or(|it| **it == AxisRole::Kept))
         });
         let (mut carried, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
             unreduced.partition(|(name, it)| {
@@ -119,7 +120,7 @@ impl<'a> Group<'a> {
     /// Adds the coordinate of each dimension that is grouped, and returns the names of their bounds.
     fn add_periods(&self, tree: &mut Tree) -> Result<Vec<String>> {
         let grouped = self.members.iter().filter_map(|(variable, _)| {
-            let axis = variable.roles.iter().position(|role| *role == Role::Grouped)?;
+            let axis = variable.roles.iter().position(|role| *role == AxisRole::Grouped)?;
             Some((&variable.dims[axis], variable.period_edges.as_ref()?))
         });
         let add = |(dim, edges): (&String, &Vec<i64>)| {
@@ -152,7 +153,7 @@ impl<'a> Group<'a> {
 
     /// Its own attributes, naming every auxiliary coordinate that applies to it. In the source
     /// another variable may have named them, which the result need not include.
-    fn attributes_of(&self, variable: &VariablePlan) -> Attributes {
+    fn attributes_of(&self, variable: &Stage) -> Attributes {
         let mut attributes = self.archive.variable_attributes(&variable.name).clone();
         let applies = |name: &&str| {
             let coordinate = self.archive.coordinates().get(*name);
@@ -179,9 +180,9 @@ fn auxiliary_coordinates(archive: &Archive) -> BTreeSet<&str> {
     of_variables.chain([archive.attributes()]).flat_map(attributes::coordinates).collect()
 }
 
-fn groups(plan: &Plan) -> BTreeMap<&str, Members<'_>> {
+fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, Members<'_>> {
     let mut groups = BTreeMap::<_, Members>::new();
-    for variable in plan.variables() {
+    for variable in plan.stages() {
         for part in &variable.parts {
             groups.entry(part.group.as_str()).or_default().push((variable, part));
         }
@@ -189,13 +190,13 @@ fn groups(plan: &Plan) -> BTreeMap<&str, Members<'_>> {
     groups
 }
 
-fn extent<'a>(regions: impl Iterator<Item = (&'a VariablePlan, &'a Region)>) -> Extent<'a> {
+fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> Extent<'a> {
     let axes = regions.flat_map(|(variable, region)| variable.dims.iter().zip(&region.0));
     axes.map(|(dim, range)| (dim.as_str(), range.clone())).collect()
 }
 
-fn root_attributes(mut attributes: Attributes, plan: &Plan) -> Attributes {
-    let split = plan.variables().iter().flat_map(|variable| {
+fn root_attributes(mut attributes: Attributes, plan: &PhysicalPlan) -> Attributes {
+    let split = plan.stages().iter().flat_map(|variable| {
         let axes = variable.parts[0].region.0.iter().zip(&variable.selection.0).zip(&variable.dims);
         axes.filter(|((part, whole), _)| part != whole).map(|(_, dim)| dim.as_str())
     });

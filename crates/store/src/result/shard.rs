@@ -2,7 +2,8 @@
 
 use std::io;
 
-use gridshift_grid::{Codec, Dtype, Shard, Tile};
+use gridshift_grid::{Dtype, Shard, Tile};
+use gridshift_plan::Codec;
 use serde::{Deserialize, Serialize};
 
 use super::compress;

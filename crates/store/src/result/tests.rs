@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use gridshift_grid::{Codec, Field, Layout, Period, Tile, fields};
+use gridshift_grid::{Field, Period, Tile, fields};
+use gridshift_plan::{Codec, Layout};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArrayBytes, ArraySubset},
@@ -23,17 +24,17 @@ fn request(sel: &str, chunks: &str, reduce: &str) -> Request {
     }
 }
 
-async fn planned(request: &Request) -> (Archive, Plan, Location) {
+async fn planned(request: &Request) -> (Archive, PhysicalPlan, Location) {
     let source = SOURCE.parse().unwrap();
     let archive = Archive::open(&source, request).await.unwrap();
-    let plan = Plan::new(archive.dataset(), request).unwrap();
+    let plan = PhysicalPlan::new(archive.dataset(), request).unwrap();
     (archive, plan, source)
 }
 
 /// A result in which each element holds its own place, were the result one array in C order.
 struct Written {
     store: Arc<MemoryStore>,
-    plan: Plan,
+    plan: PhysicalPlan,
 }
 
 impl Written {
@@ -54,7 +55,7 @@ impl Written {
         let sub_shuffle = self.plan.sub_shuffle(index);
         let wire = postcard::to_stdvec(&ResultEncoder::new(&self.plan, &sub_shuffle)).unwrap();
         let encoder: ResultEncoder = postcard::from_bytes(&wire).unwrap();
-        let variable = &self.plan.variables()[0];
+        let variable = &self.plan.stages()[0];
         let part = &variable.parts[sub_shuffle.part];
         for (number, field) in
             fields(&self.plan.request().reduce, &variable.encoding).iter().enumerate()
@@ -119,7 +120,7 @@ async fn ragged_shards_read_back_in_every_codec() {
         let request = request("time=2019-11..2020-01", "lat=2 lon=1", "mean quantile:0.1,0.5,0.9");
         let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
         let written = Written::new(&Request { by: by.map(Into::into), codec, ..request }).await;
-        assert!(!written.plan.variables()[0].parts[0].is_diced);
+        assert!(!written.plan.stages()[0].parts[0].is_diced);
         assert_eq!(written.metadata("t2m_mean")["codecs"][0]["name"], "sharding_indexed");
         written.assert_in_place("t2m_mean", &[3, 41, 53]);
         written.assert_in_place("t2m_quantile", &[3, 3, 41, 53]);
@@ -131,7 +132,7 @@ async fn ragged_shards_read_back_in_every_codec() {
 async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
     let diced = async |request: Request, chunk: &[u64]| {
         let written = Written::new(&request).await;
-        assert!(written.plan.variables()[0].parts[0].is_diced);
+        assert!(written.plan.stages()[0].parts[0].is_diced);
         let sharding = &written.metadata("t2m")["codecs"][0]["configuration"];
         assert_eq!(sharding["chunk_shape"], json!(chunk));
         written

@@ -3,7 +3,8 @@
 //! How to read the result comes from the plan, never from DEST, whose user may have rewritten it.
 //! One chunk is held at a time, and the picture is made coarser until few enough are read.
 
-use gridshift_grid::{AbsentChunks, Cuts, Encoding, Input, Plan, Region, Sheet};
+use gridshift_grid::{AxisChunks, Encoding, Input, Region};
+use gridshift_plan::{AbsentChunks, PhysicalPlan, ResultMap};
 use serde::Serialize;
 
 use super::array::ResultArray;
@@ -43,7 +44,7 @@ pub struct ThumbnailRecipe {
 struct Side {
     /// Among the result array's own axes.
     axis: usize,
-    chunks: Cuts,
+    chunks: AxisChunks,
     indices: Vec<u64>,
 }
 
@@ -59,14 +60,15 @@ impl Side {
 
 impl ThumbnailRecipe {
     /// For the first array of `sheet`, in the result at `dest`. `None` if its chunks are too large.
-    pub fn new(plan: &Plan, sheet: &Sheet, dest: &Location) -> Option<Self> {
-        let variable = &plan.variables()[sheet.variable];
+    pub fn new(plan: &PhysicalPlan, sheet: &ResultMap, dest: &Location) -> Option<Self> {
+        let variable = &plan.stages()[sheet.variable];
         let part = &variable.parts[sheet.part];
         let array = ResultArray::all(plan.request(), variable, part).swap_remove(0);
         let (layers, dtype) = (array.field.layers, array.field.dtype);
-        let cuts = array.each_axis(Cuts::regular(layers, layers), |axis| part.chunks[axis].clone());
+        let cuts =
+            array.each_axis(AxisChunks::regular(layers, layers), |axis| part.chunks[axis].clone());
         let chunk_bytes =
-            cuts.iter().map(Cuts::longest).fold(dtype.bytes() as u64, u64::saturating_mul);
+            cuts.iter().map(AxisChunks::longest).fold(dtype.bytes() as u64, u64::saturating_mul);
         let most_chunks = MOST_CHUNKS.min(MOST_READ_BYTES / chunk_bytes);
         if chunk_bytes > LARGEST_CHUNK_BYTES {
             return None;

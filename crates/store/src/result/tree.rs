@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gridshift_grid::Refusal;
+use gridshift_grid::InvalidRequest;
 use serde_json::{Value, json};
 
 use super::{attributes::prune_references, coordinates::Encoded};
@@ -25,15 +25,20 @@ impl Tree {
         self.groups.insert(group.into(), attributes);
     }
 
-    pub fn add_array(&mut self, group: &str, name: &str, metadata: Value) -> Result<(), Refusal> {
+    pub fn add_array(
+        &mut self,
+        group: &str,
+        name: &str,
+        metadata: Value,
+    ) -> Result<(), InvalidRequest> {
         // A lone array is named after its folder, which may be called anything.
         if [BOOKKEEPING, DOCUMENT_NAME, ".", ".."].contains(&name) {
             let problem = "has a name that a result cannot give to an array";
-            return Err(Refusal::variable(name, problem, "rename it in the source"));
+            return Err(InvalidRequest::variable(name, problem, "rename it in the source"));
         }
         match self.arrays.entry(group.into()).or_default().insert(name.into(), metadata) {
             None => Ok(()),
-            Some(_) => Err(Refusal::variable(
+            Some(_) => Err(InvalidRequest::variable(
                 name,
                 "would be the name of two arrays in the result",
                 "ask for these variables in separate requests",
@@ -58,7 +63,7 @@ impl Tree {
         group: &str,
         name: &str,
         it: Encoded,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), InvalidRequest> {
         self.chunks.push((format!("{}/{}", key_in(group, name), it.key), it.chunk));
         self.add_array(group, name, it.metadata)
     }

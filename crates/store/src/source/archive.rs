@@ -6,7 +6,8 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Dataset, Encoding, Refusal, Region, Request, Variable};
+use gridshift_grid::{Dataset, Encoding, InvalidRequest, Region, Variable};
+use gridshift_plan::Request;
 use object_store::ObjectStore;
 use xxhash_rust::xxh3::Xxh3;
 use zarrs::{
@@ -136,7 +137,7 @@ impl Archive {
             }
             Member::Coordinate(_) if named => {
                 let advice = "name a data variable, and its coordinates are carried over with it";
-                return Err(Refusal::variable(&name, "is a coordinate", advice).into());
+                return Err(InvalidRequest::variable(&name, "is a coordinate", advice).into());
             }
             Member::Coordinate(coordinate) => {
                 self.coordinates.insert(name, *coordinate);

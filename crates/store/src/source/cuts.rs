@@ -1,6 +1,6 @@
 //! Where a Zarr chunk grid cuts each axis.
 
-use gridshift_grid::Cuts;
+use gridshift_grid::AxisChunks;
 use serde_json::Value;
 use zarrs::{array::ChunkGrid, metadata_ext::chunk_grid::regular::RegularChunkGridConfiguration};
 
@@ -39,7 +39,7 @@ pub(super) fn check_rectilinear_size(metadata: &Attributes) -> Result<(), String
 }
 
 /// The chunks of `grid` that begin within `shape`.
-pub(super) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<Cuts>, String> {
+pub(super) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<AxisChunks>, String> {
     let metadata = grid.metadata();
     if metadata.name() == "regular" {
         let regular: RegularChunkGridConfiguration =
@@ -56,11 +56,11 @@ pub(super) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<Cuts>, St
             grid.subset(&index).ok().flatten()
         });
         let on_axis = chunks.take_while(|chunk| chunk.start()[axis] < shape[axis]);
-        Cuts::from_lengths(on_axis.map(|chunk| chunk.shape()[axis]))
+        AxisChunks::from_lengths(on_axis.map(|chunk| chunk.shape()[axis]))
     };
     Ok((0..grid.dimensionality().min(shape.len())).map(axis_cuts).collect())
 }
 
-pub(super) fn regular_cuts(shape: &[u64], chunk: &[std::num::NonZeroU64]) -> Vec<Cuts> {
-    shape.iter().zip(chunk).map(|(&len, step)| Cuts::regular(len, step.get())).collect()
+pub(super) fn regular_cuts(shape: &[u64], chunk: &[std::num::NonZeroU64]) -> Vec<AxisChunks> {
+    shape.iter().zip(chunk).map(|(&len, step)| AxisChunks::regular(len, step.get())).collect()
 }

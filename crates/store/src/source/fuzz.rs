@@ -7,7 +7,8 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_fuzz::for_each_mutation;
-use gridshift_grid::{Op, Period, Plan, Request};
+use gridshift_grid::{Op, Period};
+use gridshift_plan::{PhysicalPlan, Request};
 use object_store::ObjectStore;
 use serde_json::{Value, json};
 
@@ -131,13 +132,13 @@ async fn plan(input: &[u8]) -> Result<()> {
     for request in [Request::default(), monthly] {
         let objects = Objects::in_store(&location, store.clone());
         let archive = Archive::read(&location, store.clone(), objects, &request).await?;
-        let plan = Plan::new(archive.dataset(), &request)?;
+        let plan = PhysicalPlan::new(archive.dataset(), &request)?;
         outline(&archive, &plan, &location).await?;
         request_hash(&archive, &plan, &location);
         for sub_shuffle in plan.largest() {
             ResultEncoder::new(&plan, &sub_shuffle);
         }
-        plan.sheets().next().map(|sheet| ThumbnailRecipe::new(&plan, &sheet, &location));
+        plan.result_maps().next().map(|sheet| ThumbnailRecipe::new(&plan, &sheet, &location));
     }
     Ok(())
 }

@@ -1,8 +1,7 @@
 //! Reading a dimension's coordinate as labels.
 
-use gridshift_grid::{
-    ChunkSize, Dtype, Encoding, Integers, Labels, RawTimes, Refusal, Region, Request, Times,
-};
+use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Region, Times};
+use gridshift_plan::{ChunkSize, Request};
 use serde_json::Value;
 use zarrs::{
     array::{ArrayBytes, ElementOwned},
@@ -75,7 +74,7 @@ fn numeric(
     coordinate: &Coordinate,
     encoding: &Encoding,
     numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
-) -> Result<Labels, Refusal> {
+) -> Result<Labels, InvalidRequest> {
     let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
     let floats = || numbers.clone().map(Number::float).collect();
     let Some(units) = text("units").filter(|units| units.contains("since")) else {
@@ -90,7 +89,7 @@ fn numeric(
         None if integers::<u64>(numbers).is_none() => RawTimes::Floats(floats()),
         None => {
             let problem = "some are above 2^63, which xarray cannot decode".into();
-            return Err(Refusal::Times { units: units.into(), problem });
+            return Err(InvalidRequest::Times { units: units.into(), problem });
         }
     };
     Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)

@@ -33,7 +33,8 @@ mod zarr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use gridshift_grid::{AbsentChunks, Input, Region};
+use gridshift_grid::{Input, Region};
+use gridshift_plan::AbsentChunks;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 

@@ -3,7 +3,8 @@
 use std::num::NonZero;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{ChunkRule, ChunkSize, Codec, Dtype, Refusal, Region};
+use gridshift_grid::{Dtype, InvalidRequest, Region};
+use gridshift_plan::{ChunkRule, ChunkSize, Codec};
 use object_store::ObjectStoreExt;
 use zarrs::array::ArraySubset;
 
@@ -33,23 +34,27 @@ impl Default for SynthOptions {
 }
 
 impl SynthOptions {
-    fn chunk_shape(&self, shape: [u64; 3]) -> Result<[u64; 3], Refusal> {
+    fn chunk_shape(&self, shape: [u64; 3]) -> Result<[u64; 3], InvalidRequest> {
         let mut chunk = [1, shape[1], shape[2]];
         for rule in &self.chunks {
             let axis = DIMS.iter().position(|dim| *dim == rule.dim);
-            let axis = axis.ok_or_else(|| Refusal::unknown("dimension", &rule.dim, DIMS))?;
+            let axis = axis.ok_or_else(|| InvalidRequest::unknown("dimension", &rule.dim, DIMS))?;
             chunk[axis] = match rule.size {
                 ChunkSize::Length(len) => len.clamp(1, shape[axis]),
                 ChunkSize::All => shape[axis],
                 ChunkSize::Period(_) => {
                     let (problem, advice) = ("these chunks are regular", "give a length, or all");
-                    return Err(Refusal::option(format!("--chunks {rule}"), problem, advice));
+                    return Err(InvalidRequest::option(
+                        format!("--chunks {rule}"),
+                        problem,
+                        advice,
+                    ));
                 }
             };
         }
         if chunk.iter().product::<u64>() > LARGEST_CHUNK_BYTES / 4 {
             let problem = format!("a chunk of {chunk:?} is too large to hold in memory");
-            return Err(Refusal::option("--chunks", problem, "give shorter lengths"));
+            return Err(InvalidRequest::option("--chunks", problem, "give shorter lengths"));
         }
         Ok(chunk)
     }
@@ -63,12 +68,13 @@ pub async fn write_synthetic(
     options: &SynthOptions,
     progress: impl Fn(u64, u64) + Send + Sync,
 ) -> Result<()> {
-    spec.check().map_err(|advice| Refusal::option("--years or --grid", "out of range", advice))?;
+    spec.check()
+        .map_err(|advice| InvalidRequest::option("--years or --grid", "out of range", advice))?;
     let chunk = options.chunk_shape(spec.shape())?;
     let store = &dest.open()?;
     if store.list(None).try_next().await.map_err(|it| Error::store("list", dest, it))?.is_some() {
         let problem = format!("{dest} is not empty");
-        return Err(Refusal::option("DEST", problem, "remove it, or name another").into());
+        return Err(InvalidRequest::option("DEST", problem, "remove it, or name another").into());
     }
     let put = |key: String, bytes: bytes::Bytes| async move {
         let put = store.put(&key.as_str().into(), bytes.into()).await;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{Cuts, Dtype, Input, Region};
+use gridshift_grid::{AxisChunks, Dtype, Input, Region};
 use zarrs::{
     array::{
         Array, CodecChain,
@@ -24,7 +24,7 @@ pub(crate) fn numeric_type<S: ?Sized>(array: &Array<S>) -> Option<Dtype> {
 
 /// The input chunks of a numeric array: its chunks or, if it is sharded, their inner chunks.
 pub(crate) struct Chunking {
-    pub(super) cuts: Vec<Cuts>,
+    pub(super) cuts: Vec<AxisChunks>,
     pub(super) largest_bytes: u64,
     pub(super) decoder: Decoder,
     pub(super) shards: Option<Shards>,
@@ -53,14 +53,14 @@ impl Chunking {
                 )
             }
         };
-        let largest_bytes = (cuts.iter().map(Cuts::longest))
+        let largest_bytes = (cuts.iter().map(AxisChunks::longest))
             .try_fold(element_bytes as u64, u64::checked_mul)
             .filter(|&bytes| bytes <= LARGEST_CHUNK_BYTES)
             .ok_or("its chunks are impossibly large")?;
         Ok(Self { cuts, largest_bytes, decoder, shards })
     }
 
-    pub(crate) fn cuts(self) -> Vec<Cuts> {
+    pub(crate) fn cuts(self) -> Vec<AxisChunks> {
         self.cuts
     }
 

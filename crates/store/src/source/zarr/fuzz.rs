@@ -3,7 +3,8 @@
 use std::{ops::Range, panic::AssertUnwindSafe, sync::Arc};
 
 use gridshift_fuzz::{for_each_mutation, within};
-use gridshift_grid::{AbsentChunks, Cuts, Input, Region};
+use gridshift_grid::{AxisChunks, Input, Region};
+use gridshift_plan::AbsentChunks;
 use object_store::{ObjectStoreExt, memory::InMemory};
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
@@ -183,7 +184,7 @@ fn read(runtime: &Handle, metadata: &Value, stored: &[u8]) -> Option<()> {
         return None;
     }
     for number in 0..4 {
-        let at = |(axis, cuts): (usize, &Cuts)| (number >> axis.min(2) & 1) % cuts.count();
+        let at = |(axis, cuts): (usize, &AxisChunks)| (number >> axis.min(2) & 1) % cuts.count();
         let index: Vec<_> = cuts.iter().enumerate().map(at).collect();
         let region = Region(cuts.iter().zip(&index).map(|(cuts, &at)| cuts.range(at)).collect());
         let (input, mut into) = (Input { index, region }, vec![0; chunk_bytes as usize]);

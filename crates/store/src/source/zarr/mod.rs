@@ -19,7 +19,8 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{AbsentChunks, Input, Region};
+use gridshift_grid::{Input, Region};
+use gridshift_plan::AbsentChunks;
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 use zarrs::array::{Array, ChunkKeyEncoding, FillValue};

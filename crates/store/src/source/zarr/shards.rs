@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use gridshift_grid::{Cuts, Input};
+use gridshift_grid::{AxisChunks, Input};
 use parking_lot::Mutex;
 
 use super::decoder::Decoder;
@@ -25,7 +25,7 @@ const NOT_STORED: [u64; 2] = [u64::MAX; 2];
 
 /// The shards of one array, and the indexes last read.
 pub(crate) struct Shards {
-    cuts: Vec<Cuts>,
+    cuts: Vec<AxisChunks>,
     inner_shape: Vec<u64>,
     index_decoder: Decoder,
     index_at_start: bool,
@@ -52,13 +52,13 @@ struct Index {
 
 impl Shards {
     pub(super) fn new(
-        cuts: Vec<Cuts>,
+        cuts: Vec<AxisChunks>,
         inner_shape: Vec<u64>,
         index_decoder: Decoder,
         index_at_start: bool,
     ) -> Result<Self, String> {
         let axes = || cuts.iter().zip(&inner_shape);
-        let divides = |(cuts, inner): (&Cuts, &u64)| match cuts.step() {
+        let divides = |(cuts, inner): (&AxisChunks, &u64)| match cuts.step() {
             Some(step) => step % inner == 0,
             None => cuts.lengths().all(|len| len % inner == 0),
         };

@@ -2,7 +2,8 @@
 
 use std::{cell::Cell, fs, path::PathBuf};
 
-use gridshift_grid::{Cuts, Region, Request};
+use gridshift_grid::{AxisChunks, Region};
+use gridshift_plan::Request;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -80,7 +81,7 @@ impl Fixture {
         let backends = [Objects::at(&location).unwrap(), in_store];
 
         let cuts = &archive.dataset().variables["v"].chunks;
-        let grid = ArraySubset::new_with_shape(cuts.iter().map(Cuts::count).collect());
+        let grid = ArraySubset::new_with_shape(cuts.iter().map(AxisChunks::count).collect());
         let input = |index: &[u64]| Input {
             index: index.to_vec(),
             region: Region(cuts.iter().zip(index).map(|(cuts, &at)| cuts.range(at)).collect()),

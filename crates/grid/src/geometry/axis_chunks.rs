@@ -1,0 +1,118 @@
+//! One axis cut into consecutive chunks.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// One axis cut into consecutive chunks, kept as runs of equal length: 45 years of hours are one run.
+///
+/// The last chunk may reach past the axis's end, as a stored Zarr chunk does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AxisChunks {
+    extent: u64,
+    count: u64,
+    runs: Vec<ChunkRun>,
+}
+
+/// Chunks of one length, from chunk `first` up to the next run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct ChunkRun {
+    first: u64,
+    start: u64,
+    step: u64,
+}
+
+impl AxisChunks {
+    /// An axis of `len` in chunks of `step`. A step of 0 gives no chunks.
+    pub fn regular(len: u64, step: u64) -> Self {
+        let count = if step == 0 { 0 } else { len.div_ceil(step) };
+        Self { extent: len, count, runs: vec![ChunkRun { first: 0, start: 0, step }] }
+    }
+
+    /// An axis made of chunks of these lengths.
+    pub fn from_lengths(lengths: impl IntoIterator<Item = u64>) -> Self {
+        let mut cuts = Self { extent: 0, count: 0, runs: Vec::new() };
+        for step in lengths {
+            if cuts.runs.last().is_none_or(|run| run.step != step) {
+                cuts.runs.push(ChunkRun { first: cuts.count, start: cuts.extent, step });
+            }
+            cuts.count += 1;
+            cuts.extent = cuts.extent.saturating_add(step);
+        }
+        cuts
+    }
+
+    /// The length of the axis.
+    pub fn extent(&self) -> u64 {
+        self.extent
+    }
+
+    /// The number of chunks.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// The length of every chunk, if the grid is regular.
+    pub fn step(&self) -> Option<u64> {
+        if let [run] = self.runs[..] { Some(run.step) } else { None }
+    }
+
+    /// The length of the longest chunk.
+    pub fn longest(&self) -> u64 {
+        self.runs.iter().map(|run| run.step).max().unwrap_or(0)
+    }
+
+    /// The stored length of each chunk.
+    pub fn lengths(&self) -> impl Iterator<Item = u64> {
+        (0..self.count).map(|chunk| self.run_of(chunk).step)
+    }
+
+    /// The indices that `chunk` stores.
+    pub fn range(&self, chunk: u64) -> Range<u64> {
+        let run = self.run_of(chunk);
+        let start = run.start.saturating_add((chunk - run.first).saturating_mul(run.step));
+        start..start.saturating_add(run.step)
+    }
+
+    /// The chunk that stores `index`, which must lie on the axis.
+    pub fn chunk_at(&self, index: u64) -> u64 {
+        let run = self.runs[self.runs.partition_point(|run| run.start <= index) - 1];
+        run.first + (index - run.start) / run.step
+    }
+
+    /// The chunks that store any of `indices`.
+    pub fn chunks_in(&self, indices: Range<u64>) -> Range<u64> {
+        if indices.is_empty() {
+            return 0..0;
+        }
+        self.chunk_at(indices.start)..self.chunk_at(indices.end - 1) + 1
+    }
+
+    /// The indices that `chunks`, which must not be empty, store between them.
+    pub fn reach(&self, chunks: &Range<u64>) -> Range<u64> {
+        self.range(chunks.start).start..self.range(chunks.end - 1).end
+    }
+
+    /// The length of the shortest chunk.
+    pub fn shortest(&self) -> u64 {
+        self.runs.iter().map(|run| run.step).min().unwrap_or(0)
+    }
+
+    /// `chunks`, which must not be empty, as an axis of their own that starts at 0.
+    pub fn window(&self, chunks: &Range<u64>) -> Self {
+        let reach = self.reach(chunks);
+        let from = self.runs.partition_point(|run| run.first <= chunks.start) - 1;
+        let runs = self.runs[from..].iter().take_while(|run| run.first < chunks.end);
+        let rebased = runs.map(|run| ChunkRun {
+            first: run.first.saturating_sub(chunks.start),
+            start: run.start.saturating_sub(reach.start),
+            step: run.step,
+        });
+        let (extent, count) = (reach.end - reach.start, chunks.end - chunks.start);
+        Self { extent, count, runs: rebased.collect() }
+    }
+
+    fn run_of(&self, chunk: u64) -> ChunkRun {
+        self.runs[self.runs.partition_point(|run| run.first <= chunk) - 1]
+    }
+}

@@ -1,0 +1,93 @@
+//! What the stored bits of a variable mean.
+
+use serde::{Deserialize, Serialize};
+
+use crate::keyword_enum;
+
+keyword_enum! {
+    /// The type of an element, named as NumPy and Zarr v3 name it.
+    Dtype as "data type" {
+        I8 = "int8",
+        I16 = "int16",
+        I32 = "int32",
+        I64 = "int64",
+        U8 = "uint8",
+        U16 = "uint16",
+        U32 = "uint32",
+        U64 = "uint64",
+        F16 = "float16",
+        F32 = "float32",
+        F64 = "float64",
+    }
+}
+
+impl Dtype {
+    /// The size of one element.
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::I8 | Self::U8 => 1,
+            Self::I16 | Self::U16 | Self::F16 => 2,
+            Self::I32 | Self::U32 | Self::F32 => 4,
+            Self::I64 | Self::U64 | Self::F64 => 8,
+        }
+    }
+
+    /// Whether it has fractions and NaNs.
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::F16 | Self::F32 | Self::F64)
+    }
+
+    /// Whether it has values that `float64` would round.
+    pub fn is_wide_integer(self) -> bool {
+        matches!(self, Self::I64 | Self::U64)
+    }
+
+    /// The type that its bits are read as, under CF's attribute `_Unsigned`.
+    #[must_use]
+    pub fn with_unsigned(self, unsigned: Option<bool>) -> Self {
+        use Dtype::{I8, I16, I32, I64, U8, U16, U32, U64};
+        let pairs = [[I8, U8], [I16, U16], [I32, U32], [I64, U64]];
+        let pair = pairs.into_iter().find(|pair| pair.contains(&self));
+        pair.zip(unsigned).map_or(self, |(pair, unsigned)| pair[usize::from(unsigned)])
+    }
+}
+
+/// How stored bits become values, exactly as xarray masks and scales them.
+///
+/// Bits are those of one stored element, zero-extended: an `int16` of -1 is `0xffff`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Encoding {
+    /// The stored type.
+    pub dtype: Dtype,
+    /// The bits of the Zarr fill value.
+    pub fill: u64,
+    /// The bits of `_FillValue` and `missing_value`.
+    pub missing: Vec<u64>,
+    /// CF `scale_factor`.
+    pub scale: Option<f64>,
+    /// CF `add_offset`.
+    pub offset: Option<f64>,
+    /// The type that xarray decodes to, and so scales in.
+    pub decoded: Dtype,
+    /// CF `_Unsigned`.
+    pub unsigned: Option<bool>,
+    /// The type in which `min` and `max` are written: `float64`, or for values that it cannot
+    /// hold, a 64-bit integer type (journal 042).
+    pub extreme_type: Dtype,
+}
+
+impl Encoding {
+    /// Values stored as they are. The fill value is NaN, or 0 for integers.
+    pub fn plain(dtype: Dtype) -> Self {
+        let fill = match dtype {
+            Dtype::F16 => 0x7e00,
+            Dtype::F32 => f32::NAN.to_bits().into(),
+            Dtype::F64 => f64::NAN.to_bits(),
+            _ => 0,
+        };
+        let extreme_type = if dtype.is_wide_integer() { dtype } else { Dtype::F64 };
+        let (missing, decoded) = (Vec::new(), dtype);
+        let (scale, offset, unsigned) = (None, None, None);
+        Self { dtype, fill, missing, scale, offset, decoded, unsigned, extreme_type }
+    }
+}

@@ -1,0 +1,12 @@
+//! The metadata of a source: its variables, their types, and the labels of their dimensions.
+
+mod dataset;
+mod encoding;
+mod integers;
+
+pub(crate) use self::integers::Quarters;
+pub use self::{
+    dataset::{Dataset, Labels, Variable},
+    encoding::{Dtype, Encoding},
+    integers::Integers,
+};

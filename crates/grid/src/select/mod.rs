@@ -1,0 +1,209 @@
+//! From labels to indices, by the rules of xarray's `.sel` and `.isel`.
+
+mod selector;
+
+use std::{cmp::Ordering, ops::Range};
+
+pub use self::selector::{Isel, LabelQuery, Sel};
+use crate::{
+    InvalidRequest, Labels, Times,
+    index::{bisect, length},
+    list,
+    schema::Quarters,
+    time::Instant,
+};
+
+/// The indices that `sels` and then `isels` select of a dimension of `len`. To want none is refused.
+pub fn select(
+    sels: &[Sel],
+    isels: &[Isel],
+    dim: &str,
+    len: u64,
+    labels: Option<&Labels>,
+) -> Result<Range<u64>, InvalidRequest> {
+    let mut indices = 0..len;
+    for sel in sels.iter().filter(|sel| sel.dim == dim) {
+        let labels = labels.ok_or_else(|| {
+            let problem = format!("`{dim}` has no coordinate");
+            InvalidRequest::option(format!("--sel {sel}"), problem, "select by index with --isel")
+        })?;
+        indices = LabelSearch { sel, labels, indices }.run()?;
+    }
+    isels.iter().filter(|isel| isel.dim == dim).try_fold(indices, |all, isel| slice(isel, &all))
+}
+
+fn slice(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequest> {
+    let len = length(all);
+    let resolve = |index: i64| match u64::try_from(index) {
+        Ok(index) => all.start + index.min(len),
+        Err(_) => all.start + len.saturating_sub(index.unsigned_abs()),
+    };
+    let indices = isel.start.map_or(all.start, resolve)..isel.stop.map_or(all.end, resolve);
+    if indices.is_empty() {
+        let advice = format!("choose START below STOP within 0:{len}");
+        return Err(InvalidRequest::option(
+            format!("--isel {isel}"),
+            "this selects nothing",
+            advice,
+        ));
+    }
+    Ok(indices)
+}
+
+/// How the label at an index compares with a wanted one. A time equals the year that it lies in.
+type Comparison<'a> = Box<dyn Fn(u64) -> Option<Ordering> + 'a>;
+
+/// One `--sel`, to be found among some `indices` of a coordinate.
+struct LabelSearch<'a> {
+    sel: &'a Sel,
+    labels: &'a Labels,
+    indices: Range<u64>,
+}
+
+impl LabelSearch<'_> {
+    fn run(&self) -> Result<Range<u64>, InvalidRequest> {
+        let (first, last) = match &self.sel.wanted {
+            LabelQuery::Label(label) => return self.exactly(label),
+            LabelQuery::Nearest(label) => return self.nearest(label).map(|at| at..at + 1),
+            LabelQuery::Between(first, last) => (first.as_deref(), last.as_deref()),
+        };
+        let earlier = self.direction();
+        let locate = |label| match earlier {
+            Some(earlier) => self.in_order(label, earlier),
+            // Without an order there is no "between", but pandas goes from one label to another.
+            None => self.exactly(label),
+        };
+        let start = first.map(locate).transpose()?.map_or(self.indices.start, |at| at.start);
+        let end = last.map(locate).transpose()?.map_or(self.indices.end, |at| at.end);
+        if start >= end {
+            let advice = format!("{}: give FIRST..LAST in that order", self.what_exists());
+            return Err(self.refuse("this selects nothing", &advice));
+        }
+        Ok(start..end)
+    }
+
+    /// Where `label` is, or would be, among sorted labels. `earlier` is their [`Self::direction`].
+    fn in_order(&self, label: &str, earlier: Ordering) -> Result<Range<u64>, InvalidRequest> {
+        let compare = self.comparison(label)?;
+        let start = bisect(&self.indices, |index| compare(index) == Some(earlier));
+        Ok(start..bisect(&self.indices, |index| compare(index) != Some(earlier.reverse())))
+    }
+
+    /// Where `label` is, which must be in one place.
+    fn exactly(&self, label: &str) -> Result<Range<u64>, InvalidRequest> {
+        let compare = self.comparison(label)?;
+        let mut found =
+            self.indices.clone().filter(|index| compare(*index) == Some(Ordering::Equal));
+        let Some(start) = found.next() else {
+            return Err(self.refuse(&format!("there is no label {label}"), &self.what_exists()));
+        };
+        let end = found.try_fold(start + 1, |end, index| (index == end).then_some(end + 1));
+        end.map(|end| start..end).ok_or_else(|| {
+            self.refuse(
+                &format!("{label} is found in several places"),
+                "select by index with --isel",
+            )
+        })
+    }
+
+    /// The index of the label that is closest to `label`. A tie goes to the greater, as in pandas.
+    fn nearest(&self, label: &str) -> Result<u64, InvalidRequest> {
+        let by_excess = |excess: &dyn Fn(u64) -> i128| {
+            self.indices.clone().min_by_key(|&index| (excess(index).abs(), -excess(index)))
+        };
+        let closest = match self.labels {
+            Labels::Integers(values) => {
+                let wanted = self.quarters(label)?;
+                by_excess(&|index| values.excess(index, wanted))
+            }
+            Labels::Floats { values, single_precision } => {
+                let number = self.number(label, *single_precision)?;
+                self.indices.clone().min_by(|a, b| {
+                    let [a, b] = [a, b].map(|index| values[*index as usize] - number);
+                    a.abs().total_cmp(&b.abs()).then(b.total_cmp(&a))
+                })
+            }
+            Labels::Times(times) => {
+                let instant = self.instants(label, times)?.start;
+                by_excess(&|index| times.instant(index) - instant)
+            }
+            Labels::Text(_) => return Err(self.refuse("text has no nearest", &self.what_exists())),
+        };
+        Ok(closest.unwrap_or(self.indices.start))
+    }
+
+    fn quarters(&self, label: &str) -> Result<Quarters, InvalidRequest> {
+        Quarters::parse(label).ok_or_else(|| self.unreadable(label, "a number"))
+    }
+
+    fn number(&self, label: &str, single_precision: bool) -> Result<f64, InvalidRequest> {
+        let number = label.parse().ok().filter(|number: &f64| !number.is_nan());
+        let number = number.ok_or_else(|| self.unreadable(label, "a number"))?;
+        // Whoever writes 0.1 means the float32 that prints as 0.1.
+        Ok(if single_precision { f64::from(number as f32) } else { number })
+    }
+
+    fn instants(&self, label: &str, times: &Times) -> Result<Range<Instant>, InvalidRequest> {
+        times.parse(label).ok_or_else(|| self.unreadable(label, "a date of this calendar"))
+    }
+
+    fn unreadable(&self, label: &str, kind: &str) -> InvalidRequest {
+        self.refuse(&format!("`{label}` is not {kind}"), &self.what_exists())
+    }
+
+    fn comparison<'a>(&'a self, label: &'a str) -> Result<Comparison<'a>, InvalidRequest> {
+        Ok(match self.labels {
+            Labels::Integers(values) => {
+                let wanted = self.quarters(label)?;
+                Box::new(move |index| Some(values.excess(index, wanted).cmp(&0)))
+            }
+            Labels::Floats { values, single_precision } => {
+                let number = self.number(label, *single_precision)?;
+                Box::new(move |index| values[index as usize].partial_cmp(&number))
+            }
+            Labels::Text(values) => {
+                Box::new(|index| Some(values[index as usize].as_str().cmp(label)))
+            }
+            Labels::Times(times) => {
+                let span = self.instants(label, times)?;
+                Box::new(move |index| {
+                    let instant = times.instant(index);
+                    Some(instant.cmp(&instant.clamp(span.start, span.end - 1)))
+                })
+            }
+        })
+    }
+
+    /// `Less` if the labels never descend, else `Greater` if they never ascend.
+    fn direction(&self) -> Option<Ordering> {
+        let step = |index: u64| {
+            let at = index as usize;
+            match self.labels {
+                Labels::Integers(values) => Some(values.get(index - 1).cmp(&values.get(index))),
+                Labels::Floats { values, .. } => values[at - 1].partial_cmp(&values[at]),
+                Labels::Text(values) => Some(values[at - 1].cmp(&values[at])),
+                Labels::Times(times) => Some(times.instant(index - 1).cmp(&times.instant(index))),
+            }
+        };
+        [Ordering::Less, Ordering::Greater].into_iter().find(|direction| {
+            let mut steps = (self.indices.start + 1..self.indices.end).map(step);
+            steps.all(|step| step.is_some_and(|step| step != direction.reverse()))
+        })
+    }
+
+    fn what_exists(&self) -> String {
+        let Range { start, end } = self.indices;
+        let show = |index| self.labels.show(index);
+        match (self.labels, self.direction()) {
+            (Labels::Text(_), _) => format!("its labels are {}", list((start..end).map(show))),
+            (_, Some(_)) => format!("its labels run from {} to {}", show(start), show(end - 1)),
+            (_, None) => {
+                "its labels are out of order, so name ones that exist or use --isel".into()
+            }
+        }
+    }
+
+    fn refuse(&self, problem: &str, advice: &str) -> InvalidRequest {
+        InvalidRequest::option(format!("--sel {}", self.sel), problem, advice)
+    }
+}

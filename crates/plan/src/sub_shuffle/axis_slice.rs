@@ -1,0 +1,107 @@
+//! One axis of one sub-shuffle.
+
+use std::ops::Range;
+
+use gridshift_grid::{AxisChunks, index::length};
+use serde::{Deserialize, Serialize};
+
+/// A stretch of whole tiles on one axis, and the input chunks under it. Both are numbered from 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AxisSlice {
+    /// Its source indices. Never empty.
+    pub indices: Range<u64>,
+    /// Its input chunks, with indices counted from `input_origin`.
+    pub inputs: AxisChunks,
+    /// The source index at which the first input chunk starts, perhaps before the span does.
+    pub input_origin: u64,
+    /// That chunk's place on the source's axis.
+    pub first_input: u64,
+    /// Its tiles, with indices counted from the span's start.
+    pub tiles: AxisChunks,
+    /// `None` if the axis is kept.
+    pub groups: Option<AxisGroups>,
+    pub tiles_per_shard: u64,
+    /// The first shard's place on the result array's axis.
+    pub first_shard: u64,
+}
+
+/// The stretches of a reduced axis that become one element each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AxisGroups {
+    pub cuts: AxisChunks,
+    pub per_tile: u64,
+}
+
+impl AxisGroups {
+    /// The groups that some `tiles` hold.
+    pub fn of_tiles(&self, tiles: Range<u64>) -> Range<u64> {
+        tiles.start * self.per_tile..(tiles.end * self.per_tile).min(self.cuts.count())
+    }
+}
+
+impl AxisSlice {
+    /// The source indices that `input` stores.
+    pub fn input(&self, input: u64) -> Range<u64> {
+        let stored = self.inputs.range(input);
+        self.input_origin + stored.start..self.input_origin + stored.end
+    }
+
+    /// The source indices that go into `tile`.
+    pub fn tile(&self, tile: u64) -> Range<u64> {
+        let (Range { start, end }, stored) = (&self.indices, self.tiles.range(tile));
+        start + stored.start..(start + stored.end).min(*end)
+    }
+
+    pub fn group_lengths(&self, tile: u64) -> Option<Vec<u64>> {
+        let groups = self.groups.as_ref()?;
+        Some(
+            groups
+                .of_tiles(tile..tile + 1)
+                .map(|group| length(&groups.cuts.range(group)))
+                .collect(),
+        )
+    }
+
+    /// The stored length of the result chunk of `tile`.
+    pub fn chunk_length(&self, tile: u64) -> u64 {
+        self.groups
+            .as_ref()
+            .map_or_else(|| length(&self.tiles.range(tile)), |groups| groups.per_tile)
+    }
+
+    /// The first of the longest tiles.
+    pub fn longest_tile(&self) -> u64 {
+        let longest = self.tiles.longest();
+        self.tiles.lengths().take_while(|len| *len < longest).count() as u64
+    }
+
+    pub fn longest_piece(&self) -> u64 {
+        let pieces = (0..self.tiles.count()).flat_map(|tile| {
+            let wanted = self.tile(tile);
+            self.inputs_of(tile).map(move |input| {
+                let stored = self.input(input);
+                stored.end.min(wanted.end) - stored.start.max(wanted.start)
+            })
+        });
+        pieces.max().unwrap_or(0)
+    }
+
+    pub fn inputs_of(&self, tile: u64) -> Range<u64> {
+        let wanted = self.tile(tile);
+        self.inputs.chunks_in(wanted.start - self.input_origin..wanted.end - self.input_origin)
+    }
+
+    /// From the first tile that `input` overlaps to the last. Those between may be empty.
+    pub fn tiles_of(&self, input: u64) -> Range<u64> {
+        let (Range { start, end }, stored) = (&self.indices, self.input(input));
+        self.tiles.chunks_in(stored.start.saturating_sub(*start)..stored.end.min(*end) - start)
+    }
+
+    pub fn shards(&self) -> u64 {
+        self.tiles.count().div_ceil(self.tiles_per_shard)
+    }
+
+    pub fn tiles_in(&self, shard: u64) -> Range<u64> {
+        shard * self.tiles_per_shard..((shard + 1) * self.tiles_per_shard).min(self.tiles.count())
+    }
+}
