@@ -59,15 +59,15 @@ simulate:
 mutants:
 	$(PYTHON) crates/sim/mutants.py
 
-# Coverage-guided, each target for FUZZ_TIME. One alone: make fuzz FUZZ_TARGETS=store/source::zarr::fuzz::blosc
+# Coverage-guided, each target for FUZZ_TIME. One alone: make fuzz FUZZ_TARGETS=formats/zarr::read::chunks::fuzz::blosc
 # Rust and the C libraries (Blosc, zstd, ...) are built with coverage and AddressSanitizer.
 FUZZ_TIME ?= 5m
 FUZZ_DIR ?= $(abspath target/fuzz)
 FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
 # For libFuzzer. Its leak checks and its look-ups of function names are slow.
 FUZZ_FLAGS ?= -detect_leaks=0 -print_funcs=0 -print_final_stats=1
-FUZZ_TARGETS := $(addprefix store/source::zarr::fuzz::,blosc chunks shard_indexes codec_chains) \
-	store/source::fuzz::metadata store/commit::fuzz::records \
+FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
+	formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
 	$(addprefix shuffle/fuzz::,frames answers squeezed_blocks spill control_messages) \
 	$(addprefix cluster/fuzz::,requests options control_messages manifests)
 fuzz: .tools/bin/cargo-bolero clang

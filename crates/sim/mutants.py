@@ -39,7 +39,7 @@ MUTANTS = {
     ],
     "publish-before-manifest": [
         (
-            "store/src/commit/slot.rs",
+            "storage/src/commit/slot.rs",
             "let ours = manifest.encode();",
             """for file in &manifest.files { self.move_into_place(&slot.staging(), file).await?; }
             let ours = manifest.encode();""",
@@ -53,11 +53,11 @@ MUTANTS = {
     ],
     "sweep-without-abort": [
         (
-            "store/src/commit/close.rs",
+            "storage/src/commit/close.rs",
             "self.objects.create_empty(&slot.record()).await",
             "self.objects.len(&slot.record()).await",
         ),
-        ("store/src/commit/close.rs", ".await? == Some(0) {", ".await?.unwrap_or(0) == 0 {"),
+        ("storage/src/commit/close.rs", ".await? == Some(0) {", ".await?.unwrap_or(0) == 0 {"),
     ],
 }
 

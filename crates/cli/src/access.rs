@@ -4,7 +4,7 @@
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use gridshift_cluster::{Policy, Tokens};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::{

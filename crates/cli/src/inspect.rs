@@ -5,8 +5,9 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, estimate};
+use gridshift_formats::Archive;
 use gridshift_grid::Variable;
-use gridshift_store::{Archive, Destination, Location};
+use gridshift_storage::{Destination, Location};
 use serde_json::{Map, json};
 
 use crate::{
@@ -102,7 +103,9 @@ pub struct Verify {
 
 impl Verify {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
-        let verdict = Destination::new(self.dest.open()?, self.dest).verify(!self.quick).await?;
+        let verdict = Destination::new(self.dest.open()?, self.dest)
+            .verify(!self.quick, gridshift_formats::metadata_format())
+            .await?;
         output.answer(&verdict, &verdict);
         Ok(if verdict.is_complete() { Outcome::Done } else { Outcome::Failed })
     }

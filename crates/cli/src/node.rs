@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Result, bail};
 use clap::Args;
 use gridshift_cluster::{NodeOptions, run_node};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::{
@@ -38,7 +38,7 @@ pub struct Node {
 impl Node {
     /// Sets what must be set before there are threads, and returns how many should compute.
     pub fn prepare_process(&self) -> usize {
-        gridshift_store::panics::abort_outside_boundaries();
+        gridshift_storage::panics::abort_outside_boundaries();
         let options = self.resolve();
         return_freed_memory(&options);
         // A node has a link to every other node of its gangs, and the usual soft limit is 1,024.

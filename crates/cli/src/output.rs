@@ -119,5 +119,6 @@ pub fn explain(error: &anyhow::Error) -> String {
 fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
     error.is::<Refused>()
         || error.downcast_ref().is_some_and(gridshift_cluster::Error::is_refusal)
-        || error.downcast_ref().is_some_and(gridshift_store::Error::is_refusal)
+        || error.downcast_ref().is_some_and(gridshift_formats::Error::is_refusal)
+        || error.downcast_ref().is_some_and(gridshift_storage::Error::is_refusal)
 }

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use clap::Args;
 use gridshift_cluster::{ClusterStatus, JobId, JobStatus, NodeStatus};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 use crate::{
     escape::indent_continuation,

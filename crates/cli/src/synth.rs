@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result};
 use clap::Args;
+use gridshift_formats::{SynthOptions, Synthetic, write_synthetic};
 use gridshift_plan::{ChunkRule, Codec};
-use gridshift_store::{Location, SynthOptions, Synthetic, write_synthetic};
+use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::{

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use gridshift_cluster::{Caller, Machine, NodeOptions, Service};
 use gridshift_shuffle::{Host, Stream};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use gridshift_formats::{Archive, Copied, ResultEncoder, Source, SourceArray};
 use gridshift_plan::{PhysicalPlan, Request, Stage, SubShuffle};
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
-use gridshift_store::{Archive, Copied, Location, ResultEncoder, Source, SourceArray};
+use gridshift_storage::Location;
 use serde::Serialize;
 
 use crate::{Error, NodeOptions, versions::PLAN_FORMAT, width::Prospects};
@@ -33,8 +34,8 @@ pub(crate) struct Blueprint {
 
 impl Blueprint {
     pub fn new(archive: &Archive, request: &Request) -> Result<Self, Error> {
-        let plan =
-            PhysicalPlan::new(archive.dataset(), request).map_err(gridshift_store::Error::from)?;
+        let plan = PhysicalPlan::new(archive.dataset(), request)
+            .map_err(gridshift_formats::Error::from)?;
         let array = |it: &Stage| archive.array(&it.name).within(&it.selection);
         let arrays = plan.stages().iter().map(array).collect();
         Self::open(plan, arrays)

@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
 use gridshift_shuffle::{Host, Question};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use gridshift_timing::TracePage;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};

@@ -9,11 +9,10 @@
 //! The hours of 45 years take 10 MB to read, for a plan of a few kilobytes.
 
 use bytes::Bytes;
+use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
 use gridshift_plan::Request;
 use gridshift_shuffle::{Errand, Errands, Host, Question, Undone};
-use gridshift_store::{
-    Archive, Error as StoreError, Location, Outline, SourceError, outline, request_hash,
-};
+use gridshift_storage::{Location, ResultMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, NodeOptions, blueprint::Blueprint, quota::Quota};
@@ -35,7 +34,7 @@ pub(crate) struct Commission {
 pub(crate) struct Draft {
     /// For [`Blueprint::decode`].
     pub blueprint: Bytes,
-    pub outline: Outline,
+    pub outline: ResultMetadata,
     pub request_hash: u128,
 }
 

@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, path::PathBuf};
 
 use bytesize::ByteSize;
 use gridshift_shuffle::Capacity;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 use crate::{
     JobId, NodeOptions,
@@ -17,7 +17,7 @@ use crate::{
 pub enum Error {
     /// A source or a destination failed, or the request was refused.
     #[error(transparent)]
-    Store(#[from] gridshift_store::Error),
+    Store(#[from] gridshift_formats::Error),
 
     /// No node has ever started on the folder.
     #[error("there is no cluster at {0}\n  Start one with `gridshift up {0}`.")]
@@ -225,6 +225,12 @@ pub enum Error {
         /// The system's answer.
         cause: io::Error,
     },
+}
+
+impl From<gridshift_storage::Error> for Error {
+    fn from(error: gridshift_storage::Error) -> Self {
+        gridshift_formats::Error::from(error).into()
+    }
 }
 
 impl Error {

@@ -18,7 +18,7 @@ use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use gridshift_shuffle::Host;
-use gridshift_store::{Cache, CrashMarkers, Location, is_full};
+use gridshift_storage::{Cache, CrashMarkers, Location, is_full};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use parking_lot::Mutex;
 

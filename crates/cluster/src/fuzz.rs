@@ -3,11 +3,12 @@
 use std::panic::AssertUnwindSafe;
 
 use futures::executor::block_on;
+use gridshift_formats::Archive;
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Isel, Op, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, PhysicalPlan, Request};
 use gridshift_shuffle::{Assignment, Attempt, Capacity, Question};
-use gridshift_store::{Archive, Location, Manifest, Staged, Version};
+use gridshift_storage::{Location, Manifest, Staged, Version};
 
 use crate::{
     JobId, JobStatus, Submission,
@@ -107,7 +108,7 @@ fn options() {
 #[test]
 fn manifests() {
     let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };
-    let versions = gridshift_store::VersionDigest::of(&[Version(4), Version::ABSENT]);
+    let versions = gridshift_storage::VersionDigest::of(&[Version(4), Version::ABSENT]);
     let sound = Manifest { files: vec![file], versions, ..Manifest::default() };
     let record = serde_json::to_vec(&sound).unwrap();
     let stored = |record: &[u8]| {

@@ -5,9 +5,10 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridshift_formats::{Source, SourceArray};
 use gridshift_plan::AbsentChunks;
 use gridshift_shuffle::{Bounds, Host, SpillFile, Stream};
-use gridshift_store::{Error as StoreError, Location, Source, SourceArray};
+use gridshift_storage::{Error as StoreError, Location};
 use object_store::ObjectStore;
 use tokio::{net::TcpStream, runtime::Handle};
 
@@ -104,7 +105,7 @@ impl Host for Machine {
         &self,
         array: &SourceArray,
         absent: AbsentChunks,
-    ) -> Result<Arc<dyn Source>, StoreError> {
+    ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let _inside = self.runtime.enter();
         array.open(absent)
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use gridshift_shuffle::{
     Assignment, Bells, Capacity, Crew, Host, NodeId, Peer, Probe, Question, Scope, Standing, Stream,
 };
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{

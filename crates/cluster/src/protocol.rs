@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_shuffle::{Assignment, Attempt, Host, NodeId, Peer, Question, Standing};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use gridshift_timing::TracePage;
 use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridshift_store::{Claim, Location};
+use gridshift_storage::{Claim, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -2,7 +2,7 @@
 
 use gridshift_plan::Request;
 use gridshift_shuffle::{NodeId, identifier};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use gridshift_formats::{ResultEncoder, SourceArray};
 use gridshift_grid::{CountRules, Encoding, Method, Op, Tile, fields};
 use gridshift_plan::{AbsentChunks, SubShuffle};
 use gridshift_reduce::Kernel;
-use gridshift_store::{CacheKey, Claim, Location, RESULT_FORMAT, ResultEncoder, SourceArray};
+use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
 use serde::{Deserialize, Serialize};
 
 use crate::Sizing;

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridshift_store::{Cache, CrashMarkers};
+use gridshift_storage::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
 use gridshift_tuning::{Timeouts, tuning};
 use parking_lot::Mutex;

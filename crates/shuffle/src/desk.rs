@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use gridshift_formats::Source;
 use gridshift_grid::{Field, fields};
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::Kernel;
-use gridshift_store::{Destination, Source};
+use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
 
 use crate::{
@@ -50,7 +51,7 @@ impl Desk {
         outbox: Arc<Outbox>,
         timer: Timer,
         attempt: Arc<Attempt>,
-    ) -> gridshift_store::Result<Self> {
+    ) -> gridshift_formats::Result<Self> {
         let (task, sizing) = (&attempt.task, &attempt.sizing);
         let reserving = site.budgets.memory_queue.reserve(sizing.ration_bytes(), &rank);
         let mut rations = timer.wait(Activity::Memory, reserving).await;

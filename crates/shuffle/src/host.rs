@@ -9,8 +9,9 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridshift_formats::{Source, SourceArray};
 use gridshift_plan::AbsentChunks;
-use gridshift_store::{Error as StoreError, Location, Source, SourceArray};
+use gridshift_storage::{Error as StoreError, Location};
 use object_store::ObjectStore;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -63,7 +64,7 @@ pub trait Host: Send + Sync + 'static {
         &self,
         array: &SourceArray,
         absent: AbsentChunks,
-    ) -> Result<Arc<dyn Source>, StoreError>;
+    ) -> gridshift_formats::Result<Arc<dyn Source>>;
 }
 
 /// A file on the scratch disk. Reads and writes block, and move all of their bytes or fail.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_store::Costs;
+use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
 use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};

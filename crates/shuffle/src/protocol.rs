@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use gridshift_reduce::BatchSet;
-use gridshift_store::Costs;
+use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +74,15 @@ pub(crate) struct Trouble {
     pub local: bool,
 }
 
-impl From<gridshift_store::Error> for Trouble {
-    fn from(error: gridshift_store::Error) -> Self {
+impl From<gridshift_formats::Error> for Trouble {
+    fn from(error: gridshift_formats::Error) -> Self {
         Self { message: error.to_string(), local: error.is_transient() || error.is_denial() }
+    }
+}
+
+impl From<gridshift_storage::Error> for Trouble {
+    fn from(error: gridshift_storage::Error) -> Self {
+        gridshift_formats::Error::from(error).into()
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use gridshift_grid::Region;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::TileCounts;
-use gridshift_store::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
+use gridshift_storage::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
@@ -177,10 +177,10 @@ impl<T> PerInputBox<T> {
 
 #[cfg(test)]
 mod tests {
+    use gridshift_formats::Archive;
     use gridshift_grid::{Dtype, Encoding, Method, Op, Tile};
     use gridshift_plan::{PhysicalPlan, Request};
     use gridshift_reduce::{Blocks, Chunk, Kernel};
-    use gridshift_store::Archive;
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::panics::{self, Panic};
+use gridshift_storage::panics::{self, Panic};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 

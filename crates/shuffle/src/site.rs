@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io};
 
-use gridshift_store::{Cache, CrashMarkers};
+use gridshift_storage::{Cache, CrashMarkers};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;

@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 
-use gridshift_store::{Claim, Destination};
+use gridshift_storage::{Claim, Destination};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::Scope;

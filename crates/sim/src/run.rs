@@ -11,20 +11,20 @@ use std::{
 
 use futures::{FutureExt, future::join_all};
 use gridshift_shuffle::Capacity;
-use gridshift_store::Manifest;
+use gridshift_storage::Manifest;
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     ChunkFault, FaultKind, Promise, Scenario, UserScript, Violation,
-    checks::auditor::Objects,
-    checks::oracle::Reference,
-    host::process::{SILENCE, SimCluster, SimProcess},
-    host::source::InputData,
+    checks::{auditor::Objects, oracle::Reference},
+    host::{
+        process::{SILENCE, SimCluster, SimProcess},
+        source::InputData,
+    },
     user::User,
-    world::condition::SIMULATOR,
-    world::log,
+    world::{condition::SIMULATOR, log},
 };
 
 /// Faults that have not struck by then never do.

@@ -6,9 +6,10 @@ use std::{num::NonZeroUsize, time::Instant};
 
 use anyhow::Result;
 use clap::Parser;
+use gridshift_formats::{Archive, Source, read_chunks};
 use gridshift_grid::Sel;
 use gridshift_plan::{PhysicalPlan, Request};
-use gridshift_store::{Archive, Location, Source, read_chunks};
+use gridshift_storage::Location;
 use tokio::task::JoinSet;
 
 /// Small chunks are read many to a call, so that an object store is asked for them concurrently.

@@ -5,7 +5,7 @@ use std::{env, path::PathBuf, process::Stdio};
 
 use anyhow::{Context, Result, bail};
 use gridshift_cluster::{Client, ClusterStatus};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{ChildStderr, Command},

@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 
 use anyhow::{Context, Result, bail};
 use futures::TryStreamExt;
-use gridshift_store::{Error, Location};
+use gridshift_storage::{Error, Location};
 use object_store::{ObjectStoreExt, PutPayload, path::Path as Key};
 
 use super::watch::host_name;

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::time::{sleep, timeout};
 
 use super::{

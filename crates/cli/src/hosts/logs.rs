@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 use super::{Launch, watch::host_name};
 use crate::{

@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use futures::future::join_all;
 use gridshift_cluster::Error;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use serde_json::json;
 use tokio::time::timeout;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridshift_cluster::{Client, ClusterStatus, NodeStatus};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},

@@ -9,7 +9,7 @@ use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
-use gridshift_store::{Destination, Location};
+use gridshift_storage::{Destination, Location};
 use tokio_util::sync::CancellationToken;
 
 use self::{progress::Progress, trace::TraceFile};
@@ -250,7 +250,11 @@ async fn unless_stopped<T>(
 
 /// The cluster can no longer say what is safe, but DEST can.
 async fn with_what_is_committed(error: &anyhow::Error, dest: &Location) -> anyhow::Error {
-    let verdict = async { Destination::new(dest.open()?, dest.clone()).verify(false).await };
+    let verdict = async {
+        Destination::new(dest.open()?, dest.clone())
+            .verify(false, gridshift_formats::metadata_format())
+            .await
+    };
     let committed = match tokio::time::timeout(Duration::from_secs(10), verdict).await {
         Ok(Ok(verdict)) => verdict.to_string().trim_end().replace('\n', "\n  "),
         _ => format!("`gridshift verify {dest}` says what is committed."),

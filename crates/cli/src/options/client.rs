@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Result, anyhow};
 use clap::Args;
 use gridshift_cluster::Client;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 use crate::output::Refused;
 

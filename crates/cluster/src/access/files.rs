@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use object_store::PutMode;
 use tempfile::NamedTempFile;
 

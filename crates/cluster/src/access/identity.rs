@@ -8,7 +8,7 @@ use std::{
 };
 
 use aws_lc_rs::hmac;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use object_store::ObjectStoreExt;
 use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},

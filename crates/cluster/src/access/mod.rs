@@ -16,7 +16,7 @@ mod privacy;
 mod tokens;
 mod view_keys;
 
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use rustls::pki_types::CertificateDer;
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::{
     path::Path,
 };
 
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 

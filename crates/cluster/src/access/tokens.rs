@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::TryStreamExt;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -9,7 +9,7 @@
 use std::time::SystemTime;
 
 use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 use super::{Caller, Identity, Tokens};
 use crate::Error;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use gridshift_shuffle::Bounds;
-use gridshift_store::panics;
+use gridshift_storage::panics;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The exit status of a child that panicked or faulted after an allocation had failed.

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use gridshift_store::{ThumbnailRecipe, panics};
+use gridshift_formats::ThumbnailRecipe;
+use gridshift_storage::panics;
 use parking_lot::Mutex;
 
 use super::{Coordinator, history::truncate_fairly, job::Job};

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridshift_shuffle::{Attempt, AttemptId, Capacity, NodeId, Peer, Progress, Reuse, Standing};
-use gridshift_store::CacheKey;
+use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::{Claim, Location, ManifestSummary, panics};
+use gridshift_storage::{Claim, Location, ManifestSummary, panics};
 
 use super::{Coordinator, atlas::survey, job::Job};
 use crate::{
@@ -93,7 +93,7 @@ impl Coordinator {
     pub(super) async fn fence(
         &self,
         record: &JobRecord,
-    ) -> (Vec<ManifestSummary>, gridshift_store::Result<()>) {
+    ) -> (Vec<ManifestSummary>, gridshift_storage::Result<()>) {
         self.fence_claim(&record.user, &record.submission.dest, record.claim).await
     }
 
@@ -102,7 +102,7 @@ impl Coordinator {
         user: &str,
         location: &Location,
         claim: Option<Claim>,
-    ) -> (Vec<ManifestSummary>, gridshift_store::Result<()>) {
+    ) -> (Vec<ManifestSummary>, gridshift_storage::Result<()>) {
         let Some(claim) = claim else { return (Vec::new(), Ok(())) };
         let dest = match self.destination(location) {
             Ok(dest) if location.is_confined() => dest.closing_within(self.record_budgets.of(user)),
@@ -140,7 +140,7 @@ impl Coordinator {
 
 /// How many sub-shuffles a fence has found committed, and a sentence that says so.
 pub(super) fn count_committed(
-    (manifests, fenced): (Vec<ManifestSummary>, gridshift_store::Result<()>),
+    (manifests, fenced): (Vec<ManifestSummary>, gridshift_storage::Result<()>),
 ) -> (u64, String) {
     let count = manifests.len() as u64;
     if fenced.is_err() && count == 0 {
@@ -154,7 +154,7 @@ pub(super) fn verdict(
     state: JobState,
     error: Option<String>,
     is_whole: bool,
-    fenced: gridshift_store::Result<()>,
+    fenced: gridshift_storage::Result<()>,
 ) -> (JobState, Option<String>) {
     match (state, fenced) {
         (JobState::Failed, _) => (state, error),

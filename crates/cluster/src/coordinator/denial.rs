@@ -5,7 +5,7 @@
 
 use futures::future::join_all;
 use gridshift_shuffle::Question;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::time::timeout;
 
 use super::Coordinator;

@@ -2,8 +2,8 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use gridshift_formats::Source;
 use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
-use gridshift_store::Source;
 
 use super::admission::{Offer, seats};
 use crate::{
@@ -33,8 +33,8 @@ impl SizingRequest {
     /// `open` must open the source as the nodes will, since it says how much memory reading takes.
     pub fn run(
         &self,
-        open: impl FnOnce(&Task) -> gridshift_store::Result<Arc<dyn Source>>,
-    ) -> gridshift_store::Result<Fitting> {
+        open: impl FnOnce(&Task) -> gridshift_formats::Result<Arc<dyn Source>>,
+    ) -> gridshift_formats::Result<Fitting> {
         let task = self.blueprint.task(self.blueprint.plan.sub_shuffle(self.index));
         let source = open(&task)?;
         Ok(match Fitting::new(self, task, &*source, &self.favoured) {

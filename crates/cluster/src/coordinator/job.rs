@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridshift_shuffle::{Attempt, NodeId, Progress, Task};
-use gridshift_store::{CacheKey, Costs, Counts};
+use gridshift_storage::{CacheKey, Costs, Counts};
 use tokio::time::Instant;
 
 use super::{

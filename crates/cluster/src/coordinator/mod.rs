@@ -67,7 +67,7 @@ use std::{
 };
 
 use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
-use gridshift_store::{Destination, Location, panics};
+use gridshift_storage::{Destination, Location, panics};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
@@ -174,7 +174,7 @@ impl Coordinator {
         self.scope.within(self.bells.listen(node)).await
     }
 
-    fn destination(&self, dest: &Location) -> gridshift_store::Result<Destination> {
+    fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
         Ok(Destination::new(self.scope.host().store(dest)?, dest.clone()))
     }
 
@@ -217,7 +217,8 @@ impl Coordinator {
         let size =
             move || request.run(|task| scope.host().source(&task.source, task.absent_chunks));
         let fitting = self.scope.blocking(|| panics::catch(size)).await;
-        let fitting = fitting.unwrap_or_else(|panic| Err(panic.into_error("sizing the job")));
+        let fitting =
+            fitting.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
         let fitting = fitting.map_err(|error| error.to_string());
         self.decide(|scheduler, now| scheduler.on_sized(now, job, fitting));
     }

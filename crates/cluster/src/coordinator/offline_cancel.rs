@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_shuffle::Host;
-use gridshift_store::{Destination, ManifestSummary};
+use gridshift_storage::{Destination, ManifestSummary};
 use tokio::time::{Instant, timeout};
 
 use super::{Coordinator, closing::verdict, job::Job};

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use gridshift_store::RecordBudget;
+use gridshift_storage::RecordBudget;
 use parking_lot::Mutex;
 
 /// One budget for each user, so that ending many jobs at once takes no more memory than ending one,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream};
-use gridshift_store::panics;
+use gridshift_storage::panics;
 use tokio::time::{Instant, timeout};
 
 use super::{Coordinator, closing::count_committed, job::Job};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridshift_shuffle::{Assignment, AttemptId, NodeId, Peer};
-use gridshift_store::CacheKey;
+use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 

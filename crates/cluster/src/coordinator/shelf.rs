@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use gridshift_shuffle::Task;
-use gridshift_store::CacheKey;
+use gridshift_storage::CacheKey;
 
 /// Each result is charged at least this share of the limit, which bounds their number.
 const MOST_RESULTS: u64 = 10_000;

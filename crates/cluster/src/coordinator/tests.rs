@@ -10,7 +10,7 @@ use gridshift_plan::Request;
 use gridshift_shuffle::{
     AttemptId, Capacity, Enlistment, Leadership, NodeId, Outcome, Peer, Progress, Reuse, Standing,
 };
-use gridshift_store::{Claim, Costs, Counts};
+use gridshift_storage::{Claim, Costs, Counts};
 use tokio::time::Instant;
 
 use super::{
@@ -161,7 +161,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
         by: Some(Period::Year.into()),
         ..Request::default()
     };
-    let archive = gridshift_store::Archive::open(&source, &request).await.unwrap();
+    let archive = gridshift_formats::Archive::open(&source, &request).await.unwrap();
     let blueprint = Blueprint::new(&archive, &request).unwrap();
     let dest = format!("/results/{id}").parse().unwrap();
     let record = JobRecord {
@@ -178,7 +178,11 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
             reuse: true,
         },
         request_hash: String::new(),
-        claim: Some(Claim { id, generation: 0, limits: gridshift_store::Limits::default() }),
+        claim: Some(Claim {
+            id,
+            generation: 0,
+            limits: gridshift_storage::ManifestLimits::default(),
+        }),
         arrival: (1, id),
         real_dest: None,
         subscribers: crate::subscribers::Subscribers::default(),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridshift_store::panics;
+use gridshift_storage::panics;
 
 use super::{Coordinator, closing::count_committed};
 use crate::{
@@ -58,7 +58,10 @@ impl Coordinator {
             if let Some(claim) = *claim
                 && (format!("{request_hash:032x}") != record.request_hash
                     || !dest.is_open_to(claim).await?
-                    || dest.claim(request_hash, &outline, id.0).await? != claim)
+                    || dest
+                        .claim(request_hash, &outline, id.0, gridshift_formats::metadata_format())
+                        .await?
+                        != claim)
             {
                 let advice = "Run the same command again, with a new DEST if this one is refused.";
                 return Err(Error::Failed(format!("the new plan does not fit DEST\n  {advice}")));

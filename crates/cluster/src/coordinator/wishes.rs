@@ -12,7 +12,7 @@ use std::{
 
 use futures::TryFutureExt;
 use gridshift_shuffle::Errands;
-use gridshift_store::{Claim, Location, panics};
+use gridshift_storage::{Claim, Location, panics};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore},
@@ -285,7 +285,11 @@ impl Coordinator {
         let claim = if submission.sink {
             None
         } else {
-            Some(destination.claim(hash, &outline, id.0).await?)
+            Some(
+                destination
+                    .claim(hash, &outline, id.0, gridshift_formats::metadata_format())
+                    .await?,
+            )
         };
         let arrival = (self.term, self.intake.arrivals.fetch_add(1, Relaxed));
         let record = JobRecord {

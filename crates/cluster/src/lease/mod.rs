@@ -240,7 +240,7 @@ impl Vigil {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_store::{Cache, CrashMarkers};
+    use gridshift_storage::{Cache, CrashMarkers};
     use object_store::memory::InMemory;
 
     use super::*;

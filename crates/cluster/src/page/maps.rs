@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_store::panics;
+use gridshift_storage::panics;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -41,7 +41,7 @@ impl Maps {
         let reading = tokio::task::spawn_blocking(move || {
             let started = Instant::now();
             let read = panics::catch(|| map.recipe.read());
-            let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map")));
+            let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
             *turn = Some(Instant::now() + REST * started.elapsed());
             let read = read.inspect_err(|error| tracing::debug!(%job, %error, "cannot read a map"));
             Some(maps.keep(name, serde_json::to_vec(&read.ok()?).ok()?))

@@ -21,7 +21,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_shuffle::{Question, Stream};
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

@@ -3,7 +3,7 @@
 use std::{io::ErrorKind, sync::Arc};
 
 use gridshift_shuffle::Host;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use rand::{Rng, SeedableRng};
 use rustls::sign::CertifiedKey;
 use socket2::{SockFilter, SockRef};

@@ -22,7 +22,7 @@ mod turns;
 
 use std::sync::Arc;
 
-use gridshift_store::FetchLimits;
+use gridshift_storage::FetchLimits;
 use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

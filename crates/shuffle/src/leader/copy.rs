@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::fields;
-use gridshift_store::{
+use gridshift_storage::{
     CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version, VersionDigest,
 };
 use gridshift_tuning::tuning;
@@ -25,7 +25,7 @@ impl Copyist<'_> {
     pub async fn stage(
         &self,
         key: CacheKey,
-        survey: impl Future<Output = gridshift_store::Result<Vec<Version>>>,
+        survey: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
     ) -> Result<Manifest, Outcome> {
         let (task, write_id) = (&self.attempt.task, self.scope.host().random());
         let (cache, memory) = (&self.site.cache, &self.site.budgets.memory);

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
-use gridshift_store::{Source, Version, VersionDigest};
+use gridshift_storage::{Version, VersionDigest};
 use gridshift_tuning::tuning;
 
 use super::Outcome;
@@ -25,7 +26,7 @@ impl Inputs<'_> {
     }
 
     /// The version that each has now.
-    pub async fn versions(&self) -> gridshift_store::Result<Vec<Version>> {
+    pub async fn versions(&self) -> gridshift_formats::Result<Vec<Version>> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
         let room = self.room_to_list();
         let at_once = room.as_ref().map_or(0, |room| room.bytes() / LISTED_INPUT_BYTES) as usize

@@ -26,7 +26,7 @@ use std::{
     sync::Arc,
 };
 
-use gridshift_store::Costs;
+use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;

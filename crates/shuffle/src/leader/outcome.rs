@@ -1,6 +1,6 @@
 //! What a leader tells the coordinator.
 
-use gridshift_store::{Costs, Counts, Manifest};
+use gridshift_storage::{Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
@@ -71,8 +71,8 @@ impl Outcome {
     }
 }
 
-impl From<gridshift_store::Error> for Outcome {
-    fn from(error: gridshift_store::Error) -> Self {
+impl From<gridshift_formats::Error> for Outcome {
+    fn from(error: gridshift_formats::Error) -> Self {
         let why = error.to_string();
         if error.is_denial() {
             Self::Denied(why)
@@ -81,5 +81,11 @@ impl From<gridshift_store::Error> for Outcome {
         } else {
             Self::Failed(why)
         }
+    }
+}
+
+impl From<gridshift_storage::Error> for Outcome {
+    fn from(error: gridshift_storage::Error) -> Self {
+        gridshift_formats::Error::from(error).into()
     }
 }

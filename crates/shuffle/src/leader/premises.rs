@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_store::{Source, SourceArray};
+use gridshift_formats::{Source, SourceArray};
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;

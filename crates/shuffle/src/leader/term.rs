@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use gridshift_store::{Claim, Committed, Destination, Manifest, Slot, Version};
+use gridshift_storage::{Claim, Committed, Destination, Manifest, Slot, Version};
 use gridshift_timing::Activity;
 use parking_lot::Mutex;
 use tokio::{

@@ -9,5 +9,11 @@ pub(super) enum ShardError {
     #[error(transparent)]
     Kernel(#[from] gridshift_reduce::Error),
     #[error(transparent)]
-    Store(#[from] gridshift_store::Error),
+    Store(#[from] gridshift_formats::Error),
+}
+
+impl From<gridshift_storage::Error> for ShardError {
+    fn from(error: gridshift_storage::Error) -> Self {
+        gridshift_formats::Error::from(error).into()
+    }
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
+use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Field, Tile};
-use gridshift_store::{Claim, ResultEncoder, ResultFile, Staged};
+use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
 
 use super::{OwnedShard, error::ShardError};
@@ -136,7 +137,7 @@ async fn put(
     claim: Claim,
     tenure: u64,
     files: Vec<ResultFile>,
-) -> gridshift_store::Result<Vec<Staged>> {
+) -> gridshift_storage::Result<Vec<Staged>> {
     let index = desk.sub_shuffle().index;
     let writes = Writes::begin(&desk.scope, &desk.dest, claim, index);
     let stage =

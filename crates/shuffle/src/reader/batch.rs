@@ -10,9 +10,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridshift_formats::ReadBuffers;
 use gridshift_grid::{Input, Region};
 use gridshift_reduce::{Chunk, PartialAggregate, WrittenBlock};
-use gridshift_store::ReadBuffers;
 use gridshift_timing::{Activity, during};
 
 use super::{
@@ -106,7 +106,7 @@ impl Batch {
         &mut self,
         desk: &Desk,
         fetched: Option<FetchedRound>,
-    ) -> gridshift_store::Result<()> {
+    ) -> gridshift_formats::Result<()> {
         if self.is_read() {
             return Ok(());
         }
@@ -200,7 +200,7 @@ impl Contents {
         batch: &BatchInputs,
         round: usize,
         fetched: Option<FetchedRound>,
-    ) -> gridshift_store::Result<()> {
+    ) -> gridshift_formats::Result<()> {
         let (sizing, numbers) = (desk.sizing(), batch.numbers_in(round));
         let (mut stored, fetched) = fetched.map(|it| (it.buffer, it.chunks)).unzip();
         if sizing.decoded_bytes() == 0 {

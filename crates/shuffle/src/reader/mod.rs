@@ -117,7 +117,7 @@ impl Reader {
         self: &Arc<Self>,
         read: Read,
         ticket: &Arc<InFlightBatch>,
-    ) -> gridshift_store::Result<()> {
+    ) -> gridshift_formats::Result<()> {
         let (desk, sizing) = (&self.desk, self.desk.sizing());
         let (mut batch, mut routes, _permits) = self.read_batch(&read).await?;
         // If an owner was lost meanwhile, this spares its heirs a second read.

@@ -11,7 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridshift_store::Result;
+use gridshift_formats::Result;
 use gridshift_timing::Activity;
 use tokio::sync::SemaphorePermit;
 

@@ -11,7 +11,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use gridshift_store::{FetchMemory, FetchedChunk, Result};
+use gridshift_formats::{FetchMemory, FetchedChunk, Result};
 use gridshift_timing::Activity;
 use tokio::sync::oneshot;
 use tokio_util::sync::DropGuard;

@@ -5,9 +5,9 @@
 
 mod sizer;
 
+use gridshift_formats::{ReadMemory, Source};
 use gridshift_grid::Tile;
 use gridshift_reduce::Kernel;
-use gridshift_store::{ReadMemory, Source};
 use serde::{Deserialize, Serialize};
 
 use self::sizer::Sizer;

@@ -1,8 +1,8 @@
 //! Working out a [`Sizing`]: batches first, then frames, then what owners need.
 
+use gridshift_formats::Source;
 use gridshift_grid::{Tile, fields};
 use gridshift_reduce::Kernel;
-use gridshift_store::Source;
 
 use super::{BATCHES_IN_MEMORY, BATCHES_PER_TURN, Gang, KIB, LEAST_OWED_BYTES, MIB, Sizing};
 use crate::{

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridshift_store::{BOOKKEEPING, Manifest};
+use gridshift_storage::{BOOKKEEPING, Manifest};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Scenario;

@@ -2,7 +2,7 @@
 
 use gridshift_grid::Op;
 use gridshift_plan::Codec;
-use gridshift_store::Manifest;
+use gridshift_storage::Manifest;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Promise, Violation, checks::auditor::Objects, host::source::InputData};

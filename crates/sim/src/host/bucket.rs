@@ -10,7 +10,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -22,9 +22,11 @@ use crate::{
     FaultPhase, Scenario,
     checks::auditor::{Auditor, Key},
     host::locations::{BUCKET, CLUSTER},
-    world::World,
-    world::condition::{Condition, Pid, SIMULATOR},
-    world::log,
+    world::{
+        World,
+        condition::{Condition, Pid, SIMULATOR},
+        log,
+    },
 };
 
 pub(crate) struct Bucket {

@@ -1,6 +1,6 @@
 //! The folders of the one bucket.
 
-use gridshift_store::Location;
+use gridshift_storage::Location;
 
 pub(crate) const BUCKET: &str = "s3://sim/";
 pub(crate) const CLUSTER: &str = "cluster";

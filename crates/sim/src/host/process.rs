@@ -13,9 +13,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Nameplate, Node, Sharing};
+use gridshift_formats::{Source, SourceArray, Synthetic};
 use gridshift_plan::AbsentChunks;
 use gridshift_shuffle::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
-use gridshift_store::{Location, Source, SourceArray, Synthetic};
+use gridshift_storage::Location;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -23,13 +24,17 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Scenario,
-    host::bucket::Bucket,
-    host::disk::SimDisk,
-    host::locations::cluster,
-    host::network::SimNetwork,
-    host::source::{InputData, Reading},
-    world::World,
-    world::condition::{Condition, Pid, SIMULATOR},
+    host::{
+        bucket::Bucket,
+        disk::SimDisk,
+        locations::cluster,
+        network::SimNetwork,
+        source::{InputData, Reading},
+    },
+    world::{
+        World,
+        condition::{Condition, Pid, SIMULATOR},
+    },
 };
 
 /// The default of a real node.
@@ -190,7 +195,7 @@ impl Host for SimProcess {
         self.disk.create()
     }
 
-    fn store(&self, location: &Location) -> gridshift_store::Result<Arc<dyn ObjectStore>> {
+    fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
         Ok(self.fleet.bucket.clone().open(self.world.clone(), self.pid, location))
     }
 
@@ -198,7 +203,7 @@ impl Host for SimProcess {
         &self,
         array: &SourceArray,
         _: AbsentChunks,
-    ) -> gridshift_store::Result<Arc<dyn Source>> {
+    ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let workload = Synthetic::at(array.location())?.expect("sources are synthetic").seed;
         let data = self.fleet.data[workload as usize].clone();
         let reader = self.clone();

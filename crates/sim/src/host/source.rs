@@ -3,16 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
-use gridshift_grid::{Input, Region};
-use gridshift_store::{
-    Error, FetchLimits, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, Version,
+use gridshift_formats::{
+    Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
 };
+use gridshift_grid::{Input, Region};
+use gridshift_storage::{FetchLimits, Version};
 use parking_lot::Mutex;
 
 use crate::{
     ChunkFault, FaultPhase, InputStore, Pattern, Workload,
-    world::World,
-    world::condition::{Condition, Pid},
+    world::{
+        World,
+        condition::{Condition, Pid},
+    },
 };
 
 /// What a chunk with [`ChunkFault::Panics`] panics with. Any other panic is a bug in the engine.

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::{Result, anyhow};
 use gridshift_cluster::ClusterStatus;
-use gridshift_store::Location;
+use gridshift_storage::Location;
 use tokio::time::{Instant, sleep};
 
 pub use self::{allotment::Allotment, job::cancel, request::SlurmArgs};

@@ -1,0 +1,51 @@
+//! Reads every chunk of a variable on one thread, and says how fast that was.
+//!
+//!     cargo run --release --example read_source -- SOURCE VARIABLE [MOST_CHUNKS]
+
+use std::time::Instant;
+
+use gridshift_formats::Archive;
+use gridshift_grid::{AxisChunks, Input, Region};
+use gridshift_plan::{AbsentChunks, Request};
+use zarrs::array::ArraySubset;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [location, name, most @ ..] = &arguments[..] else {
+        return Err("give a source and a variable".into());
+    };
+    let most = most.first().map_or(Ok(usize::MAX), |most| most.parse())?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    let _inside = runtime.enter();
+
+    let start = Instant::now();
+    let request = Request { vars: vec![name.clone()], ..Request::default() };
+    let archive = runtime.block_on(Archive::open(&location.parse()?, &request))?;
+    println!("opened in {:.1?}", start.elapsed());
+    let variable = archive.dataset().variables.get(name).ok_or("there is no such variable")?;
+    let source = archive.array(name).open(AbsentChunks::Fill)?;
+    let cuts = &variable.chunks;
+    let grid = ArraySubset::new_with_shape(cuts.iter().map(AxisChunks::count).collect());
+    let input = |index: &[u64]| Input {
+        index: index.to_vec(),
+        region: Region(cuts.iter().zip(index).map(|(cuts, &chunk)| cuts.range(chunk)).collect()),
+    };
+    let inputs: Vec<Input> = grid.indices().iter().take(most).map(|index| input(&index)).collect();
+
+    let start = Instant::now();
+    runtime.block_on(source.versions(&inputs))?;
+    println!("{} versions in {:.1?}", inputs.len(), start.elapsed());
+
+    let element_bytes = variable.encoding.dtype.bytes();
+    let stride = cuts.iter().map(AxisChunks::longest).product::<u64>() as usize * element_bytes;
+    let batch = ((64 << 20) / stride).max(1);
+    let mut memory = vec![1; batch * stride];
+    let start = Instant::now();
+    for inputs in inputs.chunks(batch) {
+        gridshift_formats::read_chunks(&*source, inputs, &mut memory, stride)?;
+    }
+    let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
+    let gigabytes = elements as f64 * element_bytes as f64 / 1e9;
+    println!("{gigabytes:.2} GB at {:.2} GB/s", gigabytes / start.elapsed().as_secs_f64());
+    Ok(())
+}

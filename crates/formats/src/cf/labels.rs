@@ -1,0 +1,128 @@
+//! Reading a dimension's coordinate as labels.
+
+use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Region, Times};
+use gridshift_plan::{ChunkSize, Request};
+use gridshift_storage::{ObjectReader, with_retries};
+use serde_json::Value;
+use zarrs::{
+    array::{ArrayBytes, ElementOwned},
+    plugin::ExtensionName,
+};
+
+use super::{
+    decode::{bits_of, decode},
+    scalar::Number,
+};
+use crate::{
+    Coordinate, Result, SourceError,
+    zarr::{data_type::byte_string_len, read::coordinate_digests::CoordinateDigests},
+};
+
+/// Coordinates are read whole, so a shape that claims more than this is not believed.
+const MOST_LABELS: u64 = 1 << 27;
+
+/// Reads `coordinate`, which lies in `folder`, for its premise and for its labels. It has none if
+/// its type has none, or if they are times that cannot be decoded and that `request` can do without.
+pub(crate) async fn read(
+    coordinate: &Coordinate,
+    objects: &ObjectReader,
+    folder: &str,
+    request: &Request,
+) -> Result<(CoordinateDigests, Option<Labels>)> {
+    let (array, address) = (&coordinate.array, objects.address(folder));
+    let chunk = array.chunk_shape(&[0]).map_or(0, |shape| shape[0].get());
+    if array.shape()[0].max(chunk) > MOST_LABELS {
+        return Err(SourceError::unsupported(address, "it is too long for a coordinate"));
+    }
+    let all = Region(array.subset_all().to_ranges());
+    let (stretches, bytes) =
+        with_retries(|| CoordinateDigests::read(array, &all, objects, folder)).await?;
+    let labels = if array.data_type().name_v3().as_deref() == Some("string") {
+        let texts = String::from_array_bytes(array.data_type(), bytes);
+        Some(Labels::Text(texts.map_err(|error| SourceError::corrupt(&address, error))?))
+    } else if let ArrayBytes::Fixed(bytes) = bytes {
+        of_fixed_width(coordinate, &bytes, request)?
+    } else {
+        None
+    };
+    Ok((stretches, labels))
+}
+
+fn of_fixed_width(
+    coordinate: &Coordinate,
+    bytes: &[u8],
+    request: &Request,
+) -> Result<Option<Labels>> {
+    let data_type = coordinate.array.data_type();
+    let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };
+    let elements = bytes.chunks_exact(width);
+    let Some(encoding) = &coordinate.encoding else {
+        let text = match data_type.name_v3().unwrap_or_default().as_ref() {
+            "fixed_length_utf32" => utf32,
+            name if byte_string_len(name).is_some() => utf8,
+            _ => return Ok(None),
+        };
+        return Ok(Some(Labels::Text(elements.map(text).collect())));
+    };
+    let numbers = elements.map(|element| decode(encoding, bits_of(element)));
+    match numeric(coordinate, encoding, &numbers) {
+        Err(refusal) if needs_times(request, &coordinate.dims[0]) => Err(refusal.into()),
+        labels => Ok(labels.ok()),
+    }
+}
+
+fn numeric(
+    coordinate: &Coordinate,
+    encoding: &Encoding,
+    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
+) -> Result<Labels, InvalidRequest> {
+    let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
+    let floats = || numbers.clone().map(Number::float).collect();
+    let Some(units) = text("units").filter(|units| units.contains("since")) else {
+        let signed = integers(numbers).map(Integers::Signed);
+        let exact = signed.or_else(|| integers(numbers).map(Integers::Unsigned));
+        let single_precision = encoding.decoded == Dtype::F32;
+        let floats = || Labels::Floats { values: floats(), single_precision };
+        return Ok(exact.map_or_else(floats, Labels::Integers));
+    };
+    let raw = match integers(numbers) {
+        Some(values) => RawTimes::Ints(values),
+        None if integers::<u64>(numbers).is_none() => RawTimes::Floats(floats()),
+        None => {
+            let problem = "some are above 2^63, which xarray cannot decode".into();
+            return Err(InvalidRequest::Times { units: units.into(), problem });
+        }
+    };
+    Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)
+}
+
+/// The numbers as `T`, if all are integers that fit it.
+fn integers<T: TryFrom<i128>>(
+    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
+) -> Option<Vec<T>> {
+    // A list that grew as it was filled would take up to twice the memory.
+    let mut list = Vec::with_capacity(numbers.len());
+    list.extend(numbers.clone().map_while(|number| match number {
+        Number::Integer(value) => T::try_from(value).ok(),
+        Number::Float(_) => None,
+    }));
+    Some(list).filter(|list| list.len() == numbers.len())
+}
+
+fn needs_times(request: &Request, dim: &str) -> bool {
+    let mut rules = request.chunks.iter().filter(|rule| rule.dim == dim);
+    request.by.is_some() && request.grouped_dim().is_none_or(|named| named == dim)
+        || request.sel.iter().any(|sel| sel.dim == dim)
+        || rules.any(|rule| matches!(rule.size, ChunkSize::Period(_)))
+}
+
+/// NumPy's `|S` strings: bytes, padded with zeros.
+fn utf8(element: &[u8]) -> String {
+    String::from_utf8_lossy(element).trim_end_matches('\0').into()
+}
+
+/// NumPy's `<U` strings: code points, padded with zeros.
+fn utf32(element: &[u8]) -> String {
+    let points = element.as_chunks().0.iter().map(|bytes| u32::from_ne_bytes(*bytes));
+    points.take_while(|&point| point != 0).filter_map(char::from_u32).collect()
+}

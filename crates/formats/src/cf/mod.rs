@@ -1,0 +1,6 @@
+//! The CF conventions, as xarray applies them: <https://cfconventions.org/cf-conventions/cf-conventions.html>.
+
+pub(crate) mod attributes;
+pub(crate) mod decode;
+pub(crate) mod labels;
+pub(crate) mod scalar;

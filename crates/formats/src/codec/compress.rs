@@ -1,0 +1,222 @@
+//! The codecs of result chunks. Each runs on one thread, so that its bytes depend on nothing else.
+
+use std::io::{self, Cursor, Write};
+
+use flate2::{Compression, write::GzEncoder};
+use gridshift_grid::Dtype;
+use gridshift_plan::{BloscCompressor, Codec};
+use serde_json::{Value, json};
+use zarrs::array::codec::bytes_to_bytes::blosc;
+use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
+
+const MIB: u64 = 1 << 20;
+
+/// How much of a chunk is compressed in place at a time: one of zstd's blocks.
+const STEP_BYTES: u64 = 128 << 10;
+
+/// How `codec` is named in a Zarr array's list of codecs.
+pub(crate) fn metadata(codec: Codec, dtype: Dtype) -> Option<Value> {
+    let (name, configuration) = match codec {
+        Codec::None => return None,
+        Codec::Zstd(level) => ("zstd", json!({ "level": level, "checksum": false })),
+        Codec::Gzip(level) => ("gzip", json!({ "level": level })),
+        Codec::Blosc(compressor, level) => (
+            "blosc",
+            json!({
+                "cname": compressor.to_string(),
+                "clevel": level,
+                "shuffle": "shuffle",
+                "typesize": dtype.bytes(),
+                "blocksize": 0,
+            }),
+        ),
+    };
+    Some(json!({ "name": name, "configuration": configuration }))
+}
+
+/// The most bytes that [`compress`] writes.
+pub(crate) fn bound(codec: Codec, chunk_bytes: u64) -> u64 {
+    match codec {
+        Codec::None => chunk_bytes,
+        Codec::Zstd(_) => zstd::zstd_safe::compress_bound(chunk_bytes as usize) as u64,
+        // Deflate's fastest level may spend nine bits on a byte.
+        Codec::Gzip(_) => chunk_bytes + chunk_bytes / 7 + 128,
+        Codec::Blosc(..) => chunk_bytes + 16,
+    }
+}
+
+/// The most bytes that [`compress`] allocates.
+pub(crate) fn overhead_bytes(codec: Codec, chunk_bytes: u64) -> u64 {
+    match codec {
+        Codec::None => 0,
+        Codec::Zstd(level) => {
+            // Its window and match tables grow with the level, and shrink for a small input.
+            let tables = match level {
+                ..0 | 1..=2 => 3 * MIB,
+                // Level 0 is zstd's word for its default, 3.
+                0 | 3..=4 => 6 * MIB,
+                5..=19 => 104 * MIB,
+                _ => 840 * MIB,
+            };
+            tables.min(2 * MIB + 50 * chunk_bytes)
+        }
+        Codec::Gzip(_) => MIB,
+        // Blosc's safe interface returns a buffer of its own. It works on blocks of up to 2 MiB.
+        Codec::Blosc(..) => bound(codec, chunk_bytes) + 48 * MIB,
+    }
+}
+
+/// Writes `chunk` into `out`, and returns how many bytes that took.
+pub(crate) fn compress(
+    codec: Codec,
+    dtype: Dtype,
+    chunk: &[u8],
+    out: &mut [u8],
+) -> io::Result<usize> {
+    let copy = |bytes: &[u8], mut out: &mut [u8]| out.write_all(bytes).map(|()| bytes.len());
+    match codec {
+        Codec::None => copy(chunk, out),
+        Codec::Zstd(level) => zstd::bulk::compress_to_buffer(chunk, out, level),
+        Codec::Gzip(level) => {
+            let mut encoder = GzEncoder::new(Cursor::new(out), Compression::new(level));
+            encoder.write_all(chunk)?;
+            Ok(encoder.finish()?.position() as usize)
+        }
+        Codec::Blosc(compressor, level) => copy(&with_blosc(compressor, level, dtype, chunk)?, out),
+    }
+}
+
+/// [`compress`] for many chunks. Setting zstd up takes far longer than a small chunk does.
+pub(crate) fn repeatedly(
+    codec: Codec,
+    dtype: Dtype,
+) -> io::Result<impl FnMut(&[u8], &mut [u8]) -> io::Result<usize>> {
+    let mut zstd = match codec {
+        Codec::Zstd(level) => Some(zstd::bulk::Compressor::new(level)?),
+        _ => None,
+    };
+    Ok(move |chunk: &[u8], out: &mut [u8]| match &mut zstd {
+        Some(zstd) => zstd.compress_to_buffer(chunk, out),
+        None => compress(codec, dtype, chunk, out),
+    })
+}
+
+/// The room in front of a chunk that [`compress_in_place`] needs, if `codec` can do that.
+pub(crate) fn headroom_bytes(codec: Codec, chunk_bytes: u64) -> Option<u64> {
+    let growth_bytes = bound(codec, chunk_bytes) - chunk_bytes;
+    match codec {
+        Codec::None => Some(0),
+        // A whole number of cache lines, so that the chunk stays aligned.
+        Codec::Zstd(_) => Some((growth_bytes + chunk_bytes.min(STEP_BYTES)).next_multiple_of(64)),
+        Codec::Gzip(_) | Codec::Blosc(..) => None,
+    }
+}
+
+/// Compresses what follows the `headroom` of `buffer` to its start, and returns that length.
+/// The output only ever overwrites input that zstd has copied to its window.
+pub(crate) fn compress_in_place(
+    codec: Codec,
+    buffer: &mut [u8],
+    headroom: usize,
+) -> io::Result<usize> {
+    let Codec::Zstd(level) = codec else { return Ok(buffer.len()) };
+    let mut encoder = Encoder::new(level)?;
+    encoder.set_pledged_src_size(Some((buffer.len() - headroom) as u64))?;
+    let (mut written, mut read) = (0, headroom);
+    while read < buffer.len() {
+        let (used, rest) = buffer.split_at_mut(read);
+        let mut input = InBuffer::around(&rest[..rest.len().min(STEP_BYTES as usize)]);
+        let mut output = OutBuffer::around_pos(used, written);
+        encoder.run(&mut input, &mut output)?;
+        if (input.pos(), output.pos()) == (0, written) {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        (written, read) = (output.pos(), read + input.pos());
+    }
+    let mut output = OutBuffer::around_pos(buffer, written);
+    match encoder.finish(&mut output, false)? {
+        0 => Ok(output.pos()),
+        _ => Err(io::ErrorKind::WriteZero.into()),
+    }
+}
+
+fn with_blosc(
+    compressor: BloscCompressor,
+    level: u8,
+    dtype: Dtype,
+    chunk: &[u8],
+) -> io::Result<Vec<u8>> {
+    let compressor = match compressor {
+        BloscCompressor::Lz4 => blosc::BloscCompressor::LZ4,
+        BloscCompressor::Lz4Hc => blosc::BloscCompressor::LZ4HC,
+        BloscCompressor::BloscLz => blosc::BloscCompressor::BloscLZ,
+        BloscCompressor::Zstd => blosc::BloscCompressor::Zstd,
+        BloscCompressor::Zlib => blosc::BloscCompressor::Zlib,
+    };
+    let level = level.try_into().map_err(|_| io::Error::other("Blosc has no such level"))?;
+    let (shuffle, automatic_blocks, threads) = (blosc::BloscShuffleMode::Shuffle, 0, 1);
+    let width = dtype.bytes();
+    blosc::blosc_compress_bytes(chunk, level, shuffle, width, compressor, automatic_blocks, threads)
+        .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+    use zstd::zstd_safe::{CCtx, get_frame_content_size};
+
+    use super::*;
+
+    fn noise(len: usize) -> Vec<u8> {
+        (0..len).map(|at| xxh3_64(&at.to_le_bytes()) as u8).collect()
+    }
+
+    #[test]
+    fn noise_fits_the_bound_whatever_the_buffer_held() {
+        let codecs = "none zstd:-7 zstd zstd:9 gzip:0 gzip:1 gzip:9 blosc blosc:zstd:9 blosc:zlib";
+        for codec in codecs.split(' ').map(|codec| codec.parse().unwrap()) {
+            for chunk in [1, 8, 1000, 300_000].map(noise) {
+                let [clean, dirty] = [0, 0xff].map(|byte| {
+                    let mut out = vec![byte; bound(codec, chunk.len() as u64) as usize];
+                    let len = compress(codec, Dtype::U8, &chunk, &mut out).unwrap();
+                    out[..len].to_vec()
+                });
+                assert_eq!(clean, dirty, "{codec}");
+            }
+        }
+    }
+
+    #[test]
+    fn what_is_compressed_in_place_comes_back() {
+        for len in [1, 63, 1000, 128 << 10, (128 << 10) + 1, 5_000_001] {
+            let half_zeros = [noise(len / 2), vec![0; len - len / 2]].concat();
+            for (level, chunk) in [(-7, noise(len)), (1, noise(len)), (9, half_zeros)] {
+                let headroom = headroom_bytes(Codec::Zstd(level), len as u64).unwrap() as usize;
+                let mut buffer = [&vec![0xff; headroom][..], &chunk].concat();
+                let end = compress_in_place(Codec::Zstd(level), &mut buffer, headroom).unwrap();
+                let frame = &buffer[..end];
+                assert_eq!(zstd::bulk::decompress(frame, len).unwrap(), chunk);
+                // numcodecs sizes its buffer by this.
+                assert_eq!(get_frame_content_size(frame).unwrap(), Some(len as u64));
+            }
+        }
+    }
+
+    #[test]
+    fn zstd_allocates_no_more_than_is_reserved() {
+        for len in [1000, 70_000, 300_000, 17 << 20, 300 << 20] {
+            for level in -7..=22 {
+                let mut context = CCtx::create();
+                context.init(level).unwrap();
+                context.set_pledged_src_size(Some(len)).unwrap();
+                // A stream takes all its memory at the first byte, and more than one call does.
+                let (mut output, mut input) = ([0; 64], InBuffer::around(&[0]));
+                context
+                    .compress_stream(&mut OutBuffer::around(&mut output[..]), &mut input)
+                    .unwrap();
+                let reserved = overhead_bytes(Codec::Zstd(level), len);
+                assert!(context.sizeof() as u64 <= reserved, "{level}: {}", context.sizeof());
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The filters that store one number for each element, perhaps of a narrower type.
+//!
+//! Each is undone with the roundings that NumPy makes, since answers are compared bit for bit.
+
+use gridshift_grid::Dtype;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::cf::scalar::Number;
+
+/// `delta`, `fixedscaleoffset`, `astype`, or a `quantize` that narrows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Filter {
+    rule: Rule,
+    stored: Element,
+    decoded: Element,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Rule {
+    Cast,
+    Delta,
+    Scale { scale: f64, offset: f64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Element {
+    dtype: Dtype,
+    is_big_endian: bool,
+}
+
+impl Filter {
+    pub fn parse(id: &str, settings: &Value) -> Option<Self> {
+        let number = |key| settings[key].as_f64();
+        let (rule, decoded, stored) = match id {
+            "astype" => (Rule::Cast, "decode_dtype", "encode_dtype"),
+            "quantize" => (Rule::Cast, "dtype", "astype"),
+            "delta" => (Rule::Delta, "dtype", "astype"),
+            "fixedscaleoffset" => {
+                let rule = Rule::Scale { scale: number("scale")?, offset: number("offset")? };
+                (rule, "dtype", "astype")
+            }
+            _ => return None,
+        };
+        let decoded = Element::parse(settings[decoded].as_str()?)?;
+        let stored = settings[stored].as_str().map_or(Some(decoded), Element::parse)?;
+        Some(Self { rule, stored, decoded })
+    }
+
+    /// What so many bytes of elements take once they are filtered.
+    pub fn stored_bytes(&self, decoded_bytes: u64) -> u64 {
+        decoded_bytes.div_ceil(self.decoded.dtype.bytes() as u64) * self.stored.dtype.bytes() as u64
+    }
+
+    pub fn undo(&self, bytes: &[u8]) -> Vec<u8> {
+        let Self { rule, stored, decoded } = *self;
+        let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|it| stored.read(it));
+        match rule {
+            Rule::Cast => decoded.write(numbers),
+            Rule::Delta => {
+                // `np.cumsum(stored, out=decoded)` sums in a type that holds both.
+                let common = result_type(stored.dtype, decoded.dtype);
+                decoded.write(numbers.scan(None, |sum: &mut Option<Number>, step| {
+                    let step = step.cast(common);
+                    *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(common)));
+                    *sum
+                }))
+            }
+            Rule::Scale { scale, offset } => {
+                // NumPy divides integers as float64, and floats in their own precision.
+                let precision = if stored.dtype.is_float() { stored.dtype } else { Dtype::F64 };
+                let round = |value| Number::Float(value).cast(precision).float();
+                let (scale, offset) = (round(scale), round(offset));
+                let unscale = |it: Number| Number::Float(round(round(it.float() / scale) + offset));
+                decoded.write(numbers.map(unscale))
+            }
+        }
+    }
+}
+
+/// NumPy's `result_type`: the smallest type that holds the values of both, or else `float64`.
+fn result_type(a: Dtype, b: Dtype) -> Dtype {
+    use Dtype::{F16, F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
+    let is_signed = |it: Dtype| it.with_unsigned(Some(false)) == it;
+    let holds = |wide: Dtype, narrow: Dtype| match (wide.is_float(), narrow.is_float()) {
+        (false, true) => false,
+        (true, true) => wide.bytes() >= narrow.bytes(),
+        (false, false) if is_signed(wide) == is_signed(narrow) => wide.bytes() >= narrow.bytes(),
+        (_, false) => is_signed(wide) && wide.bytes() > narrow.bytes(),
+    };
+    let mut smallest_first = [U8, I8, U16, I16, U32, I32, U64, I64, F16, F32].into_iter();
+    smallest_first.find(|&it| holds(it, a) && holds(it, b)).unwrap_or(F64)
+}
+
+impl Element {
+    /// From any of NumPy's spellings: `<f4`, `f4` or `float32`.
+    fn parse(name: &str) -> Option<Self> {
+        let bare = name.trim_start_matches(['<', '>', '|', '=']);
+        let spelled_out = || {
+            let (kind, bytes) = bare.split_at_checked(1)?;
+            let kind = ["int", "uint", "float"].into_iter().find(|it| it.starts_with(kind))?;
+            format!("{kind}{}", 8 * u32::from(bytes.parse::<u8>().ok()?)).parse().ok()
+        };
+        let dtype = bare.parse().ok().or_else(spelled_out)?;
+        Some(Self { dtype, is_big_endian: name.starts_with('>') })
+    }
+
+    fn read(self, bytes: &[u8]) -> Number {
+        let bits = bytes.iter().rev().fold(0, |bits, byte| bits << 8 | u64::from(*byte));
+        Number::of(self.dtype, self.in_order(bits))
+    }
+
+    fn write(self, numbers: impl Iterator<Item = Number>) -> Vec<u8> {
+        let width = self.dtype.bytes();
+        let mut bytes = Vec::with_capacity(numbers.size_hint().1.unwrap_or(0) * width);
+        for number in numbers {
+            bytes.extend(&self.in_order(number.to_bits(self.dtype)).to_le_bytes()[..width]);
+        }
+        bytes
+    }
+
+    /// From little-endian to its own byte order, or back.
+    fn in_order(self, bits: u64) -> u64 {
+        if self.is_big_endian { bits.swap_bytes() >> (64 - 8 * self.dtype.bytes()) } else { bits }
+    }
+}

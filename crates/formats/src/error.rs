@@ -1,0 +1,158 @@
+//! What can be wrong with a source, and what to do about it.
+
+use std::{fmt::Display, io};
+
+use gridshift_storage::Location;
+use zarrs::array::ArrayError;
+
+/// The result of reading or writing an array format.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure to plan from, read or encode an array. Its message names the object and says what to do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The store failed, whatever it holds.
+    #[error(transparent)]
+    Storage(#[from] gridshift_storage::Error),
+
+    /// The source's contents are invalid or unsupported.
+    #[error(transparent)]
+    Source(#[from] SourceError),
+
+    /// The request cannot be run on this source.
+    #[error(transparent)]
+    Refused(#[from] gridshift_grid::InvalidRequest),
+
+    /// A compressor turned down a chunk of the result.
+    #[error(
+        "cannot encode a chunk of {array}: {cause}\n  Choose smaller --chunks, or another --codec."
+    )]
+    Unencodable {
+        /// The result array.
+        array: String,
+        /// The compressor's own error.
+        cause: io::Error,
+    },
+}
+
+impl Error {
+    /// The store failed to `action` (a verb) `object`.
+    pub fn store(action: &'static str, object: impl Display, cause: object_store::Error) -> Self {
+        gridshift_storage::Error::store(action, object, cause).into()
+    }
+
+    /// Whether the request itself is at fault, and nothing was written.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Storage(error) => error.is_refusal(),
+            Self::Source(error) => {
+                matches!(error, SourceError::NotZarr(_) | SourceError::Unsupported { .. })
+            }
+            Self::Refused(_) => true,
+            Self::Unencodable { .. } => false,
+        }
+    }
+
+    /// Whether the store rejected this node's credentials or its clock. Another node may succeed.
+    pub fn is_denial(&self) -> bool {
+        matches!(self, Self::Storage(error) if error.is_denial())
+    }
+
+    /// Whether the same call may succeed later, or on another node, without anyone's help.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Storage(error) if error.is_transient())
+    }
+}
+
+impl gridshift_storage::Retryable for Error {
+    fn is_transient(&self) -> bool {
+        self.is_transient()
+    }
+}
+
+/// A fault in a source's contents. A failure to reach the source is an [`Error::Storage`].
+#[derive(Debug, thiserror::Error)]
+pub enum SourceError {
+    /// There is no Zarr metadata at the location.
+    #[error(
+        "{0} is not a Zarr group or array\n  \
+         Name the folder that holds zarr.json, .zgroup or .zarray."
+    )]
+    NotZarr(Location),
+
+    /// Metadata that is not what Zarr or the CF conventions prescribe.
+    #[error(
+        "the metadata {object} is malformed: {problem}\n  \
+         Repair or restore it. If its array is not needed, name the others with --var."
+    )]
+    Malformed {
+        /// The metadata object.
+        object: Location,
+        /// What is wrong with it.
+        problem: String,
+    },
+
+    /// An array that is stored in a way that cannot be read.
+    #[error(
+        "cannot read the array {array}: {problem}\n  \
+         Name other variables with --var, or store this one as integers or floats, \
+         compressed with zstd, blosc, gzip, zlib, lz4 or bz2."
+    )]
+    Unsupported {
+        /// The array.
+        array: Location,
+        /// What it has that is not supported.
+        problem: String,
+    },
+
+    /// An input chunk that is not in the store.
+    #[error(
+        "input chunk {0} is missing\n  Restore the chunk and run the same command again, \
+         or pass --absent-chunks fill to read it as the array's fill value."
+    )]
+    Absent(String),
+
+    /// Stored bytes that do not decode to the chunk that the metadata describes.
+    #[error(
+        "input chunk {chunk} is truncated or corrupt: {problem}\n  \
+         Restore the chunk and run the same command again."
+    )]
+    Corrupt {
+        /// The chunk's address.
+        chunk: String,
+        /// How it showed.
+        problem: String,
+    },
+
+    /// An array whose type, chunks, codecs, packing or labels are no longer those that were planned with.
+    #[error(
+        "the metadata or the labels of {0} have changed since the job was accepted\n  \
+         Run the request again, to a new DEST, once the source is at rest."
+    )]
+    Redefined(Location),
+}
+
+impl SourceError {
+    /// What it means that zarrs could not read the coordinate at `address`.
+    pub(crate) fn reading(address: &Location, error: ArrayError) -> Error {
+        match error {
+            ArrayError::StorageError(error) => {
+                let cause = object_store::Error::Generic { store: "Zarr", source: error.into() };
+                Error::store("read", address, cause)
+            }
+            error => Self::corrupt(format_args!("of {address}"), error),
+        }
+    }
+
+    pub(crate) fn malformed(object: &Location, problem: impl Display) -> Error {
+        Self::Malformed { object: object.clone(), problem: problem.to_string() }.into()
+    }
+
+    pub(crate) fn unsupported(array: Location, problem: impl Display) -> Error {
+        Self::Unsupported { array, problem: problem.to_string() }.into()
+    }
+
+    pub(crate) fn corrupt(chunk: impl Display, problem: impl Display) -> Error {
+        Self::Corrupt { chunk: chunk.to_string(), problem: problem.to_string() }.into()
+    }
+}

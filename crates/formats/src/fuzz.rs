@@ -1,0 +1,56 @@
+//! A whole store as one fuzz input: each object is a line `--- KEY`, and then its bytes.
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use gridshift_storage::Location;
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
+use tokio::runtime::{Builder, Runtime};
+
+const SEPARATOR: &[u8] = b"\n--- ";
+
+/// What errors call the store.
+pub(crate) fn location() -> Location {
+    "s3://bucket/fuzzed".parse().unwrap()
+}
+
+/// A runtime on which pauses between retries take no time.
+pub(crate) fn runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+/// The input that stands for these objects.
+pub(crate) fn pack(objects: &[(impl AsRef<str>, impl AsRef<[u8]>)]) -> Vec<u8> {
+    let each = objects.iter().map(|(key, bytes)| (key.as_ref().as_bytes(), bytes.as_ref()));
+    each.flat_map(|(key, bytes)| [SEPARATOR, key, b"\n", bytes].concat()).collect()
+}
+
+/// The input that stands for all that `store` holds.
+pub(crate) async fn pack_store(store: &dyn ObjectStore) -> Vec<u8> {
+    let mut objects = Vec::new();
+    for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = store.get(&object.location).await.unwrap().bytes().await.unwrap();
+        objects.push((object.location.to_string(), bytes));
+    }
+    pack(&objects)
+}
+
+/// The store that `input` stands for, after `adjust` has had each object's bytes.
+pub(crate) async fn unpack(mut input: &[u8], adjust: impl Fn(&[u8]) -> Bytes) -> InMemory {
+    let store = InMemory::new();
+    while !input.is_empty() {
+        let (object, rest) = split_once(input, SEPARATOR).unwrap_or((input, &[]));
+        input = rest;
+        if let Some((key, bytes)) = split_once(object, b"\n")
+            && let Ok(key) = Path::parse(String::from_utf8_lossy(key))
+        {
+            store.put(&key, adjust(bytes).into()).await.unwrap();
+        }
+    }
+    store
+}
+
+/// What lies before and after the first `separator`.
+pub(crate) fn split_once<'a>(bytes: &'a [u8], separator: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let at = memchr::memmem::find(bytes, separator)?;
+    Some((&bytes[..at], &bytes[at + separator.len()..]))
+}

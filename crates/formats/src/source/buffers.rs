@@ -1,0 +1,97 @@
+//! The memory and the buffers of the two steps in which a [`Source`] is read.
+//!
+//! ```text
+//!   object store ── fetch ──► stored bytes ── read ──► elements
+//!                   async,                    blocking,
+//!                   far ahead                 on a core
+//! ```
+//!
+//! Files and synthetic data need no fetch. Uncompressed chunks are fetched straight to where their
+//! elements belong. The caller reserves and owns every buffer, and uses it again for the next read.
+
+use gridshift_grid::{Input, Region};
+use gridshift_storage::{FetchLimits, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, Source};
+
+/// What reading some chunks needs, beside the buffer for their elements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadMemory {
+    /// `None` if [`Source::fetch`] is not to be called.
+    pub fetch: Option<FetchMemory>,
+    /// The length of [`ReadBuffers::scratch`].
+    pub scratch_bytes: u64,
+    /// The most that [`Source::read`] allocates by itself.
+    pub heap_bytes: u64,
+}
+
+/// What [`Source::fetch`] needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchMemory {
+    /// Room for one chunk's stored bytes. `None` if they are fetched into [`ReadBuffers::into`].
+    pub stored_stride_bytes: Option<u64>,
+    /// The most that the fetch allocates by itself, chiefly in the HTTP client.
+    pub heap_bytes: u64,
+    /// The most requests that it has under way.
+    pub requests: u32,
+}
+
+impl ReadMemory {
+    /// All that reading so many `inputs` takes, beside the buffer for their elements.
+    pub fn total_bytes(&self, inputs: u64) -> u64 {
+        let fetch = |it: FetchMemory| it.heap_bytes + inputs * it.stored_stride_bytes.unwrap_or(0);
+        self.fetch.map_or(0, fetch) + self.scratch_bytes + self.heap_bytes
+    }
+}
+
+/// What [`Source::fetch`] found of one input.
+#[derive(Clone, Copy, Debug)]
+pub struct FetchedChunk {
+    /// The version that its bytes are of.
+    pub version: Version,
+    /// How many bytes were fetched. `None` if the chunk is absent, and is to be filled.
+    pub len: Option<usize>,
+}
+
+/// Where [`Source::read`] works.
+pub struct ReadBuffers<'a> {
+    /// The region of input `i` goes to `into[i * stride..]`, in native byte order and C layout.
+    pub into: &'a mut [u8],
+    /// The distance between two inputs in `into`.
+    pub stride: usize,
+    /// If given, elements outside this region of the array may be left as they were.
+    pub wanted: Option<&'a Region>,
+    /// What [`Source::fetch`] returned, if it was called.
+    pub fetched: &'a [FetchedChunk],
+    /// The buffer that it filled, unless that was `into`. The read may overwrite it.
+    pub stored: &'a mut [u8],
+    /// The distance between two inputs in `stored`.
+    pub stored_stride: usize,
+    /// Working space, as long as [`ReadMemory::scratch_bytes`].
+    pub scratch: &'a mut [u8],
+}
+
+/// Both steps in one, on the heap, for callers that read little. Input `i` goes to
+/// `into[i * stride..]`. Blocks, and must be called in the context of a tokio runtime.
+pub fn read_chunks(
+    source: &dyn Source,
+    inputs: &[Input],
+    into: &mut [u8],
+    stride: usize,
+) -> Result<Vec<Version>> {
+    let memory = source.read_memory(inputs.len(), stride as u64);
+    let stored_stride = memory.fetch.and_then(|it| it.stored_stride_bytes).unwrap_or(0) as usize;
+    let stored = &mut vec![0; inputs.len() * stored_stride][..];
+    let mut fetched = Vec::new();
+    if memory.fetch.is_some() {
+        let (target, stride) =
+            if stored.is_empty() { (&mut *into, stride) } else { (&mut *stored, stored_stride) };
+        let fetching = source.fetch(inputs, target, stride, FetchLimits::default());
+        fetched = futures::executor::block_on(fetching)?;
+    }
+    let (fetched, scratch) = (&fetched[..], &mut vec![0; memory.scratch_bytes as usize][..]);
+    let wanted = None;
+    source
+        .read(inputs, ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch })
+}

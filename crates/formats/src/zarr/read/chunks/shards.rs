@@ -1,0 +1,183 @@
+//! Finding an inner chunk in its shard. An index is only ever used with the version that it is of.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use gridshift_grid::{AxisChunks, Input};
+use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
+use parking_lot::Mutex;
+
+use crate::{Result, SourceError, codec::pipeline::CodecPipeline};
+
+const CACHE_BYTES: u64 = 4 << 20;
+const MOST_CACHED_INDEXES: u64 = 256;
+/// What a cached index takes beside its entries: chiefly its key.
+const BOOKKEEPING_BYTES: u64 = 2048;
+const MOST_INNER_CHUNKS: u64 = 1 << 26;
+/// An offset and a length.
+const ENTRY_BYTES: u64 = 16;
+const NOT_STORED: [u64; 2] = [u64::MAX; 2];
+
+/// The shards of one array, and the indexes last read.
+pub(crate) struct Shards {
+    cuts: Vec<AxisChunks>,
+    inner_shape: Vec<u64>,
+    index_decoder: CodecPipeline,
+    index_at_start: bool,
+    /// The most that one index takes, stored or decoded.
+    index_bytes: u64,
+    /// Oldest first.
+    cache: Mutex<VecDeque<Arc<Index>>>,
+}
+
+/// Where an inner chunk lies.
+pub(crate) struct Place {
+    pub shard: Vec<u64>,
+    /// How many inner chunks the shard has on each axis.
+    grid: Vec<u64>,
+    entry: usize,
+}
+
+struct Index {
+    key: String,
+    version: Version,
+    shard_bytes: u64,
+    entries: Vec<[u64; 2]>,
+}
+
+impl Shards {
+    pub(crate) fn new(
+        cuts: Vec<AxisChunks>,
+        inner_shape: Vec<u64>,
+        index_decoder: CodecPipeline,
+        index_at_start: bool,
+    ) -> Result<Self, String> {
+        let axes = || cuts.iter().zip(&inner_shape);
+        let divides = |(cuts, inner): (&AxisChunks, &u64)| match cuts.step() {
+            Some(step) => step % inner == 0,
+            None => cuts.lengths().all(|len| len % inner == 0),
+        };
+        if !axes().all(divides) {
+            return Err("its inner chunks do not divide its shards".into());
+        }
+        let entries = (axes().map(|(cuts, inner)| cuts.longest() / inner))
+            .try_fold(1, u64::checked_mul)
+            .filter(|&entries| entries <= MOST_INNER_CHUNKS)
+            .ok_or("its shards have too many inner chunks")?;
+        let index_bytes = index_decoder
+            .exact_stored_bytes(entries * ENTRY_BYTES)
+            .ok_or("its shard indexes have no fixed size")?;
+        let cache = Mutex::default();
+        Ok(Self { cuts, inner_shape, index_decoder, index_at_start, index_bytes, cache })
+    }
+
+    pub(crate) fn place(&self, input: &Input) -> Place {
+        let mut place = Place { shard: Vec::new(), grid: Vec::new(), entry: 0 };
+        for ((cuts, inner), range) in self.cuts.iter().zip(&self.inner_shape).zip(&input.region.0) {
+            let shard = cuts.chunk_at(range.start);
+            let stored = cuts.range(shard);
+            let count = (stored.end - stored.start) / inner;
+            place.entry =
+                (place.entry as u64 * count + (range.start - stored.start) / inner) as usize;
+            place.shard.push(shard);
+            place.grid.push(count);
+        }
+        place
+    }
+
+    /// The most that fetching one index takes.
+    pub(crate) fn loading_bytes(&self) -> u64 {
+        2 * self.index_bytes + BOOKKEEPING_BYTES
+    }
+
+    /// The most that the cache takes.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        self.cache_capacity() * (self.index_bytes + BOOKKEEPING_BYTES)
+    }
+
+    fn cache_capacity(&self) -> u64 {
+        (CACHE_BYTES / (self.index_bytes + BOOKKEEPING_BYTES)).clamp(1, MOST_CACHED_INDEXES)
+    }
+
+    /// The version of the shard `key`, and in it the stored bytes of `input`, if it has them.
+    pub(crate) async fn get<'a>(
+        &self,
+        objects: &'a ObjectReader,
+        key: &'a str,
+        input: &Input,
+    ) -> Result<(Version, Option<ObjectBody<'a>>)> {
+        let place = self.place(input);
+        let cached = self.cache.lock().iter().rev().find(|index| index.key == key).cloned();
+        // Whatever goes wrong with a cached index may be down to its age, so a fresh one decides.
+        if let Some(index) = cached
+            && let Ok(body) = index.follow(objects, key, place.entry).await
+        {
+            return Ok((index.version, body));
+        }
+        let Some(index) = self.load(objects, key, &place).await? else {
+            return Ok((Version::ABSENT, None));
+        };
+        self.remember(&index);
+        Ok((index.version, index.follow(objects, key, place.entry).await?))
+    }
+
+    async fn load(
+        &self,
+        objects: &ObjectReader,
+        key: &str,
+        place: &Place,
+    ) -> Result<Option<Arc<Index>>> {
+        let entries: u64 = place.grid.iter().product();
+        let len = self.index_decoder.exact_stored_bytes(entries * ENTRY_BYTES);
+        let len = len.expect("an index has a fixed size");
+        let span = if self.index_at_start { ByteSpan::Range(0..len) } else { ByteSpan::Last(len) };
+        let Some(body) = objects.get(key, span).await? else { return Ok(None) };
+        let corrupt = |problem: String| {
+            SourceError::corrupt(
+                objects.address(key),
+                format!("as to the shard's index, {problem}"),
+            )
+        };
+        self.index_decoder.check_stored_len(body.len, entries * ENTRY_BYTES).map_err(corrupt)?;
+
+        let (version, shard_bytes) = (body.version, body.object_bytes);
+        let mut entries = vec![NOT_STORED; entries as usize];
+        let shape = [place.grid.as_slice(), &[2]].concat();
+        let stored = body.read().await?;
+        let into = bytemuck::cast_slice_mut(&mut entries);
+        self.index_decoder.decode_all(stored, &shape, into).map_err(corrupt)?;
+        Ok(Some(Arc::new(Index { key: key.to_owned(), version, shard_bytes, entries })))
+    }
+
+    fn remember(&self, index: &Arc<Index>) {
+        let mut cache = self.cache.lock();
+        cache.retain(|other| other.key != index.key);
+        if cache.len() as u64 == self.cache_capacity() {
+            cache.pop_front();
+        }
+        cache.push_back(Arc::clone(index));
+    }
+}
+
+impl Index {
+    /// The bytes that `entry` points to. Fails unless the shard is still of this index's version.
+    async fn follow<'a>(
+        &self,
+        objects: &'a ObjectReader,
+        key: &'a str,
+        entry: usize,
+    ) -> Result<Option<ObjectBody<'a>>> {
+        let [offset, len] = self.entries[entry];
+        let (version, body) = if [offset, len] == NOT_STORED {
+            (objects.version(key).await?, None)
+        } else if len > 0 && offset.checked_add(len).is_some_and(|end| end <= self.shard_bytes) {
+            let body = objects.get(key, ByteSpan::Range(offset..offset + len)).await?;
+            (body.as_ref().map_or(Version::ABSENT, |body| body.version), body)
+        } else {
+            return Err(SourceError::corrupt(objects.address(key), "its index points outside it"));
+        };
+        if version != self.version {
+            return Err(gridshift_storage::Error::Changing(objects.address(key)).into());
+        }
+        Ok(body)
+    }
+}

@@ -1,0 +1,163 @@
+//! A coordinate's labels as a plan saw them, in a few hundred bytes.
+//!
+//! They are remembered stretch by stretch along the first axis, so that a sub-shuffle answers only
+//! for its own years, and as they decode, so that an append may store them anew.
+
+use std::{iter::once, ops::Range};
+
+use gridshift_grid::Region;
+use gridshift_storage::{ObjectReader, Version, key_in, panics};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+use zarrs::{
+    array::{Array, ArrayBytes, ArrayError, ArraySubset, ChunkKeyEncoding},
+    storage::AsyncReadableStorageTraits,
+};
+
+use crate::{Result, SourceError};
+
+const MOST_STRETCHES: u64 = 64;
+const SHORTEST_STRETCH: u64 = 1024;
+
+/// A coordinate's values, read through zarrs.
+pub(crate) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
+
+/// Consecutive stretches of one coordinate.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CoordinateDigests {
+    folder: String,
+    /// How its chunks are named, as JSON.
+    key_encoding: String,
+    each: Vec<RangeDigest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct RangeDigest {
+    indices: Region,
+    chunks: Region,
+    /// While its chunks keep their versions, there is no need to read them.
+    versions_hash: u64,
+    labels_hash: u64,
+}
+
+impl CoordinateDigests {
+    /// Reads the region `held` of `array`, which lies in `folder`, and notes what it holds.
+    pub async fn read(
+        array: &LabelArray,
+        held: &Region,
+        objects: &ObjectReader,
+        folder: &str,
+    ) -> Result<(Self, ArrayBytes<'static>)> {
+        let failed = |error| SourceError::reading(&objects.address(folder), error);
+        let key_encoding = serde_json::json!(array.chunk_key_encoding().metadata()).to_string();
+        let mut whole = Self { folder: folder.to_owned(), key_encoding, each: Vec::new() };
+
+        // Versions come first, so that labels which change in between are looked at again.
+        let stored = chunks_of(array, held).map_err(failed)?;
+        let versions = whole.versions(objects, &stored).await?;
+        // zarrs panics on some damaged chunks, such as a string whose length passes the end.
+        let decoding =
+            async { array.async_retrieve_array_subset(&subset(held)).await.map_err(failed) };
+        let doing = || format!("reading the coordinate {}", objects.address(folder));
+        let labels = panics::as_error(decoding, doing).await?;
+
+        for indices in cut(held) {
+            let chunks = chunks_of(array, &indices).map_err(failed)?;
+            let versions_hash = hash_versions(&versions, &stored, &chunks);
+            let labels_hash = hash_labels(array, &labels, held, &indices).map_err(failed)?;
+            whole.each.push(RangeDigest { indices, chunks, versions_hash, labels_hash });
+        }
+        Ok((whole, labels))
+    }
+
+    /// Forgets those that hold none of the `wanted` indices of the first axis.
+    pub fn narrow(&mut self, wanted: &Range<u64>) {
+        let overlaps = |along: &Range<u64>| along.start < wanted.end && wanted.start < along.end;
+        self.each.retain(|it| it.indices.0.first().is_none_or(overlaps));
+    }
+
+    /// Whether all their chunks have kept their versions. Reads none.
+    pub async fn are_untouched(&self, objects: &ObjectReader) -> Result<bool> {
+        let Some(stored) = self.hull(|stretch| &stretch.chunks) else { return Ok(true) };
+        let versions = self.versions(objects, &stored).await?;
+        let is_untouched =
+            |it: &RangeDigest| hash_versions(&versions, &stored, &it.chunks) == it.versions_hash;
+        Ok(self.each.iter().all(is_untouched))
+    }
+
+    /// Whether `array` still has these labels.
+    pub async fn are_in(&self, array: &LabelArray) -> Result<bool, ArrayError> {
+        let Some(held) = self.hull(|stretch| &stretch.indices) else { return Ok(true) };
+        let labels = array.async_retrieve_array_subset(&subset(&held)).await?;
+        for RangeDigest { indices, labels_hash, .. } in &self.each {
+            if hash_labels(array, &labels, &held, indices)? != *labels_hash {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn hull(&self, region: fn(&RangeDigest) -> &Region) -> Option<Region> {
+        Some(region(self.each.first()?).hull(region(self.each.last()?)))
+    }
+
+    /// In C order.
+    async fn versions(&self, objects: &ObjectReader, chunks: &Region) -> Result<Vec<Version>> {
+        let encoding = serde_json::from_str(&self.key_encoding).ok();
+        let encoding = encoding.and_then(|it| ChunkKeyEncoding::from_metadata(&it).ok());
+        let encoding = encoding.ok_or_else(|| {
+            SourceError::unsupported(objects.address(&self.folder), "its chunks cannot be named")
+        })?;
+        let chunks = subset(chunks).indices().into_iter();
+        let keys = chunks.map(|chunk| key_in(&self.folder, encoding.encode(&chunk).as_str()));
+        Ok(objects.versions(keys.collect()).await?)
+    }
+}
+
+/// A scalar is one stretch.
+fn cut(whole: &Region) -> Vec<Region> {
+    let Some((along, across)) = whole.0.split_first() else { return vec![whole.clone()] };
+    let step = (along.end - along.start).div_ceil(MOST_STRETCHES).max(SHORTEST_STRETCH);
+    let stretch = |start: u64| {
+        Region(once(start..along.end.min(start + step)).chain(across.iter().cloned()).collect())
+    };
+    along.clone().step_by(step as usize).map(stretch).filter(|it| it.elements() > 0).collect()
+}
+
+fn subset(region: &Region) -> ArraySubset {
+    ArraySubset::new_with_ranges(&region.0)
+}
+
+fn chunks_of(array: &LabelArray, indices: &Region) -> Result<Region, ArrayError> {
+    let chunks = array.chunks_in_array_subset(&subset(indices))?;
+    let stored = chunks.filter(|chunks| chunks.inbounds_shape(array.chunk_grid_shape()));
+    let stored = stored.ok_or_else(|| ArrayError::Other("its chunks do not cover it".into()))?;
+    Ok(Region(stored.to_ranges()))
+}
+
+/// Of `chunks`, among the `versions` of those `stored`. The two differ only along the first axis.
+fn hash_versions(versions: &[Version], stored: &Region, chunks: &Region) -> u64 {
+    let rows = stored.0.first().map_or(0, |along| chunks.0[0].start - along.start);
+    let start = (rows * stored.shape().iter().skip(1).product::<u64>()) as usize;
+    Version::digest(&versions[start..][..chunks.elements() as usize]) as u64
+}
+
+/// Of `indices`, among the `labels` that are `held`.
+fn hash_labels(
+    array: &LabelArray,
+    labels: &ArrayBytes,
+    held: &Region,
+    indices: &Region,
+) -> Result<u64, ArrayError> {
+    let held = subset(held);
+    let part = subset(indices).relative_to(held.start())?;
+    let mut hash = Xxh3Default::new();
+    match labels.extract_array_subset(&part, held.shape(), array.data_type())? {
+        ArrayBytes::Variable(texts) => {
+            hash.update(bytemuck::cast_slice(texts.offsets()));
+            hash.update(texts.bytes());
+        }
+        elements => hash.update(&elements.into_fixed()?),
+    }
+    Ok(hash.digest())
+}

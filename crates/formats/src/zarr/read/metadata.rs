@@ -1,0 +1,212 @@
+//! Finding the arrays of a source, and parsing their metadata as Python writes it.
+//!
+//! Consolidated metadata is passed over on purpose. It is a copy that may be stale, and its names
+//! could point anywhere; a listing names only what lies inside the store.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_storage::{ByteSpan, Location, ObjectReader, Version, key_in, with_retries};
+use object_store::ObjectStore;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
+
+use super::{chunk_grid, numcodecs};
+use crate::{Attributes, Error, Result, SourceError, json, zarr::data_type};
+
+const CONCURRENT_ARRAYS: usize = 32;
+const LARGEST_DOCUMENT_BYTES: u64 = 256 << 20;
+
+/// A source's group attributes and arrays. One array's fault is kept until it is asked for.
+pub(crate) struct Listing {
+    pub attributes: Attributes,
+    pub arrays: BTreeMap<String, Result<ArrayDescription>>,
+}
+
+/// One array, in the same terms for both Zarr formats.
+pub(crate) struct ArrayDescription {
+    pub folder: String,
+    /// Where the metadata was found.
+    pub object: Location,
+    /// Without attributes.
+    pub metadata: ArrayMetadata,
+    pub dims: Vec<String>,
+    pub attributes: Attributes,
+    /// The keys that all this was read from, and their versions then.
+    pub documents: Vec<(String, Version)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Format {
+    V2,
+    V3,
+}
+
+impl ArrayDescription {
+    pub fn format(&self) -> Format {
+        if let ArrayMetadata::V2(_) = self.metadata { Format::V2 } else { Format::V3 }
+    }
+
+    pub fn shape(&self) -> &[u64] {
+        match &self.metadata {
+            ArrayMetadata::V2(v2) => &v2.shape,
+            ArrayMetadata::V3(v3) => &v3.shape,
+        }
+    }
+}
+
+/// Reads the metadata of the array in `folder`.
+pub(crate) async fn describe(
+    objects: &ObjectReader,
+    format: Format,
+    folder: &str,
+) -> Result<Option<ArrayDescription>> {
+    let location = &objects.address("");
+    Documents { location, objects: objects.clone() }.array(format, folder).await
+}
+
+/// Reads the metadata of the group or the lone array at the root of `store`.
+pub(crate) async fn list(objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<Listing> {
+    let (location, objects) = (&objects.address(""), objects.clone());
+    let documents = Documents { location, objects };
+    for format in [Format::V3, Format::V2] {
+        if let Some(array) = documents.array(format, "").await? {
+            let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
+            return Ok(Listing { attributes: Attributes::new(), arrays });
+        }
+        if let Some(attributes) = documents.group(format).await? {
+            return Ok(Listing { attributes, arrays: documents.members(format, store).await? });
+        }
+    }
+    Err(SourceError::NotZarr(location.clone()).into())
+}
+
+/// A lone array is named after its folder: `t2m` for both `era.zarr/t2m` and `t2m.zarr`.
+fn lone_name(location: &Location) -> String {
+    let address = location.to_string();
+    let folder = address.rsplit('/').next().unwrap_or_default();
+    folder.strip_suffix(".zarr").unwrap_or(folder).to_owned()
+}
+
+struct Documents<'a> {
+    location: &'a Location,
+    objects: ObjectReader,
+}
+
+impl Documents<'_> {
+    async fn group(&self, format: Format) -> Result<Option<Attributes>> {
+        match format {
+            Format::V3 => {
+                let Some(mut group) = self.json("zarr.json").await? else { return Ok(None) };
+                if group.get("node_type") != Some(&json!("group")) {
+                    let object = self.location.join("zarr.json");
+                    return Err(SourceError::malformed(&object, "it has no valid node_type"));
+                }
+                let attributes = group.remove("attributes").filter(|value| !value.is_null());
+                attributes.map_or(Ok(Attributes::new()), |it| self.typed("zarr.json", it)).map(Some)
+            }
+            Format::V2 => match self.json(".zgroup").await? {
+                Some(_) => Ok(Some(self.json(".zattrs").await?.unwrap_or_default())),
+                None => Ok(None),
+            },
+        }
+    }
+
+    async fn members(
+        &self,
+        format: Format,
+        store: &Arc<dyn ObjectStore>,
+    ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
+        let listed = with_retries(|| async {
+            let listed = store.list_with_delimiter(None).await;
+            listed.map_err(|error| Error::store("list", self.location, error))
+        });
+        let folders = listed.await?.common_prefixes.into_iter().map(String::from);
+        let described = stream::iter(folders).map(|folder| async move {
+            match self.array(format, &folder).await {
+                Err(error) if error.is_transient() => Err(error),
+                array => Ok(array.transpose().map(|array| (folder, array))),
+            }
+        });
+        let members: Vec<_> = described.buffered(CONCURRENT_ARRAYS).try_collect().await?;
+        Ok(members.into_iter().flatten().collect())
+    }
+
+    /// The array in `folder`, unless that is a group or no Zarr node at all.
+    async fn array(&self, format: Format, folder: &str) -> Result<Option<ArrayDescription>> {
+        let key = key_in(folder, if let Format::V3 = format { "zarr.json" } else { ".zarray" });
+        let (Some(mut document), version) = self.versioned(&key).await? else { return Ok(None) };
+        let mut documents = vec![(key.clone(), version)];
+        if document.get("node_type") == Some(&json!("group")) {
+            return Ok(None);
+        }
+        chunk_grid::check_rectilinear_size(&document)
+            .map_err(|problem| SourceError::unsupported(self.location.join(folder), problem))?;
+        numcodecs::standardise(&mut document);
+        let implied = data_type::as_stored(&mut document);
+        let (rank, names, mut attributes, metadata): (_, Option<Vec<_>>, _, _) = match format {
+            Format::V3 => {
+                let mut v3: ArrayMetadataV3 = self.typed(&key, document.into())?;
+                let attributes = std::mem::take(&mut v3.attributes);
+                (v3.shape.len(), v3.dimension_names.clone(), attributes, v3.into())
+            }
+            Format::V2 => {
+                let mut v2: ArrayMetadataV2 = self.typed(&key, document.into())?;
+                simplify(&mut v2);
+                let key = key_in(folder, ".zattrs");
+                let (attributes, version) = self.versioned(&key).await?;
+                documents.push((key.clone(), version));
+                let mut attributes = attributes.unwrap_or_default();
+                let names = attributes.remove("_ARRAY_DIMENSIONS").unwrap_or_default();
+                (v2.shape.len(), self.typed(&key, names)?, attributes, v2.into())
+            }
+        };
+        attributes.extend(implied);
+        let object = self.location.join(&key);
+        let names = names.unwrap_or_else(|| vec![None; rank]);
+        if names.len() != rank {
+            let problem = format!("it names {} dimensions, but has {rank}", names.len());
+            return Err(SourceError::malformed(&object, problem));
+        }
+        let name_axis = |(axis, name): (usize, Option<_>)| name.unwrap_or(format!("dim_{axis}"));
+        let dims = names.into_iter().enumerate().map(name_axis).collect();
+        let folder = folder.to_owned();
+        Ok(Some(ArrayDescription { folder, object, metadata, dims, attributes, documents }))
+    }
+
+    async fn json(&self, key: &str) -> Result<Option<Attributes>> {
+        Ok(self.versioned(key).await?.0)
+    }
+
+    async fn versioned(&self, key: &str) -> Result<(Option<Attributes>, Version)> {
+        let object = self.location.join(key);
+        let text = with_retries(|| async {
+            match self.objects.get(key, ByteSpan::Whole).await? {
+                Some(body) if body.len > LARGEST_DOCUMENT_BYTES => {
+                    Err(SourceError::malformed(&object, format!("it has {} bytes", body.len)))
+                }
+                Some(body) => {
+                    let version = body.version;
+                    Ok((Some(body.read().await?), version))
+                }
+                None => Ok((None, Version::ABSENT)),
+            }
+        });
+        let (text, version) = text.await?;
+        let document = text.map(|text| json::parse(&text));
+        Ok((document.transpose().map_err(|error| SourceError::malformed(&object, error))?, version))
+    }
+
+    fn typed<T: DeserializeOwned>(&self, key: &str, value: Value) -> Result<T> {
+        serde_json::from_value(value)
+            .map_err(|error| SourceError::malformed(&self.location.join(key), error))
+    }
+}
+
+/// Rewords what zarr-python writes and zarrs rejects, without changing what is read.
+fn simplify(array: &mut ArrayMetadataV2) {
+    if array.dtype.to_string().get(1..2) == Some("U") && array.fill_value.is_null() {
+        array.fill_value = "".into();
+    }
+}

@@ -1,0 +1,129 @@
+//! The arrays that a job writes: their names, shapes, chunk grids and codecs.
+
+use gridshift_grid::{Dtype, Field, fields};
+use gridshift_plan::{AxisRole, OutputGroup, Request, Stage};
+use gridshift_storage::key_in;
+use serde_json::{Value, json};
+
+use super::QUANTILE;
+use crate::{Attributes, codec::compress};
+
+/// One field of one variable, in one group.
+pub(crate) struct ResultArray<'a> {
+    pub request: &'a Request,
+    pub variable: &'a Stage,
+    pub part: &'a OutputGroup,
+    pub field: Field,
+}
+
+impl<'a> ResultArray<'a> {
+    /// The arrays of `part`, in the order of [`fields`].
+    pub fn all(request: &'a Request, variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
+        let fields = fields(&request.reduce, &variable.encoding);
+        fields.into_iter().map(|field| Self { request, variable, part, field }).collect()
+    }
+
+    /// `t2m` if this is the one thing that was asked of that variable, and otherwise `t2m_mean`.
+    pub fn name(&self) -> String {
+        match &self.request.reduce[..] {
+            [] => self.variable.name.clone(),
+            [op] if op.name() == self.field.suffix => self.variable.name.clone(),
+            _ => format!("{}_{}", self.variable.name, self.field.suffix),
+        }
+    }
+
+    pub fn path(&self) -> String {
+        key_in(&self.part.group, &self.name())
+    }
+
+    /// The source axes that are not collapsed.
+    pub fn axes(&self) -> impl Iterator<Item = usize> {
+        let roles = &self.variable.roles;
+        (0..roles.len()).filter(|&axis| roles[axis] != AxisRole::Collapsed)
+    }
+
+    pub fn is_sharded(&self) -> bool {
+        self.part.chunks_per_shard.iter().any(|&chunks| chunks > 1)
+    }
+
+    /// Its `zarr.json`.
+    pub fn metadata(&self, attributes: Attributes) -> Value {
+        json!({
+            "zarr_format": 3,
+            "node_type": "array",
+            "shape": self.each_axis(self.field.layers, |axis| self.part.shape[axis]),
+            "data_type": self.field.dtype.to_string(),
+            "chunk_grid": self.chunk_grid(),
+            "chunk_key_encoding": { "name": "default", "configuration": { "separator": "/" } },
+            "fill_value": self.fill_value(&attributes),
+            "codecs": self.codecs(),
+            "attributes": Value::Object(attributes),
+            "dimension_names": self.each_axis(QUANTILE, |axis| &self.variable.dims[axis]),
+        })
+    }
+
+    /// One item for each axis of the array, which starts with the quantiles if there are several.
+    pub fn each_axis<T>(&self, quantiles: T, of_source_axis: impl Fn(usize) -> T) -> Vec<T> {
+        let quantiles = (self.field.layers > 1).then_some(quantiles);
+        quantiles.into_iter().chain(self.axes().map(of_source_axis)).collect()
+    }
+
+    /// The grid of files.
+    fn chunk_grid(&self) -> Value {
+        let edges = self.each_axis(json!(self.field.layers), |axis| {
+            let cuts = &self.part.chunks[axis];
+            match cuts.step() {
+                Some(step) => json!(step * self.part.chunks_per_shard[axis]),
+                None => cuts.lengths().collect(),
+            }
+        });
+        if edges.iter().all(Value::is_number) {
+            return json!({ "name": "regular", "configuration": { "chunk_shape": edges } });
+        }
+        json!({
+            "name": "rectilinear",
+            "configuration": { "kind": "inline", "chunk_shapes": edges },
+        })
+    }
+
+    fn codecs(&self) -> Value {
+        let compressor = compress::metadata(self.request.codec, self.field.dtype);
+        let of_a_chunk: Value = [little_endian()].into_iter().chain(compressor).collect();
+        if !self.is_sharded() {
+            return of_a_chunk;
+        }
+        let chunk = self.each_axis(self.field.layers, |axis| self.part.chunks[axis].longest());
+        json!([{
+            "name": "sharding_indexed",
+            "configuration": {
+                "chunk_shape": chunk,
+                "codecs": of_a_chunk,
+                "index_codecs": [little_endian(), { "name": "crc32c" }],
+                "index_location": "end",
+            },
+        }])
+    }
+
+    /// What an absent chunk reads as. The source's own fill value is often 0, which would pass for
+    /// data. So floats get NaN, and integers a value that is masked, if they have one.
+    fn fill_value(&self, attributes: &Attributes) -> Value {
+        let Field { dtype, fill, .. } = self.field;
+        let spare = 64 - 8 * dtype.bytes();
+        let integer = |bits: u64| match dtype {
+            Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => json!(bits),
+            _ => json!((bits << spare) as i64 >> spare),
+        };
+        if dtype.is_float() {
+            return json!("NaN");
+        }
+        let is_rechunk = self.request.reduce.is_empty();
+        let masks = self.variable.encoding.missing.iter().filter(|_| is_rechunk);
+        let declared_first = |mask: &Value| Some(mask) != attributes.get("_FillValue");
+        masks.copied().map(integer).min_by_key(declared_first).unwrap_or_else(|| integer(fill))
+    }
+}
+
+/// The codec that lays numbers out as bytes.
+fn little_endian() -> Value {
+    json!({ "name": "bytes", "configuration": { "endian": "little" } })
+}

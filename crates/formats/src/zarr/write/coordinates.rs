@@ -1,0 +1,141 @@
+//! The coordinates of a result: the source's, cut to the selection, and those of a reduction.
+//!
+//! Each is stored whole in one compressed chunk, under a key such as `c.0`, which sets it apart
+//! from the chunks that a job commits.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use gridshift_grid::{InvalidRequest, Region};
+use serde_json::{Value, json};
+use zarrs::{
+    array::{
+        ArrayBuilder, ArrayBytes, ArrayError, ArraySubset, ArrayToBytesCodecTraits, CodecOptions,
+        DataType, FillValue, codec::ZstdCodec, data_type,
+    },
+    storage::store::MemoryStore,
+};
+
+use crate::{
+    Archive, Attributes, Coordinate, Copied, Error, Result, zarr::data_type::restore_byte_strings,
+};
+
+/// A coordinate is held in memory whole, so there is a limit to it.
+const MOST_ELEMENTS: u64 = 1 << 28;
+
+/// The source indices that are kept along each dimension. One that is not named is kept whole.
+pub(crate) type Extent<'a> = BTreeMap<&'a str, Range<u64>>;
+
+/// A coordinate that is ready to be put in a group.
+#[derive(Clone)]
+pub(crate) struct Encoded {
+    /// Its `zarr.json`.
+    pub metadata: Value,
+    /// The key of its chunk in its folder.
+    pub key: String,
+    pub chunk: Bytes,
+}
+
+/// The selected part of one of the source's coordinates. It is read once for all groups.
+pub(crate) struct Selected<'a> {
+    coordinate: &'a Coordinate,
+    ranges: Vec<Range<u64>>,
+    values: ArrayBytes<'static>,
+    /// The part that was last asked for, which for most coordinates is the same in every group.
+    last: Option<(Vec<Range<u64>>, Encoded)>,
+}
+
+impl<'a> Selected<'a> {
+    pub async fn read(
+        name: &str,
+        archive: &'a Archive,
+        selection: &Extent<'_>,
+        copied: &mut Copied,
+    ) -> Result<Self> {
+        let coordinate = &archive.coordinates()[name];
+        let region = Region(ranges_of(coordinate, selection));
+        if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
+            let problem = "is too large for a coordinate";
+            return Err(
+                InvalidRequest::variable(name, problem, "select less of it at a time").into()
+            );
+        }
+        let values = archive.copy_coordinate(name, &region, copied).await?;
+        Ok(Self { coordinate, ranges: region.0, values, last: None })
+    }
+
+    /// The part of it within `extent`, which lies within the selection.
+    pub fn within(&mut self, extent: &Extent) -> Result<Encoded, ArrayError> {
+        let wanted = ranges_of(self.coordinate, extent);
+        if let Some((_, encoded)) = self.last.as_ref().filter(|(ranges, _)| *ranges == wanted) {
+            return Ok(encoded.clone());
+        }
+        let Coordinate { array, dims, attributes, .. } = self.coordinate;
+        let held = ArraySubset::new_with_ranges(&self.ranges);
+        let part = ArraySubset::new_with_ranges(&wanted).relative_to(held.start())?;
+        let values = self.values.extract_array_subset(&part, held.shape(), array.data_type())?;
+        let element = (array.data_type().clone(), array.fill_value().clone());
+        let encoded = encode(dims, part.shape(), element, values, attributes.clone())?;
+        self.last = Some((wanted, encoded.clone()));
+        Ok(encoded)
+    }
+}
+
+/// A coordinate of whole numbers. Its fill value is the one that xarray takes for a missing time.
+pub(crate) fn integers(
+    dims: &[String],
+    shape: &[u64],
+    values: &[i64],
+    attributes: Attributes,
+) -> Result<Encoded, ArrayError> {
+    let element = (data_type::int64(), FillValue::from(i64::MIN));
+    encode(dims, shape, element, bytemuck::cast_slice::<_, u8>(values).into(), attributes)
+}
+
+/// A coordinate along one dimension, or a scalar one if there are no `dims`.
+pub(crate) fn floats(
+    dims: &[String],
+    values: &[f64],
+    attributes: Attributes,
+) -> Result<Encoded, ArrayError> {
+    let shape = vec![values.len() as u64; dims.len()];
+    let element = (data_type::float64(), FillValue::from(f64::NAN));
+    encode(dims, &shape, element, bytemuck::cast_slice::<_, u8>(values).into(), attributes)
+}
+
+fn ranges_of(coordinate: &Coordinate, extent: &Extent) -> Vec<Range<u64>> {
+    let axes = coordinate.dims.iter().zip(coordinate.array.shape());
+    axes.map(|(dim, &len)| extent.get(dim.as_str()).cloned().unwrap_or(0..len)).collect()
+}
+
+fn encode(
+    dims: &[String],
+    shape: &[u64],
+    (data_type, fill): (DataType, FillValue),
+    values: ArrayBytes,
+    attributes: Attributes,
+) -> Result<Encoded, ArrayError> {
+    let array = ArrayBuilder::new(shape, shape, data_type, fill)
+        .bytes_to_bytes_codecs(vec![Arc::new(ZstdCodec::new(1, false))])
+        .chunk_key_encoding_default_separator(zarrs::metadata::ChunkKeySeparator::Dot)
+        .dimension_names(Some(dims.iter().map(String::as_str)))
+        .attributes(attributes)
+        .build(Arc::new(MemoryStore::new()), "/")
+        .map_err(|error| ArrayError::Other(error.to_string()))?;
+    let origin = vec![0; shape.len()];
+    let (shape, options) = (array.chunk_shape(&origin)?, CodecOptions::default());
+    let (data_type, fill) = (array.data_type(), array.fill_value());
+    let chunk = array.codecs().encode(values, &shape, data_type, fill, &options)?;
+    let mut metadata = json!(array.metadata());
+    restore_byte_strings(&mut metadata);
+    Ok(Encoded {
+        metadata,
+        key: array.chunk_key(&origin).to_string(),
+        chunk: chunk.into_owned().into(),
+    })
+}
+
+/// `name` could not be encoded.
+pub(crate) fn failed(name: &str) -> impl Fn(ArrayError) -> Error {
+    move |error| Error::Unencodable { array: name.into(), cause: std::io::Error::other(error) }
+}

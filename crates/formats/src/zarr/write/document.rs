@@ -1,0 +1,242 @@
+//! Telling whether a result's `zarr.json` still describes the same data.
+//!
+//! People may add attributes to a result, and Zarr libraries then write the whole document anew in
+//! their own spelling. So documents are compared by a digest of what decides how chunks are read,
+//! and not byte by byte. The digest is made while parsing, with no tree of values in memory,
+//! because the coordinator also does this to documents that a user has put in DEST.
+
+use std::{collections::BTreeMap, fmt};
+
+use bytes::Bytes;
+use gridshift_storage::{MetadataFormat, ResultMetadata};
+use serde::{
+    Deserialize, Deserializer,
+    de::{IgnoredAny, MapAccess, SeqAccess, Visitor},
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::SPLIT;
+use crate::{cf::decode::DECODING, json};
+
+/// The name of every array's and group's metadata.
+pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
+
+/// Makes the bookkeeping an empty group, which says that there is nothing to list in it.
+const EMPTY_GROUP: &str = r#"{"zarr_format":3,"node_type":"group","consolidated_metadata":{"kind":"inline","must_understand":false,"metadata":{}}}"#;
+
+/// The [`MetadataFormat`] of Zarr v3.
+pub(crate) struct ZarrDocuments;
+
+impl MetadataFormat for ZarrDocuments {
+    fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
+        Some(key.ends_with(DOCUMENT_NAME).then(|| Document::parse(bytes))??.digest)
+    }
+
+    /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`
+    /// read that consolidated metadata, and not the documents themselves.
+    fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
+        let document = Document::parse(bytes).filter(|it| written.get(key) == Some(&it.digest));
+        let Some(document) = document else { return false };
+        let Some(copies) = document.consolidated else { return true };
+        let folder = key.strip_suffix(DOCUMENT_NAME).unwrap_or(key);
+        let after = written.range(folder..);
+        let mut below = after.map_while(|(key, &hash)| Some((key.strip_prefix(folder)?, hash)));
+        below.all(|(key, hash)| {
+            let node = key.strip_suffix(DOCUMENT_NAME).and_then(|node| node.strip_suffix('/'));
+            node.is_none_or(|node| copies.get(node).is_some_and(|copy| copy.0 == hash))
+        })
+    }
+
+    /// zarr-python warns about any folder that is not a Zarr node. So the bookkeeping folder is
+    /// marked as an empty group, which xarray ignores beside arrays. In the groups layout it is
+    /// not, because it would be taken for a period.
+    fn bookkeeping_marker(&self, metadata: &ResultMetadata) -> Option<(&'static str, Bytes)> {
+        let mut nodes = metadata.objects.iter().filter_map(|it| it.0.strip_suffix("/zarr.json"));
+        let has_groups = nodes.any(|node| node.contains('/'));
+        (!has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
+    }
+}
+
+/// What [`Destination::claim`](gridshift_storage::Destination::claim) and
+/// [`verify`](gridshift_storage::Destination::verify) need to know about results.
+pub fn metadata_format() -> &'static dyn MetadataFormat {
+    &ZarrDocuments
+}
+
+/// What is compared of one `zarr.json`.
+pub(crate) struct Document {
+    /// A hash of its structure, and of the attributes that xarray decodes values by.
+    pub digest: u64,
+    /// If it is a group: the digest of each node in its consolidated metadata, by relative path.
+    pub consolidated: Option<BTreeMap<String, NodeDigest>>,
+}
+
+impl Document {
+    /// `None` if `bytes` are not the metadata of a Zarr v3 array or group.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let mut node: Node<Option<Consolidated>> = json::parse(bytes).ok()?;
+        let listed = node.consolidated_metadata.take().map(|it| it.metadata).unwrap_or_default();
+        let consolidated = (node.node_type == NodeType::Group).then_some(listed);
+        Some(Self { digest: node.digest(), consolidated })
+    }
+}
+
+/// The digest of one node in a group's consolidated metadata.
+#[derive(Deserialize)]
+#[serde(from = "Node<IgnoredAny>")]
+pub(crate) struct NodeDigest(pub u64);
+
+impl From<Node<IgnoredAny>> for NodeDigest {
+    fn from(node: Node<IgnoredAny>) -> Self {
+        Self(node.digest())
+    }
+}
+
+#[derive(Deserialize)]
+struct Consolidated {
+    metadata: BTreeMap<String, NodeDigest>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum NodeType {
+    Array,
+    Group,
+}
+
+/// The fields of <https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#metadata>.
+#[derive(Deserialize)]
+#[allow(clippy::struct_field_names, reason = "Zarr names them")]
+struct Node<Below> {
+    zarr_format: Digest,
+    node_type: NodeType,
+    #[serde(default)]
+    shape: Digest,
+    #[serde(default)]
+    data_type: Digest,
+    #[serde(default)]
+    chunk_grid: Digest,
+    #[serde(default)]
+    chunk_key_encoding: Digest,
+    #[serde(default)]
+    fill_value: Digest,
+    #[serde(default)]
+    codecs: Digest,
+    #[serde(default)]
+    storage_transformers: Digest,
+    #[serde(default)]
+    dimension_names: Digest,
+    #[serde(default, deserialize_with = "decoding_attributes")]
+    attributes: Digest,
+    #[serde(default)]
+    consolidated_metadata: Below,
+}
+
+impl<Below> Node<Below> {
+    fn digest(&self) -> u64 {
+        let fields = [
+            self.zarr_format,
+            self.shape,
+            self.data_type,
+            self.chunk_grid,
+            self.chunk_key_encoding,
+            self.fill_value,
+            self.codecs,
+            self.storage_transformers,
+            self.dimension_names,
+            self.attributes,
+        ];
+        fields.into_iter().fold(Digest(self.node_type as u64), Digest::followed_by).0
+    }
+}
+
+/// A hash of a JSON value that does not depend on how a Zarr library spells it: not on the order
+/// of keys, on `1` against `1.0`, or on members that are null or empty.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Digest(u64);
+
+impl Digest {
+    fn of(kind: u8, bytes: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(bytes, kind.into()))
+    }
+
+    fn of_text(text: &str) -> Self {
+        Self::of(b's', text.as_bytes())
+    }
+
+    fn followed_by(self, next: Self) -> Self {
+        Self(xxh3_64_with_seed(&next.0.to_le_bytes(), self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_any(Digester { includes_key: |_| true })
+    }
+}
+
+fn decoding_attributes<'de, D: Deserializer<'de>>(from: D) -> Result<Digest, D::Error> {
+    from.deserialize_any(Digester { includes_key: |key| DECODING.contains(&key) || key == SPLIT })
+}
+
+struct Digester {
+    /// Which members count, if the value is an object.
+    includes_key: fn(&str) -> bool,
+}
+
+impl<'de> Visitor<'de> for Digester {
+    type Value = Digest;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("any JSON value")
+    }
+
+    fn visit_unit<E>(self) -> Result<Digest, E> {
+        Ok(Digest::default())
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Digest, E> {
+        Ok(Digest::of(b'b', &[value.into()]))
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Digest, E> {
+        Ok(Digest::of(b'i', &i128::from(value).to_le_bytes()))
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Digest, E> {
+        Ok(Digest::of(b'i', &i128::from(value).to_le_bytes()))
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Digest, E> {
+        Ok(if value.fract() == 0.0 && value.abs() <= u64::MAX as f64 {
+            Digest::of(b'i', &(value as i128).to_le_bytes())
+        } else {
+            Digest::of(b'f', &value.to_le_bytes())
+        })
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Digest, E> {
+        Ok(Digest::of_text(value))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Digest, A::Error> {
+        let mut digest = Digest::default();
+        while let Some(item) = items.next_element()? {
+            digest = digest.followed_by(item);
+        }
+        Ok(digest)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Digest, A::Error> {
+        let mut sum = 0_u64;
+        while let Some((key, value)) = members.next_entry::<String, Digest>()? {
+            // zarr-python leaves out the byte order of one-byte types.
+            let is_default = value == Digest::default()
+                || (key == "endian" && value == Digest::of_text("little"));
+            if (self.includes_key)(&key) && !is_default {
+                sum = sum.wrapping_add(Digest::of_text(&key).followed_by(value).0);
+            }
+        }
+        Ok(Digest(sum))
+    }
+}

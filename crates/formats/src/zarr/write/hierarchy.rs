@@ -1,0 +1,116 @@
+//! The Zarr hierarchy of a result, and the objects that store it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use gridshift_grid::InvalidRequest;
+use gridshift_storage::{BOOKKEEPING, key_in};
+use serde_json::{Value, json};
+
+use super::{coordinates::Encoded, document::DOCUMENT_NAME};
+use crate::{Attributes, cf::attributes::prune_references, json::to_text};
+
+/// Groups, arrays and the chunks of coordinates. The root is the group named "".
+#[derive(Default)]
+pub(crate) struct Hierarchy {
+    groups: BTreeMap<String, Attributes>,
+    /// By group, and then by name.
+    arrays: BTreeMap<String, BTreeMap<String, Value>>,
+    chunks: Vec<(String, Bytes)>,
+}
+
+impl Hierarchy {
+    pub fn add_group(&mut self, group: &str, attributes: Attributes) {
+        self.groups.insert(group.into(), attributes);
+    }
+
+    pub fn add_array(
+        &mut self,
+        group: &str,
+        name: &str,
+        metadata: Value,
+    ) -> Result<(), InvalidRequest> {
+        // A lone array is named after its folder, which may be called anything.
+        if [BOOKKEEPING, DOCUMENT_NAME, ".", ".."].contains(&name) {
+            let problem = "has a name that a result cannot give to an array";
+            return Err(InvalidRequest::variable(name, problem, "rename it in the source"));
+        }
+        match self.arrays.entry(group.into()).or_default().insert(name.into(), metadata) {
+            None => Ok(()),
+            Some(_) => Err(InvalidRequest::variable(
+                name,
+                "would be the name of two arrays in the result",
+                "ask for these variables in separate requests",
+            )),
+        }
+    }
+
+    pub(crate) fn has_array(&self, group: &str, name: &str) -> bool {
+        self.arrays.get(group).is_some_and(|arrays| arrays.contains_key(name))
+    }
+
+    /// The length along `dim` of each array of `group` that has this dimension.
+    pub(crate) fn lengths_along(&self, group: &str, dim: &str) -> impl Iterator<Item = u64> {
+        self.arrays.get(group).into_iter().flat_map(BTreeMap::values).filter_map(move |array| {
+            let axis = array["dimension_names"].as_array()?.iter().position(|it| it == dim)?;
+            array["shape"][axis].as_u64()
+        })
+    }
+
+    pub(crate) fn add_coordinate(
+        &mut self,
+        group: &str,
+        name: &str,
+        it: Encoded,
+    ) -> Result<(), InvalidRequest> {
+        self.chunks.push((format!("{}/{}", key_in(group, name), it.key), it.chunk));
+        self.add_array(group, name, it.metadata)
+    }
+
+    /// Every object by its key, each after all that it describes, so the root comes last.
+    pub fn into_objects(mut self) -> Vec<(String, Bytes)> {
+        self.prune_references();
+        let mut objects = self.chunks;
+        let mut below_root = BTreeMap::new();
+        let root = self.groups.remove("").unwrap_or_default();
+        for (group, arrays) in &self.arrays {
+            for (name, metadata) in arrays {
+                objects.push(document(&key_in(group, name), metadata));
+                below_root.insert(key_in(group, name), metadata.clone());
+            }
+        }
+        // Each group is consolidated too, so that its folder opens as a store of its own.
+        for (group, attributes) in self.groups {
+            let arrays = self.arrays.remove(&group).unwrap_or_default();
+            objects.push(document(&group, &group_metadata(&attributes, &arrays)));
+            below_root.insert(group, group_metadata(&attributes, &BTreeMap::new()));
+        }
+        objects.push(document("", &group_metadata(&root, &below_root)));
+        objects
+    }
+
+    fn prune_references(&mut self) {
+        for (group, attributes) in &mut self.groups {
+            let arrays = self.arrays.entry(group.clone()).or_default();
+            let names: BTreeSet<String> = arrays.keys().cloned().collect();
+            let of_arrays =
+                arrays.values_mut().filter_map(|it| it.get_mut("attributes")?.as_object_mut());
+            for attributes in of_arrays.chain([attributes]) {
+                prune_references(attributes, |name| names.contains(name));
+            }
+        }
+    }
+}
+
+fn document(node: &str, metadata: &Value) -> (String, Bytes) {
+    (key_in(node, DOCUMENT_NAME), to_text(metadata).into())
+}
+
+fn group_metadata(attributes: &Attributes, below: &BTreeMap<String, Value>) -> Value {
+    json!({
+        "zarr_format": 3,
+        "node_type": "group",
+        "attributes": attributes,
+        "consolidated_metadata": { "kind": "inline", "must_understand": false, "metadata": below },
+    })
+}

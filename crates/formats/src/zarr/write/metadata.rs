@@ -1,0 +1,212 @@
+//! All of a result but the chunks that its job writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_grid::{Op, Region, fields};
+use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
+use gridshift_storage::{Location, ManifestLimits, ResultMetadata};
+
+use super::{
+    QUANTILE, SPLIT,
+    array::ResultArray,
+    canonical_request,
+    coordinates::{self, Extent, Selected, failed},
+    hierarchy::Hierarchy,
+    periods,
+};
+use crate::{Archive, Attributes, Coordinate, Copied, Result, cf::attributes};
+
+/// The metadata and the coordinates of the result of `plan`, and the premises of those that were
+/// read from the source for it.
+pub async fn outline(
+    archive: &Archive,
+    plan: &PhysicalPlan,
+    source: &Location,
+) -> Result<(ResultMetadata, Copied)> {
+    let request = canonical_request(plan);
+    let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
+    let mut inherited = attributes::of_group(archive.attributes(), &request);
+    let auxiliary = auxiliary_coordinates(archive);
+    let (mut tree, mut selected, mut copied) =
+        (Hierarchy::default(), BTreeMap::new(), Copied::default());
+    for (name, members) in groups(plan) {
+        let group = Group { archive, plan, name, members, auxiliary: &auxiliary };
+        let extent = extent(group.members.iter().map(|(variable, part)| (*variable, &part.region)));
+        for name in group.carried_coordinates().into_keys() {
+            if !selected.contains_key(name) {
+                selected
+                    .insert(name, Selected::read(name, archive, &selection, &mut copied).await?);
+            }
+            let selected = selected.get_mut(name).expect("it has just been read");
+            tree.add_coordinate(group.name, name, selected.within(&extent).map_err(failed(name))?)?;
+        }
+        group.add_quantiles(&mut tree)?;
+        group.add_arrays(&mut tree)?;
+        // What the group's `coordinates` names is to xarray a coordinate, and no data variable.
+        let bounds = group.add_periods(&mut tree)?;
+        attributes::add_coordinates(&mut inherited, bounds.iter().map(String::as_str));
+        tree.add_group(name, inherited.clone());
+    }
+    tree.add_group("", root_attributes(inherited, plan));
+    let (objects, description) = (tree.into_objects(), format!("{source} {request}"));
+    let (labels, limits) = labels_and_limits(plan, objects.iter().map(|(key, _)| key.as_str()));
+    Ok((ResultMetadata { objects, labels, limits, description }, copied))
+}
+
+/// The label of each sub-shuffle, and the limits of their manifests, in one pass over the plan.
+/// `keys` are those of the result's metadata.
+fn labels_and_limits<'a>(
+    plan: &PhysicalPlan,
+    keys: impl Iterator<Item = &'a str>,
+) -> (Vec<String>, ManifestLimits) {
+    let json_bytes = |text: &str| serde_json::json!(text).to_string().len() as u64;
+    // A chunk's key has its array's folder, and a number for each axis and for the quantile.
+    let axes = plan.stages().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
+    let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
+    let max_key_bytes = keys.map(json_bytes).max().unwrap_or(0) + index_bytes;
+    let mut limits = ManifestLimits {
+        sub_shuffles: plan.sub_shuffles(),
+        max_key_bytes,
+        ..ManifestLimits::default()
+    };
+    let mut labels = Vec::new();
+    for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
+        let encoding = &plan.stages()[sub_shuffle.variable].encoding;
+        let arrays = fields(&plan.request().reduce, encoding).len() as u64;
+        let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
+        limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
+        limits.max_periods = limits.max_periods.max(periods);
+        limits.max_label_bytes = limits.max_label_bytes.max(json_bytes(&sub_shuffle.label));
+        labels.push(sub_shuffle.label);
+    }
+    (labels, limits)
+}
+
+type Members<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
+
+/// One Zarr group of the result, with its share of each variable.
+struct Group<'a> {
+    archive: &'a Archive,
+    plan: &'a PhysicalPlan,
+    name: &'a str,
+    members: Members<'a>,
+    auxiliary: &'a BTreeSet<&'a str>,
+}
+
+impl<'a> Group<'a> {
+    /// The source's coordinates that lie along no reduced dimension: those that xarray attaches to
+    /// the variables, and the bounds and grid mappings that any of these name.
+    fn carried_coordinates(&self) -> BTreeMap<&'a str, &'a Coordinate> {
+        let variables = || self.members.iter().map(|(variable, _)| *variable);
+        let roles: BTreeMap<_, _> =
+            variables().flat_map(|variable| variable.dims.iter().zip(&variable.roles)).collect();
+        let all = self.archive.coordinates().iter().map(|(name, it)| (name.as_str(), it));
+        let unreduced = all.filter(|(_, coordinate)| {
+            coordinate.dims.iter().all(|dim| roles.get(dim).is_none_or(|it| **it == AxisRole::Kept))
+        });
+        let (mut carried, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            unreduced.partition(|(name, it)| {
+                (it.dims == [*name] || self.auxiliary.contains(name))
+                    && it.dims.iter().all(|dim| roles.contains_key(dim))
+            });
+        let named: BTreeSet<_> = (carried.values().map(|it| &it.attributes))
+            .chain(variables().map(|variable| self.archive.variable_attributes(&variable.name)))
+            .flat_map(attributes::references)
+            .collect();
+        carried.extend(others.into_iter().filter(|(name, _)| named.contains(name)));
+        if self.quantiles().is_some() {
+            // The source may itself be a result, with a quantile of its own.
+            carried.remove(QUANTILE);
+        }
+        carried
+    }
+
+    /// Adds the coordinate of each dimension that is grouped, and returns the names of their bounds.
+    fn add_periods(&self, tree: &mut Hierarchy) -> Result<Vec<String>> {
+        let grouped = self.members.iter().filter_map(|(variable, _)| {
+            let axis = variable.roles.iter().position(|role| *role == AxisRole::Grouped)?;
+            Some((&variable.dims[axis], variable.period_edges.as_ref()?))
+        });
+        let add = |(dim, edges): (&String, &Vec<i64>)| {
+            periods::add(tree, self.name, dim, &self.archive.coordinates()[dim].attributes, edges)
+        };
+        grouped.collect::<BTreeMap<_, _>>().into_iter().map(add).collect()
+    }
+
+    fn add_quantiles(&self, tree: &mut Hierarchy) -> Result<()> {
+        if let Some(levels) = self.quantiles() {
+            let dims = Vec::from_iter((levels.len() > 1).then(|| QUANTILE.to_owned()));
+            let quantile = coordinates::floats(&dims, levels, Attributes::new());
+            tree.add_coordinate(self.name, QUANTILE, quantile.map_err(failed(QUANTILE))?)?;
+        }
+        Ok(())
+    }
+
+    fn add_arrays(&self, tree: &mut Hierarchy) -> Result<()> {
+        for (variable, part) in &self.members {
+            let source = &self.attributes_of(variable);
+            let arrays = ResultArray::all(self.plan.request(), variable, part);
+            let count = arrays.last().map(ResultArray::name).unwrap_or_default();
+            for array in &arrays {
+                let metadata = array.metadata(attributes::of_array(source, array, &count));
+                tree.add_array(self.name, &array.name(), metadata)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Its own attributes, naming every auxiliary coordinate that applies to it. In the source
+    /// another variable may have named them, which the result need not include.
+    fn attributes_of(&self, variable: &Stage) -> Attributes {
+        let mut attributes = self.archive.variable_attributes(&variable.name).clone();
+        let applies = |name: &&str| {
+            let coordinate = self.archive.coordinates().get(*name);
+            coordinate.is_some_and(|it| it.dims.iter().all(|dim| variable.dims.contains(dim)))
+        };
+        attributes::add_coordinates(
+            &mut attributes,
+            self.auxiliary.iter().copied().filter(applies),
+        );
+        attributes
+    }
+
+    fn quantiles(&self) -> Option<&'a [f64]> {
+        self.plan.request().reduce.iter().find_map(|op| match op {
+            Op::Quantile(levels) => Some(levels.as_slice()),
+            _ => None,
+        })
+    }
+}
+
+/// What any `coordinates` attribute of the source names.
+fn auxiliary_coordinates(archive: &Archive) -> BTreeSet<&str> {
+    let of_variables = archive.dataset().variables.keys().map(|it| archive.variable_attributes(it));
+    of_variables.chain([archive.attributes()]).flat_map(attributes::coordinates).collect()
+}
+
+fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, Members<'_>> {
+    let mut groups = BTreeMap::<_, Members>::new();
+    for variable in plan.stages() {
+        for part in &variable.parts {
+            groups.entry(part.group.as_str()).or_default().push((variable, part));
+        }
+    }
+    groups
+}
+
+fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> Extent<'a> {
+    let axes = regions.flat_map(|(variable, region)| variable.dims.iter().zip(&region.0));
+    axes.map(|(dim, range)| (dim.as_str(), range.clone())).collect()
+}
+
+fn root_attributes(mut attributes: Attributes, plan: &PhysicalPlan) -> Attributes {
+    let split = plan.stages().iter().flat_map(|variable| {
+        let axes = variable.parts[0].region.0.iter().zip(&variable.selection.0).zip(&variable.dims);
+        axes.filter(|((part, whole), _)| part != whole).map(|(_, dim)| dim.as_str())
+    });
+    let split = Vec::from_iter(split.collect::<BTreeSet<_>>());
+    if !split.is_empty() {
+        attributes.insert(SPLIT.into(), split.join(" ").into());
+    }
+    attributes
+}

@@ -1,0 +1,138 @@
+//! The two ways in which a Zarr shard is made: of tiles, or by dicing one tile.
+
+use std::io;
+
+use gridshift_grid::{Dtype, Shard, Tile};
+use gridshift_plan::Codec;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::compress;
+
+/// An offset and a length.
+const INDEX_ENTRY_BYTES: u64 = 16;
+const INDEX_CHECKSUM_BYTES: u64 = 4;
+
+/// The length of a shard on each source axis, in chunks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardShape(pub Vec<u64>);
+
+impl ShardShape {
+    pub fn chunks(&self) -> u64 {
+        self.0.iter().product()
+    }
+
+    pub fn index_bytes(&self) -> u64 {
+        self.chunks() * INDEX_ENTRY_BYTES + INDEX_CHECKSUM_BYTES
+    }
+
+    /// The index of `shard`, given the `lengths` of its tiles' encoded chunks.
+    pub fn index_of_tiles(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
+        assert_eq!(lengths.len(), shard.tiles.len(), "one length for each tile");
+        let mut index = Index::new(self);
+        for ((_, place), &length) in shard.tiles.iter().zip(lengths) {
+            let entry = place.iter().zip(&self.0).fold(0, |flat, (at, n)| flat * n + at);
+            index.append(entry as usize, length);
+        }
+        index.into_bytes()
+    }
+
+    /// The most that [`Self::dice`] writes, for a tile whose result has `bytes`.
+    pub fn diced_bound(&self, codec: Codec, bytes: u64) -> u64 {
+        self.chunks() * compress::bound(codec, bytes / self.chunks()) + self.index_bytes()
+    }
+
+    /// The most that [`Self::dice`] allocates: a chunk, a start for each of its rows, and tables.
+    pub fn dicing_bytes(&self, codec: Codec, bytes: u64) -> u64 {
+        let chunk_bytes = bytes / self.chunks();
+        let starts_bytes = 2 * size_of::<usize>() as u64 * chunk_bytes;
+        compress::overhead_bytes(codec, chunk_bytes)
+            + (chunk_bytes + starts_bytes)
+            + 3 * self.index_bytes()
+    }
+
+    /// Writes `result`, which is all layers of `tile`, as a whole shard. Returns its length.
+    pub fn dice(
+        &self,
+        (codec, dtype): (Codec, Dtype),
+        tile: &Tile,
+        result: &[u8],
+        out: &mut [u8],
+    ) -> io::Result<usize> {
+        let dicing = Dicing::new(self, tile, dtype, result.len());
+        let (mut compress, mut index) = (compress::repeatedly(codec, dtype)?, Index::new(self));
+        let mut chunk = Vec::with_capacity(dicing.rows.len() * dicing.row_bytes);
+        for (entry, corner) in dicing.corners.iter().enumerate() {
+            let Some(corner) = corner else { continue };
+            chunk.clear();
+            for row in &dicing.rows {
+                chunk.extend_from_slice(&result[corner + row..][..dicing.row_bytes]);
+            }
+            let len = compress(&chunk, &mut out[index.end as usize..])?;
+            index.append(entry, len as u64);
+        }
+        let (end, index) = (index.end as usize, index.into_bytes());
+        out[end..][..index.len()].copy_from_slice(&index);
+        Ok(end + index.len())
+    }
+}
+
+/// Where the chunks of a tile lie in its result, in bytes.
+struct Dicing {
+    /// The start of each chunk, in C order. `None` for those beyond the array's edge.
+    corners: Vec<Option<usize>>,
+    /// The start of each row of a chunk, from its corner.
+    rows: Vec<usize>,
+    row_bytes: usize,
+}
+
+impl Dicing {
+    fn new(shard: &ShardShape, tile: &Tile, dtype: Dtype, result_bytes: usize) -> Self {
+        let layer_bytes = tile.chunk_shape.iter().product::<u64>() as usize * dtype.bytes();
+        let rows = (0..result_bytes).step_by(layer_bytes).collect();
+        let mut dicing = Self { corners: vec![Some(0)], rows, row_bytes: layer_bytes };
+        let (mut stride, shape) = (layer_bytes, tile.region.shape());
+        // Past the last axis that is diced, a chunk's elements are consecutive.
+        let diced = shard.0.iter().rposition(|&chunks| chunks > 1).map_or(0, |axis| axis + 1);
+        for (axis, &chunks) in shard.0[..diced].iter().enumerate() {
+            let len = (tile.chunk_shape[axis] / chunks) as usize;
+            let cells = tile.groups[axis].as_ref().map_or(shape[axis] as usize, Vec::len);
+            stride /= tile.chunk_shape[axis] as usize;
+            let along = |&corner: &Option<usize>| {
+                let starts = (0..chunks as usize).map(move |chunk| chunk * len);
+                starts.map(move |at| corner.filter(|_| at < cells).map(|it| it + at * stride))
+            };
+            dicing.corners = dicing.corners.iter().flat_map(along).collect();
+            if axis + 1 < diced {
+                let steps = |&row: &usize| (0..len).map(move |at| row + at * stride);
+                dicing.rows = dicing.rows.iter().flat_map(steps).collect();
+            }
+            dicing.row_bytes = len * stride;
+        }
+        dicing
+    }
+}
+
+/// Where each chunk of a shard lies in its file.
+struct Index {
+    entries: Vec<[u64; 2]>,
+    end: u64,
+}
+
+impl Index {
+    fn new(shard: &ShardShape) -> Self {
+        // Places beyond the array's edge stay all ones, which is how Zarr marks a missing chunk.
+        Self { entries: vec![[u64::MAX; 2]; shard.chunks() as usize], end: 0 }
+    }
+
+    fn append(&mut self, entry: usize, length: u64) {
+        self.entries[entry] = [self.end, length];
+        self.end += length;
+    }
+
+    fn into_bytes(self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(size_of_val(&self.entries[..]) + size_of::<u32>());
+        bytes.extend(self.entries.iter().flatten().flat_map(|n| n.to_le_bytes()));
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        bytes
+    }
+}

@@ -1,0 +1,120 @@
+//! Listing and removing folders of DEST.
+//!
+//! A store answers `list_with_delimiter` with all of a folder at once, and a user can put millions
+//! of names in theirs. So a user's DEST is only ever listed as a stream, of which the caller keeps
+//! a bounded part. Such a listing does not show empty folders.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+
+use super::{DELETE_BATCH, DestClient};
+use crate::Result;
+
+/// A listing's size is not known beforehand; this is S3's answer for about 200,000 objects.
+const LISTING_BYTES: u64 = 64 << 20;
+
+/// No folder that Gridshift makes lies deeper than this below one that it removes.
+const MAX_FOLDER_DEPTH: usize = 2;
+
+/// Something that lies directly in a folder.
+pub(crate) enum ListedChild {
+    Object { key: Path, len: u64 },
+    Folder(Path),
+}
+
+impl DestClient {
+    /// What `pick` makes of the children of `folder`. In a user's DEST the listing stops once
+    /// `max_picked` have been picked.
+    pub async fn list<T>(
+        &self,
+        folder: &Path,
+        max_picked: u64,
+        pick: impl Fn(ListedChild) -> Option<T>,
+    ) -> Result<Vec<T>> {
+        if self.location.is_confined() {
+            let list = || self.stream_children(folder, max_picked, &pick);
+            return self.retry("list", folder, LISTING_BYTES, list).await;
+        }
+        let list = || self.store.list_with_delimiter(Some(folder));
+        let listing = self.retry("list", folder, LISTING_BYTES, list).await?;
+        let objects = listing
+            .objects
+            .into_iter()
+            .map(|it| ListedChild::Object { key: it.location, len: it.size });
+        let folders = listing.common_prefixes.into_iter().map(ListedChild::Folder);
+        Ok(objects.chain(folders).filter_map(pick).collect())
+    }
+
+    /// Relies on a store listing all objects of one folder in a row.
+    async fn stream_children<T>(
+        &self,
+        folder: &Path,
+        max_picked: u64,
+        pick: impl Fn(ListedChild) -> Option<T>,
+    ) -> object_store::Result<Vec<T>> {
+        let (mut objects, depth) = (self.store.list(Some(folder)), folder.parts().count());
+        let (mut picked, mut last_folder) = (Vec::new(), None);
+        while (picked.len() as u64) < max_picked
+            && let Some(object) = objects.try_next().await?
+        {
+            let child: Path = object.location.parts().take(depth + 1).collect();
+            if child == object.location {
+                picked.extend(pick(ListedChild::Object { key: child, len: object.size }));
+            } else if last_folder.replace(child.clone()).as_ref() != Some(&child) {
+                picked.extend(pick(ListedChild::Folder(child)));
+            }
+        }
+        Ok(picked)
+    }
+
+    /// Deletes `folder` with all that is in it.
+    pub async fn remove_tree(&self, folder: &Path) -> Result<()> {
+        if self.location.is_confined() {
+            return self.remove_tree_in_batches(folder).await;
+        }
+        let (mut pending, mut listed) = (vec![folder.clone()], Vec::new());
+        while let Some(folder) = pending.pop() {
+            let mut keys = Vec::new();
+            for child in self.list(&folder, u64::MAX, Some).await? {
+                match child {
+                    ListedChild::Object { key, .. } => keys.push(key),
+                    ListedChild::Folder(folder) => pending.push(folder),
+                }
+            }
+            listed.push((folder, keys));
+        }
+        for (folder, keys) in listed.into_iter().rev() {
+            self.remove(&folder, keys).await?;
+        }
+        Ok(())
+    }
+
+    async fn remove_tree_in_batches(&self, folder: &Path) -> Result<()> {
+        let depth = folder.parts().count();
+        let mut previous = Vec::new();
+        loop {
+            let list = || {
+                let keys = self.store.list(Some(folder)).map_ok(|object| object.location);
+                keys.take(DELETE_BATCH).try_collect::<Vec<_>>()
+            };
+            let keys = self.retry("list", folder, LISTING_BYTES, list).await?;
+            // S3 lists a key that ends in a slash without it, so deleting it has no effect.
+            let is_last = keys.len() < DELETE_BATCH || keys == previous;
+            let parents = keys.iter().filter(|_| self.has_folders()).flat_map(|key| {
+                let depths = (depth + 1..key.parts().count()).take(MAX_FOLDER_DEPTH);
+                depths.map(|depth| key.parts().take(depth).collect::<Path>())
+            });
+            let parents: BTreeSet<_> = parents.collect();
+            self.remove(folder, keys.clone()).await?;
+            for parent in parents.iter().rev().chain(parents.first().map(|_| folder)) {
+                self.remove(parent, Vec::new()).await?;
+            }
+            if is_last {
+                return Ok(());
+            }
+            previous = keys;
+        }
+    }
+}

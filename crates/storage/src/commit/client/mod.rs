@@ -1,0 +1,277 @@
+//! The requests that the protocol makes of a store: each with a deadline, retried while that may
+//! help, and failing with the object's name.
+
+pub(crate) mod listing;
+mod multipart;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, path::Path};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{RecordBudget, records::envelope};
+use crate::{
+    Error, Location, Result, error::FailureKind, fs::SyncBeforeRead, read::bulk_stat::bulk_stat,
+};
+
+/// The most requests that one call keeps in flight.
+pub(crate) const IN_FLIGHT: usize = 64;
+
+/// No attempt starts later than this after the first.
+const PATIENCE: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// An attempt gets this long, and the time that its bytes take at the slowest rate.
+const DEADLINE: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+
+/// S3 deletes this many objects in one request.
+pub(crate) const DELETE_BATCH: usize = 1000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct DestClient {
+    pub store: Arc<dyn ObjectStore>,
+    pub location: Location,
+    /// For the records that are being read.
+    reading: Arc<RecordBudget>,
+}
+
+impl DestClient {
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        location: Location,
+        reading: Arc<RecordBudget>,
+    ) -> Self {
+        Self { store, location, reading }
+    }
+
+    /// Whether this is a file system, which can also rename, and must be told to sync.
+    pub fn has_folders(&self) -> bool {
+        self.location.as_path().is_some()
+    }
+
+    /// The object's content, if it exists. One of more than `max_bytes` counts as damaged.
+    pub async fn read(&self, key: &Path, max_bytes: u64) -> Result<Option<Bytes>> {
+        let read = || async {
+            let Some(object) = found(self.store.get(key).await)? else { return Ok(None) };
+            if object.meta.size > max_bytes {
+                return Ok(Some(None));
+            }
+            let _room = self.reading.reserve(object.meta.size).await;
+            Ok(Some(Some(object.bytes().await?)))
+        };
+        let content = self.retry("read", key, 0, read).await?;
+        content.map(|bytes| bytes.ok_or_else(|| self.damaged(key, "it is too large"))).transpose()
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self, key: &Path, bytes: &[u8]) -> Result<T> {
+        envelope::decode(bytes).map_err(|problem| self.damaged(key, problem))
+    }
+
+    /// The object's length, if it exists.
+    pub async fn len(&self, key: &Path) -> Result<Option<u64>> {
+        self.head(key, GetOptions::default()).await
+    }
+
+    /// The object's length, if it exists, once it is sure to survive a power loss. Another process
+    /// may have made it visible, and have died before it synced the folder.
+    pub async fn durable_len(&self, key: &Path) -> Result<Option<u64>> {
+        let mut options = GetOptions::default();
+        options.extensions.insert(SyncBeforeRead);
+        self.head(key, options).await
+    }
+
+    /// Makes sure that `keys`, which have all been seen, survive a power loss. A folder is synced
+    /// once for all its names.
+    pub async fn make_durable(&self, keys: &[Path], width: usize) -> Result<()> {
+        let keys = keys.iter().filter(|_| self.has_folders());
+        let by_folder: BTreeMap<_, _> = keys.map(|key| (key.parent(), key)).collect();
+        let one_of_each: Vec<_> = by_folder.into_values().collect();
+        let synced = each(&one_of_each, width, |key| async {
+            let len = self.durable_len(key).await?;
+            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+        });
+        synced.await.map(drop)
+    }
+
+    /// The durable lengths of those `keys` that are cheaply seen. It proves no absence.
+    pub async fn bulk_stat(&self, keys: &[Path], width: usize) -> Result<Vec<Option<u64>>> {
+        if !self.has_folders() {
+            return Ok(bulk_stat(&*self.store, keys, |object| Some(object.size)).await);
+        }
+        let lens = each(keys, width, |key| self.len(key)).await?;
+        let seen = keys.iter().zip(&lens).filter_map(|(key, len)| len.map(|_| key.clone()));
+        self.make_durable(&seen.collect::<Vec<_>>(), width).await?;
+        Ok(lens)
+    }
+
+    async fn head(&self, key: &Path, options: GetOptions) -> Result<Option<u64>> {
+        let options = options.with_head(true);
+        let head = || async { found(self.store.get_opts(key, options.clone()).await) };
+        Ok(self.retry("look for", key, 0, head).await?.map(|object| object.meta.size))
+    }
+
+    pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
+        let len = bytes.len() as u64;
+        if self.needs_upload_in_parts(len) {
+            return self.upload_in_parts(key, &bytes).await;
+        }
+        self.retry("write", key, len, || self.store.put(key, bytes.clone().into())).await.map(drop)
+    }
+
+    /// Put-if-absent. Returns what the object durably holds now, whoever wrote it: so a lost reply
+    /// looks like a race that was lost to oneself, and needs no handling of its own. What
+    /// another has written counts as damaged if it has more than `max_bytes`.
+    pub async fn create(&self, key: &Path, bytes: Bytes, max_bytes: u64) -> Result<Bytes> {
+        if self.put_if_absent(key, &bytes).await? {
+            return Ok(bytes);
+        }
+        let (held, _) = futures::try_join!(self.read(key, max_bytes), self.durable_len(key))?;
+        held.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
+    }
+
+    /// Writes an empty object unless there is one at `key`, of any length. Reads nothing.
+    pub async fn create_empty(&self, key: &Path) -> Result<()> {
+        if !self.put_if_absent(key, &Bytes::new()).await? {
+            let len = self.durable_len(key).await?;
+            len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this call is known to have created the object.
+    async fn put_if_absent(&self, key: &Path, bytes: &Bytes) -> Result<bool> {
+        let create = || async {
+            match self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        };
+        self.retry("write", key, bytes.len() as u64, create).await
+    }
+
+    /// Moves `from`, which is `len` bytes long, to `to`, where it appears whole or not at all.
+    /// Does nothing, and returns false, if `from` is not there. Without folders a move is a copy,
+    /// and `from` is left to be deleted with many others in one request.
+    pub async fn place(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
+        if self.needs_copy_in_parts(len) {
+            return self.copy_in_parts(from, to, len).await;
+        }
+        let place = || async {
+            found(if self.has_folders() {
+                self.store.rename(from, to).await
+            } else {
+                self.store.copy(from, to).await
+            })
+        };
+        Ok(self.retry("publish", to, len, place).await?.is_some())
+    }
+
+    /// Deletes `keys`, and then their `folder` if the store has folders and this one is empty.
+    pub async fn remove(&self, folder: &Path, keys: Vec<Path>) -> Result<()> {
+        for batch in keys.chunks(DELETE_BATCH) {
+            self.retry("clean up", folder, 0, || self.delete(batch.to_vec())).await?;
+        }
+        if self.has_folders() {
+            self.retry("clean up", folder, 0, || self.delete(vec![folder.clone()])).await?;
+        }
+        Ok(())
+    }
+
+    async fn delete(&self, keys: Vec<Path>) -> object_store::Result<()> {
+        let mut outcomes = self.store.delete_stream(stream::iter(keys).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            found(outcome)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `request`, which moves about `len` bytes, until it succeeds or hope is gone.
+    pub async fn retry<T, F>(
+        &self,
+        action: &'static str,
+        key: &Path,
+        len: u64,
+        request: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let allowed = DEADLINE + Duration::from_secs(len / SLOWEST_BYTES_PER_S);
+        let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
+        loop {
+            // Boxed, or the futures of all callers would each hold a whole request.
+            let cause = match within(allowed, &mut waited, Box::pin(request())).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(cause)) => cause,
+                None => object_store::Error::Generic {
+                    store: "store",
+                    source: format!("no answer in {} s", allowed.as_secs()).into(),
+                },
+            };
+            if FailureKind::of(&cause) != FailureKind::Passing || waited + pause > PATIENCE {
+                return Err(Error::store(action, self.name(key), cause));
+            }
+            tracing::debug!(%key, %cause, "cannot {action} an object; trying again");
+            sleep(pause).await;
+            waited += pause;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// The full address of `key`, for people.
+    pub fn name(&self, key: &Path) -> Location {
+        self.location.join(key.as_ref())
+    }
+
+    pub fn damaged(&self, key: &Path, problem: impl Into<String>) -> Error {
+        Error::DamagedResult { object: self.name(key), problem: problem.into() }
+    }
+}
+
+/// Awaits `request` for as long as is `allowed`, and adds the wait to `waited`. A time in which
+/// this process was stopped says nothing about the store, so it counts as one tick.
+async fn within<F>(allowed: Duration, waited: &mut Duration, mut request: F) -> Option<F::Output>
+where
+    F: Future + Unpin,
+{
+    const TICK: Duration = Duration::from_secs(1);
+    for _ in 0..allowed.as_secs() {
+        let start = Instant::now();
+        let answer = timeout(TICK, &mut request).await;
+        *waited += start.elapsed().min(TICK);
+        if let Ok(answer) = answer {
+            return Some(answer);
+        }
+    }
+    None
+}
+
+/// Takes absence for an answer.
+pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// Does `work` on all `items`, `width` at a time, and keeps their order.
+pub(crate) async fn each<'a, T, R, F>(
+    items: &'a [T],
+    width: usize,
+    work: impl Fn(&'a T) -> F,
+) -> Result<Vec<R>>
+where
+    F: Future<Output = Result<R>>,
+{
+    stream::iter(0..items.len()).map(|i| work(&items[i])).buffered(width).try_collect().await
+}
+
+/// How many requests each of `tasks` may keep in flight, when they run side by side.
+pub(crate) fn share_of(tasks: usize) -> usize {
+    IN_FLIGHT / tasks.clamp(1, IN_FLIGHT)
+}

@@ -1,0 +1,91 @@
+//! Files that are too large for one request to S3, or to be held in memory.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream::FuturesUnordered};
+use object_store::{ObjectStoreExt, path::Path};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{DestClient, found};
+use crate::Result;
+
+/// S3 takes up to 5 GiB at once, but a request must also end in time on a slow link.
+const MOST_PUT_BYTES: u64 = 32 << 20;
+/// The most that S3 copies in one request.
+const MOST_COPY_BYTES: u64 = 5 << 30;
+const MOST_PARTS: u64 = 10_000;
+const PART_BYTES: u64 = 8 << 20;
+const PARTS_IN_FLIGHT: usize = 4;
+
+impl DestClient {
+    pub fn needs_upload_in_parts(&self, len: u64) -> bool {
+        len > MOST_PUT_BYTES && !self.has_folders()
+    }
+
+    pub fn needs_copy_in_parts(&self, len: u64) -> bool {
+        len > MOST_COPY_BYTES && !self.has_folders()
+    }
+
+    pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
+        let len = bytes.len() as u64;
+        let part = |at: Range<u64>| future::ok(bytes.slice(at.start as usize..at.end as usize));
+        self.retry("write", key, len, || self.upload(key, len, part)).await
+    }
+
+    /// The client has no server-side copy in parts, so the bytes pass through this process.
+    pub async fn copy_in_parts(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
+        let copy = || async {
+            let part = |range| self.store.get_range(from, range);
+            Ok(found(self.upload(to, len, part).await)?.is_some())
+        };
+        self.retry("publish", to, len, copy).await
+    }
+
+    /// The XXH3 of an object that is `len` bytes long.
+    pub async fn checksum(&self, key: &Path, len: u64) -> Result<u64> {
+        let mut hasher = Box::new(Xxh3::new());
+        for range in parts(len) {
+            let part = || self.store.get_range(key, range.clone());
+            hasher.update(&self.retry("read", key, PART_BYTES, part).await?);
+        }
+        Ok(hasher.digest())
+    }
+
+    /// A multipart upload: nothing appears at `key` until all of it does.
+    async fn upload<F>(
+        &self,
+        key: &Path,
+        len: u64,
+        part: impl Fn(Range<u64>) -> F,
+    ) -> object_store::Result<()>
+    where
+        F: Future<Output = object_store::Result<Bytes>>,
+    {
+        let mut upload = self.store.put_multipart(key).await?;
+        let outcome = async {
+            let mut sending = FuturesUnordered::new();
+            for range in parts(len) {
+                let bytes = part(range).await?;
+                sending.push(upload.put_part(bytes.into()));
+                if sending.len() == PARTS_IN_FLIGHT {
+                    sending.next().await.transpose()?;
+                }
+            }
+            sending.try_collect::<()>().await?;
+            upload.complete().await.map(drop)
+        }
+        .await;
+        if outcome.is_err()
+            && let Err(error) = upload.abort().await
+        {
+            tracing::warn!(%key, %error, "an unfinished multipart upload is left behind");
+        }
+        outcome
+    }
+}
+
+fn parts(len: u64) -> impl Iterator<Item = Range<u64>> {
+    let step = PART_BYTES.max(len.div_ceil(MOST_PARTS));
+    (0..len).step_by(step as usize).map(move |start| start..len.min(start + step))
+}

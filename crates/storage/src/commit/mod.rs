@@ -1,0 +1,81 @@
+//! The commit protocol: how result files become visible, on any store with put-if-absent.
+//!
+//! ```text
+//!  a job             claim ───────────────────────────────────────────────► close
+//!                          ╲                                              ╱
+//!  each sub-shuffle          open ──► stage, stage, … ──► commit ──► publish
+//!                           intent    files under         manifest   files move to
+//!                                     private names       in a slot  their Zarr keys
+//! ```
+//!
+//! The first job claims DEST for its request. That job and each one that resumes it take the next
+//! *generation*, which has one *slot* for each sub-shuffle. A slot is filled once, by put-if-absent,
+//! with a manifest or with an abort record. Three arguments make this safe without a clock:
+//!
+//! 1. **One manifest for a sub-shuffle.** A slot is opened only after those of all earlier
+//!    generations hold abort records.
+//! 2. **Nothing commits after a job's end.** A leader writes an intent and *then* looks for a fence;
+//!    whoever ends a generation writes the fence and *then* looks for intents, and aborts their
+//!    slots. At least one of the two sees the other.
+//! 3. **Only committed bytes reach a Zarr key.** They get there by an atomic move from a name that
+//!    holds their checksum and the claim's id. Wiping DEST takes those names away, so a publisher
+//!    that wakes afterwards has nothing to move.
+//!
+//! Every step may be repeated, by anyone, at any time.
+
+mod claim;
+mod client;
+mod close;
+mod metadata_format;
+mod publish;
+pub(crate) mod records;
+mod slot;
+mod verify;
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+
+use self::client::DestClient;
+pub use self::metadata_format::MetadataFormat;
+pub use self::{
+    claim::{Claim, RESULT_FORMAT, ResultMetadata},
+    records::{
+        layout::BOOKKEEPING,
+        limits::{ManifestLimits, RecordBudget},
+        manifest::{Costs, Counts, Manifest, ManifestSummary, ResultFile, Staged},
+    },
+    slot::{Committed, Slot},
+    verify::{Problem, ProblemKind, SubShuffleReport, VerifyReport},
+};
+use crate::Location;
+
+/// The place where a result is written: DEST.
+///
+/// Calls retry transient errors, and give up on a store that is gone after about 30 seconds.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    objects: DestClient,
+    /// For the manifests that [`Self::close`] holds while it sees their files published.
+    closing: Arc<RecordBudget>,
+}
+
+impl Destination {
+    /// `store` must be rooted at `location`, as [`Location::open`] gives it.
+    pub fn new(store: Arc<dyn ObjectStore>, location: Location) -> Self {
+        let budget =
+            if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
+        Self { objects: DestClient::new(store, location, budget()), closing: budget() }
+    }
+
+    /// The same, but [`Self::close`] shares `budget` with others that are closing.
+    #[must_use]
+    pub fn closing_within(self, budget: Arc<RecordBudget>) -> Self {
+        Self { closing: budget, ..self }
+    }
+
+    /// Where this is.
+    pub fn location(&self) -> &Location {
+        &self.objects.location
+    }
+}

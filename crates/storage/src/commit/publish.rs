@@ -1,0 +1,118 @@
+//! Moving committed files to their Zarr keys.
+
+use std::collections::BTreeMap;
+
+use futures::try_join;
+use object_store::path::Path;
+
+use super::{
+    Committed, Destination, Staged,
+    client::{IN_FLIGHT, each, listing::ListedChild},
+    records::layout,
+};
+use crate::{Error, Result};
+
+/// The most names in a slot's staging that a publisher keeps in memory, beyond one for each file of
+/// the manifest. They are the intent, and the files of owners whose receipts were lost.
+const MAX_SURPLUS_NAMES: u64 = 1024;
+
+impl Destination {
+    /// Makes sure that every file of the manifest is durably at its Zarr key, and then removes the
+    /// slot's staging. Any number of callers may do so, at once or one after another.
+    pub async fn publish(&self, committed: &Committed) -> Result<()> {
+        self.publish_by(committed, 2 * IN_FLIGHT).await
+    }
+
+    /// Publishes with `width` requests in flight.
+    pub(super) async fn publish_by(&self, committed: &Committed, width: usize) -> Result<()> {
+        let Committed { slot, manifest } = committed;
+        let (folder, record) = (slot.staging(), slot.record());
+        let max_names = manifest.files.len() as u64 + MAX_SURPLUS_NAMES;
+        let object = |child| match child {
+            ListedChild::Object { key, len } => Some((key, len)),
+            ListedChild::Folder(_) => None,
+        };
+        let (listing, durable, ()) = try_join!(
+            self.objects.list(&folder, max_names, object),
+            self.objects.durable_len(&record),
+            self.check_claim(slot.claim),
+        )?;
+        if durable.is_none() {
+            return Err(self.objects.damaged(&record, "it was removed while a job ran"));
+        }
+
+        let may_be_cut_short = listing.len() as u64 == max_names;
+        let mut left: BTreeMap<_, _> = listing.into_iter().collect();
+        let (mut waiting, mut huge, mut moved) = (Vec::new(), Vec::new(), Vec::new());
+        for file in &manifest.files {
+            let name = layout::staged(&folder, file);
+            if left.get(&name) != Some(&file.len) {
+                moved.push(file);
+                continue;
+            }
+            if self.objects.has_folders() {
+                left.remove(&name);
+            }
+            if self.objects.needs_copy_in_parts(file.len) { &mut huge } else { &mut waiting }
+                .push(file);
+        }
+        each(&waiting, width, |file| self.move_into_place(&folder, file)).await?;
+        // These pass through memory.
+        each(&huge, 1, |file| self.move_into_place(&folder, file)).await?;
+        self.confirm_all(&folder, moved, width).await?;
+        if may_be_cut_short {
+            return self.objects.remove_tree(&folder).await;
+        }
+        self.objects.remove(&folder, left.into_keys().collect()).await
+    }
+
+    /// Moves `file` out of the staging `folder`, unless another has.
+    pub(super) async fn move_into_place(&self, folder: &Path, file: &Staged) -> Result<()> {
+        let key = self.zarr_key(&file.key)?;
+        if self.objects.place(&layout::staged(folder, file), &key, file.len).await? {
+            return Ok(());
+        }
+        self.expect_arrived(&key, file).await
+    }
+
+    async fn expect_arrived(&self, key: &Path, file: &Staged) -> Result<()> {
+        let problem = match self.objects.durable_len(key).await? {
+            Some(len) if len == file.len => return Ok(()),
+            Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
+            None => "it was committed, and has been lost since".to_owned(),
+        };
+        Err(self.objects.damaged(key, problem))
+    }
+
+    /// Checks that `files`, which seem to have left the staging `folder`, have arrived.
+    pub(super) async fn confirm_all(
+        &self,
+        folder: &Path,
+        files: Vec<&Staged>,
+        width: usize,
+    ) -> Result<()> {
+        let keys = files.iter().map(|file| self.zarr_key(&file.key)).collect::<Result<Vec<_>>>()?;
+        let lens = self.objects.bulk_stat(&keys, width).await?;
+        let mut doubtful: Vec<_> = files.into_iter().zip(lens).collect();
+        doubtful.retain(|(file, len)| *len != Some(file.len));
+        each(&doubtful, width, |(file, _)| self.confirm(folder, file)).await.map(drop)
+    }
+
+    async fn confirm(&self, folder: &Path, file: &Staged) -> Result<()> {
+        let key = self.zarr_key(&file.key)?;
+        if self.objects.durable_len(&key).await? == Some(file.len) {
+            return Ok(());
+        }
+        // The listing may have been cut short or, on a network file system, out of date.
+        if self.objects.len(&layout::staged(folder, file)).await? == Some(file.len) {
+            return self.move_into_place(folder, file).await;
+        }
+        self.expect_arrived(&key, file).await
+    }
+
+    /// A key inside DEST, spelt exactly as Zarr readers will ask for it.
+    pub(super) fn zarr_key(&self, key: &str) -> Result<Path> {
+        Path::parse(key)
+            .map_err(|cause| Error::store("use", self.location().join(key), cause.into()))
+    }
+}

@@ -1,0 +1,141 @@
+//! The record of a result's metadata and coordinates, and checking DEST against it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layout;
+use crate::{
+    Destination, Error, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
+    ResultMetadata,
+    commit::client::{IN_FLIGHT, each},
+};
+
+/// The most that is read of a record or a document whose length no plan limits.
+const MAX_RECORD_BYTES: u64 = 1 << 30;
+
+/// A `zarr.json` in a user's DEST may be this many times as long as it was written, since
+/// zarr-python indents it, and so many bytes more for added attributes.
+const MAX_DOCUMENT_GROWTH: u64 = 4;
+const MAX_ADDED_ATTRIBUTE_BYTES: u64 = 256 << 10;
+
+/// What a whole result consists of, so that it can be verified without its source.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ResultContents {
+    /// The label of each sub-shuffle.
+    pub labels: Vec<String>,
+    /// Its metadata and coordinates, by key.
+    pub objects: BTreeMap<String, ExpectedObject>,
+    /// For `verify`. A job goes by those of its own plan.
+    pub limits: ManifestLimits,
+}
+
+/// The part of an earlier job's [`ResultContents`] that a resume compares with its own.
+#[derive(Deserialize)]
+pub(crate) struct RecordedContents {
+    objects: BTreeMap<String, ExpectedObject>,
+}
+
+/// What one object of the outline must hold.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum ExpectedObject {
+    /// Exactly these bytes: the chunk of a coordinate.
+    Bytes { len: u64, checksum: u64 },
+    /// A `zarr.json` with this [`MetadataFormat::digest`]. It was `len` bytes long when it was written.
+    Document { len: u64, digest: u64 },
+}
+
+impl ExpectedObject {
+    fn of(key: &str, bytes: &[u8], format: &dyn MetadataFormat) -> Self {
+        let len = bytes.len() as u64;
+        match format.digest(key, bytes) {
+            Some(digest) => Self::Document { len, digest },
+            None => Self::Bytes { len, checksum: xxh3_64(bytes) },
+        }
+    }
+
+    fn hash(self) -> u64 {
+        let (Self::Bytes { checksum: hash, .. } | Self::Document { digest: hash, .. }) = self;
+        hash
+    }
+}
+
+impl ResultContents {
+    pub fn of(outline: &ResultMetadata, format: &dyn MetadataFormat) -> Self {
+        let objects = outline
+            .objects
+            .iter()
+            .map(|(key, bytes)| (key.clone(), ExpectedObject::of(key, bytes, format)));
+        Self { labels: outline.labels.clone(), objects: objects.collect(), limits: outline.limits }
+    }
+
+    /// The key of an object that is in only one of the two, or that differs between them.
+    pub fn difference<'a>(&'a self, other: &'a RecordedContents) -> Option<&'a str> {
+        let hash = |of: &BTreeMap<String, ExpectedObject>, key| of.get(key).map(|it| it.hash());
+        let mut keys = self.objects.keys().chain(other.objects.keys());
+        keys.find(|&key| hash(&self.objects, key) != hash(&other.objects, key)).map(String::as_str)
+    }
+}
+
+impl Destination {
+    /// The contents of the result of the claim `id`, unless they have yet to be recorded.
+    pub(crate) async fn contents(&self, id: u64) -> Result<Option<ResultContents>> {
+        let key = layout::contents(id);
+        let record = self.objects.read(&key, MAX_RECORD_BYTES).await?;
+        record.map(|record| self.objects.decode(&key, &record)).transpose()
+    }
+
+    /// The metadata and coordinates that are absent or not as in `contents`. Unless `deep`, only
+    /// the lengths of coordinates are compared.
+    pub(crate) async fn audit_outline(
+        &self,
+        contents: &ResultContents,
+        deep: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<Vec<Problem>> {
+        let objects: Vec<_> = contents.objects.iter().collect();
+        let hashes = &objects.iter().map(|(key, it)| (key.as_str(), it.hash())).collect();
+        let findings = each(&objects, IN_FLIGHT, |&(key, &expected)| async move {
+            let flaw = match self.is_as_expected(hashes, key, expected, deep, format).await {
+                Ok(None) => ProblemKind::Unpublished,
+                Ok(Some(true)) => return Ok(None),
+                Ok(Some(false)) | Err(Error::DamagedResult { .. }) => ProblemKind::Damaged,
+                Err(error) => return Err(error),
+            };
+            Ok(Some(Problem { key: key.clone(), flaw }))
+        });
+        Ok(findings.await?.into_iter().flatten().collect())
+    }
+
+    /// `None` if there is no object at `key`.
+    async fn is_as_expected(
+        &self,
+        hashes: &BTreeMap<&str, u64>,
+        key: &str,
+        expected: ExpectedObject,
+        deep: bool,
+        format: &dyn MetadataFormat,
+    ) -> Result<Option<bool>> {
+        let path = self.zarr_key(key)?;
+        match expected {
+            ExpectedObject::Bytes { len, checksum } => match self.objects.len(&path).await? {
+                Some(found) if found == len && deep => {
+                    Ok(Some(self.objects.checksum(&path, len).await? == checksum))
+                }
+                found => Ok(found.map(|found| found == len)),
+            },
+            ExpectedObject::Document { len, .. } => {
+                let max_bytes = if self.location().is_confined() {
+                    len.saturating_mul(MAX_DOCUMENT_GROWTH)
+                        .saturating_add(MAX_ADDED_ATTRIBUTE_BYTES)
+                } else {
+                    MAX_RECORD_BYTES
+                };
+                let bytes = self.objects.read(&path, max_bytes).await?;
+                Ok(bytes.map(|bytes| format.is_intact(key, &bytes, hashes)))
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The names of the bookkeeping inside DEST.
+//!
+//! ```text
+//! __gridshift/claim.json                    the request's hash, and the claim's id
+//! __gridshift/ID/contents.json              what a whole result consists of
+//!                generations/1              the job that took generation 1
+//!                generations/1.closed       that job has ended
+//!                slots/7.1                  sub-shuffle 7 in generation 1: its manifest,
+//!                                           or an empty file, which is an abort record
+//!                staging/7.1/intent         a leader may fill that slot
+//!                staging/7.1/WRITER.KEY.SUM a result file that awaits its manifest
+//!                outline/WRITER.KEY.SUM     metadata on its way to its key
+//! ```
+//!
+//! Fences and abort records are empty, so that a job which filled the disk can still clean up.
+
+use object_store::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Claim, Staged};
+
+/// The folder in DEST that is not part of the Zarr hierarchy. Zarr v3 keeps names that start with
+/// two underscores from its nodes, so no variable can collide with it.
+pub const BOOKKEEPING: &str = "__gridshift";
+
+pub(crate) fn bookkeeping() -> Path {
+    Path::from(BOOKKEEPING)
+}
+
+pub(crate) fn claim() -> Path {
+    bookkeeping().join("claim.json")
+}
+
+/// All that belongs to the claim `id`.
+pub(crate) fn home(id: u64) -> Path {
+    bookkeeping().join(format!("{id:016x}"))
+}
+
+pub(crate) fn contents(id: u64) -> Path {
+    home(id).join("contents.json")
+}
+
+pub(crate) fn outline(id: u64) -> Path {
+    home(id).join("outline")
+}
+
+pub(crate) fn generations(id: u64) -> Path {
+    home(id).join("generations")
+}
+
+pub(crate) fn generation(id: u64, generation: u32) -> Path {
+    generations(id).join(generation.to_string())
+}
+
+pub(crate) fn closed(claim: Claim) -> Path {
+    generations(claim.id).join(format!("{}.closed", claim.generation))
+}
+
+pub(crate) fn slots(id: u64) -> Path {
+    home(id).join("slots")
+}
+
+pub(crate) fn staging(id: u64) -> Path {
+    home(id).join("staging")
+}
+
+/// The name of `file` in a staging `folder`. It holds the checksum, so whoever writes to it, and
+/// however late, writes the same bytes.
+pub(crate) fn staged(folder: &Path, file: &Staged) -> Path {
+    let key = xxh3_64(file.key.as_bytes());
+    folder.clone().join(format!("{:016x}.{key:016x}.{:016x}", file.writer, file.checksum))
+}
+
+/// One generation's chance to commit one sub-shuffle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SlotId {
+    pub claim: u64,
+    pub sub_shuffle: u64,
+    pub generation: u32,
+}
+
+impl SlotId {
+    pub fn new(claim: Claim, sub_shuffle: u64) -> Self {
+        Self { claim: claim.id, sub_shuffle, generation: claim.generation }
+    }
+
+    /// The slot whose record or staging folder is at `path`.
+    pub fn parse(claim: u64, path: &Path) -> Option<Self> {
+        let (sub_shuffle, generation) = path.filename()?.split_once('.')?;
+        let (sub_shuffle, generation) = (sub_shuffle.parse().ok()?, generation.parse().ok()?);
+        Some(Self { claim, sub_shuffle, generation })
+    }
+
+    pub fn record(self) -> Path {
+        slots(self.claim).join(self.name())
+    }
+
+    pub fn staging(self) -> Path {
+        staging(self.claim).join(self.name())
+    }
+
+    pub fn intent(self) -> Path {
+        self.staging().join("intent")
+    }
+
+    fn name(self) -> String {
+        format!("{}.{}", self.sub_shuffle, self.generation)
+    }
+}

@@ -1,0 +1,7 @@
+//! The records that the commit protocol keeps in DEST: their names, contents and size limits.
+
+pub(crate) mod contents;
+pub(crate) mod envelope;
+pub(crate) mod layout;
+pub(crate) mod limits;
+pub(crate) mod manifest;

@@ -1,0 +1,117 @@
+//! Crash markers: notes of what is being read, which outlive a reader that dies of it.
+//!
+//! ```text
+//!   crash-markers/JOB.SUB_SHUFFLE.NUMBER    the inputs that one reader has begun to read
+//! ```
+//!
+//! A poison input soon kills the leaders and coordinators too, and all that they knew of it. So
+//! once a job has lost a few of those, its readers write a marker in CLUSTER before each read and
+//! remove it afterwards. The next leader reads first the inputs that leftover markers name. A
+//! marker that is lost costs one more crash (journals 034 and 045).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
+use tokio::time::timeout;
+
+use crate::{commit::records::envelope, fs::NoSync};
+
+/// A store that is slower than this is done without.
+const PATIENCE: Duration = Duration::from_secs(2);
+const READ_AT_ONCE: usize = 32;
+
+/// The crash markers of one cluster.
+#[derive(Clone, Debug)]
+pub struct CrashMarkers(Arc<dyn ObjectStore>);
+
+/// A job's id, and the index of one of its sub-shuffles.
+type SubShuffleId = (u64, u64);
+
+impl CrashMarkers {
+    /// `store` must be rooted at their own folder.
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        Self(store)
+    }
+
+    /// Awaits the `reading` of `inputs`, which has a marker under a new `number` until it ends.
+    pub async fn during<T>(
+        &self,
+        id: SubShuffleId,
+        number: u64,
+        inputs: &[u32],
+        reading: impl Future<Output = T>,
+    ) -> T {
+        let key = Path::from(format!("{}{number:016x}", prefix(id)));
+        let mut options = PutOptions::default();
+        options.extensions.insert(NoSync);
+        let writing = self.0.put_opts(&key, envelope::encode(&inputs).into(), options);
+        timeout(PATIENCE, writing).await.ok();
+        let outcome = reading.await;
+        timeout(PATIENCE, self.0.delete(&key)).await.ok();
+        outcome
+    }
+
+    /// For each input, the readers that have begun it and never ended.
+    pub async fn left_by(&self, id: SubShuffleId) -> BTreeMap<u32, u32> {
+        let (prefix, mut readers) = (prefix(id), BTreeMap::new());
+        let counting = async {
+            let keys = self.keys().await.filter(|key| key.as_ref().starts_with(&prefix));
+            let mut markers = stream::iter(keys).map(|key| self.read(key)).buffered(READ_AT_ONCE);
+            while let Some(inputs) = markers.next().await {
+                for input in inputs.into_iter().flatten() {
+                    *readers.entry(input).or_default() += 1;
+                }
+            }
+        };
+        timeout(PATIENCE, counting).await.ok();
+        readers
+    }
+
+    /// Removes the markers of the jobs that are not open.
+    pub async fn tidy(&self, is_open: impl Fn(u64) -> bool) {
+        for key in self.keys().await {
+            let job = key.as_ref().split('.').next().map(|job| u64::from_str_radix(job, 16));
+            if matches!(job, Some(Ok(job)) if !is_open(job)) {
+                self.0.delete(&key).await.ok();
+            }
+        }
+    }
+
+    async fn keys(&self) -> impl Iterator<Item = Path> + use<> {
+        let listing = self.0.list_with_delimiter(None).await;
+        listing.into_iter().flat_map(|listing| listing.objects).map(|object| object.location)
+    }
+
+    async fn read(&self, key: Path) -> Option<Vec<u32>> {
+        envelope::decode(&self.0.get(&key).await.ok()?.bytes().await.ok()?).ok()
+    }
+}
+
+fn prefix((job, sub_shuffle): SubShuffleId) -> String {
+    format!("{job:016x}.{sub_shuffle}.")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::FutureExt;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_reader_that_dies_leaves_a_marker_and_only_while_its_job_is_open() {
+        let markers = CrashMarkers::new(Arc::new(InMemory::new()));
+        markers.during((1, 1), 0, &[3, 4], ready(())).await;
+        for (id, number, inputs) in [((1, 1), 1, [4, 5]), ((1, 1), 2, [5, 6]), ((1, 10), 3, [5, 7])]
+        {
+            assert!(markers.during(id, number, &inputs, pending::<()>()).now_or_never().is_none());
+        }
+        markers.tidy(|job| job == 1).await;
+        assert_eq!(markers.left_by((1, 1)).await, [(4, 1), (5, 2), (6, 1)].into());
+        markers.tidy(|job| job == 2).await;
+        assert!(markers.left_by((1, 1)).await.is_empty());
+    }
+}

@@ -1,0 +1,231 @@
+//! What can go wrong with a store, and what to do about it.
+
+use std::io::{self, ErrorKind};
+
+use crate::{Location, panics::Panic};
+
+/// The result of anything that touches a store.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure that names its object and says what to do.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The text is not the address of a store.
+    #[error("cannot use {location:?}: {problem}")]
+    BadLocation {
+        /// What was given.
+        location: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+
+    /// DEST holds something that a job must not write over.
+    #[error("{dest} {problem}\n  Choose another DEST, or remove this one.")]
+    Occupied {
+        /// DEST.
+        dest: Location,
+        /// What is there.
+        problem: String,
+    },
+
+    /// No job has claimed this DEST.
+    #[error("{dest} holds no Gridshift result\n  Give the DEST of a `gridshift run`.")]
+    NoResult {
+        /// DEST.
+        dest: Location,
+    },
+
+    /// DEST was written in a format that this version cannot verify or add to.
+    #[error(
+        "{dest} was written by another version of Gridshift: {difference}\n  \
+         Use that version, or write to a new DEST. xarray can still open this one."
+    )]
+    OtherFormat {
+        /// DEST.
+        dest: Location,
+        /// Its format and ours.
+        difference: String,
+    },
+
+    /// The job has lost its right to commit.
+    #[error("this job can commit nothing more to {dest}: {fence}")]
+    Fenced {
+        /// DEST.
+        dest: Location,
+        /// Why.
+        fence: Fence,
+    },
+
+    /// Something that was committed is no longer as it was written.
+    #[error(
+        "{object} is damaged: {problem}\n  Restore it, or remove the whole result and run the same command again."
+    )]
+    DamagedResult {
+        /// The chunk or record.
+        object: Location,
+        /// What is wrong with it.
+        problem: String,
+    },
+
+    /// The metadata or a coordinate of a result that is to be resumed is not as it was written.
+    #[error(
+        "{object} is damaged: it no longer describes the result's chunks\n  \
+         Remove that file and run the same command again, which writes it anew."
+    )]
+    DamagedMetadata {
+        /// The `zarr.json`, or the coordinate's chunk.
+        object: Location,
+    },
+
+    /// A coordinate of a result that is to be resumed differs from the source's.
+    #[error(
+        "the coordinate {object} has changed in the source since it was written\n  \
+         Write to a new DEST, or remove this one, to compute it afresh."
+    )]
+    Relabelled {
+        /// Its chunk in DEST.
+        object: Location,
+    },
+
+    /// An object that was written to while it was read.
+    #[error(
+        "input chunk {0} changed while it was being read\n  \
+         Wait until nothing writes to the source, and run the same command again."
+    )]
+    Changing(Location),
+
+    /// Gridshift or one of its libraries panicked on a job's data.
+    #[error(
+        "internal error while {doing} ({panic})\n  \
+         Check that the data is valid, and report this as a bug in Gridshift."
+    )]
+    Panicked {
+        /// What was being done, and to which object.
+        doing: String,
+        /// The panic's message.
+        panic: Panic,
+    },
+
+    /// The store turned down a request, or did not answer.
+    #[error("cannot {action} {object}: {cause}\n  {}", FailureKind::of(cause).advice())]
+    Store {
+        /// A verb: "read", "write", "list".
+        action: &'static str,
+        /// The object's full address.
+        object: String,
+        /// The store's own error.
+        cause: Box<object_store::Error>,
+    },
+}
+
+impl Error {
+    /// The store failed to `action` (a verb) `object`.
+    pub fn store(
+        action: &'static str,
+        object: impl std::fmt::Display,
+        cause: object_store::Error,
+    ) -> Self {
+        Self::Store { action, object: object.to_string(), cause: Box::new(cause) }
+    }
+
+    /// Whether the request itself is at fault, and nothing was written.
+    pub fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::BadLocation { .. }
+                | Self::Occupied { .. }
+                | Self::NoResult { .. }
+                | Self::OtherFormat { .. }
+        )
+    }
+
+    /// Whether the store turned down this node's credentials or its clock. Another node's may do.
+    pub fn is_denial(&self) -> bool {
+        use object_store::Error::{PermissionDenied, Unauthenticated};
+        matches!(self, Self::Store { cause, .. }
+            if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }))
+    }
+
+    /// Whether the same call may succeed later, or on another node, with nobody's help.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Store { cause, .. } if FailureKind::of(cause) == FailureKind::Passing)
+            || matches!(self, Self::Changing(_))
+    }
+}
+
+/// What keeps a job from committing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fence {
+    /// Its generation is closed.
+    #[error("it has ended\n  What it committed is safe. Run the same command again to resume.")]
+    Closed,
+    /// There is a newer generation.
+    #[error("a newer job with the same request has taken over\n  Wait for that job.")]
+    Superseded,
+    /// Its claim is gone.
+    #[error("the result was removed while the job ran\n  Run the same command again.")]
+    Wiped,
+}
+
+/// The kinds of store error that call for different advice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FailureKind {
+    Full,
+    Forbidden,
+    Misplaced,
+    NotAFolder,
+    Unsupported,
+    Passing,
+}
+
+impl FailureKind {
+    pub(crate) fn of(error: &object_store::Error) -> Self {
+        use object_store::Error as E;
+        match error {
+            E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
+            E::NotFound { .. } | E::InvalidPath { .. } => Self::Misplaced,
+            E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
+            // A failed listing has no type of its own.
+            E::Generic { source, .. } if source.to_string().contains("<Code>NoSuchBucket") => {
+                Self::Misplaced
+            }
+            _ => match io_kind(error) {
+                Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Self::Full,
+                Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => {
+                    Self::Forbidden
+                }
+                Some(ErrorKind::NotADirectory) => Self::NotAFolder,
+                Some(ErrorKind::IsADirectory | ErrorKind::InvalidFilename) => Self::Misplaced,
+                _ => Self::Passing,
+            },
+        }
+    }
+
+    fn advice(self) -> &'static str {
+        match self {
+            Self::Full => {
+                "Free some space there or raise the quota, and run the same command again."
+            }
+            Self::Forbidden => {
+                "Check the permissions and credentials, and that the store is not read-only."
+            }
+            Self::Misplaced | Self::NotAFolder => {
+                "Check that the path is right, and that its folder or bucket exists."
+            }
+            Self::Unsupported => "Use a store that supports conditional writes.",
+            Self::Passing => "Check that the store can be reached, and run the same command again.",
+        }
+    }
+}
+
+/// Whether a write failed because its volume or its quota is full.
+pub fn is_full(error: &object_store::Error) -> bool {
+    FailureKind::of(error) == FailureKind::Full
+}
+
+/// The operating system's error at the bottom of `error`, if there is one.
+pub(crate) fn io_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
+    std::iter::successors(Some(error), |error| error.source())
+        .find_map(|error| error.downcast_ref::<io::Error>())
+        .map(io::Error::kind)
+}

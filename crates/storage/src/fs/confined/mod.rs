@@ -1,0 +1,203 @@
+//! A folder as an object store that follows no symbolic link.
+//!
+//! Nodes act with the operator's rights in folders that users own, and a user can put a link there
+//! at any moment. The library's store follows it. This one behaves as a [`LocalFolder`] does, but fails
+//! on a link anywhere in a path, and leaves links out of its listings.
+//!
+//! [`LocalFolder`]: super::Folder
+
+#[cfg(test)]
+mod tests;
+
+use std::{fmt, fs::Metadata, io, io::ErrorKind, sync::Arc};
+
+use async_trait::async_trait;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    Attributes, CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, GetResultPayload,
+    ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, RenameTargetMode,
+    Result, path::Path as Key,
+};
+
+use super::{DELETES_IN_FLIGHT, PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
+
+/// A sweep may remove an empty folder between its making and its use.
+const WRITE_ATTEMPTS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub(crate) struct ConfinedFolder {
+    root: Arc<std::path::Path>,
+}
+
+impl ConfinedFolder {
+    pub(crate) fn new(root: &std::path::Path) -> Self {
+        Self { root: root.into() }
+    }
+
+    /// Runs `work` on the root and `key`, off the async threads.
+    async fn at<T: Send + 'static>(
+        &self,
+        key: &Key,
+        work: impl FnOnce(&std::path::Path, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (root, name) = (self.root.clone(), key.to_string());
+        let outcome = crate::panics::spawn_blocking(move || work(&root, &name)).await?;
+        outcome.map_err(|error| store_error(key, error))
+    }
+
+    async fn delete_entry(self, key: Result<Key>) -> Result<Key> {
+        let key = key?;
+        self.at(&key, |root, key| PathHandle::find(root, key)?.remove()).await?;
+        Ok(key)
+    }
+
+    fn unsupported<T>(&self, operation: &str) -> Result<T> {
+        Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
+    }
+}
+
+fn describe(location: Key, file: &Metadata) -> io::Result<ObjectMeta> {
+    let last_modified = file.modified()?.into();
+    Ok(ObjectMeta { location, last_modified, size: file.len(), e_tag: None, version: None })
+}
+
+/// The files that `walk` finds under `prefix`. Each step is taken off the async threads.
+fn objects_of(walk: DirectoryWalk, prefix: Key) -> BoxStream<'static, Result<ObjectMeta>> {
+    let steps = stream::try_unfold((walk, prefix), |(mut walk, prefix)| async move {
+        let (files, walk) = tokio::task::spawn_blocking(move || (walk.step(), walk)).await?;
+        let failed = |error| store_error(&prefix, error);
+        let Some(files) = files.map_err(failed)? else { return Result::<_>::Ok(None) };
+        let object = |(key, file)| describe(Key::parse(key)?, &file).map_err(failed);
+        let objects: Vec<Result<_>> = files.into_iter().map(object).collect();
+        Ok(Some((stream::iter(objects), (walk, prefix))))
+    });
+    steps.try_flatten().boxed()
+}
+
+impl fmt::Display for ConfinedFolder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.root.display().fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for ConfinedFolder {
+    async fn get_opts(&self, key: &Key, options: GetOptions) -> Result<GetResult> {
+        let (location, sync) = (key.clone(), options.extensions.get::<SyncBeforeRead>().is_some());
+        let opening = self.at(key, move |root, key| {
+            let entry = PathHandle::find(root, key)?;
+            let file = entry.open()?;
+            if sync {
+                entry.sync_name()?;
+            }
+            Ok((describe(location, &file.metadata()?)?, file))
+        });
+        let (meta, file) = opening.await?;
+        options.check_preconditions(&meta)?;
+        let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+        Ok(GetResult {
+            range: range.map_err(|error| store_error(key, io::Error::other(error)))?,
+            payload: GetResultPayload::File(file, self.root.join(key.as_ref())),
+            meta,
+            attributes: Attributes::default(),
+            extensions: Extensions::default(),
+        })
+    }
+
+    async fn put_opts(
+        &self,
+        key: &Key,
+        bytes: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        let replace = match options.mode {
+            PutMode::Overwrite => true,
+            PutMode::Create => false,
+            PutMode::Update(_) => return self.unsupported("a conditional update"),
+        };
+        let writing = self.at(key, move |root, key| {
+            let mut attempts =
+                (0..WRITE_ATTEMPTS).map(|_| PathHandle::prepare(root, key)?.write(&bytes, replace));
+            let swept = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+            let settled = attempts.find(|outcome| !outcome.as_ref().is_err_and(swept));
+            settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
+        });
+        writing.await?;
+        Ok(PutResult { e_tag: None, version: None, extensions: Extensions::default() })
+    }
+
+    /// Only S3 limits the size of one write.
+    async fn put_multipart_opts(
+        &self,
+        _: &Key,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.unsupported("a write in parts")
+    }
+
+    fn delete_stream(
+        &self,
+        keys: BoxStream<'static, Result<Key>>,
+    ) -> BoxStream<'static, Result<Key>> {
+        let store = self.clone();
+        keys.map(move |key| store.clone().delete_entry(key)).buffered(DELETES_IN_FLIGHT).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Key>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (store, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        let start = async move {
+            match store.at(&prefix, |root, key| PathHandle::find(root, key)?.files_below(key)).await
+            {
+                Err(Error::NotFound { .. }) => Ok(stream::empty().boxed()),
+                walk => Ok::<_, Error>(objects_of(walk?, prefix)),
+            }
+        };
+        stream::once(start).try_flatten().boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Key>) -> Result<ListResult> {
+        let prefix = prefix.cloned().unwrap_or_default();
+        let children =
+            match self.at(&prefix, |root, key| PathHandle::find(root, key)?.children()).await {
+                Err(Error::NotFound { .. }) => Vec::new(),
+                children => children?,
+            };
+        let (mut common_prefixes, mut objects) = (Vec::new(), Vec::new());
+        for (name, child) in children {
+            let key = Key::parse(format!("{prefix}/{name}"))?;
+            if child.is_dir() {
+                common_prefixes.push(key);
+            } else {
+                objects.push(describe(key, &child).map_err(|error| store_error(&prefix, error))?);
+            }
+        }
+        common_prefixes.sort();
+        Ok(ListResult { common_prefixes, objects, extensions: Extensions::default() })
+    }
+
+    /// A true copy, where the library would make a second name for the same file.
+    async fn copy_opts(&self, from: &Key, to: &Key, options: CopyOptions) -> Result<()> {
+        let mode =
+            if options.mode == CopyMode::Create { PutMode::Create } else { PutMode::Overwrite };
+        let bytes = self.get(from).await?.bytes().await?;
+        self.put_opts(to, bytes.into(), mode.into()).await.map(drop)
+    }
+
+    async fn rename_opts(&self, from: &Key, to: &Key, options: RenameOptions) -> Result<()> {
+        if options.target_mode == RenameTargetMode::Create {
+            return self.unsupported("a conditional rename");
+        }
+        let to = to.to_string();
+        let moving = self.at(from, move |root, from| {
+            let source = PathHandle::find(root, from)?;
+            // Makes no folder for a file that is not there, and publishes no link.
+            source.open()?;
+            source.move_to(&PathHandle::prepare(root, &to)?)
+        });
+        moving.await
+    }
+}

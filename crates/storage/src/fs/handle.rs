@@ -1,0 +1,207 @@
+//! A name in a folder that is held open, reached without following any symbolic link.
+//!
+//! Every step is taken from the descriptor of the step before, and every operation is made on the
+//! last one, so there is no moment between a check and a use in which a link could be swapped in.
+
+use std::{
+    ffi::OsString,
+    fs::{File, Metadata},
+    io::{self, ErrorKind, Write},
+    os::fd::OwnedFd,
+    path::{Component, Path},
+};
+
+use object_store::PutPayload;
+use rustix::{
+    fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags},
+    io::Errno,
+};
+
+use super::{DEEPEST_KEY, is_unfinished, walk::DirectoryWalk};
+
+pub(super) const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
+
+/// A name that may or may not exist, in a folder that does.
+pub(crate) struct PathHandle {
+    folder: OwnedFd,
+    name: OsString,
+}
+
+impl PathHandle {
+    /// Walks to `key` under `root`.
+    pub(crate) fn find(root: &Path, key: &str) -> io::Result<Self> {
+        Self::walk(root, key, Self::enter)
+    }
+
+    /// The same, making and syncing the folders that are missing.
+    pub(super) fn prepare(root: &Path, key: &str) -> io::Result<Self> {
+        Self::walk(root, key, |entry| match entry.enter() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                match fs::mkdirat(&entry.folder, &entry.name, Mode::from(0o777)) {
+                    Ok(()) | Err(Errno::EXIST) => entry.sync_name()?,
+                    Err(error) => return Err(error.into()),
+                }
+                entry.enter()
+            }
+            entered => entered,
+        })
+    }
+
+    fn walk(root: &Path, key: &str, enter: fn(&Self) -> io::Result<OwnedFd>) -> io::Result<Self> {
+        let folder = fs::openat(CWD, "/", OFlags::PATH | NO_LINKS, Mode::empty())?;
+        let mut entry = Self { folder, name: ".".into() };
+        for step in root.components().skip(1).chain(Path::new(key).components()) {
+            let Component::Normal(name) = step else {
+                return Err(forbidden(&format!("the name {key:?} may lead out of its store")));
+            };
+            entry = Self { folder: enter(&entry)?, name: name.to_owned() };
+        }
+        Ok(entry)
+    }
+
+    /// Opens the file for reading. A pipe in its place is refused rather than waited for.
+    pub(crate) fn open(&self) -> io::Result<File> {
+        let file = File::from(self.open_as(OFlags::RDONLY | OFlags::NONBLOCK)?);
+        match file.metadata()?.file_type() {
+            kind if kind.is_file() => Ok(file),
+            kind if kind.is_dir() => Err(ErrorKind::NotFound.into()),
+            _ => Err(forbidden(&format!("{} is not a plain file", self.name.display()))),
+        }
+    }
+
+    /// What is directly in this folder, but for links and unfinished files.
+    pub(super) fn children(&self) -> io::Result<Vec<(String, Metadata)>> {
+        let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
+        let mut children = Vec::new();
+        for name in names_in(&folder, |name| !is_unfinished(name))? {
+            let name = name?;
+            match fs::openat(&folder, &name, OFlags::PATH | NO_LINKS, Mode::empty()) {
+                Ok(child) => children.push((name, File::from(child).metadata()?)),
+                Err(Errno::NOENT) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        children.retain(|(_, child)| child.is_file() || child.is_dir());
+        Ok(children)
+    }
+
+    /// Starts a walk over all files under this folder, whose key is `key`.
+    pub(super) fn files_below(&self, key: &str) -> io::Result<DirectoryWalk> {
+        DirectoryWalk::new(key, self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?)
+    }
+
+    /// Writes and syncs a file, which takes this name only once it is whole.
+    pub(super) fn write(&self, payload: &PutPayload, replace: bool) -> io::Result<()> {
+        let (unfinished, mut file) = self.begin_file()?;
+        let folder = &self.folder;
+        let mut finish = || {
+            payload.iter().try_for_each(|piece| file.write_all(piece))?;
+            file.sync_all()?;
+            io::Result::Ok(if replace {
+                fs::renameat(folder, &unfinished, folder, &self.name)
+            } else {
+                fs::linkat(folder, &unfinished, folder, &self.name, AtFlags::empty())
+            }?)
+        };
+        let outcome = finish();
+        if outcome.is_err() || !replace {
+            fs::unlinkat(folder, &unfinished, AtFlags::empty()).ok();
+        }
+        outcome.and_then(|()| self.sync_name())
+    }
+
+    fn begin_file(&self) -> io::Result<(String, File)> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | NO_LINKS;
+        let mut number = 0;
+        loop {
+            number += 1;
+            let name = format!("{}#{number}", self.name.display());
+            match fs::openat(&self.folder, &name, flags, Mode::from(0o666)) {
+                Err(Errno::EXIST) => {}
+                opened => return Ok((name, opened?.into())),
+            }
+        }
+    }
+
+    pub(super) fn move_to(&self, target: &Self) -> io::Result<()> {
+        let rename = || fs::renameat(&self.folder, &self.name, &target.folder, &target.name);
+        match rename() {
+            Err(Errno::ISDIR) => {
+                target.remove_empty_folders(DEEPEST_KEY).ok();
+                rename()
+            }
+            renamed => renamed,
+        }?;
+        target.sync_name()?;
+        self.sync_name()
+    }
+
+    /// Removes a file or a link. Of a folder, removes its unfinished files, and itself if empty.
+    pub(super) fn remove(&self) -> io::Result<()> {
+        match fs::unlinkat(&self.folder, &self.name, AtFlags::empty()) {
+            Err(Errno::ISDIR) => {}
+            removed => return Ok(removed?),
+        }
+        let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
+        for name in names_in(&folder, is_unfinished)? {
+            fs::unlinkat(&folder, name?, AtFlags::empty())?;
+        }
+        match fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR) {
+            Err(Errno::NOTEMPTY) => Ok(()),
+            removed => Ok(removed?),
+        }
+    }
+
+    /// Removes this folder if it holds only folders, down to `depth`. It cannot remove a file, so
+    /// it is safe beside others who publish.
+    pub(super) fn remove_empty_folders(&self, depth: u32) -> io::Result<()> {
+        let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
+        for name in names_in(&folder, |_| true)?.take_while(|_| depth > 0) {
+            let child = Self { folder: folder.try_clone()?, name: name?.into() };
+            child.remove_empty_folders(depth - 1).ok();
+        }
+        Ok(fs::unlinkat(&self.folder, &self.name, AtFlags::REMOVEDIR)?)
+    }
+
+    pub(super) fn sync_name(&self) -> io::Result<()> {
+        Ok(fs::fsync(fs::openat(&self.folder, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?)?)
+    }
+
+    /// Needs only the right to pass through the folder, as a path does.
+    fn enter(&self) -> io::Result<OwnedFd> {
+        self.open_as(OFlags::PATH | OFlags::DIRECTORY)
+    }
+
+    /// A link must never pass for an absent chunk, which a job may read as fill.
+    fn open_as(&self, flags: OFlags) -> io::Result<OwnedFd> {
+        let is_link = || {
+            fs::statat(&self.folder, &self.name, AtFlags::SYMLINK_NOFOLLOW)
+                .is_ok_and(|found| FileType::from_raw_mode(found.st_mode).is_symlink())
+        };
+        fs::openat(&self.folder, &self.name, flags | NO_LINKS, Mode::empty()).map_err(|error| {
+            if error == Errno::LOOP || (error == Errno::NOTDIR && is_link()) {
+                let name = self.name.display();
+                forbidden(&format!("{name} is a symbolic link, and a user's job follows none"))
+            } else {
+                error.into()
+            }
+        })
+    }
+}
+
+/// The `wanted` names in `folder`, read as they are needed: a user's folder may have millions.
+fn names_in(
+    folder: &OwnedFd,
+    wanted: fn(&str) -> bool,
+) -> io::Result<impl Iterator<Item = io::Result<String>>> {
+    let name_of = move |entry: fs::DirEntry| {
+        let name = entry.file_name().to_str().ok()?;
+        (!matches!(name, "." | "..") && wanted(name)).then(|| name.to_owned())
+    };
+    let entries = Dir::read_from(folder)?;
+    Ok(entries.filter_map(move |entry| entry.map(name_of).map_err(Into::into).transpose()))
+}
+
+fn forbidden(reason: &str) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, reason)
+}

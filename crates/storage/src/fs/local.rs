@@ -1,0 +1,183 @@
+//! The usual folder: the library's own store, with what it lacks added.
+
+use std::{
+    fmt,
+    fs::{self, DirBuilder, File, Permissions},
+    io,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream::BoxStream};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
+    local::LocalFileSystem, path::Path, prefix::PrefixStore,
+};
+
+use super::{
+    DEEPEST_KEY, DELETES_IN_FLIGHT, NoSync, PathHandle, SyncBeforeRead, is_unfinished, store_error,
+};
+use crate::error::io_kind;
+
+/// Expendable writes leave this fraction of a volume's bytes and inodes free, up to these limits.
+const HEADROOM_DIVISOR: u64 = 10;
+const MAX_HEADROOM_BYTES: u64 = 1 << 30;
+const MAX_HEADROOM_INODES: u64 = 10_000;
+
+/// A folder that need not exist yet. Writes are synced, with the folders that they create.
+#[derive(Clone, Debug)]
+pub(crate) struct LocalFolder {
+    root: PathBuf,
+    files: Arc<PrefixStore<LocalFileSystem>>,
+    unsynced: Arc<PrefixStore<LocalFileSystem>>,
+}
+
+impl LocalFolder {
+    pub(crate) fn new(root: &std::path::Path) -> Result<Self> {
+        let prefix = Path::from_absolute_path(root)?;
+        let files =
+            |sync| PrefixStore::new(LocalFileSystem::new().with_fsync(sync), prefix.clone());
+        Ok(Self { root: root.to_owned(), files: files(true).into(), unsynced: files(false).into() })
+    }
+
+    /// Runs `work` on the path of `key`, off the async threads.
+    async fn on_path<T: Send + 'static>(
+        &self,
+        key: &Path,
+        work: impl FnOnce(&std::path::Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let path = self.root.join(key.as_ref());
+        let outcome = crate::panics::spawn_blocking(move || work(&path)).await?;
+        outcome.map_err(|error| store_error(key, error))
+    }
+
+    async fn delete_entry(self, key: Result<Path>) -> Result<Path> {
+        let key = key?;
+        if !self.on_path(&key, remove_if_folder).await? {
+            self.files.delete(&key).await?;
+        }
+        Ok(key)
+    }
+}
+
+fn sync_name(path: &std::path::Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}
+
+/// Makes a folder that only its owner can enter. One that is another user's is an error.
+fn make_private(folder: &std::path::Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    fs::set_permissions(folder, Permissions::from_mode(0o700))
+}
+
+/// Fails if a file of `len` bytes in `folder` would eat into its volume's headroom. A file system
+/// that does not tell its size passes.
+fn check_headroom(folder: &std::path::Path, len: u64) -> io::Result<()> {
+    let Ok(volume) = rustix::fs::statvfs(folder) else { return Ok(()) };
+    let bytes = |blocks: u64| blocks.saturating_mul(volume.f_frsize);
+    let is_short = |free: u64, wanted, all: u64, max_headroom| {
+        all > 0 && free < wanted + (all / HEADROOM_DIVISOR).min(max_headroom)
+    };
+    if is_short(bytes(volume.f_bavail), len, bytes(volume.f_blocks), MAX_HEADROOM_BYTES)
+        || is_short(volume.f_favail, 1, volume.f_files, MAX_HEADROOM_INODES)
+    {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    Ok(())
+}
+
+/// If `path` is a folder, removes its unfinished files, and itself if nothing else is in it.
+fn remove_if_folder(path: &std::path::Path) -> io::Result<bool> {
+    if !fs::symlink_metadata(path)?.is_dir() {
+        return Ok(false);
+    }
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(is_unfinished) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    match fs::remove_dir(path) {
+        Err(error) if error.kind() != io::ErrorKind::DirectoryNotEmpty => Err(error),
+        _ => Ok(true),
+    }
+}
+
+impl fmt::Display for LocalFolder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.root.display().fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for LocalFolder {
+    async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
+        let sync = options.extensions.get::<SyncBeforeRead>().is_some();
+        let object = self.files.get_opts(key, options).await?;
+        if sync {
+            self.on_path(key, sync_name).await?;
+        }
+        Ok(object)
+    }
+
+    fn delete_stream(
+        &self,
+        keys: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let folder = self.clone();
+        keys.map(move |key| folder.clone().delete_entry(key)).buffered(DELETES_IN_FLIGHT).boxed()
+    }
+
+    async fn put_opts(
+        &self,
+        key: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        if options.extensions.get::<NoSync>().is_none() {
+            return self.files.put_opts(key, payload, options).await;
+        }
+        let len = payload.content_length() as u64;
+        let prepare = move |root: &std::path::Path| {
+            make_private(root).and_then(|()| check_headroom(root, len))
+        };
+        self.on_path(&Path::default(), prepare).await?;
+        self.unsynced.put_opts(key, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        key: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.files.put_multipart_opts(key, options).await
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.files.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.files.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.files.copy_opts(from, to, options).await
+    }
+
+    async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
+        match self.files.rename_opts(from, to, options.clone()).await {
+            Err(error) if io_kind(&error) == Some(io::ErrorKind::IsADirectory) => {
+                let clear = |path: &std::path::Path| {
+                    PathHandle::find(&path.canonicalize()?, "")?.remove_empty_folders(DEEPEST_KEY)
+                };
+                self.on_path(to, clear).await.ok();
+                self.files.rename_opts(from, to, options).await
+            }
+            renamed => renamed,
+        }
+    }
+}

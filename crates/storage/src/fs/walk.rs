@@ -1,0 +1,69 @@
+//! Visiting all files under a folder, a few at a time, without following any symbolic link.
+
+use std::{
+    fs::{File, Metadata},
+    io,
+    os::fd::OwnedFd,
+};
+
+use rustix::{
+    fs::{self, Dir, Mode, OFlags},
+    io::Errno,
+};
+
+use super::{DEEPEST_KEY, handle::NO_LINKS, is_unfinished};
+use crate::{commit::records::limits::MAX_KEY_BYTES, location::key_in};
+
+/// The most names that one step looks at.
+const MAX_NAMES_PER_STEP: usize = 256;
+
+/// A depth-first walk, whose memory does not grow with the number of files.
+pub(super) struct DirectoryWalk {
+    /// The folders that are being read, outermost first, each with its key.
+    open: Vec<(String, Dir)>,
+}
+
+impl DirectoryWalk {
+    /// Starts in `folder`, which is open for reading and has this `key`.
+    pub fn new(key: &str, folder: OwnedFd) -> io::Result<Self> {
+        Ok(Self { open: vec![(key.to_owned(), Dir::new(folder)?)] })
+    }
+
+    /// The keys of some more files, perhaps of none; or `None` at the end. Leaves out links,
+    /// unfinished files, and what lies deeper or has a longer key than any object may.
+    pub fn step(&mut self) -> io::Result<Option<Vec<(String, Metadata)>>> {
+        let mut files = Vec::new();
+        for _ in 0..MAX_NAMES_PER_STEP {
+            match self.visit_next() {
+                Ok(file) => files.extend(file),
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::NOENT) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((!files.is_empty() || !self.open.is_empty()).then_some(files))
+    }
+
+    /// Looks at one name, and returns it if it is a file's.
+    fn visit_next(&mut self) -> io::Result<Option<(String, Metadata)>> {
+        let depth = self.open.len();
+        let Some((prefix, folder)) = self.open.last_mut() else { return Ok(None) };
+        let Some(entry) = folder.next().transpose()? else {
+            self.open.pop();
+            return Ok(None);
+        };
+        let Ok(name) = entry.file_name().to_str() else { return Ok(None) };
+        let key = key_in(prefix, name);
+        if matches!(name, "." | "..") || is_unfinished(name) || key.len() > MAX_KEY_BYTES {
+            return Ok(None);
+        }
+        let child = fs::openat(folder.fd()?, name, OFlags::PATH | NO_LINKS, Mode::empty())?;
+        let child = File::from(child);
+        let metadata = child.metadata()?;
+        if metadata.is_dir() && depth <= DEEPEST_KEY as usize {
+            let readable = fs::openat(&child, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?;
+            self.open.push((key, Dir::new(readable)?));
+            return Ok(None);
+        }
+        Ok(metadata.is_file().then_some((key, metadata)))
+    }
+}

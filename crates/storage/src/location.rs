@@ -1,0 +1,228 @@
+//! Where a store is, and how to reach it.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::{Component, Path, PathBuf},
+    str::FromStr,
+    sync::Arc,
+    time::Duration,
+};
+
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    path::Path as Key,
+    prefix::PrefixStore,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Result,
+    fs::{ConfinedFolder, LocalFolder},
+    remote::{BucketTraffic, HedgingConnector},
+};
+
+const S3: &str = "s3://";
+const SYNTH: &str = "synth://";
+/// Marks a confined location in messages and records.
+const CONFINED: &str = "confined:";
+
+/// An absolute path, an `s3://` URL or a `synth://` URL, which means the same on every node.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Location {
+    text: String,
+    confined: bool,
+}
+
+impl Location {
+    /// The object or folder `key` under this one.
+    #[must_use]
+    pub fn join(&self, key: &str) -> Self {
+        match key.trim_matches('/') {
+            "" => self.clone(),
+            key => Self { text: format!("{}/{key}", self.text.trim_end_matches('/')), ..*self },
+        }
+    }
+
+    /// The same place, for a job that must stay inside it: here, and in all that is joined to it,
+    /// no symbolic link and no `..` is followed. So the path itself must hold no link.
+    #[must_use]
+    pub fn confined(self) -> Self {
+        Self { confined: true, ..self }
+    }
+
+    /// Whether this came from [`Self::confined`].
+    pub fn is_confined(&self) -> bool {
+        self.confined
+    }
+
+    fn new(text: String) -> Self {
+        Self { text, confined: false }
+    }
+
+    /// The path, if this lies on a file system.
+    pub fn as_path(&self) -> Option<&Path> {
+        self.text.starts_with('/').then(|| Path::new(&self.text))
+    }
+
+    /// What follows `synth://`, if this is a synthetic source.
+    pub fn as_synthetic(&self) -> Option<&str> {
+        self.text.strip_prefix(SYNTH)
+    }
+
+    /// The requests under way to the bucket that this lies in. Any other store gets a new record.
+    pub(crate) fn traffic(&self) -> Arc<BucketTraffic> {
+        let bucket = self.text.strip_prefix(S3).and_then(|address| address.split('/').next());
+        bucket.map(traffic).unwrap_or_default()
+    }
+
+    /// A store rooted here, whose writes are synced. Nothing is created until the first write.
+    pub fn open(&self) -> Result<Arc<dyn ObjectStore>> {
+        if let Some(path) = self.as_path() {
+            if self.confined {
+                return Ok(Arc::new(ConfinedFolder::new(path)));
+            }
+            return Ok(Arc::new(LocalFolder::new(path).map_err(|error| bad(&self.text, error))?));
+        }
+        let Some(address) = self.text.strip_prefix(S3) else {
+            return Err(bad(
+                &self.text,
+                "synthetic data can only be a source; give a path or s3://",
+            ));
+        };
+        let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
+        let prefix = Key::parse(prefix).map_err(|error| bad(&self.text, error))?;
+        let bucket = bucket(name).map_err(|error| bad(&self.text, error))?;
+        Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+    }
+}
+
+/// What this process knows about its requests to the bucket `name`.
+fn traffic(name: &str) -> Arc<BucketTraffic> {
+    static TRAFFIC: Mutex<BTreeMap<String, Arc<BucketTraffic>>> = Mutex::new(BTreeMap::new());
+    TRAFFIC.lock().entry(name.to_owned()).or_default().clone()
+}
+
+/// The client of a bucket, made once so that its connections and credentials are reused.
+fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
+    static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+    let mut clients = CLIENTS.lock();
+    if let Some(client) = clients.get(name) {
+        return Ok(Arc::clone(client));
+    }
+    let retry = RetryConfig {
+        backoff: BackoffConfig { max_backoff: Duration::from_secs(3), ..BackoffConfig::default() },
+        max_retries: 10,
+        retry_timeout: Duration::from_secs(15),
+    };
+    let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
+        .with_bucket_name(name)
+        // A large object may take long to arrive; it is silence that means trouble.
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s")
+        .with_http_connector(HedgingConnector(traffic(name)))
+        .with_retry(retry);
+    let client: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
+    clients.insert(name.to_owned(), Arc::clone(&client));
+    Ok(client)
+}
+
+/// Allows plain HTTP if the endpoint is an `http://` one. Otherwise nothing, not even a redirect,
+/// can take the data off TLS.
+fn allow_http_if_chosen(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+    builder.with_allow_http(endpoint.is_some_and(|url| url.to_lowercase().starts_with("http://")))
+}
+
+impl FromStr for Location {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        if text.starts_with(SYNTH) {
+            return Ok(Self::new(text.to_owned()));
+        }
+        if let Some(address) = text.strip_prefix(S3) {
+            let key = Key::parse(address).map_err(|error| bad(text, error))?;
+            if address.is_empty() || address.starts_with('/') {
+                return Err(bad(text, "name a bucket, as in s3://bucket/folder"));
+            }
+            return Ok(Self::new(format!("{S3}{key}")));
+        }
+        let path = text.strip_prefix("file://").unwrap_or(text);
+        if path.contains("://") {
+            return Err(bad(text, "give a path, an s3:// URL or a synth:// URL"));
+        }
+        let path = absolute(Path::new(path)).map_err(|error| bad(text, error))?;
+        let path = path.into_os_string().into_string();
+        path.map(Self::new).map_err(|_| bad(text, "the path is not UTF-8"))
+    }
+}
+
+/// `path` from the root, without `.` or `..`. Links are kept, since they may be what makes a path
+/// the same on every node, except where a `..` steps out of one.
+fn absolute(path: &Path) -> std::io::Result<PathBuf> {
+    let mut plain = PathBuf::new();
+    for component in std::path::absolute(path)?.components() {
+        if component == Component::ParentDir {
+            if plain.is_symlink() {
+                plain = plain.canonicalize()?;
+            }
+            plain.pop();
+        } else {
+            plain.push(component);
+        }
+    }
+    Ok(plain)
+}
+
+fn bad(location: &str, problem: impl fmt::Display) -> Error {
+    Error::BadLocation { location: location.to_owned(), problem: problem.to_string() }
+}
+
+impl TryFrom<String> for Location {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        match text.strip_prefix(CONFINED) {
+            Some(text) => text.parse().map(Self::confined),
+            None => text.parse(),
+        }
+    }
+}
+
+impl From<Location> for String {
+    fn from(Location { text, confined }: Location) -> Self {
+        if confined { format!("{CONFINED}{text}") } else { text }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+/// The key of `name` in `folder`, which is empty at the root.
+pub fn key_in(folder: &str, name: &str) -> String {
+    if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_needs_an_http_endpoint() {
+        let allows_http = |builder| {
+            let key = AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp);
+            allow_http_if_chosen(builder).get_config_value(&key).unwrap() == "true"
+        };
+        assert!(!allows_http(AmazonS3Builder::new()));
+        assert!(!allows_http(AmazonS3Builder::new().with_endpoint("https://s3.example")));
+        assert!(allows_http(AmazonS3Builder::new().with_endpoint("http://s3.example")));
+    }
+}

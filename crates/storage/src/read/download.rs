@@ -1,0 +1,231 @@
+//! Reading a span of an object from an object store, all of it from one version.
+//!
+//! A large span is fetched as several ranges at once, since one connection is far slower than a
+//! node. A body that stalls is given up, and the rest of it is asked for again.
+
+use std::{io, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, Result, path::Path as Key,
+};
+use tokio::time::Instant;
+
+use super::ByteSpan;
+use crate::{
+    FetchLimits, Version,
+    remote::{BucketTraffic, RequestPermit},
+};
+
+/// The length of the ranges of a large span. AWS advises 8 to 16 MB.
+const RANGE_BYTES: u64 = 8 << 20;
+/// A span up to this long is fetched by one request.
+const MAX_SINGLE_REQUEST_BYTES: u64 = 2 * RANGE_BYTES;
+
+/// How many requests a span of `bytes` is fetched by.
+pub fn requests_for(bytes: u64) -> u64 {
+    if bytes > MAX_SINGLE_REQUEST_BYTES { bytes.div_ceil(RANGE_BYTES) } else { 1 }
+}
+
+/// An object store, and how hard it may be asked.
+#[derive(Clone)]
+pub(crate) struct RemoteReader {
+    pub store: Arc<dyn ObjectStore>,
+    pub traffic: Arc<BucketTraffic>,
+    /// `None` for metadata, which does not queue behind chunks.
+    pub limits: Option<FetchLimits>,
+    /// The most ranges of one span that are fetched at once.
+    pub max_ranges: usize,
+}
+
+/// A span of one version of an object, whose bytes have yet to be received.
+pub(crate) struct Download {
+    pub version: Version,
+    pub object_bytes: u64,
+    pub span: Range<u64>,
+    key: Key,
+    /// `None` if the span is to be fetched in ranges.
+    reply: Option<Reply>,
+}
+
+/// The body of a reply, which keeps its place in the request window until it is dropped.
+struct Reply {
+    body: BoxStream<'static, Result<Bytes>>,
+    _permit: Option<RequestPermit>,
+}
+
+/// Why a download was not completed.
+pub(crate) enum DownloadError {
+    /// The object was replaced or deleted between two requests.
+    Changed,
+    Store(object_store::Error),
+}
+
+impl From<object_store::Error> for DownloadError {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { .. } => Self::Changed,
+            error => Self::Store(error),
+        }
+    }
+}
+
+impl RemoteReader {
+    /// Learns the object's version and size, and begins to receive `span` if it is small.
+    pub async fn open(&self, key: &str, span: ByteSpan) -> Result<Download> {
+        let key = Key::parse(key)?;
+        let (max_bytes, range) = match &span {
+            ByteSpan::Whole => (0, None),
+            ByteSpan::WholeUpTo(max_bytes) => (*max_bytes, None),
+            ByteSpan::Range(range) => {
+                (range.end - range.start, Some(GetRange::Bounded(range.clone())))
+            }
+            ByteSpan::Last(len) => (0, Some(GetRange::Suffix(*len))),
+        };
+        if requests_for(max_bytes) == 1 {
+            return self.request(key, range).await;
+        }
+        let _permit = self.admit().await;
+        let object = self.store.head(&key).await?;
+        let (version, object_bytes) = (version_of(&object), object.size);
+        Ok(Download { version, object_bytes, span: span.within(object_bytes), key, reply: None })
+    }
+
+    /// Fills `into`, which is as long as the span.
+    pub async fn receive(&self, download: Download, into: &mut [u8]) -> Result<(), DownloadError> {
+        let Download { version, span, key, reply, .. } = download;
+        if reply.is_some() {
+            return self.receive_range(&key, version, span.end, reply, into).await;
+        }
+        let mut ranges = Vec::new();
+        for (number, into) in (0..).zip(into.chunks_mut(RANGE_BYTES as usize)) {
+            let end = span.start + number * RANGE_BYTES + into.len() as u64;
+            ranges.push((end, into));
+        }
+        let receive = |(end, into)| self.receive_range(&key, version, end, None, into);
+        stream::iter(ranges).map(Ok).try_for_each_concurrent(self.max_ranges, receive).await
+    }
+
+    /// Fills `into` with the bytes before `end`, from `reply` if they have been asked for already.
+    async fn receive_range(
+        &self,
+        key: &Key,
+        version: Version,
+        end: u64,
+        mut reply: Option<Reply>,
+        mut into: &mut [u8],
+    ) -> Result<(), DownloadError> {
+        while !into.is_empty() {
+            let Some(Reply { body, .. }) = &mut reply else {
+                let rest = GetRange::Bounded(end - into.len() as u64..end);
+                let download = self.request(key.clone(), Some(rest)).await?;
+                if download.version != version {
+                    return Err(DownloadError::Changed);
+                }
+                reply = download.reply;
+                continue;
+            };
+            let piece = tokio::select! {
+                biased;
+                piece = body.try_next() => Some(piece?),
+                () = self.traffic.reads.stall() => None,
+            };
+            match piece {
+                Some(Some(piece)) => {
+                    io::Write::write_all(&mut into, &piece).map_err(wrong_length)?;
+                }
+                Some(None) => return Err(wrong_length(io::ErrorKind::UnexpectedEof.into())),
+                None => reply = None,
+            }
+        }
+        Ok(())
+    }
+
+    async fn request(&self, key: Key, range: Option<GetRange>) -> Result<Download> {
+        let (mut permit, sent) = (self.admit().await, Instant::now());
+        let reply = self.store.get_opts(&key, GetOptions::new().with_range(range)).await?;
+        if let Some(permit) = &mut permit {
+            permit.reply_began(sent.elapsed());
+        }
+        let (version, object_bytes) = (version_of(&reply.meta), reply.meta.size);
+        let span = reply.range.clone();
+        let reply = Some(Reply { body: reply.into_stream(), _permit: permit });
+        Ok(Download { version, object_bytes, span, key, reply })
+    }
+
+    async fn admit(&self) -> Option<RequestPermit> {
+        Some(self.traffic.admit(self.limits?).await)
+    }
+}
+
+fn wrong_length(error: io::Error) -> DownloadError {
+    DownloadError::Store(object_store::Error::Generic { store: "I/O", source: error.into() })
+}
+
+pub(crate) fn version_of(object: &ObjectMeta) -> Version {
+    let untagged = || Version::of(format!("{} {}", object.size, object.last_modified).as_bytes());
+    version_of_tag(object).unwrap_or_else(untagged)
+}
+
+/// Some stores quote a tag in a header and not in a listing.
+pub(crate) fn version_of_tag(object: &ObjectMeta) -> Option<Version> {
+    let tag = object.e_tag.as_ref()?.trim_matches('"');
+    (!tag.is_empty()).then(|| Version::of(tag.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    const LEN: usize = 3 * RANGE_BYTES as usize + 5;
+
+    fn bytes(seed: u8) -> Vec<u8> {
+        (0..LEN).map(|at| (at % 251) as u8 ^ seed).collect()
+    }
+
+    async fn remote() -> RemoteReader {
+        let store = Arc::new(InMemory::new());
+        store.put(&"chunk".into(), bytes(0).into()).await.unwrap();
+        let limits = Some(FetchLimits { max_requests: 2, ..FetchLimits::default() });
+        RemoteReader { store, traffic: Arc::default(), limits, max_ranges: 3 }
+    }
+
+    #[tokio::test]
+    async fn a_large_span_comes_in_ranges() {
+        let remote = remote().await;
+        let spans = [(ByteSpan::WholeUpTo(1 << 30), 0..LEN), (ByteSpan::Range(7..1 << 30), 7..LEN)];
+        for (span, expected) in spans {
+            let download = remote.open("chunk", span).await.unwrap();
+            assert!(download.reply.is_none());
+            let mut into = vec![0; expected.len()];
+            assert!(remote.receive(download, &mut into).await.is_ok());
+            assert!(into == bytes(0)[expected]);
+        }
+    }
+
+    #[tokio::test]
+    async fn ranges_of_two_versions_are_never_joined() {
+        let remote = remote().await;
+        let download = remote.open("chunk", ByteSpan::WholeUpTo(1 << 30)).await.unwrap();
+        remote.store.put(&"chunk".into(), bytes(1).into()).await.unwrap();
+        let outcome = remote.receive(download, &mut vec![0; LEN]).await;
+        assert!(matches!(outcome, Err(DownloadError::Changed)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rest_of_a_body_that_stalls_is_asked_for_again() {
+        let remote = remote().await;
+        let mut download = remote.open("chunk", ByteSpan::Range(10..1000)).await.unwrap();
+        let start = stream::iter([Ok(Bytes::copy_from_slice(&bytes(0)[10..300]))]);
+        download.reply.as_mut().unwrap().body = start.chain(stream::pending()).boxed();
+        let mut into = vec![0; 990];
+        assert!(remote.receive(download, &mut into).await.is_ok());
+        assert_eq!(into, bytes(0)[10..1000]);
+    }
+}

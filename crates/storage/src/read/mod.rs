@@ -1,0 +1,308 @@
+//! Reading an object, or a span of one, together with its version.
+//!
+//! Files are read with plain system calls on the calling thread, which saves a copy and a change of
+//! threads for each chunk, and shows the change time that `object_store` hides.
+
+pub(crate) mod bulk_stat;
+pub(crate) mod download;
+pub(crate) mod version;
+
+use std::{
+    fs::{File, Metadata},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
+
+use self::{
+    bulk_stat::bulk_stat,
+    download::{Download, DownloadError, RemoteReader, version_of, version_of_tag},
+};
+use crate::{Error, FetchLimits, Location, Result, Version, fs::PathHandle, with_retries};
+
+const CONCURRENT_HEADS: usize = 64;
+
+/// The objects under one location.
+#[derive(Clone)]
+pub struct ObjectReader {
+    location: Location,
+    backend: Backend,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Files(Files),
+    Store(RemoteReader),
+}
+
+#[derive(Clone)]
+struct Files {
+    root: PathBuf,
+    confined: bool,
+}
+
+impl Files {
+    fn open(&self, key: &str) -> io::Result<File> {
+        if self.confined {
+            PathHandle::find(&self.root, key)?.open()
+        } else {
+            File::open(self.root.join(key))
+        }
+    }
+
+    fn metadata(&self, key: &str) -> io::Result<Metadata> {
+        if self.confined { self.open(key)?.metadata() } else { self.root.join(key).metadata() }
+    }
+}
+
+/// Which bytes of an object. A span that passes its end is cut short.
+pub enum ByteSpan {
+    /// The whole object.
+    Whole,
+    /// The whole of an object that should be at most this long, and so may be worth splitting.
+    WholeUpTo(u64),
+    /// These bytes.
+    Range(Range<u64>),
+    /// The last so many bytes.
+    Last(u64),
+}
+
+impl ByteSpan {
+    /// The bytes that it means in an object of `size`.
+    pub(crate) fn within(self, size: u64) -> Range<u64> {
+        match self {
+            Self::Whole | Self::WholeUpTo(_) => 0..size,
+            Self::Range(range) => range.start.min(size)..range.end.min(size),
+            Self::Last(len) => size.saturating_sub(len)..size,
+        }
+    }
+}
+
+/// A span of one version of an object, ready to be read.
+pub struct ObjectBody<'a> {
+    /// The version that all its bytes are of.
+    pub version: Version,
+    /// The length of the span.
+    pub len: u64,
+    /// The length of the whole object.
+    pub object_bytes: u64,
+    objects: &'a ObjectReader,
+    key: &'a str,
+    content: Content<'a>,
+}
+
+enum Content<'a> {
+    File { file: File, offset: u64 },
+    Download(&'a RemoteReader, Download),
+}
+
+impl ObjectReader {
+    /// The objects at `location`.
+    pub fn at(location: &Location) -> Result<Self> {
+        match location.as_path() {
+            Some(root) => {
+                let files = Files { root: root.to_owned(), confined: location.is_confined() };
+                Ok(Self { location: location.clone(), backend: Backend::Files(files) })
+            }
+            None => Ok(Self::in_store(location, location.open()?)),
+        }
+    }
+
+    /// The objects of `store`, which errors call `location`.
+    pub fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
+        let remote =
+            RemoteReader { store, traffic: location.traffic(), limits: None, max_ranges: 1 };
+        Self { location: location.clone(), backend: Backend::Store(remote) }
+    }
+
+    /// The full address of `key`, for messages.
+    pub fn address(&self, key: &str) -> Location {
+        self.location.join(key)
+    }
+
+    /// Whether reads go to an object store, and not to files.
+    pub fn are_remote(&self) -> bool {
+        matches!(self.backend, Backend::Store(_))
+    }
+
+    /// The same objects, whose reads go through the store's request window under `limits`.
+    /// A large span is fetched in up to `max_ranges` at once.
+    pub fn limited(&self, limits: FetchLimits, max_ranges: usize) -> Self {
+        let mut objects = self.clone();
+        if let Backend::Store(remote) = &mut objects.backend {
+            (remote.limits, remote.max_ranges) = (Some(limits), max_ranges);
+        }
+        objects
+    }
+
+    /// How many requests the store's window allows now.
+    pub fn request_window(&self) -> u32 {
+        match &self.backend {
+            Backend::Files(_) => 0,
+            Backend::Store(remote) => remote.traffic.window.size(),
+        }
+    }
+
+    /// Opens `span` of the object `key`, if that exists.
+    pub async fn get<'a>(&'a self, key: &'a str, span: ByteSpan) -> Result<Option<ObjectBody<'a>>> {
+        let opened = match &self.backend {
+            Backend::Files(files) => open_file(files, key, span).map_err(from_io),
+            Backend::Store(remote) => open_object(remote, key, span).await,
+        };
+        Ok(self.if_present(key, opened)?.map(|(version, object_bytes, len, content)| ObjectBody {
+            version,
+            len,
+            object_bytes,
+            objects: self,
+            key,
+            content,
+        }))
+    }
+
+    /// The version that the object `key` has now.
+    pub async fn version(&self, key: &str) -> Result<Version> {
+        let version = match &self.backend {
+            Backend::Files(files) => files.metadata(key).map(|it| of_file(&it)).map_err(from_io),
+            Backend::Store(RemoteReader { store, .. }) => {
+                async { store.head(&Key::parse(key)?).await.map(|it| version_of(&it)) }.await
+            }
+        };
+        Ok(self.if_present(key, version)?.unwrap_or(Version::ABSENT))
+    }
+
+    /// The version of each of `keys`, without blocking the runtime.
+    pub async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
+        if self.are_remote() {
+            return self.look_up(keys, CONCURRENT_HEADS).await;
+        }
+        let files = self.clone();
+        let look_up = move || futures::executor::block_on(files.look_up(keys, 1));
+        crate::panics::spawn_blocking(look_up)
+            .await
+            .map_err(|error| self.failed("", error.into()))?
+    }
+
+    async fn look_up(&self, keys: Vec<String>, at_once: usize) -> Result<Vec<Version>> {
+        let sighted = self.bulk_stat(&keys).await;
+        let each = |(key, sighted): (String, Option<Version>)| async move {
+            match sighted {
+                Some(version) => Ok(version),
+                None => with_retries(|| self.version(&key)).await,
+            }
+        };
+        stream::iter(keys.into_iter().zip(sighted)).map(each).buffered(at_once).try_collect().await
+    }
+
+    /// The versions of those `keys` that a few requests show.
+    async fn bulk_stat(&self, keys: &[String]) -> Vec<Option<Version>> {
+        let Backend::Store(RemoteReader { store, .. }) = &self.backend else {
+            return vec![None; keys.len()];
+        };
+        let keys: Vec<_> = keys.iter().map(|key| Key::parse(key).unwrap_or_default()).collect();
+        bulk_stat(&**store, &keys, version_of_tag).await
+    }
+
+    fn if_present<T>(&self, key: &str, outcome: object_store::Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            outcome => outcome.map(Some).map_err(|error| self.failed(key, error)),
+        }
+    }
+
+    fn failed(&self, key: &str, error: object_store::Error) -> Error {
+        Error::store("read", self.address(key), error)
+    }
+}
+
+/// An object's version and size, and the length and content of a span of it.
+type Opened<'a> = (Version, u64, u64, Content<'a>);
+
+fn open_file(files: &Files, key: &str, span: ByteSpan) -> io::Result<Opened<'static>> {
+    let file = files.open(key)?;
+    let metadata = file.metadata()?;
+    let size = metadata.len();
+    let Range { start, end } = span.within(size);
+    Ok((of_file(&metadata), size, end - start, Content::File { file, offset: start }))
+}
+
+async fn open_object<'a>(
+    remote: &'a RemoteReader,
+    key: &str,
+    span: ByteSpan,
+) -> object_store::Result<Opened<'a>> {
+    let download = remote.open(key, span).await?;
+    let len = download.span.end - download.span.start;
+    Ok((download.version, download.object_bytes, len, Content::Download(remote, download)))
+}
+
+impl ObjectBody<'_> {
+    /// Reads the span into a buffer of its own. The caller has checked [`Self::len`].
+    pub async fn read(self) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.len as usize];
+        self.read_into(&mut bytes).await?;
+        Ok(bytes)
+    }
+
+    /// Fills `into`, which is as long as the span, with bytes that are all of [`Self::version`].
+    pub async fn read_into(self, into: &mut [u8]) -> Result<()> {
+        let failed = |error| self.objects.failed(self.key, error);
+        let failed_io = |error| failed(from_io(error));
+        let changing = || Error::Changing(self.objects.address(self.key));
+        match self.content {
+            Content::File { file, offset } => {
+                let outcome = file.read_exact_at(into, offset);
+                if of_file(&file.metadata().map_err(failed_io)?) != self.version {
+                    return Err(changing());
+                }
+                outcome.map_err(failed_io)
+            }
+            Content::Download(remote, download) => match remote.receive(download, into).await {
+                Ok(()) => Ok(()),
+                Err(DownloadError::Changed) => Err(changing()),
+                Err(DownloadError::Store(error)) => Err(failed(error)),
+            },
+        }
+    }
+}
+
+/// The device is left out, since a shared file system has another number on each machine.
+fn of_file(file: &Metadata) -> Version {
+    let (size, inode) = (file.size() as i64, file.ino() as i64);
+    let identity = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
+    Version::of(identity.map(i64::to_le_bytes).as_flattened())
+}
+
+fn from_io(error: io::Error) -> object_store::Error {
+    match error.kind() {
+        ErrorKind::NotFound => {
+            object_store::Error::NotFound { path: String::new(), source: error.into() }
+        }
+        _ => object_store::Error::Generic { store: "I/O", source: error.into() },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_confined_source_takes_a_link_for_neither_a_chunk_nor_an_absent_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().canonicalize().unwrap();
+        std::fs::write(root.join("chunk"), "1").unwrap();
+        std::os::unix::fs::symlink("chunk", root.join("link")).unwrap();
+        let location: Location = root.to_str().unwrap().parse().unwrap();
+        let free = ObjectReader::at(&location).unwrap();
+        let confined = ObjectReader::at(&location.confined()).unwrap();
+
+        assert_eq!(confined.version("chunk").await.unwrap(), free.version("link").await.unwrap());
+        assert_eq!(confined.version("absent/chunk").await.unwrap(), Version::ABSENT);
+        assert!(!confined.version("link").await.unwrap_err().is_transient());
+        assert!(confined.get("link", ByteSpan::Whole).await.is_err());
+    }
+}

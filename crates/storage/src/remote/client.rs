@@ -1,0 +1,117 @@
+//! The HTTP client under `object_store`. It sees each reply before `object_store` retries it.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use http::{Method, StatusCode};
+use object_store::{
+    ClientOptions,
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+        ReqwestConnector,
+    },
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::BucketTraffic;
+
+/// The pause after a first "slow down". It doubles with each, and is drawn at random up to that.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// A store that has served no read for this long is not busy but down. Its replies are then left
+/// to `object_store`, whose retries end.
+const DOWN_AFTER: Duration = Duration::from_secs(3);
+
+/// Makes clients that hedge reads and wait out "slow down". Writes pass through unchanged.
+#[derive(Debug)]
+pub(crate) struct HedgingConnector(pub Arc<BucketTraffic>);
+
+#[derive(Debug)]
+struct HedgingClient {
+    inner: HttpClient,
+    traffic: Arc<BucketTraffic>,
+    last_served: Mutex<Option<Instant>>,
+}
+
+impl HttpConnector for HedgingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let inner = ReqwestConnector::default().connect(options)?;
+        let client = HedgingClient { inner, traffic: self.0.clone(), last_served: None.into() };
+        Ok(HttpClient::new(client))
+    }
+}
+
+#[async_trait]
+impl HttpService for HedgingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if ![Method::GET, Method::HEAD].contains(request.method()) {
+            return self.inner.execute(request).await;
+        }
+        let BucketTraffic { window, reads, listings } = &*self.traffic;
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let hedging = if is_listing { listings } else { reads };
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let sent = Instant::now();
+            let reply = hedging.race(|| self.inner.execute(request.clone())).await?;
+            if !is_slow_down(reply.status()) {
+                *self.last_served.lock() = Some(Instant::now());
+                return Ok(reply);
+            }
+            window.slow_down(sent);
+            if self.last_served.lock().is_none_or(|at| at.elapsed() > DOWN_AFTER) {
+                return Ok(reply);
+            }
+            drop(reply);
+            sleep(pause.mul_f64(rand::random())).await;
+            pause = (2 * pause).min(MAX_PAUSE);
+        }
+    }
+}
+
+/// S3 says 503, and other stores 429.
+fn is_slow_down(status: StatusCode) -> bool {
+    [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use futures::future::join_all;
+    use object_store::client::{HttpRequestBody, HttpResponseBody};
+
+    use super::*;
+
+    /// Serves one request in `self.0`, starting with the first, and refuses the others.
+    #[derive(Debug)]
+    struct Busy(u32, AtomicU32);
+
+    #[async_trait]
+    impl HttpService for Busy {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let is_served = self.1.fetch_add(1, Relaxed).is_multiple_of(self.0);
+            let reply = http::Response::builder().status(if is_served { 200 } else { 503 });
+            Ok(reply.body(HttpResponseBody::from(Vec::new())).unwrap())
+        }
+    }
+
+    async fn reads_served(one_in: u32) -> usize {
+        let inner = HttpClient::new(Busy(one_in, 0.into()));
+        let client = HedgingClient { inner, traffic: Arc::default(), last_served: None.into() };
+        let read = |_| client.call(HttpRequest::new(HttpRequestBody::empty()));
+        let replies = join_all((0..50).map(read)).await;
+        replies.into_iter().filter(|reply| reply.as_ref().unwrap().status().is_success()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_store_fails_no_read() {
+        assert_eq!(reads_served(3).await, 50);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_serves_nothing_is_given_up() {
+        assert_eq!(reads_served(u32::MAX).await, 1);
+    }
+}

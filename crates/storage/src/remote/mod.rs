@@ -1,0 +1,47 @@
+//! What is added to `object_store`'s HTTP client, so that a distant, shared store is read quickly.
+//!
+//! ```text
+//!   chunk read ─► RequestWindow ─► object_store ─► PatientClient ─► reqwest
+//!                 how many at once   signs, parses   hedges reads that stall,
+//!                       ▲                            waits out "slow down"
+//!                       └──────────── slow down ─────────┘
+//! ```
+//!
+//! None of this changes what a read returns. The measurements are in journal 053.
+
+mod client;
+mod hedging;
+mod window;
+
+pub(crate) use self::{
+    client::HedgingConnector,
+    hedging::Hedging,
+    window::{RequestPermit, RequestWindow},
+};
+
+/// What this process knows about its requests to one bucket, over all jobs.
+#[derive(Debug, Default)]
+pub(crate) struct BucketTraffic {
+    pub window: RequestWindow,
+    /// For reads of objects.
+    pub reads: Hedging,
+    /// For listings, which take far longer than reads and so need their own idea of a stall.
+    pub listings: Hedging,
+}
+
+/// How one caller's requests compete for a [`RequestWindow`], and what its node can afford.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FetchLimits {
+    /// Requests with a lower number are sent first.
+    pub priority: u32,
+    /// The cores that the node decodes on. It needs more connections to feed more of them.
+    pub cores: u32,
+    /// The most requests that the node has memory for. A connection keeps its buffer when idle.
+    pub max_requests: u32,
+}
+
+impl Default for FetchLimits {
+    fn default() -> Self {
+        Self { priority: 0, cores: 1, max_requests: 64 }
+    }
+}

@@ -1,0 +1,255 @@
+//! A congestion window for requests to an object store, shared by all of a node's jobs.
+//!
+//! A request first *waits* for the reply to begin, and then *transfers* its body. Waiting loads no
+//! link, so a distant store needs hundreds of requests under way. Transferring does: too many at
+//! once overflow a switch's queue, and TCP then sends packets twice (journal 040).
+//!
+//! So the window grows by one for each reply, as in TCP's slow start, until too many requests have
+//! been transferring for a whole round trip (a standing queue, as in RFC 8289). From then on it
+//! changes once for each round trip: it loses the excess, or grows by a few. By Little's law it
+//! settles at the store's delay times the request rate, plus the transfers allowed. "Slow down" cuts
+//! it by a factor, after which it grows by only one for each round trip (journal 053).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::Instant};
+
+use super::BucketTraffic;
+use crate::FetchLimits;
+
+/// Bodies that may be arriving at once for each core. S3 gives a connection about 80 MB/s, and a
+/// core decodes about 500 MB/s of stored bytes.
+const TRANSFERS_PER_CORE: u32 = 6;
+/// No store is further away than this. A longer wait is a queue, which more requests would lengthen.
+const MAX_USEFUL_DELAY: Duration = Duration::from_millis(500);
+/// What is left of the window after a "slow down".
+const SLOW_DOWN_FACTOR: f64 = 0.7;
+/// For this long after a "slow down", the window grows additively and may stay below its usual least.
+const CAUTIOUS_FOR: Duration = Duration::from_secs(5);
+/// A window that was unused for this long says nothing about the store now, and starts again.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// Limits the requests under way to one bucket, and serves those that wait by priority.
+#[derive(Debug, Default)]
+pub(crate) struct RequestWindow(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    limits: FetchLimits,
+    /// How many requests may be under way. Fractions add up during additive increase.
+    size: f64,
+    in_flight: u32,
+    transferring: u32,
+    /// By priority, and then in order of arrival.
+    waiting: BTreeMap<(u32, u64), oneshot::Sender<RequestPermit>>,
+    arrivals: u64,
+    /// Since when too many bodies have been arriving at once, without a break.
+    crowded_since: Option<Instant>,
+    /// When the window last lost its excess. `None` during slow start.
+    last_trim: Option<Instant>,
+    last_slow_down: Option<Instant>,
+    last_used: Option<Instant>,
+}
+
+/// The right to have one request under way. Dropping it lets the next one go.
+#[derive(Debug)]
+pub(crate) struct RequestPermit {
+    /// `None` once the permit has been taken back.
+    traffic: Option<Arc<BucketTraffic>>,
+    is_transferring: bool,
+}
+
+impl BucketTraffic {
+    /// Waits until the window has room for one more request.
+    pub async fn admit(self: &Arc<Self>, limits: FetchLimits) -> RequestPermit {
+        let (grant, granted) = oneshot::channel();
+        {
+            let mut state = self.window.0.lock();
+            state.limits = limits;
+            if state.in_flight == 0 && state.last_used.is_none_or(|at| at.elapsed() > STALE_AFTER) {
+                state.size = if state.is_cautious() { state.size } else { 0.0 };
+                state.last_trim = None;
+            }
+            state.resize(0.0);
+            state.arrivals += 1;
+            let place = (limits.priority, state.arrivals);
+            state.waiting.insert(place, grant);
+            state.grant(self);
+        }
+        granted.await.expect("a request leaves the queue only with a permit")
+    }
+}
+
+impl RequestWindow {
+    /// How many requests may be under way now.
+    pub fn size(&self) -> u32 {
+        self.0.lock().size as u32
+    }
+
+    /// The store has answered "slow down" to a request that was `sent` then.
+    pub(super) fn slow_down(&self, sent: Instant) {
+        let mut state = self.0.lock();
+        // Requests that were already under way at the last cut say nothing about the new window.
+        if state.last_slow_down.is_none_or(|cut| cut <= sent) {
+            state.last_slow_down = Some(Instant::now());
+            let change = (SLOW_DOWN_FACTOR - 1.0) * state.size;
+            state.resize(change);
+        }
+    }
+}
+
+impl State {
+    fn max_transfers(&self) -> u32 {
+        TRANSFERS_PER_CORE * self.limits.cores
+    }
+
+    /// How much the window changes for a reply that has just begun, `delay` after its request.
+    fn change_for_reply(&mut self, delay: Duration) -> f64 {
+        let excess = self.transferring.saturating_sub(self.max_transfers());
+        if excess > 0 {
+            let crowded_since = *self.crowded_since.get_or_insert_with(Instant::now);
+            // A trim shows its effect only in the replies to requests that were sent after it.
+            if self.last_trim.unwrap_or(crowded_since).elapsed() >= delay
+                && self.in_flight <= self.size as u32
+            {
+                self.last_trim = Some(Instant::now());
+                return -f64::from(excess);
+            }
+        }
+        if delay > MAX_USEFUL_DELAY {
+            -1.0
+        } else if self.in_flight > self.size as u32 {
+            // No request has been sent since the window shrank, so the next round trip starts later.
+            self.last_trim = self.last_trim.map(|_| Instant::now());
+            0.0
+        } else if self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
+            0.0
+        } else if self.is_cautious() {
+            self.size.recip()
+        } else if self.last_trim.is_some() {
+            f64::from(self.max_transfers()) / self.size
+        } else {
+            1.0
+        }
+    }
+
+    fn is_cautious(&self) -> bool {
+        self.last_slow_down.is_some_and(|at| at.elapsed() < CAUTIOUS_FOR)
+    }
+
+    fn resize(&mut self, change: f64) {
+        let min = if self.is_cautious() { 1 } else { self.max_transfers() };
+        let size = (self.size + change).max(min.into());
+        self.size = size.min(self.limits.max_requests.max(1).into());
+    }
+
+    fn grant(&mut self, traffic: &Arc<BucketTraffic>) {
+        while self.in_flight < self.size as u32
+            && let Some((_, waiter)) = self.waiting.pop_first()
+        {
+            let permit = RequestPermit { traffic: Some(traffic.clone()), is_transferring: false };
+            match waiter.send(permit) {
+                Ok(()) => self.in_flight += 1,
+                Err(mut unclaimed) => unclaimed.traffic = None,
+            }
+        }
+    }
+}
+
+impl RequestPermit {
+    /// The reply has begun, `delay` after the request was sent. Its body is now being transferred.
+    pub fn reply_began(&mut self, delay: Duration) {
+        let Some(traffic) = self.traffic.as_ref().filter(|_| !self.is_transferring) else { return };
+        let mut state = traffic.window.0.lock();
+        self.is_transferring = true;
+        state.transferring += 1;
+        let change = state.change_for_reply(delay);
+        state.resize(change);
+        state.grant(traffic);
+    }
+}
+
+impl Drop for RequestPermit {
+    fn drop(&mut self) {
+        let Some(traffic) = self.traffic.take() else { return };
+        let mut state = traffic.window.0.lock();
+        state.in_flight -= 1;
+        state.transferring -= u32::from(self.is_transferring);
+        if state.transferring <= state.max_transfers() {
+            state.crowded_since = None;
+        }
+        state.last_used = Some(Instant::now());
+        state.grant(&traffic);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, poll, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const LIMITS: FetchLimits = FetchLimits { priority: 0, cores: 1, max_requests: 1000 };
+
+    /// Sends 5,000 requests to a store that answers after `delay` over a link that carries one
+    /// body in `transfer`. Returns the time taken, and the window at the end of the first half.
+    async fn fetch(delay: Duration, transfer: Duration) -> (Duration, u32) {
+        let (traffic, link) = (Arc::<BucketTraffic>::default(), tokio::sync::Mutex::new(()));
+        let (began, mut window) = (Instant::now(), 0);
+        let request = |_| async {
+            let mut permit = traffic.admit(LIMITS).await;
+            sleep(delay).await;
+            permit.reply_began(delay);
+            let _link = link.lock().await;
+            sleep(transfer).await;
+        };
+        let mut replies = stream::iter(0..5000).map(request).buffer_unordered(2000).enumerate();
+        while let Some((count, ())) = replies.next().await {
+            window = if count == 2500 { traffic.window.size() } else { window };
+        }
+        (began.elapsed(), window)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_grows_to_hide_a_delay_and_no_further() {
+        let (took, window) = fetch(Duration::from_millis(200), Duration::from_millis(2)).await;
+        assert!(took < Duration::from_millis(12_500), "{took:?}, where the link needs 10 s");
+        assert!((80..130).contains(&window), "{window}, where the delay needs 100");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_stays_small_when_the_link_is_the_limit() {
+        let (_, window) = fetch(Duration::from_millis(2), Duration::from_millis(30)).await;
+        assert!(window <= TRANSFERS_PER_CORE + 2, "{window}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_down_cuts_the_window_once_for_each_round_trip() {
+        let traffic = Arc::<BucketTraffic>::default();
+        let _permit = traffic.admit(FetchLimits { cores: 10, ..LIMITS }).await;
+        let sent = Instant::now();
+        sleep(Duration::from_millis(60)).await;
+        (0..9).for_each(|_| traffic.window.slow_down(sent));
+        assert_eq!(traffic.window.size(), 42);
+        (0..99).for_each(|_| traffic.window.slow_down(Instant::now()));
+        assert_eq!(traffic.window.size(), 1);
+    }
+
+    #[tokio::test]
+    async fn the_best_priority_that_still_waits_goes_next() {
+        let traffic = Arc::<BucketTraffic>::default();
+        let limits = |priority| FetchLimits { priority, cores: 1, max_requests: 1 };
+        let held = traffic.admit(limits(0)).await;
+        let [mut early, mut gone, mut late] =
+            [5, 0, 1].map(|priority| Box::pin(traffic.admit(limits(priority))));
+        for waiter in [&mut early, &mut gone, &mut late] {
+            assert!(poll!(waiter).is_pending());
+        }
+        drop((gone, held));
+        assert!(poll!(&mut early).is_pending());
+        drop(late.await);
+        early.await;
+    }
+}

@@ -1,0 +1,188 @@
+//! A fault at each request in turn, until the work ends before the fault's turn has come.
+
+use gridshift_storage::{Destination, Error, Fence, Result};
+use tokio::task::JoinHandle;
+
+use crate::{
+    faulty::{Fault, Faulty},
+    job::{self, Documents, OTHER_REQUEST, REQUEST},
+    place::{Ground, Place, View},
+};
+
+/// A process that has stopped in the middle of its work.
+struct Sleeper<T> {
+    store: Faulty,
+    task: JoinHandle<Result<T>>,
+}
+
+impl<T: Send + 'static> Sleeper<T> {
+    /// None if `work` has no such step.
+    async fn at<F>(place: &Place, step: usize, work: impl FnOnce(Destination) -> F) -> Option<Self>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        println!("step {step}");
+        let (dest, store) = place.with(Fault::Pause(step));
+        let mut task = tokio::spawn(work(dest));
+        tokio::select! {
+            () = store.paused() => {}
+            outcome = &mut task => {
+                outcome.unwrap().unwrap();
+                assert!(step > 5, "the fault never struck");
+                return None;
+            }
+        }
+        Some(Self { store, task })
+    }
+
+    fn kill(self) {
+        self.task.abort();
+    }
+
+    async fn wake(self) -> Result<T> {
+        self.store.wake();
+        self.task.await.unwrap()
+    }
+}
+
+fn assert_kept(before: &View, after: &View) {
+    assert!(before.objects.iter().all(|(key, bytes)| after.objects.get(key) == Some(bytes)));
+    assert!(before.manifests.iter().all(|manifest| after.manifests.contains(manifest)));
+}
+
+pub async fn reply_lost_at_every_step(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let (dest, store) = place.with(Fault::LoseReply(step));
+        assert_eq!(job::run(dest.clone(), REQUEST, 1, 10).await.unwrap(), [10, 10]);
+        assert_eq!(job::run(dest, REQUEST, 2, 20).await.unwrap(), [10, 10]);
+        place.assert_complete().await;
+        assert_eq!(job::claim(&place.dest, 3).await.generation, 2, "step {step}");
+        if !store.tally().struck {
+            break;
+        }
+    }
+}
+
+async fn job_killed_at_every_step(ground: &Ground, next_job: u64) {
+    for step in 0.. {
+        let place = ground.place();
+        let work = |dest| job::run(dest, REQUEST, 1, 10);
+        let Some(victim) = Sleeper::at(&place, step, work).await else { break };
+        victim.kill();
+        let before = place.view().await;
+        if place.dest.verify(true, &Documents).await.is_ok_and(|verdict| verdict.is_complete()) {
+            assert_eq!(before.objects.len(), 6);
+        }
+        job::run(place.dest.clone(), REQUEST, next_job, 20).await.unwrap();
+        assert_kept(&before, &place.assert_complete().await);
+    }
+}
+
+pub async fn job_killed_at_every_step_and_resumed(ground: &Ground) {
+    job_killed_at_every_step(ground, 2).await;
+}
+
+pub async fn job_killed_at_every_step_and_taken_over(ground: &Ground) {
+    job_killed_at_every_step(ground, 1).await;
+}
+
+pub async fn leader_killed_at_every_step_and_cancelled(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let claim = job::claim(&place.dest, 1).await;
+        let work = |dest| job::lead(dest, claim, 0, 10);
+        let Some(victim) = Sleeper::at(&place, step, work).await else { break };
+        victim.kill();
+        let before = place.view().await;
+        assert_eq!(place.dest.close(claim).await.unwrap().len(), before.manifests.len());
+        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().findings, []);
+        place.assert_swept().await;
+    }
+}
+
+pub async fn leader_paused_at_every_step_and_cancelled(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let claim = job::claim(&place.dest, 1).await;
+        let work = |dest| job::lead(dest, claim, 0, 10);
+        let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
+        let committed = place.dest.close(claim).await.unwrap();
+        let before = place.view().await;
+        match zombie.wake().await {
+            Ok(_) => assert_eq!(committed.len(), 1),
+            Err(Error::Fenced { fence: Fence::Closed, .. }) => assert_eq!(committed, []),
+            Err(error) => panic!("{error}"),
+        }
+        assert_eq!(place.view().await, before);
+        place.assert_swept().await;
+    }
+}
+
+pub async fn leader_paused_at_every_step_and_replaced(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let claim = job::claim(&place.dest, 1).await;
+        let work = |dest| job::lead(dest, claim, 0, 10);
+        let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
+        let winners = job::run(place.dest.clone(), REQUEST, 1, 20).await.unwrap();
+        let before = place.assert_complete().await;
+        assert_eq!(zombie.wake().await.unwrap(), winners[0]);
+        assert_eq!(place.assert_complete().await, before);
+    }
+}
+
+pub async fn close_paused_at_every_step_while_a_leader_runs(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let claim = job::claim(&place.dest, 1).await;
+        let manifest = job::prepare(&place.dest, claim, 0, 10).await;
+        let work = |dest: Destination| async move { dest.close(claim).await };
+        let Some(closer) = Sleeper::at(&place, step, work).await else { break };
+        let early = place.dest.commit(claim, manifest).await.is_ok();
+        let late = job::lead(place.dest.clone(), claim, 1, 10).await.is_ok();
+        assert_eq!(closer.wake().await.unwrap().len(), usize::from(early) + usize::from(late));
+        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().findings, []);
+        place.assert_swept().await;
+    }
+}
+
+pub async fn job_paused_at_every_step_and_superseded(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let work = |dest| job::run(dest, REQUEST, 1, 10);
+        let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
+        let winners = job::run(place.dest.clone(), REQUEST, 2, 20).await.unwrap();
+        let before = place.assert_complete().await;
+        match zombie.wake().await {
+            Ok(seen) => assert_eq!(seen, winners),
+            Err(error) => assert!(matches!(error, Error::Fenced { fence: Fence::Superseded, .. })),
+        }
+        assert_eq!(place.view().await, before);
+    }
+}
+
+pub async fn job_paused_at_every_step_and_dest_wiped(ground: &Ground) {
+    for step in 0.. {
+        let place = ground.place();
+        let work = |dest| job::run(dest, REQUEST, 1, 10);
+        let Some(zombie) = Sleeper::at(&place, step, work).await else { break };
+        place.wipe().await;
+        // The newcomer is left half done, so that the zombie has both chunks and gaps to write to.
+        let claim = place
+            .dest
+            .claim(OTHER_REQUEST, &job::outline(OTHER_REQUEST), 2, &Documents)
+            .await
+            .unwrap();
+        job::lead(place.dest.clone(), claim, 0, 20).await.unwrap();
+        let staged = job::prepare(&place.dest, claim, 1, 20).await;
+        let before = place.view().await;
+        let outcome = zombie.wake().await;
+        assert_eq!(place.view().await, before, "{outcome:?}");
+
+        place.dest.commit(claim, staged).await.unwrap();
+        assert_eq!(place.dest.close(claim).await.unwrap().len(), 2);
+        place.assert_complete().await;
+        assert!(!place.keys().await.iter().any(|key| key.contains("/0000000000000001/")));
+    }
+}

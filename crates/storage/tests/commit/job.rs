@@ -1,0 +1,118 @@
+//! A small job, which uses a destination as the engine does.
+//!
+//! Unlike the engine's, its chunks differ from writer to writer, so that a test sees whose they are.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use gridshift_storage::{
+    Claim, Destination, Manifest, ManifestLimits, MetadataFormat, Result, ResultFile,
+    ResultMetadata, Slot, Version, VersionDigest,
+};
+
+pub const REQUEST: u128 = u128::MAX - 1;
+pub const OTHER_REQUEST: u128 = 2;
+pub const SUB_SHUFFLES: u64 = 2;
+const FILES: u64 = 2;
+pub const LIMITS: ManifestLimits = ManifestLimits {
+    sub_shuffles: SUB_SHUFFLES,
+    max_files: 500,
+    max_periods: 0,
+    max_label_bytes: 8,
+    max_key_bytes: 20,
+};
+
+/// The metadata of an array, with an attribute that changes nothing about its values.
+pub fn document(note: impl std::fmt::Display) -> String {
+    format!(r#"{{"zarr_format":3,"node_type":"array","attributes":{{"note":"{note}"}}}}"#)
+}
+
+/// A format in which a [`document`] means the same whatever its note.
+pub struct Documents;
+
+impl MetadataFormat for Documents {
+    fn digest(&self, _: &str, bytes: &[u8]) -> Option<u64> {
+        let mut document: serde_json::Map<_, _> = serde_json::from_slice(bytes).ok()?;
+        document.remove("attributes");
+        Some(xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(&document).ok()?))
+    }
+
+    fn bookkeeping_marker(&self, _: &ResultMetadata) -> Option<(&'static str, Bytes)> {
+        Some(("zarr.json", "{}".into()))
+    }
+}
+
+pub fn outline(request: u128) -> ResultMetadata {
+    let object = |key: &str| (key.to_owned(), document(request).into());
+    ResultMetadata {
+        objects: vec![object("t2m/zarr.json"), object("zarr.json")],
+        labels: (0..SUB_SHUFFLES).map(label).collect(),
+        limits: LIMITS,
+        description: format!("request {request}"),
+    }
+}
+
+fn label(sub_shuffle: u64) -> String {
+    (2019 + sub_shuffle).to_string()
+}
+
+pub fn file(sub_shuffle: u64, index: u64, writer: u64) -> ResultFile {
+    let key = format!("t2m/c/{sub_shuffle}/{index}");
+    ResultFile::new(&key, format!("{key} by {writer:4}").repeat(100).into())
+}
+
+pub async fn claim(dest: &Destination, job: u64) -> Claim {
+    dest.claim(REQUEST, &outline(REQUEST), job, &Documents).await.unwrap()
+}
+
+pub async fn stage(
+    dest: &Destination,
+    claim: Claim,
+    sub_shuffle: u64,
+    writer: u64,
+    files: impl IntoIterator<Item = ResultFile>,
+) -> Result<Manifest> {
+    let files = files.into_iter().map(|file| dest.stage(claim, sub_shuffle, writer, file));
+    Ok(Manifest {
+        sub_shuffle,
+        label: label(sub_shuffle),
+        write_id: writer,
+        versions: VersionDigest::of(&[Version::ABSENT, Version(u64::MAX)]),
+        files: try_join_all(files).await?,
+        ..Manifest::default()
+    })
+}
+
+pub async fn compute(
+    dest: &Destination,
+    claim: Claim,
+    sub_shuffle: u64,
+    writer: u64,
+) -> Result<Manifest> {
+    let files: Vec<_> = (0..FILES).map(|index| file(sub_shuffle, index, writer)).collect();
+    stage(dest, claim, sub_shuffle, writer, files).await
+}
+
+/// Opens a slot that must be empty, and stages its files.
+pub async fn prepare(dest: &Destination, claim: Claim, sub_shuffle: u64, writer: u64) -> Manifest {
+    assert!(matches!(dest.open(claim, sub_shuffle).await.unwrap(), Slot::Open));
+    compute(dest, claim, sub_shuffle, writer).await.unwrap()
+}
+
+/// Sees one sub-shuffle through, and returns the writer whose manifest stands.
+pub async fn lead(dest: Destination, claim: Claim, sub_shuffle: u64, writer: u64) -> Result<u64> {
+    let committed = match dest.open(claim, sub_shuffle).await? {
+        Slot::Committed(committed) => committed,
+        Slot::Open => dest.commit(claim, compute(&dest, claim, sub_shuffle, writer).await?).await?,
+    };
+    dest.publish(&committed).await?;
+    Ok(committed.manifest().write_id)
+}
+
+/// Runs a whole job, and returns the writer of each manifest.
+pub async fn run(dest: Destination, request: u128, job: u64, writer: u64) -> Result<Vec<u64>> {
+    let claim = dest.claim(request, &outline(request), job, &Documents).await?;
+    for sub_shuffle in 0..SUB_SHUFFLES {
+        lead(dest.clone(), claim, sub_shuffle, writer).await?;
+    }
+    Ok(dest.close(claim).await?.iter().map(|manifest| manifest.write_id).collect())
+}
