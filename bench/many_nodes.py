@@ -19,10 +19,11 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from measures import cpu_s, require_same_bytes
 from support import MAIN_JOB, Cluster, S3Server, gridshift, wait_until
+from support.events import log_filter, read_events
 from support.watch import resident_bytes
 
 MB = 1e6
-LOGS = {"GRIDSHIFT_LOG": "info,gridshift_shuffle::leader=debug"}
+LOGS = {"GRIDSHIFT_LOG": "info," + log_filter("leader_started")}
 SETTLING_S, IDLE_S, PAUSE_S = 5, 10, 6
 
 
@@ -92,7 +93,7 @@ class Crowd(Cluster):
         others = set(others) - self.struck
         if role == "leader":
             logs = {pid: Path(f"/proc/{pid}/fd/2") for pid in others}
-            leaders = [pid for pid in others if "this node leads" in logs[pid].read_text()]
+            leaders = [pid for pid in others if read_events(logs[pid], "leader_started")]
             return max(leaders, key=lambda pid: logs[pid].stat().st_mtime)
         if role == "member":
             before_s = {pid: cpu_s(pid) for pid in others}

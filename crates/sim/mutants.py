@@ -3,7 +3,7 @@
 Takes one safeguard at a time out of a copy of the engine, and runs the seeds of `make test` on it.
 Says which checkers caught it, and fails if none did.
 
-That takes a build and a thousand seeds for each. With --check, which `make test` runs, it only
+That takes a build and 1,200 seeds for each. With --check, which `make test` runs, it only
 makes sure that each mutant still applies to the source, so that none goes out of date unseen.
 """
 
@@ -16,7 +16,7 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS = "0..1000"
+SEEDS = "0..1200"
 # Not the usual one, where Cargo would take a mutant's build for the engine's.
 TARGET = ROOT / "target/mutants"
 

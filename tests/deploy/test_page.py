@@ -249,6 +249,7 @@ def test_logs_tell_a_jobs_story_in_a_few_lines_of_json(new_cluster, tmp_path):
     logs = [log.read_text().splitlines() for log in cluster.home.glob("node*.log")]
     events = [json.loads(line)["fields"] for log in logs for line in log]
     began, ended = (event for event in events if event.get("job") == job)
+    assert (began["event"], ended["event"]) == ("job_accepted", "job_ended")
     assert (began["user"], began["dest"], began["sub_shuffles"]) == ("ada", str(dest), 45)
     assert (ended["user"], ended["state"]) == ("ada", "Committed")
     assert len(events) < 20, "nothing is logged for each sub-shuffle"

@@ -262,7 +262,7 @@ def test_the_cache_leaves_room_on_its_volume(new_cluster, small_volume, tmp_path
     daily = ("--reduce=mean", "--by=day", "--codec=none")
     cluster.run("synth://?years=2000..2000&grid=30x30", tmp_path / "out", *daily)
     assert 0 < folder_bytes(small_volume / "cluster/cache") < 0.9 * (4 << 20)
-    assert "CLUSTER is full" not in cluster.logs()
+    assert not cluster.events("cluster_full")
 
 
 def test_a_volume_that_the_cache_has_filled_recovers(new_cluster, small_volume):

@@ -9,6 +9,7 @@ import pytest
 
 from support import chunk_hashes, gridshift, wait_until
 from support.data import archives
+from support.events import log_filter
 from support.faults import Held
 
 MEAN = ("--var=t2m", "--reduce=mean")
@@ -50,11 +51,11 @@ def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, s
 
 
 def test_a_long_mean_gives_back_the_memory_that_it_borrowed(new_cluster, stored, tmp_path):
-    cluster = new_cluster(1, *CROWDED_NODE, "--log=gridshift_shuffle::reader=debug")
+    cluster = new_cluster(1, *CROWDED_NODE, "--log", log_filter("batch_preempted"))
     mean = begin_mean(cluster, archives.synthetic("1925..2024", CROWDING_GRID), tmp_path / "mean")
     cluster.run(stored, tmp_path / "short", "--reduce=median", "--user=bo")
     assert cluster.status(mean)["bytes_sent"] == 0, "no batch has ended"
-    assert "a batch gives its memory to another job" in cluster.logs()
+    assert cluster.events("batch_preempted")
 
 
 def test_a_mean_that_yields_again_and_again_has_the_same_bytes(new_cluster, stored, tmp_path):

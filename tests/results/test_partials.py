@@ -9,6 +9,7 @@ import zarr
 from support import chunk_hashes, files, gridshift, wait_until
 from support.data.archives import chunk_path, synthetic, weather, write
 from support.data.oracle import Request, open_zarr
+from support.events import log_filter
 from support.faults import Held
 
 TILES = "--chunks=time=year,lat=75,lon=75"
@@ -44,16 +45,13 @@ def test_tails_with_ceilings_under_the_least_memory_and_a_lost_node(tmp_path, ne
     tied.values[abs(tied.values - 280) < 18] = 280
     source = write(hours, tmp_path / "in", {"time": 1})
     request = Request(reduce=(f"quantile:{q}",), by="year", chunks={"lat": 15, "lon": 20})
-    cluster = new_cluster(0, env={"GRIDSHIFT_LOG": "gridshift_shuffle::owner=debug"})
+    cluster = new_cluster(0, env={"GRIDSHIFT_LOG": log_filter("tile_compacted")})
     for machine in (2, 3, 4):  # Nodes at one address would do without ceilings.
         cluster.add(1, "--threads=1", "--memory=48MiB", f"--listen=127.0.0.{machine}:0")
 
-    def have_merged() -> bool:
-        return any("are merged" in log.read_text() for log in cluster.home.glob("node*.log"))
-
     with Held(chunk_path(source, 2000)):
         job = cluster.submit(source, tmp_path / "out", *request)
-        wait_until(have_merged, "a merge")
+        wait_until(lambda: cluster.events("tile_compacted"), "a merge")
         cluster.nodes[1].kill()
     cluster.wait(job)
 

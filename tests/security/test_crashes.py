@@ -57,7 +57,7 @@ def test_a_panic_in_a_library_fails_only_the_job(it):
         it.run("ada", it.era, f"{home}/out")
         os.utime(next(Path(home).glob("out/__gridshift/*/slots/0.0")), (2**60, 2**60))
         assert "internal error" in it.run("ada", it.era, f"{home}/out", status=1)["error"]
-    assert "a panic was caught" in it.cluster.logs()
+    assert it.cluster.events("panic_caught")
     assert_unharmed(it)
 
 

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 from support.binary import BINARY, Outcome, gridshift, start
+from support.events import read_events
 from support.watch import files, wait_until
 
 
@@ -82,6 +83,11 @@ class Cluster(contextlib.AbstractContextManager):
     def spill_files(self) -> list[Path]:
         """The files with anything in them in the nodes' scratch folders."""
         return [path for path, size in files(self.scratch).items() if size]
+
+    def events(self, kind: str) -> list[dict]:
+        """The fields of each event of this kind that any node has logged."""
+        logs = sorted(self.home.glob("node*.log"))
+        return [event for log in logs for event in read_events(log, kind)]
 
     def logs(self) -> str:
         logs = sorted(self.home.glob("node*.log"))

@@ -17,6 +17,7 @@
 use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
+use gridshift_events::Event;
 use gridshift_shuffle::Host;
 use gridshift_storage::{Cache, CrashMarkers, Location, is_full};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
@@ -129,7 +130,7 @@ impl Folder {
                 Ok(_) => return Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
                 Err(error) if is_full(&error) && self.cache.make_room().await => {
-                    tracing::warn!("CLUSTER is full, so results were evicted from its cache");
+                    Event::ClusterFull {}.emit();
                 }
                 Err(error) => return Err(self.error(key, &error)),
             }

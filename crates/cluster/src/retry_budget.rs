@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use gridshift_events::RetryCause;
 use serde::{Deserialize, Serialize};
 
 /// A job fails when one of its sub-shuffles has spent more than this.
@@ -33,6 +34,15 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// This failure, as the log names it.
+    pub fn cause(self) -> RetryCause {
+        match self {
+            Self::LeaderLost => RetryCause::LeaderLost,
+            Self::Denied => RetryCause::AccessDenied,
+            Self::GaveUp => RetryCause::GaveUp,
+        }
+    }
+
     /// Giving up is slow, so it costs enough for the job to fail within three minutes.
     fn cost(self) -> u32 {
         match self {

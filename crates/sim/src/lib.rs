@@ -32,3 +32,4 @@ pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
 pub use scenario::workload::{ChunkFault, Pattern, Workload};
 pub use scenario::{InputStore, Interruption, Scenario, UserScript};
+pub use world::events::{EventPattern, SimEvent};

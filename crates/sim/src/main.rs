@@ -3,7 +3,7 @@
 use std::{ops::Range, process::ExitCode};
 
 use clap::Parser;
-use gridshift_sim::{Scenario, run, sweep};
+use gridshift_sim::{EventPattern, Scenario, run, sweep};
 
 /// Simulates whole clusters under faults, and checks every promise.
 #[derive(Parser)]
@@ -11,7 +11,7 @@ struct Options {
     /// FIRST..END, or one seed, whose scenario and log are then printed.
     #[arg(value_parser = seeds)]
     seeds: Range<u64>,
-    /// Count the runs whose log holds these words.
+    /// Count the runs that have an event with this text in its debug form, such as `term: 2`.
     #[arg(long)]
     count: Vec<String>,
 }
@@ -29,8 +29,12 @@ fn main() -> ExitCode {
         let scenario = Scenario::draw(seeds.start);
         println!("{scenario:?}\n{}", run(&scenario).log);
     }
-    let sweep = sweep(seeds.clone(), Scenario::draw, &count);
-    sweep.sightings.iter().for_each(|(words, runs)| println!("{runs:7} runs: {words}"));
+    let containing = |text: String| {
+        EventPattern::new(text.clone(), move |event| format!("{event:?}").contains(&text))
+    };
+    let patterns: Vec<_> = count.into_iter().map(containing).collect();
+    let sweep = sweep(seeds.clone(), Scenario::draw, &patterns);
+    sweep.coverage.iter().for_each(|(words, runs)| println!("{runs:7} runs: {words}"));
     println!("{} of {} seeds broke a promise", sweep.violations.len(), seeds.count());
     if sweep.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ChunkFault, FaultKind, Promise, Scenario, UserScript, Violation,
+    EventPattern, Promise, Scenario, SimEvent, UserScript, Violation,
+    checks::false_alarms::check_false_alarms,
     checks::{auditor::Objects, oracle::Reference},
     host::{
         process::{SILENCE, SimCluster, SimProcess},
@@ -32,15 +33,6 @@ const FAULT_PERIOD: Duration = Duration::from_mins(2);
 /// From the last fault's end to the last job's.
 const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
 
-/// What the engine says when it gives a node up.
-const ALARMS: [&str; 4] =
-    ["fell silent", "work is moved", "no longer coordinates", "a frame was not delivered"];
-/// What it says when it holds a failure against a job or an input. A clean exit is none.
-const CHARGES: [&str; 2] = ["a retry budget is charged", "a reader has crashed"];
-/// What it says when the kernel or the seal has caught what should never have come so far.
-const SECOND_LINES: [&str; 4] =
-    ["counted twice", "elements received are not", "the blocks lack", "malformed block"];
-
 /// What came of one run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunReport {
@@ -48,6 +40,8 @@ pub struct RunReport {
     pub violation: Option<Violation>,
     /// What the engine, the users and the faults said. Each line starts with its time in seconds.
     pub log: String,
+    /// Every typed event, with the simulated time at which it happened.
+    pub events: Vec<(Duration, SimEvent)>,
     /// A digest of every step of every task, and of every byte on a link.
     pub trace: u64,
     /// Reads of an input chunk.
@@ -57,10 +51,20 @@ pub struct RunReport {
 }
 
 impl RunReport {
-    /// The times at which something was said that holds `words`.
-    pub fn times_s(&self, words: &str) -> Vec<f64> {
-        let lines = self.log.lines().filter(|line| line.contains(words));
-        lines.filter_map(|line| line.split_whitespace().next()?.parse().ok()).collect()
+    /// The times of the events that match `pattern`, in seconds.
+    pub fn times_s(&self, pattern: &EventPattern) -> Vec<f64> {
+        let matching = self.events.iter().filter(|(_, event)| pattern.matches(event));
+        matching.map(|(time, _)| time.as_secs_f64()).collect()
+    }
+
+    /// The number of events that match `pattern`.
+    pub fn count(&self, pattern: &EventPattern) -> usize {
+        self.times_s(pattern).len()
+    }
+
+    /// Whether any event matches `pattern`.
+    pub fn has(&self, pattern: &EventPattern) -> bool {
+        self.count(pattern) > 0
     }
 }
 
@@ -80,8 +84,10 @@ pub fn run(scenario: &Scenario) -> RunReport {
 pub fn run_watching_the_end(scenario: &Scenario, watch: impl FnOnce(&dyn Fn())) -> RunReport {
     let data: Vec<_> = scenario.workloads.iter().cloned().map(InputData::new).collect();
     let remains = live(scenario, data.clone(), watch);
-    let checked =
-        || check_log(scenario, &remains.report).and_then(|()| compare(scenario, &data, &remains));
+    let checked = || {
+        check_false_alarms(scenario, &remains.report)
+            .and_then(|()| compare(scenario, &data, &remains))
+    };
     let violation = remains.report.violation.clone().or_else(|| checked().err());
     RunReport { violation, ..remains.report }
 }
@@ -104,7 +110,7 @@ fn live(
         world.violate(Promise::NoPanic, text.or(panic.downcast_ref().copied()).unwrap_or_default());
     }
 
-    let (log, trace) = log::end();
+    let log = log::end();
     let processes = std::mem::take(&mut *fleet.processes.lock());
     processes.iter().filter(|process| !process.is_node()).for_each(|client| client.kill());
     watch(&|| {
@@ -113,8 +119,9 @@ fn live(
     });
     let report = RunReport {
         violation: world.end(),
-        log,
-        trace,
+        trace: log.digest.digest(),
+        log: log.text,
+        events: log.events,
         reads: fleet.data.iter().map(|data| data.reads()).sum(),
         carried_bytes: fleet.network.carried_bytes.load(Relaxed),
     };
@@ -191,18 +198,6 @@ async fn check_cleanup(fleet: &SimCluster, users: &[User]) -> Result<(), Violati
     Ok(())
 }
 
-fn check_log(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
-    let is_poison = scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
-    let is_calm = !is_poison && !report.log.contains("FAULT");
-    let mut faults = scenario.faults.iter().chain(&scenario.series);
-    let is_graceful =
-        !is_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
-    let alarms = SECOND_LINES.iter().chain(ALARMS.iter().filter(|_| is_calm));
-    let alarms = alarms.chain(CHARGES.iter().filter(|_| is_calm || is_graceful));
-    let alarm = report.log.lines().find(|line| alarms.clone().any(|alarm| line.contains(alarm)));
-    Promise::NoFalseAlarm.demand(alarm.is_none(), || alarm.unwrap_or_default().trim().to_owned())
-}
-
 /// Compares all that was committed or reported with a run on one node, and that with the oracle.
 fn compare(
     scenario: &Scenario,
@@ -263,23 +258,23 @@ fn refer(
 pub struct Sweep {
     /// By seed.
     pub violations: BTreeMap<u64, Violation>,
-    /// For each of the words that were looked for, the number of runs whose log held them.
-    pub sightings: BTreeMap<String, u64>,
+    /// For each pattern that was looked for, the number of runs in which it occurred.
+    pub coverage: BTreeMap<String, u64>,
 }
 
-/// Runs the `scenario` of each of `seeds` on all cores, and looks for `words` in their logs.
+/// Runs the `scenario` of each of `seeds` on all cores, and looks for `patterns` in their events.
 /// Prints each seed that breaks a promise.
 pub fn sweep(
     seeds: Range<u64>,
     scenario: impl Fn(u64) -> Scenario + Sync,
-    words: &[String],
+    patterns: &[EventPattern],
 ) -> Sweep {
     let sweep = parking_lot::Mutex::new(Sweep::default());
     seeds.into_par_iter().for_each(|seed| {
         let (report, mut sweep) = (run(&scenario(seed)), sweep.lock());
-        for words in words {
-            *sweep.sightings.entry(words.clone()).or_default() +=
-                u64::from(report.log.contains(words));
+        for pattern in patterns {
+            *sweep.coverage.entry(pattern.to_string()).or_default() +=
+                u64::from(report.has(pattern));
         }
         if let Some(violation) = report.violation {
             // At once, since a long sweep may never be seen through.

@@ -6,10 +6,11 @@ use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    ChunkFault, Interruption, Promise, UserScript,
+    ChunkFault, Interruption, Promise, SimEvent, UserScript,
     host::locations,
     host::process::{SimCluster, SimProcess},
     host::source::PANIC_MESSAGE,
+    world::log,
 };
 
 pub(crate) struct User {
@@ -32,7 +33,7 @@ impl User {
         if let Some(Interruption { workload, after, cancel, wipe }) = self.script.interruption {
             let job = self.submit(workload).await;
             if timeout(after, self.watch(job, workload)).await.is_err() && cancel {
-                tracing::info!(%job, "the user cancels");
+                log::record(SimEvent::CancelRequested);
                 self.hear(&self.insist(|| self.client.cancel(job)).await, workload);
             }
             if wipe {
@@ -70,7 +71,7 @@ impl User {
                     self.fleet.bucket.wipe(&self.dest);
                 }
                 Err(Error::Refused(why)) => {
-                    tracing::info!(why, "a job is refused");
+                    log::record(SimEvent::JobRefused { error: why.clone() });
                     self.excuse(workload, &why);
                 }
                 Err(error) => tracing::info!(%error, "a job is not acknowledged"),
@@ -84,7 +85,7 @@ impl User {
         loop {
             let status = self.insist(|| self.client.watch(job)).await;
             if status.sub_shuffles_committed < committed {
-                tracing::info!(%job, "the user sees progress go back");
+                log::record(SimEvent::ProgressRegressed);
             }
             committed = status.sub_shuffles_committed;
             if status.state.has_ended() {
@@ -110,7 +111,7 @@ impl User {
     }
 
     fn hear(&self, status: &JobStatus, workload: usize) {
-        tracing::info!(job = %status.id, status.sub_shuffles_reused, "the user hears {:?}", status.state);
+        log::record(SimEvent::UserTold(status.state));
         let error = status.error.as_deref().unwrap_or_default();
         match status.state {
             JobState::Committed => self.fleet.bucket.auditor.lock().succeed(&self.dest, workload),

@@ -1,58 +1,84 @@
-//! A thousand scenarios that nobody thought of.
+//! Random scenarios, which find the combinations of faults that nobody thought of.
 
-use gridshift_sim::{FaultKind, InputStore, Scenario, run, sweep};
+use std::collections::BTreeSet;
 
-/// What must have happened in some run, or the seeds prove less than they seem to.
-const MECHANISMS: &[&str] = &[
-    "fold=true",
-    "sieve=true",
-    "thrifty=true",
-    "a tile's blocks are merged",
-    "a cut-off dropped a value",
-    "a spill file is made",
-    "squeezed=true at_once=true",
-    "squeezed=true at_once=false",
-    "gave back other bytes",
-    "the scratch disk is out of use",
-    "all=false",
-    "a link flips a bit",
-    "a reply is lost",
-    "epoch=1",
-    "term=2",
-    "the user hears Cancelled",
-    "DEST is wiped",
-    "has changed since",
-    "an input chunk kills its reader",
-    "a retry budget is charged",
-    "a reader has crashed",
-    "crash markers are read most=",
-    "a job waits for a larger node",
-];
+use gridshift_events::{Event::*, ShardLossCause};
+use gridshift_sim::{
+    EventPattern, FaultKind, FaultPhase, InputStore, Scenario, SimEvent::*, Sweep, pattern, run,
+    sweep,
+};
 
-const PHASES: [&str; 7] =
-    ["Claiming", "Reading", "Spilling", "Staging", "Committing", "Publishing", "Closing"];
+/// The mechanisms that depend on how the input is read.
+fn input_mechanisms() -> Vec<EventPattern> {
+    vec![
+        pattern!(Engine(LeaderStarted { aggregates_partially: true, .. })),
+        pattern!(Engine(LeaderStarted { uses_feedback: true, .. })),
+        pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("has changed since")),
+        pattern!(PoisonChunkRead),
+    ]
+}
 
-#[test]
-fn a_thousand_seeds_keep_every_promise() {
-    let harms = FaultKind::ALL.map(|kind| format!("FAULT {kind:?} in"));
-    let phases = PHASES.iter().flat_map(|p| ["Kill", "Pause"].map(|h| format!("FAULT {h} in {p}")));
-    let words: Vec<_> =
-        MECHANISMS.iter().map(ToString::to_string).chain(harms).chain(phases).collect();
-    let sweep = sweep(0..1000, Scenario::draw, &words);
+fn other_mechanisms() -> Vec<EventPattern> {
+    vec![
+        pattern!(Engine(LeaderStarted { compacts_eagerly: true, .. })),
+        pattern!(Engine(LeaderStarted { epoch: 1, .. })),
+        pattern!(Engine(CoordinatorElected { term: 2 })),
+        pattern!(Engine(TileCompacted { .. })),
+        pattern!(Engine(TileOpened { is_bit_packed: true, fits_in_memory: true })),
+        pattern!(Engine(TileOpened { is_bit_packed: true, fits_in_memory: false })),
+        pattern!(Engine(ShardLost { cause: ShardLossCause::FeedbackFailed, .. })),
+        pattern!(Engine(ShardLost { cause: ShardLossCause::SpillCorrupt, .. })),
+        pattern!(Engine(ScratchQuarantined { .. })),
+        pattern!(Engine(ShardsAssigned { deferred: 1.., .. })),
+        pattern!(Engine(RetryCharged { .. })),
+        pattern!(Engine(ReaderCrashed { .. })),
+        pattern!(Engine(CrashMarkersRead { inputs: 1.. })),
+        pattern!(Engine(JobAwaitsLargerNode { .. })),
+        pattern!(SpillFileCreated),
+        pattern!(BitFlipped),
+        pattern!(ReplyLost { .. }),
+        pattern!(UserTold(gridshift_cluster::JobState::Cancelled)),
+        pattern!(DestWiped { .. }),
+    ]
+}
+
+/// Every kind of fault, and a kill and a pause in each phase of a job.
+fn faults() -> Vec<EventPattern> {
+    use FaultPhase::{Claiming, Closing, Committing, Publishing, Reading, Spilling, Staging};
+    let injected = |kind, phase: Option<FaultPhase>| {
+        EventPattern::new(format!("{kind:?} in {phase:?}"), move |event| {
+            matches!(event, FaultInjected { kind: k, phase: p, .. }
+                if *k == kind && phase.is_none_or(|phase| phase == *p))
+        })
+    };
+    let phases = [Claiming, Reading, Spilling, Staging, Committing, Publishing, Closing];
+    let in_phase = |phase| [FaultKind::Kill, FaultKind::Pause].map(|it| injected(it, Some(phase)));
+    let kinds = FaultKind::ALL.map(|kind| injected(kind, None));
+    kinds.into_iter().chain(phases.into_iter().flat_map(in_phase)).collect()
+}
+
+/// No run broke a promise, and each pattern occurred in some run: otherwise it was not tested.
+fn assert_passed_and_covered(sweep: &Sweep) {
     assert!(sweep.violations.is_empty(), "see `make simulate SEEDS=N`: {:#?}", sweep.violations);
-    assert!(sweep.sightings.values().all(|&runs| runs > 0), "{:#?}", sweep.sightings);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+/// One seed in six is a rolling restart that may drop its other faults. With 1,200 seeds, a
+/// thousand keep all of theirs. `mutants.py` runs the same range.
+#[test]
+fn random_scenarios_keep_every_promise() {
+    let patterns: Vec<_> =
+        [input_mechanisms(), other_mechanisms(), faults()].into_iter().flatten().collect();
+    assert_passed_and_covered(&sweep(0..1200, Scenario::draw, &patterns));
 }
 
 #[test]
-fn every_promise_is_kept_when_the_input_is_fetched_ahead() {
+fn every_promise_is_kept_when_the_input_is_prefetched() {
     let draw = |seed: u64| {
         let stores = [InputStore::CompressedObjects, InputStore::UncompressedObjects];
         Scenario { input_store: stores[seed as usize % 2], ..Scenario::draw(seed) }
     };
-    let words = ["fold=true", "sieve=true", "has changed since", "an input chunk kills its reader"];
-    let sweep = sweep(2000..2400, draw, &words.map(String::from));
-    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
-    assert!(sweep.sightings.values().all(|&runs| runs > 0), "{:#?}", sweep.sightings);
+    assert_passed_and_covered(&sweep(2000..2400, draw, &input_mechanisms()));
 }
 
 #[test]
@@ -65,5 +91,5 @@ fn one_seed_gives_one_trace() {
         assert_ne!(report.trace, run(&Scenario { seed: !seed, ..scenario }).trace);
         report.trace
     });
-    assert_eq!(traces.collect::<std::collections::BTreeSet<_>>().len(), 24);
+    assert_eq!(traces.collect::<BTreeSet<_>>().len(), 24);
 }

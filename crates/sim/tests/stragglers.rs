@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use gridshift_events::Event::{MemberExcluded, OwnerAssigned};
 use gridshift_sim::{
-    Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario, Trigger, UserScript, Workload,
-    run,
+    Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario,
+    SimEvent::{Engine, FaultInjected},
+    Trigger, UserScript, Workload, run,
 };
 use rayon::prelude::*;
 
@@ -37,15 +39,23 @@ fn runs(seeds: usize, hours: u64, faults: &[Fault]) -> Vec<RunReport> {
     reports
 }
 
-/// What follows `words`, in each line that has them.
-fn said_after<'a>(report: &'a RunReport, words: &str) -> Vec<&'a str> {
-    report.log.lines().filter_map(|line| Some(line.split_once(words)?.1)).collect()
+/// The number of shards that the node with this `pid` was given, in each assignment.
+fn shares(report: &RunReport, pid: u32) -> Vec<u32> {
+    let address = format!("p{pid}");
+    let shares = report.events.iter().filter_map(|(_, event)| match event {
+        Engine(OwnerAssigned { owner, shards }) if *owner == address => Some(*shards as u32),
+        _ => None,
+    });
+    shares.collect()
 }
 
-/// How many shards the node with this `pid` was dealt each time.
-fn shares(report: &RunReport, pid: &str) -> Vec<u32> {
-    let shares = said_after(report, &format!("a tenure begins owner=p{pid} shards="));
-    shares.iter().map(|share| share.parse().expect("a count ends the line")).collect()
+/// The process that the run's first fault affected.
+fn faulty_pid(report: &RunReport) -> u32 {
+    let pid = report.events.iter().find_map(|(_, event)| match event {
+        FaultInjected { pids, .. } => Some(pids[0]),
+        _ => None,
+    });
+    pid.expect("the fault was injected")
 }
 
 #[test]
@@ -60,11 +70,12 @@ fn a_slow_member_is_dealt_fewer_shards() {
     // Now and then the leader gives the member up, and it is dealt nothing more. That must be the
     // exception: in all other runs it is in every deal.
     let mut reports = runs(RUNS + 3, 2600, &[slow]);
-    reports.retain(|report| !report.log.contains("is far slower than the others"));
+    reports.retain(|report| {
+        !report.events.iter().any(|(_, event)| matches!(event, Engine(MemberExcluded { .. })))
+    });
     assert!(reports.len() >= RUNS, "{}", reports.len());
     for report in reports {
-        let (pid, _) = said_after(&report, "Slow in Claiming pids=[")[0].split_once(']').unwrap();
-        let shares = shares(&report, pid);
+        let shares = shares(&report, faulty_pid(&report));
         let [first, _, _, last] = shares[..] else { panic!("{shares:?}\n{}", report.log) };
         assert!(first == EVEN_SHARE && last < EVEN_SHARE, "{shares:?}");
     }
@@ -75,7 +86,7 @@ fn a_slow_member_is_dealt_fewer_shards() {
 fn a_small_sub_shuffle_gives_nobody_a_bad_name() {
     for report in runs(RUNS, 2000, &[]) {
         for pid in 1..=NODES {
-            assert_eq!(shares(&report, &pid.to_string()), [EVEN_SHARE; SUB_SHUFFLES as usize]);
+            assert_eq!(shares(&report, pid as u32), [EVEN_SHARE; SUB_SHUFFLES as usize]);
         }
     }
 }

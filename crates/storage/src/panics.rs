@@ -21,6 +21,8 @@ use std::{
     task::Poll,
 };
 
+use gridshift_events::Event;
+
 use crate::{Error, Result};
 
 #[cfg(panic = "abort")]
@@ -63,7 +65,7 @@ pub fn abort_outside_boundaries() {
         let panic = Panic::from_payload(info.payload());
         let at = info.location().map(ToString::to_string);
         if is_inside_boundary() {
-            tracing::error!(at, %panic, "a panic was caught");
+            Event::PanicCaught { at, panic: panic.to_string() }.emit();
         } else {
             // Straight to stderr, since it may be the log that broke. `{:?}` escapes the message.
             let (at, trace) = (at.unwrap_or_default(), Backtrace::capture());

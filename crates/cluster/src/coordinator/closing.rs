@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridshift_events::Event;
 use gridshift_storage::{Claim, Location, ManifestSummary, panics};
 
 use super::{Coordinator, atlas::survey, job::Job};
@@ -125,8 +126,15 @@ impl Coordinator {
     }
 
     pub(super) async fn record_ending(&self, status: JobStatus) {
-        let JobStatus { id: job, user, state, wall_s, bytes_read, error, .. } = &status;
-        tracing::info!(%job, user, ?state, wall_s, bytes_read, error, "a job ended");
+        Event::JobEnded {
+            job: status.id.to_string(),
+            user: status.user.clone(),
+            state: format!("{:?}", status.state),
+            wall_s: status.wall_s,
+            bytes_read: status.bytes_read,
+            error: status.error.clone(),
+        }
+        .emit();
         let (id, recorded) = (status.id, self.insist(|| records::end(&self.folder, &status)).await);
         {
             let mut ended = self.ended.lock();

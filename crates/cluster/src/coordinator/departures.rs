@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
+use gridshift_events::DepartureCause;
 use gridshift_shuffle::{Capacity, NodeId};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
@@ -16,6 +17,17 @@ pub(super) enum Departure {
     FellSilent,
     /// Its port refuses, or is now another node's.
     Gone,
+}
+
+impl Departure {
+    /// This departure, as the log names it.
+    pub fn cause(self) -> DepartureCause {
+        match self {
+            Self::Left => DepartureCause::CleanExit,
+            Self::FellSilent => DepartureCause::HeartbeatTimeout,
+            Self::Gone => DepartureCause::PortClosed,
+        }
+    }
 }
 
 impl fmt::Display for Departure {

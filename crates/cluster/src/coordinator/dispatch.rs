@@ -7,6 +7,7 @@
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
+use gridshift_events::Event;
 use gridshift_shuffle::{Attempt, AttemptId, NodeId, Reuse, Sizing, Task};
 use tokio::time::Instant;
 
@@ -251,7 +252,7 @@ impl Scheduler {
             return;
         }
         let since = self.unfit_since.entry(id).or_insert_with(|| {
-            tracing::debug!(job = %id, "a job waits for a larger node");
+            Event::JobAwaitsLargerNode { job: id.to_string() }.emit();
             now
         });
         let waited = now - *since;

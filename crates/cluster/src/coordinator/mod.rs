@@ -66,6 +66,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_events::Event;
 use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
 use gridshift_storage::{Destination, Location, panics};
 use gridshift_tuning::Timeouts;
@@ -129,7 +130,7 @@ impl Coordinator {
         quota: Quota,
         errands: Errands,
     ) -> Arc<Self> {
-        tracing::info!(term = lease.term, "this node coordinates");
+        Event::CoordinatorElected { term: lease.term }.emit();
         let (scope, office) = node.child();
         let coordinator = Arc::new(Self {
             scope,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridshift_events::Event;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Coordinator, fitting::largest};
@@ -50,7 +51,7 @@ impl Coordinator {
                 failure => tracing::warn!(?failure, "cannot renew the lease"),
             }
         }
-        tracing::info!(term = self.term, "this node no longer coordinates");
+        Event::CoordinatorSteppedDown { term: self.term }.emit();
         self.office.lock().take();
     }
 

@@ -1,5 +1,6 @@
 //! What follows when a leader's term ends: a commit, another leader, another gang, or failure.
 
+use gridshift_events::Event;
 use gridshift_shuffle::{AttemptId, Leadership, NodeId, Outcome, Reuse};
 use tokio::time::Instant;
 
@@ -98,7 +99,7 @@ impl Scheduler {
         if let Some(job) = self.jobs.get_mut(&id) {
             *job.failed_leaders.entry(index).or_default().entry(leader).or_default() += 1;
         }
-        tracing::debug!(%leader, "a leader has failed");
+        Event::LeaderFailed { node: leader.to_string() }.emit();
         remedy(self, attempt);
         self.charge(id, index, failure, why);
     }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream};
+use gridshift_events::{Event, RetryCause};
 use gridshift_storage::panics;
 use tokio::time::{Instant, timeout};
 
@@ -93,7 +94,8 @@ impl Coordinator {
         if let Some(term) = record.running_in_term.take().filter(|&term| term != self.term)
             && !Lease::was_given_up(&self.folder, term).await
         {
-            tracing::debug!(job = %record.id, term, "a retry budget is charged for a coordinator");
+            let (job, cause) = (record.id.to_string(), RetryCause::CoordinatorLost);
+            Event::RetryCharged { job, sub_shuffle: None, cause }.emit();
             record.retries.charge_coordinator_crash();
         }
         // The job is about to be ended, and even that may crash this coordinator.

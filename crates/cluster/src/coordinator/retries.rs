@@ -1,6 +1,7 @@
 //! Charging failures to a job's [retry budget](crate::retry_budget), and knowing which jobs a
 //! crash can be charged to: those that nodes are working for, and not those that only wait.
 
+use gridshift_events::Event;
 use gridshift_shuffle::NodeId;
 
 use super::{
@@ -63,7 +64,12 @@ impl Scheduler {
     /// with the error `why`.
     pub(super) fn charge(&mut self, id: JobId, index: u64, failure: Failure, why: &str) {
         let Some(job) = self.jobs.get_mut(&id).filter(|job| job.ending.is_none()) else { return };
-        tracing::debug!(job = %id, index, ?failure, "a retry budget is charged");
+        Event::RetryCharged {
+            job: id.to_string(),
+            sub_shuffle: Some(index),
+            cause: failure.cause(),
+        }
+        .emit();
         job.record.retries.charge(index, failure);
         if job.record.retries.is_exhausted() {
             return self.end(id, JobState::Failed, Some(why.to_owned()));

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_events::Event;
 use gridshift_shuffle::{Assignment, AttemptId, NodeId, Peer};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
@@ -229,6 +230,7 @@ impl Scheduler {
         if !self.shutting_down {
             self.census
                 .note_fault(format!("node {id} (process {} on {}) {how}", node.pid, node.host));
+            Event::NodeDeparted { node: id.to_string(), cause: how.cause() }.emit();
             if how != Departure::Left {
                 self.charge_crash_of(id);
             }

@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::TryFutureExt;
+use gridshift_events::Event;
 use gridshift_shuffle::Errands;
 use gridshift_storage::{Claim, Location, panics};
 use parking_lot::Mutex;
@@ -307,15 +308,15 @@ impl Coordinator {
         record.save(&self.folder, &blueprint, submitted.elapsed()).await?;
         // A successor that began before the record was saved has not seen it. The client asks it.
         self.confirm_office().await?;
-        tracing::info!(
-            job = %id,
-            user = record.user,
-            source = record.submission.source.to_string(),
-            dest = record.submission.dest.to_string(),
-            request = record.submission.request.to_string(),
-            sub_shuffles = blueprint.plan.sub_shuffles(),
-            "a job was taken in"
-        );
+        Event::JobAccepted {
+            job: id.to_string(),
+            user: record.user.clone(),
+            source: record.submission.source.to_string(),
+            dest: record.submission.dest.to_string(),
+            request: record.submission.request.to_string(),
+            sub_shuffles: blueprint.plan.sub_shuffles(),
+        }
+        .emit();
         let job = Job::new(submitted, Duration::ZERO, record, blueprint);
         self.decide(|scheduler, now| scheduler.on_jobs(now, [job]));
         Ok(id)

@@ -22,6 +22,7 @@ mod turns;
 
 use std::sync::Arc;
 
+use gridshift_events::Event;
 use gridshift_storage::FetchLimits;
 use gridshift_tuning::tuning;
 use parking_lot::Mutex;
@@ -184,7 +185,7 @@ impl Budgets {
 
     /// Takes the scratch disk out of use for a while. The node goes on without it.
     pub fn quarantine_scratch(&self, why: String) {
-        tracing::warn!(why, "the scratch disk is out of use");
+        Event::ScratchQuarantined { error: why.clone() }.emit();
         *self.scratch_fault.lock() = Some((Instant::now(), why));
     }
 

@@ -26,6 +26,7 @@ use std::{
     sync::Arc,
 };
 
+use gridshift_events::Event;
 use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
 use gridshift_tuning::{Timeouts, tuning};
@@ -147,7 +148,7 @@ impl Leader {
     fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
         let gone = self.roster.seats().iter().filter(|seat| !gang.contains(&seat.peer));
         for &batch in gone.filter(|seat| !seat.is_leaving).flat_map(|seat| seat.reading.keys()) {
-            tracing::debug!(batch, "a reader has crashed with a batch");
+            Event::ReaderCrashed { batch }.emit();
             self.poison.charge(batch);
         }
         if let Some(batches) = self.poison.poisoned() {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridshift_events::Event;
 use gridshift_tuning::tuning;
 
 /// The error names no more input chunks than this.
@@ -58,7 +59,7 @@ impl PoisonTracker {
 
 /// The error of a job that one of these input `chunks` has ended.
 pub(super) fn accuse(chunks: &[String]) -> String {
-    tracing::warn!(chunks = chunks.join(" "), "one of these kills its readers");
+    Event::PoisonInputFound { chunks: chunks.join(" ") }.emit();
     let (named, others) = chunks.split_at(chunks.len().min(MAX_NAMED));
     let others = match others.len() {
         0 => String::new(),

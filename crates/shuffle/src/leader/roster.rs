@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_events::{Event, ExclusionCause};
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
@@ -276,7 +277,12 @@ impl Roster {
 
     fn bench(&mut self, node: NodeId, why: Bench) {
         if let Some(seat) = self.seat(node).filter(|seat| seat.bench.is_none()) {
-            tracing::warn!(%node, ?why, "a member's work is moved");
+            let (cause, error) = match &why {
+                Bench::Unreachable => (ExclusionCause::Unreachable, None),
+                Bench::Slow => (ExclusionCause::Straggler, None),
+                Bench::Troubled(error) => (ExclusionCause::MemberFailed, Some(error.clone())),
+            };
+            Event::MemberExcluded { node: node.to_string(), cause, error }.emit();
             seat.bench = Some(why);
         }
     }

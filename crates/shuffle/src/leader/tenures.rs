@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use gridshift_events::Event;
 use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
@@ -104,7 +105,7 @@ impl Leader {
         if dealt.is_empty() || dealt.len() < wanted && !owned.is_empty() {
             return;
         }
-        tracing::debug!(shards = dealt.len(), all = dealt.len() == wanted, "shards are dealt");
+        Event::ShardsAssigned { shards: dealt.len(), deferred: wanted - dealt.len() }.emit();
         let mut hands: BTreeMap<_, Vec<u32>> = BTreeMap::new();
         for (shard, taker) in dealt {
             hands.entry((taker, !self.missed.contains(&shard))).or_default().push(shard);
@@ -113,7 +114,7 @@ impl Leader {
             self.tenures_made += 1;
             let number = self.term.wrapping_add(self.tenures_made);
             let peer = peers[player];
-            tracing::debug!(owner = %peer.address, shards = shards.len(), "a tenure begins");
+            Event::OwnerAssigned { owner: peer.address.to_string(), shards: shards.len() }.emit();
             self.tenures.push(Tenure { number, owner: peer.clone(), backing, sieve, shards });
         }
         let held_since = if owned.is_empty() { now } else { self.pass.held_since };
@@ -156,7 +157,7 @@ impl Leader {
                     self.roster.bench_as_slow(owner);
                 }
             } else if now - half_done > self.timeouts.peer().max(half_done - *began) {
-                tracing::debug!(owners = owners.len(), "late owners are still waited for");
+                Event::LateOwnersAwaited { owners: owners.len() }.emit();
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::TryFutureExt;
+use gridshift_events::Event;
 use gridshift_storage::{Claim, Committed, Destination, Manifest, Slot, Version};
 use gridshift_timing::Activity;
 use parking_lot::Mutex;
@@ -198,7 +199,16 @@ impl Term {
         let attempt = self.attempt.clone();
         let Sizing { batches, fold, sieve, thrifty, .. } = attempt.sizing;
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
-        tracing::debug!(label, self.epoch, gang, batches, fold, sieve, thrifty, "this node leads");
+        Event::LeaderStarted {
+            label: label.clone(),
+            epoch: self.epoch.into(),
+            members: gang,
+            batches,
+            aggregates_partially: fold,
+            uses_feedback: sieve,
+            compacts_eagerly: thrifty,
+        }
+        .emit();
         let weights = self.scope.blocking(move || weigh(&attempt)).await;
         let poison = self.poison_tracker().await;
         let (now, timeouts) = (Instant::now(), self.site.timeouts);
@@ -223,7 +233,7 @@ impl Term {
         if poison.needs_crash_markers {
             let id = (attempt.job, attempt.task.sub_shuffle.index);
             let left = self.site.crash_markers.left_by(id).await;
-            tracing::debug!(most = left.values().max(), "crash markers are read");
+            Event::CrashMarkersRead { inputs: left.len() }.emit();
             let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
             for (input, readers) in left {
                 if let Some(batch) = batches.of(input) {

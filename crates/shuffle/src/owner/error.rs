@@ -1,5 +1,7 @@
 //! Why an owner loses a tile.
 
+use gridshift_events::ShardLossCause;
+
 use super::spill::SpillError;
 
 #[derive(Debug, thiserror::Error)]
@@ -15,5 +17,19 @@ pub(super) enum ShardError {
 impl From<gridshift_storage::Error> for ShardError {
     fn from(error: gridshift_storage::Error) -> Self {
         gridshift_formats::Error::from(error).into()
+    }
+}
+
+impl ShardError {
+    /// The kind of this error, as the log names it.
+    pub fn cause(&self) -> ShardLossCause {
+        use gridshift_reduce::Error::{FeedbackFailed, Inexact};
+        match self {
+            Self::Spill(SpillError::Damaged) => ShardLossCause::SpillCorrupt,
+            Self::Spill(_) => ShardLossCause::SpillFailed,
+            Self::Kernel(FeedbackFailed) => ShardLossCause::FeedbackFailed,
+            Self::Kernel(Inexact { .. }) | Self::Store(_) => ShardLossCause::ResultFailed,
+            Self::Kernel(_) => ShardLossCause::InvalidBlocks,
+        }
     }
 }

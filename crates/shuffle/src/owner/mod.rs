@@ -24,6 +24,7 @@ use std::{
     },
 };
 
+use gridshift_events::Event;
 use gridshift_grid::Shard;
 use gridshift_reduce::BatchSet;
 use gridshift_timing::blocked;
@@ -210,7 +211,7 @@ impl Owner {
         if holdings.shards.get(&held.index).is_none_or(|now| now.tenure != held.tenure) {
             return;
         }
-        tracing::warn!(shard = held.index, %loss, "a shard must be read again");
+        Event::ShardLost { shard: held.index, cause: loss.cause(), error: loss.to_string() }.emit();
         holdings.shards.remove(&held.index);
         match loss {
             ShardError::Spill(error) => {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use gridshift_events::Event;
 use gridshift_grid::Tile;
 use gridshift_reduce::{BatchSet, TileCounts};
 use parking_lot::Mutex;
@@ -153,7 +154,7 @@ impl OwnedTile {
         let merge =
             |blocks: &[&[u8]]| desk.kernel.merge(&self.tile, blocks, work_bytes, &mut merged);
         let len = self.tile_buffer.load(&desk.kernel, &mut loaded, merge)?;
-        tracing::debug!(self.index, len, "a tile's blocks are merged");
+        Event::TileCompacted { tile: self.index.into(), bytes: len }.emit();
         let was_squeezed = self.tile_buffer.is_squeezed();
         self.tile_buffer.clear();
         let merged = &merged[..len];

@@ -9,6 +9,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use gridshift_events::Event;
 use gridshift_reduce::{BlockVisitor, Blocks, Error, Kernel, decompressed_len};
 
 use super::{
@@ -247,7 +248,7 @@ impl TileBuffer {
         work: impl FnOnce(Blocks<'_>) -> Result<T, Error>,
     ) -> Result<T, ShardError> {
         let at_once = self.loading_bytes() <= buffer.len() as u64;
-        tracing::debug!(squeezed = self.is_squeezed(), at_once, "a tile's blocks are opened");
+        Event::TileOpened { is_bit_packed: self.is_squeezed(), fits_in_memory: at_once }.emit();
         if at_once {
             return self.load(kernel, buffer, |blocks| work(Blocks::Resident(blocks)));
         }

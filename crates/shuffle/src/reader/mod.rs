@@ -18,6 +18,7 @@ mod send_buffer;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use gridshift_events::Event;
 use gridshift_timing::Activity;
 use tokio::sync::{Semaphore, watch};
 
@@ -216,7 +217,8 @@ impl Reader {
                 }
             }
             Err(error) => {
-                tracing::debug!(owner = %owner.id, %error, "a frame was not delivered");
+                Event::FrameUndelivered { owner: owner.id.to_string(), error: error.to_string() }
+                    .emit();
                 site.note_failure(owner.id, &error);
                 desk.outbox.tell(|notes| notes.cannot_reach.insert(owner.id));
             }

@@ -11,6 +11,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_timing::Activity;
 use tokio::sync::SemaphorePermit;
@@ -93,7 +94,7 @@ impl Reader {
     /// Waits after a batch has given its memory back, until the jobs ahead have had theirs.
     async fn make_room(&self, read: &Read) {
         let Desk { site, rank, .. } = &*self.desk;
-        tracing::debug!(read.batch, "a batch gives its memory to another job");
+        Event::BatchPreempted { batch: read.batch }.emit();
         while site.budgets.memory_queue.is_starving_ahead_of(rank, MIN_MEMORY_WAIT) {
             self.desk.outbox.wait(Wait::OtherJobs, tokio::time::sleep(MIN_MEMORY_WAIT)).await;
         }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use gridshift_storage::{BOOKKEEPING, Manifest};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Scenario;
+use crate::{Scenario, SimEvent, world::log};
 
 /// What a run is checked for. The first six are the engine's invariants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,7 +139,7 @@ impl Auditor {
             }
             Key::Slot(slot) if !bytes.is_empty() && dest.is_claimed_for(&slot) => {
                 let manifest = Manifest::decode(&bytes).expect("a manifest");
-                tracing::info!(manifest.label, key, "a manifest is written");
+                log::record(SimEvent::ManifestWritten { key: key.to_owned() });
                 Promise::Fenced.demand(!self.ended.contains(&dest.job_of(&slot)), || {
                     format!("{key} was committed after the end of its job was reported")
                 })?;

@@ -1,4 +1,5 @@
 //! The checkers of the promises: some watch DEST during a run, and others judge a finished run.
 
 pub(crate) mod auditor;
+pub(crate) mod false_alarms;
 pub(crate) mod oracle;

@@ -19,7 +19,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::{
-    FaultPhase, Scenario,
+    FaultPhase, Scenario, SimEvent,
     checks::auditor::{Auditor, Key},
     host::locations::{BUCKET, CLUSTER},
     world::{
@@ -61,7 +61,7 @@ impl Bucket {
 
     /// Removes all of `dest` in one instant, as its user may.
     pub fn wipe(&self, dest: &str) {
-        tracing::info!(dest, "DEST is wiped");
+        log::record(SimEvent::DestWiped { dest: dest.to_owned() });
         for key in self.auditor.lock().wipe(dest) {
             at_once(self.objects.delete(&format!("{dest}/{key}").into())).ok();
         }
@@ -91,7 +91,7 @@ impl Connection {
             let outcome = effect(&this, &key);
             this.travel(&key)
                 .await
-                .inspect_err(|_| tracing::debug!(pid, %key, "a reply is lost"))?;
+                .inspect_err(|_| log::record(SimEvent::ReplyLost { key: key.to_string() }))?;
             world.wait_until_cleared(&[Condition::NoStore(*pid)]).await;
             outcome
         };

@@ -12,9 +12,10 @@ use gridshift_shuffle::SpillFile;
 use parking_lot::Mutex;
 
 use crate::{
-    FaultPhase, Promise,
+    FaultPhase, Promise, SimEvent,
     world::World,
     world::condition::{Condition, Pid},
+    world::log,
 };
 
 pub(crate) struct SimDisk {
@@ -41,7 +42,7 @@ impl SimDisk {
 
     pub fn create(self: &Arc<Self>) -> io::Result<Box<dyn SpillFile>> {
         self.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
-        tracing::debug!("a spill file is made");
+        log::record(SimEvent::SpillFileCreated);
         Ok(Box::new(File { disk: self.clone(), bytes: Mutex::default() }))
     }
 

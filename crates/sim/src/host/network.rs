@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 
 use crate::{
+    SimEvent,
     world::World,
     world::condition::{Condition, Pid, SIMULATOR},
     world::log,
@@ -168,7 +169,7 @@ impl Wire {
             if self.has(Condition::CorruptLinks) && world.one_in(5) {
                 let reach = if world.one_in(4) { len.min(128) } else { len };
                 bytes[world.draw(0..reach)] ^= 1 << world.draw(0..8);
-                tracing::debug!("a link flips a bit");
+                log::record(SimEvent::BitFlipped);
             }
             to.write_all(&bytes).await?;
         }

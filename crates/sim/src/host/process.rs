@@ -23,7 +23,7 @@ use tokio::{sync::oneshot, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Scenario,
+    Scenario, SimEvent,
     host::{
         bucket::Bucket,
         disk::SimDisk,
@@ -31,6 +31,7 @@ use crate::{
         network::SimNetwork,
         source::{InputData, Reading},
     },
+    world::log,
     world::{
         World,
         condition::{Condition, Pid, SIMULATOR},
@@ -94,7 +95,7 @@ impl SimProcess {
         world.add_node(pid, size);
         // The high digits say which process it is, and the low ones make the order arbitrary.
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
-        tracing::info!(pid, %address, "a node starts");
+        log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
         let cores = size.threads;
         let nameplate = Nameplate { peer, host: address.to_string(), cores, pid };

@@ -11,7 +11,8 @@ use gridshift_storage::{FetchLimits, Version};
 use parking_lot::Mutex;
 
 use crate::{
-    ChunkFault, FaultPhase, InputStore, Pattern, Workload,
+    ChunkFault, FaultPhase, InputStore, Pattern, SimEvent, Workload,
+    world::log,
     world::{
         World,
         condition::{Condition, Pid},
@@ -183,7 +184,7 @@ impl Source for Reading {
             let hour = input.index[0];
             if hour == data.faulty_hour() && data.state.lock().is_poison {
                 assert!(data.workload.chunk_fault != Some(ChunkFault::Panics), "{PANIC_MESSAGE}");
-                tracing::info!("an input chunk kills its reader");
+                log::record(SimEvent::PoisonChunkRead);
                 crash();
             }
             let version = fetched.get(at).map_or_else(|| data.version(hour), |it| it.version);

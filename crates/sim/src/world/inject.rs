@@ -5,9 +5,10 @@ use std::{cmp::Reverse, sync::Arc};
 use tokio::time::sleep;
 
 use crate::{
-    Fault, FaultKind, FaultTarget,
+    Fault, FaultKind, FaultTarget, SimEvent,
     host::process::{SimCluster, SimProcess},
     world::condition::{Condition, Pid},
+    world::log,
 };
 
 impl Fault {
@@ -20,14 +21,18 @@ impl Fault {
         }
         let victims = self.victims(&fleet, actor);
         let pids: Vec<_> = victims.iter().map(|victim| victim.pid).collect();
-        tracing::warn!(?pids, duration = ?self.duration, "FAULT {:?} in {:?}", self.kind, self.when.phase);
+        log::record(SimEvent::FaultInjected {
+            kind: self.kind,
+            phase: self.when.phase,
+            pids: pids.clone(),
+        });
         let others: Vec<_> = world.nodes().into_iter().filter(|pid| !pids.contains(pid)).collect();
         let conditions: Vec<_> = victims.iter().flat_map(|v| self.apply(v, &others)).collect();
         for &condition in &conditions {
             world.impose(condition);
         }
         sleep(self.duration).await;
-        tracing::warn!(?pids, "MENDED {:?}", self.kind);
+        tracing::warn!(?pids, "the fault {:?} ends", self.kind);
         world.lift(&conditions);
     }
 

@@ -1,6 +1,7 @@
 //! All that the processes of one run share: chance, time, and what is broken just now.
 
 pub(crate) mod condition;
+pub(crate) mod events;
 pub(crate) mod executor;
 pub(crate) mod inject;
 pub(crate) mod log;

@@ -43,15 +43,16 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
 fn an_owner_that_takes_over_twice_as_long_as_the_others_keeps_its_shards() {
     let calm = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
     let report = run(&calm);
-    let usual_s = report.times_s("a manifest is written")[0] - report.times_s("are dealt")[0];
+    let usual_s = report.times_s(&pattern!(ManifestWritten { .. }))[0]
+        - report.times_s(&pattern!(Engine(ShardsAssigned { .. })))[0];
     let mut held_up = fault(FaultTarget::Member, FaultKind::NoStore, (FaultPhase::Staging, 6), 0);
     held_up.duration = Duration::from_secs_f64(1.5 * usual_s);
-    let was_late = |report: &RunReport| report.log.contains("late owners are still waited for");
+    let was_late = |report: &RunReport| report.has(&pattern!(Engine(LateOwnersAwaited { .. })));
     check_when(&Scenario { faults: vec![held_up], ..calm }, was_late, keeps_shards);
 }
 
 fn keeps_shards(report: &RunReport) -> bool {
-    !report.log.contains("work is moved")
+    !report.has(&pattern!(Engine(MemberExcluded { .. })))
 }
 
 /// One of two nodes cannot be called, and the other fails once as leader too. The first used to
@@ -63,8 +64,11 @@ fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
     let no_store =
         fault(FaultTarget::Coordinator, FaultKind::DestGone, (FaultPhase::Opening, 1), 40);
     let both_failed = |report: &RunReport| {
-        let leaders = report.log.lines().filter_map(|it| it.split_once("a leader has failed"));
-        leaders.map(|(_, leader)| leader).collect::<BTreeSet<_>>().len() == 2
+        let leaders = report.events.iter().filter_map(|(_, event)| match event {
+            Engine(LeaderFailed { node }) => Some(node),
+            _ => None,
+        });
+        leaders.collect::<BTreeSet<_>>().len() == 2
     };
     let two_nodes = Scenario { nodes: 2, ..scenario(p90(), &[walled, no_store]) };
     check_when(&two_nodes, both_failed, commits_at_once);

@@ -9,12 +9,14 @@ mod restarts;
 
 use std::time::Duration;
 
+use gridshift_cluster::JobState::{Cancelled, Committed, Failed};
+use gridshift_events::{Event::*, ExclusionCause, RetryCause};
 use gridshift_grid::{Op, Period};
 use gridshift_plan::Codec;
 use gridshift_shuffle::Capacity;
 use gridshift_sim::{
-    ChunkFault, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern, RunReport,
-    Scenario, Trigger, UserScript, Workload, run,
+    ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern,
+    RunReport, Scenario, SimEvent::*, Trigger, UserScript, Workload, pattern, run,
 };
 use rayon::prelude::*;
 
@@ -72,7 +74,8 @@ fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<
     let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
     let runs: Vec<_> = runs.collect();
     for (seed, report) in runs.iter().enumerate() {
-        let struck = report.times_s("FAULT").len() == scenario.faults.len() + scenario.series.len();
+        let struck = report.count(&pattern!(FaultInjected { .. }))
+            == scenario.faults.len() + scenario.series.len();
         let RunReport { violation, log, reads, carried_bytes, .. } = report;
         assert!(
             violation.is_none() && struck && holds(report),
@@ -135,15 +138,25 @@ fn reused(workload: Workload) -> Workload {
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-/// The seconds from the first fault until `words` are said.
-fn wait_s(report: &RunReport, words: &str) -> f64 {
-    let struck_s = report.times_s("FAULT")[0];
-    let said_s = report.times_s(words).into_iter().find(|&said_s| said_s >= struck_s);
-    said_s.map_or(f64::INFINITY, |said_s| said_s - struck_s)
+/// The seconds from the first fault until the next event that matches `pattern`.
+fn wait_s(report: &RunReport, pattern: &EventPattern) -> f64 {
+    let fault_s = report.times_s(&pattern!(FaultInjected { .. }))[0];
+    let event_s = report.times_s(pattern).into_iter().find(|&event_s| event_s >= fault_s);
+    event_s.map_or(f64::INFINITY, |event_s| event_s - fault_s)
+}
+
+/// A job failed, and the error that its user is shown contains `text`.
+fn job_error(text: &'static str) -> EventPattern {
+    pattern!(Engine(JobEnded { error: Some(error), .. }) if error.contains(text))
+}
+
+/// A submission was refused, and the error that its user is shown contains `text`.
+fn refusal(text: &'static str) -> EventPattern {
+    pattern!(JobRefused { error } if error.contains(text))
 }
 
 fn commits_at_once(report: &RunReport) -> bool {
-    !report.log.contains("the user hears Failed")
+    !report.has(&pattern!(UserTold(Failed)))
 }
 
 #[test]
@@ -165,7 +178,8 @@ fn a_lost_coordinator_is_succeeded_within_ten_seconds() {
     ] {
         let lost = scenario(p90(), &[fault(FaultTarget::Coordinator, kind, LATE_READ, 60)]);
         check(&lost, |report| {
-            wait_s(report, "coordinates term=2") < 10.0 && wait_s(report, "hears Committed") < 30.0
+            wait_s(report, &pattern!(Engine(CoordinatorElected { term: 2 }))) < 10.0
+                && wait_s(report, &pattern!(UserTold(Committed))) < 30.0
         });
     }
 }
@@ -180,7 +194,7 @@ fn nobody_waits_for_a_lost_or_deaf_owner_or_leader() {
             [Kill, Destroy, Terminate, Pause, Isolate, DropOutgoing, DropIncoming, BlockInbound]
         {
             let lost = scenario(p90(), &[fault(target, kind, LATE_READ, 60)]);
-            check(&lost, |report| wait_s(report, "hears Committed") < 15.0);
+            check(&lost, |report| wait_s(report, &pattern!(UserTold(Committed))) < 15.0);
         }
     }
 }
@@ -209,7 +223,10 @@ fn long() -> Workload {
 fn a_ten_times_slower_owner_has_its_work_moved() {
     let slow = fault(FaultTarget::Member, FaultKind::Slow, (FaultPhase::Reading, 0), 100);
     let slow = Scenario { work_ms: 80, ..scenario(long(), &[slow]) };
-    check(&slow, |report| report.times_s("why=Slow").len() == 1);
+    check(&slow, |report| {
+        report.count(&pattern!(Engine(MemberExcluded { cause: ExclusionCause::Straggler, .. })))
+            == 1
+    });
 }
 
 #[test]
@@ -219,7 +236,7 @@ fn owners_that_are_merely_busy_keep_theirs() {
         &[fault(FaultTarget::All, FaultKind::Slow, (FaultPhase::Claiming, 0), 400)],
     );
     check(&Scenario { work_ms: 200, ..busy }, |report| {
-        report.reads == rechunk().hours && !report.log.contains("work is moved")
+        report.reads == rechunk().hours && !report.has(&pattern!(Engine(MemberExcluded { .. })))
     });
 }
 
@@ -227,7 +244,7 @@ fn owners_that_are_merely_busy_keep_theirs() {
 fn nodes_that_join_are_used() {
     let joined =
         scenario(long(), &[fault(FaultTarget::All, FaultKind::Join, (FaultPhase::Reading, 0), 1)]);
-    let end_s = |report: &RunReport| report.times_s("hears Committed")[0];
+    let end_s = |report: &RunReport| report.times_s(&pattern!(UserTold(Committed)))[0];
     let alone = Scenario { nodes: 1, faults: Vec::new(), ..joined.clone() };
     let alone_s = end_s(&run(&alone));
     check(&Scenario { nodes: 1, ..joined }, |report| end_s(report) < 0.9 * alone_s);
@@ -258,7 +275,7 @@ fn owner_killed_while_staging() {
 fn leader_wakes_to_commit_after_a_cancel() {
     let paused = fault(FaultTarget::Actor, FaultKind::Pause, (FaultPhase::Committing, 0), 30);
     let late = Scenario { work_ms: 1, ..cancelling(2500, scenario(p90(), &[paused])) };
-    check(&late, |report| report.log.contains("hears Cancelled"));
+    check(&late, |report| report.has(&pattern!(UserTold(Cancelled))));
 }
 
 #[test]
@@ -266,7 +283,7 @@ fn a_cancel_that_comes_after_the_last_manifest_is_too_late() {
     let paused = fault(FaultTarget::Actor, FaultKind::Pause, (FaultPhase::Publishing, 5), 30);
     let late = Scenario { work_ms: 1, ..cancelling(2500, scenario(p90(), &[paused])) };
     check(&late, |report| {
-        report.log.contains("the user cancels") && !report.log.contains("hears Cancelled")
+        report.has(&pattern!(CancelRequested)) && !report.has(&pattern!(UserTold(Cancelled)))
     });
 }
 
@@ -280,13 +297,14 @@ fn many_days(kind: FaultKind) -> Scenario {
 #[test]
 fn a_successor_knows_at_once_what_is_committed() {
     for kind in [FaultKind::Kill, FaultKind::Pause] {
-        check(&many_days(kind), |report| !report.log.contains("progress go back"));
+        check(&many_days(kind), |report| !report.has(&pattern!(ProgressRegressed)));
     }
 }
 
 #[test]
 fn a_lost_machine_is_given_up_sooner_than_a_coordinator_that_may_only_be_starved() {
-    let takeover_s = |report: &RunReport| wait_s(report, "coordinates term=2");
+    let takeover_s =
+        |report: &RunReport| wait_s(report, &pattern!(Engine(CoordinatorElected { term: 2 })));
     check(&many_days(FaultKind::Destroy), |report| takeover_s(report) < 5.0);
     check(&many_days(FaultKind::Pause), |report| takeover_s(report) > 6.0);
 }
@@ -299,7 +317,7 @@ fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
     failed.when.delay = Duration::from_millis(1500);
     let one_tile = Workload { tile: (24, 36), ..long() };
     let woken = Scenario { nodes: 2, ..scenario(one_tile, &[paused, failed]) };
-    check_when(&woken, |report| report.log.contains("scratch disks have failed"), |_| true);
+    check_when(&woken, |report| report.has(&job_error("scratch disks have failed")), |_| true);
 }
 
 #[test]
@@ -307,15 +325,18 @@ fn failed_disks_are_blamed_for_a_job_that_fails_and_for_one_that_is_refused() {
     let failed = fault(FaultTarget::All, FaultKind::FailDisk, (FaultPhase::Reading, 0), 100);
     let one_tile = Workload { tile: (24, 36), ..long() };
     check(&Scenario { nodes: 1, ..scenario(one_tile, &[failed]) }, |report| {
-        let blamed = report.times_s("scratch disks have failed on 1 of 1 nodes");
-        blamed.len() > 1 && !report.log.contains("--memory")
+        const CAUSE: &str = "scratch disks have failed on 1 of 1 nodes";
+        report.has(&job_error(CAUSE))
+            && report.has(&refusal(CAUSE))
+            && !report.has(&job_error("--memory"))
+            && !report.has(&refusal("--memory"))
     });
 }
 
 #[test]
 fn a_job_fails_in_bounded_time_when_dest_is_gone() {
     let gone = scenario(p90(), &[fault(FaultTarget::All, FaultKind::DestGone, LATE_READ, 300)]);
-    check(&gone, |report| wait_s(report, "hears Failed") < 180.0);
+    check(&gone, |report| wait_s(report, &pattern!(UserTold(Failed))) < 180.0);
 }
 
 #[test]

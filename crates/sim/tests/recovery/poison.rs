@@ -16,9 +16,9 @@ fn an_input_that_kills_its_readers_fails_the_job() {
 fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
     let panics = scenario(Workload { chunk_fault: Some(ChunkFault::Panics), ..p90() }, &[]);
     check(&panics, |report| {
-        report.times_s("internal error while computing").len() == 1
-            && report.times_s("a node starts").len() == panics.nodes
-            && report.times_s("hears Committed").len() == 1
+        report.count(&job_error("internal error while computing")) == 1
+            && report.count(&pattern!(NodeStarted { .. })) == panics.nodes
+            && report.count(&pattern!(UserTold(Committed))) == 1
     });
 }
 
@@ -29,9 +29,14 @@ fn the_deadly_input_is_among_those_accused() {
     let culprit = format!("t2m/c/{}/0/0", deadly.hours / 2);
     let reports: Vec<_> =
         (0..32).into_par_iter().map(|seed| run(&Scenario::calm(seed, deadly.clone()))).collect();
-    let lines = reports.iter().flat_map(|report| report.log.lines());
-    let accusations: Vec<_> = lines.filter(|line| line.contains("one of these kills")).collect();
-    let wrong = accusations.iter().filter(|line| !line.contains(&culprit)).count();
+    let events = reports.iter().flat_map(|report| &report.events);
+    let accusations: Vec<_> = events
+        .filter_map(|(_, event)| match event {
+            Engine(PoisonInputFound { chunks }) => Some(chunks),
+            _ => None,
+        })
+        .collect();
+    let wrong = accusations.iter().filter(|chunks| !chunks.contains(&culprit)).count();
     assert!(accusations.len() > 16 && wrong <= 1, "{wrong} of {}", accusations.len());
 }
 
@@ -61,9 +66,12 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
         cancelling(2978, slow_cluster((2, 64 * MIB, 300 * KIB), (1, 1), &two_nodes, &starts[1])),
     ] {
         let killed_both = |report: &RunReport| {
-            report.log.contains("charged for a coordinator") && report.log.contains("LeaderLost")
+            report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::CoordinatorLost, .. })))
+                && report.has(&pattern!(Engine(RetryCharged { cause: RetryCause::LeaderLost, .. })))
         };
-        check_when(&scenario, killed_both, |report| report.times_s("hears Failed")[0] < 300.0);
+        check_when(&scenario, killed_both, |report| {
+            report.times_s(&pattern!(UserTold(Failed)))[0] < 300.0
+        });
     }
 }
 
@@ -95,9 +103,13 @@ fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
             shaped(reused(p90()), 1813, (21, 36), (11, 7), Adversarial),
         ),
     ] {
-        let markers_told = |report: &RunReport| report.log.contains("crash markers are read most=");
+        let markers_told =
+            |report: &RunReport| report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })));
         check_when(&scenario, markers_told, |report| {
-            report.times_s("node after node died").first().is_some_and(|&ended_s| ended_s < 180.0)
+            report
+                .times_s(&job_error("node after node died"))
+                .first()
+                .is_some_and(|&ended_s| ended_s < 180.0)
         });
     }
 }

@@ -26,7 +26,7 @@ fn large_node_away(kind: FaultKind, duration_s: u64) -> Scenario {
 }
 
 fn is_refused(report: &RunReport) -> bool {
-    report.log.contains("a job is refused")
+    report.has(&pattern!(JobRefused { .. }))
 }
 
 /// Every run is also checked for charges to a retry budget or an input that no crash explains.
@@ -48,8 +48,8 @@ fn a_graceful_restart_leaves_no_crash_marker() {
     restarted.series[..2].iter_mut().for_each(|fault| fault.kind = FaultKind::Kill);
     check(&restarted, |report| {
         commits_at_once(report)
-            && report.log.contains("crash markers are read")
-            && !report.log.contains("crash markers are read most=")
+            && report.has(&pattern!(Engine(CrashMarkersRead { .. })))
+            && !report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })))
     });
 }
 
@@ -65,6 +65,6 @@ fn a_job_waits_for_the_only_large_node() {
 #[test]
 fn a_job_fails_in_bounded_time_if_the_only_large_node_stays_away_and_is_then_refused() {
     check(&large_node_away(FaultKind::Kill, 200), |report| {
-        wait_s(report, "no node that is left") < 180.0 && is_refused(report)
+        wait_s(report, &job_error("no node that is left")) < 180.0 && is_refused(report)
     });
 }

@@ -1,0 +1,212 @@
+//! Every event, with its fields, log level, kind and message.
+
+use crate::{DepartureCause, ExclusionCause, RetryCause, ShardLossCause, define::define_events};
+
+define_events! {
+    // The coordinator's events.
+
+    /// This node has acquired the lease, and is now the coordinator.
+    CoordinatorElected {
+        /// The number of its lease.
+        term: u64,
+    } => INFO, "coordinator_elected", "this node is now the coordinator";
+
+    /// This node has lost or released the lease.
+    CoordinatorSteppedDown {
+        /// The number of the lease that it held.
+        term: u64,
+    } => INFO, "coordinator_stepped_down", "this node is no longer the coordinator";
+
+    /// The coordinator has removed a node from the cluster.
+    NodeDeparted {
+        /// The node's id.
+        node: String,
+        /// How the coordinator knew that the node was gone.
+        cause: DepartureCause,
+    } => DEBUG, "node_departed", "a node has left the cluster";
+
+    /// The coordinator has planned a job and saved its record.
+    JobAccepted {
+        /// The job's id.
+        job: String,
+        /// The user who submitted it.
+        user: String,
+        /// The location of its input.
+        source: String,
+        /// The location of its result.
+        dest: String,
+        /// The request, in the form of command-line options.
+        request: String,
+        /// The number of sub-shuffles in its plan.
+        sub_shuffles: u64,
+    } => INFO, "job_accepted", "a job was accepted";
+
+    /// A job has reached its final state.
+    JobEnded {
+        /// The job's id.
+        job: String,
+        /// The user who submitted it.
+        user: String,
+        /// `Committed`, `Failed` or `Cancelled`.
+        state: String,
+        /// The time since it was submitted.
+        wall_s: f64,
+        /// The input that it read.
+        bytes_read: u64,
+        /// The error that its user is shown, if it failed.
+        error: Option<String>,
+    } => INFO, "job_ended", "a job ended";
+
+    /// No live node has enough memory and scratch for a job, which now waits for one.
+    JobAwaitsLargerNode {
+        /// The job's id.
+        job: String,
+    } => DEBUG, "job_awaits_larger_node", "a job is waiting for a larger node";
+
+    /// A leader has reported that it cannot finish its sub-shuffle.
+    LeaderFailed {
+        /// The leader's node id.
+        node: String,
+    } => DEBUG, "leader_failed", "a leader has failed";
+
+    /// A failure was charged to a job's retry budget.
+    RetryCharged {
+        /// The job's id.
+        job: String,
+        /// The index of the sub-shuffle that was charged, or none if all of them were.
+        sub_shuffle: Option<u64>,
+        /// The failure.
+        cause: RetryCause,
+    } => DEBUG, "retry_charged", "a failure was charged to a job's retry budget";
+
+    /// A write to CLUSTER failed for lack of space, so cached results were deleted.
+    ClusterFull {} => WARN, "cluster_full", "CLUSTER is full, so results were evicted from its cache";
+
+    // A leader's events.
+
+    /// This node has begun to lead an attempt at a sub-shuffle.
+    LeaderStarted {
+        /// The sub-shuffle's label, such as its year.
+        label: String,
+        /// The number of leaders that the attempt had before this one.
+        epoch: u64,
+        /// The number of nodes in the gang.
+        members: usize,
+        /// The number of batches that the input is read in.
+        batches: u32,
+        /// Whether readers send partial aggregates in place of values.
+        aggregates_partially: bool,
+        /// Whether readers use the owners' feedback to send less.
+        uses_feedback: bool,
+        /// Whether owners compact their tiles early, to save memory.
+        compacts_eagerly: bool,
+    } => DEBUG, "leader_started", "this node leads a sub-shuffle";
+
+    /// The leader has found owners for shards that had none.
+    ShardsAssigned {
+        /// The number of shards that got an owner.
+        shards: usize,
+        /// The number of shards that did not fit, and wait for a later pass.
+        deferred: usize,
+    } => DEBUG, "shards_assigned", "shards were assigned to owners";
+
+    /// The leader has given shards to one member.
+    OwnerAssigned {
+        /// The member's address.
+        owner: String,
+        /// The number of shards.
+        shards: usize,
+    } => DEBUG, "owner_assigned", "a member was given shards";
+
+    /// The last owners have taken twice as long as the others, and the leader still waits for them.
+    LateOwnersAwaited {
+        /// The number of owners that have not finished.
+        owners: usize,
+    } => DEBUG, "late_owners_awaited", "the leader is still waiting for late owners";
+
+    /// The leader has excluded a member, and moves its work to the others.
+    MemberExcluded {
+        /// The member's node id.
+        node: String,
+        /// Why it was excluded.
+        cause: ExclusionCause,
+        /// The member's own error, if it reported one.
+        error: Option<String>,
+    } => WARN, "member_excluded", "a member's work is being moved to other nodes";
+
+    /// A member crashed while it was reading a batch, which is now suspected of being poison input.
+    ReaderCrashed {
+        /// The batch's index.
+        batch: u32,
+    } => DEBUG, "reader_crashed", "a reader crashed while reading a batch";
+
+    /// A new leader has read the markers that say what crashed readers were reading.
+    CrashMarkersRead {
+        /// The number of input chunks that have a marker.
+        inputs: usize,
+    } => DEBUG, "crash_markers_read", "crash markers were read";
+
+    /// So many readers crashed on the same input that the job fails.
+    PoisonInputFound {
+        /// The keys of the suspected input chunks, separated by spaces.
+        chunks: String,
+    } => WARN, "poison_input_found", "one of these input chunks crashes its readers";
+
+    // The events of readers and owners.
+
+    /// A reader could not deliver a frame to its owner.
+    FrameUndelivered {
+        /// The owner's node id.
+        owner: String,
+        /// The link's error.
+        error: String,
+    } => DEBUG, "frame_undelivered", "a frame was not delivered";
+
+    /// A reader released the memory of an unfinished batch to a job with higher priority.
+    BatchPreempted {
+        /// The batch's index.
+        batch: u32,
+    } => DEBUG, "batch_preempted", "a batch released its memory to another job";
+
+    /// An owner is about to read back the blocks that it holds for one tile.
+    TileOpened {
+        /// Whether any of the blocks is still bit-packed.
+        is_bit_packed: bool,
+        /// Whether the blocks fit in memory together. If not, they are streamed.
+        fits_in_memory: bool,
+    } => DEBUG, "tile_opened", "a tile's blocks are being read back";
+
+    /// An owner has merged the blocks that it holds for one tile into one.
+    TileCompacted {
+        /// The tile's index.
+        tile: u64,
+        /// The size of the merged block.
+        bytes: usize,
+    } => DEBUG, "tile_compacted", "a tile's blocks were merged";
+
+    /// An owner has dropped a shard, whose input must be read again.
+    ShardLost {
+        /// The shard's index.
+        shard: u32,
+        /// The kind of error.
+        cause: ShardLossCause,
+        /// The error's message.
+        error: String,
+    } => WARN, "shard_lost", "a shard's input must be read again";
+
+    // The events of any node.
+
+    /// The node has stopped using its scratch disk for a while.
+    ScratchQuarantined {
+        /// The disk's error.
+        error: String,
+    } => WARN, "scratch_quarantined", "the scratch disk was taken out of use";
+
+    /// A panic was caught. It fails one job, and the node goes on.
+    PanicCaught {
+        /// The file, line and column of the panic.
+        at: Option<String>,
+        /// The panic's message.
+        panic: String,
+    } => ERROR, "panic_caught", "a panic was caught";
+}

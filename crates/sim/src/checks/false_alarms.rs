@@ -1,0 +1,43 @@
+//! Checks that the engine reacts only to faults that were injected.
+
+use gridshift_events::{DepartureCause, Event, ShardLossCause};
+
+use crate::{ChunkFault, FaultKind, Promise, RunReport, Scenario, SimEvent, Violation, pattern};
+
+/// Checks [`Promise::NoFalseAlarm`] against the events of a finished run.
+pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
+    let has_poison = scenario.workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
+    let is_fault_free = !has_poison && !report.has(&pattern!(SimEvent::FaultInjected { .. }));
+    let mut faults = scenario.faults.iter().chain(&scenario.series);
+    let is_graceful =
+        !has_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
+    let is_false_alarm = |event: &Event| {
+        finds_invalid_blocks(event)
+            || suspects_a_node(event) && is_fault_free
+            || blames_a_job_or_input(event) && (is_fault_free || is_graceful)
+    };
+    let mut events = report.events.iter();
+    let alarm = events.find(|(_, it)| matches!(it, SimEvent::Engine(it) if is_false_alarm(it)));
+    Promise::NoFalseAlarm.demand(alarm.is_none(), || format!("{alarm:?}"))
+}
+
+/// An owner's last check found what checksums and deduplication should have stopped earlier.
+fn finds_invalid_blocks(event: &Event) -> bool {
+    matches!(event, Event::ShardLost { cause: ShardLossCause::InvalidBlocks, .. })
+}
+
+/// The engine treated a node as failed.
+fn suspects_a_node(event: &Event) -> bool {
+    matches!(
+        event,
+        Event::NodeDeparted { cause: DepartureCause::HeartbeatTimeout, .. }
+            | Event::MemberExcluded { .. }
+            | Event::CoordinatorSteppedDown { .. }
+            | Event::FrameUndelivered { .. }
+    )
+}
+
+/// The engine counted a failure against a job or an input chunk. A clean exit must never count.
+fn blames_a_job_or_input(event: &Event) -> bool {
+    matches!(event, Event::RetryCharged { .. } | Event::ReaderCrashed { .. })
+}
