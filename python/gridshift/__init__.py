@@ -9,11 +9,15 @@ This is a thin client. It puts a request into the words of the `gridshift` comma
 validates, plans and runs it. No array data passes through Python until a result is read.
 
     lazy ─► request ─► computation ─► job ─► engine ═► the `gridshift` command ─► DEST
-                                       └───► conform ◄─ stored ◄──────────────────┘
+                                       └───► apply ◄─ stored ◄──────────────────┘
 """
 
+from gridshift.api.computation import Computation, Options
+from gridshift.api.dataset import DataArray, Dataset, Resample, source
+from gridshift.api.estimate import Plan
 from gridshift.backend import open
-from gridshift.computation import Computation, Options
+from gridshift.engine.job import Job
+from gridshift.engine.status import JobStatus
 from gridshift.errors import (
     GridshiftError,
     IncompleteResult,
@@ -21,10 +25,6 @@ from gridshift.errors import (
     JobFailed,
     RequestRefused,
 )
-from gridshift.job import Job
-from gridshift.lazy import DataArray, Dataset, Resample, source
-from gridshift.plan import Plan
-from gridshift.status import JobStatus
 
 __all__ = [
     "Computation",

@@ -12,7 +12,7 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 from gridshift import engine
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
-from gridshift.stored import StoredResult
+from gridshift.result.store import StoredResult
 
 
 def open(store: Location, *, partial: bool = False, **options: Any) -> xr.Dataset:
@@ -68,12 +68,12 @@ class GridshiftBackend(BackendEntrypoint):
 
 
 def _check(location: str, partial: bool) -> None:
-    verdict = engine.call("verify", location, "--quick")
-    if verdict["complete"] or partial:
+    report = engine.call("verify", location, "--quick")
+    if report["complete"] or partial:
         return
-    lacking = [one["label"] for one in verdict["sub_shuffles"] if not one["published"]]
-    lacking = lacking or [f"a sound {finding['key']}" for finding in verdict["findings"]]
+    missing = [one["label"] for one in report["sub_shuffles"] if not one["published"]]
+    missing = missing or [f"a sound {finding['key']}" for finding in report["findings"]]
     raise IncompleteResult(
-        f"{location} lacks {textwrap.shorten(', '.join(lacking), 200) or 'some metadata'}\n"
+        f"{location} lacks {textwrap.shorten(', '.join(missing), 200) or 'some metadata'}\n"
         "  Pass partial=True to read what is there. `gridshift verify` says how to complete it."
     )

@@ -10,25 +10,21 @@
 //! **Invariant.** There is one way to run a job: a `run` without a cluster starts the same nodes,
 //! and is their client. Stdout holds the answer and nothing else; progress and logs go to stderr.
 
-mod access;
-mod escape;
-mod hosts;
-mod inspect;
-mod job;
-mod node;
+mod commands;
+mod launch;
 mod options;
 mod output;
 mod signals;
-mod status;
-mod synth;
-mod units;
 
 use std::{process::ExitCode, time::Duration};
 
 use clap::{Parser, Subcommand, ValueEnum};
 use tracing_subscriber::EnvFilter;
 
-use crate::output::{Outcome, Output};
+use crate::{
+    commands::{access, inspect, job, node, status, synth},
+    output::{Outcome, Output},
+};
 
 const AFTER_HELP: &str = "\
 The 90th percentile of each of two years:
@@ -60,32 +56,32 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Rechunk or reduce SOURCE into DEST; the same request again resumes
-    Run(Box<job::Run>),
+    Run(Box<job::RunCommand>),
     /// Say what a request would read, send, spill and write; reads no data chunk
-    Plan(Box<inspect::Plan>),
+    Plan(Box<inspect::PlanCommand>),
     /// List the variables of SOURCE
-    Describe(inspect::Describe),
+    Describe(inspect::DescribeCommand),
     /// Check the chunks of DEST against its manifests, and say what is missing
-    Verify(inspect::Verify),
+    Verify(inspect::VerifyCommand),
     /// Write a synthetic hourly t2m as Zarr
-    Synth(synth::Synth),
+    Synth(synth::SynthCommand),
     /// Start nodes, and return when they are ready
-    Up(hosts::Up),
+    Up(launch::UpCommand),
     /// Stop all nodes; unfinished jobs resume after the next `up`
-    Down(hosts::Down),
+    Down(launch::DownCommand),
     /// Run one node in the foreground
-    Node(node::Node),
+    Node(node::NodeCommand),
     /// Show the nodes and jobs of a cluster, or one job
-    Status(status::Status),
+    Status(status::StatusCommand),
     /// Follow a job to its end
-    Wait(job::Wait),
+    Wait(job::WaitCommand),
     /// Cancel a job; what it has committed stays
-    Cancel(job::Cancel),
+    Cancel(job::CancelCommand),
     /// Let other people use a cluster
     #[command(subcommand)]
-    Token(access::Token),
+    Token(access::TokenCommand),
     /// Say which folders the holders of tokens may read and write
-    Allow(access::Allow),
+    Allow(access::AllowCommand),
     /// Read a source's metadata on a node's behalf
     #[command(name = gridshift_cluster::ERRAND, hide = true)]
     Errand,
@@ -101,12 +97,12 @@ enum LogFormat {
 fn main() -> ExitCode {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
-        Err(error) => return output::misuse(&error).into(),
+        Err(error) => return output::report_usage_error(&error).into(),
     };
     start_logging(&cli);
     let output = cli.output;
     if let Err(error) = show_tuning(&cli) {
-        return output.error(&output::Refused(error.to_string()).into()).into();
+        return output.error(&output::UsageError(error.to_string()).into()).into();
     }
     execute(cli.command, output).unwrap_or_else(|error| output.error(&error)).into()
 }
@@ -164,7 +160,7 @@ fn start_logging(cli: &Cli) {
     let usual = if matches!(cli.command, Command::Node(_)) { "info" } else { "error" };
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(cli.log.as_deref().unwrap_or(usual)))
-        .with_writer(|| hosts::logs::Counted)
+        .with_writer(|| launch::logs::LogWriter)
         .log_internal_errors(false)
         // Colours are escape sequences too, and the writer lets none through.
         .with_ansi(false);

@@ -8,6 +8,6 @@ bytes passes through Python. `to_zarr(..., cluster=client)` needs nothing from h
 first only to choose the CLUSTER folder or the nodes' options.
 """
 
-from gridshift.dask.hosting import down, folder_for, up
+from gridshift.dask.launch import down, folder_for, up
 
 __all__ = ["down", "folder_for", "up"]

@@ -9,12 +9,12 @@ from gridshift import engine
 from gridshift.dask import up
 from gridshift.errors import GridshiftError, RequestRefused
 
-_TIME_TO_CONNECT_S = 5
+_CONNECT_TIMEOUT_S = 5
 
 
 def connect(address: str) -> Client:
     try:
-        return Client(address, timeout=_TIME_TO_CONNECT_S)
+        return Client(address, timeout=_CONNECT_TIMEOUT_S)
     except (OSError, ValueError) as error:
         raise RequestRefused(
             f"no Dask scheduler answers at {address}: {error}\n"

@@ -22,9 +22,9 @@ NAME = "gridshift"
 
 # The rest of a worker's memory limit is left to the worker itself, and to an idle node.
 _MEMORY_SHARE = 0.7
-_LONGEST_PAUSE_S = 30
-_TIME_TO_LEAVE_S = 5
-_LONGEST_LOG_LINE = 2**24
+_MAX_BACKOFF_S = 30
+_SHUTDOWN_TIMEOUT_S = 5
+_MAX_LOG_LINE_BYTES = 2**24
 _ERROR_PREFIX = "error: "
 
 
@@ -77,8 +77,8 @@ class NodePlugin(WorkerPlugin):
                     return
             except OSError as error:
                 self._error = f"cannot run {command[0]}: {error}"
-            was_healthy = time.monotonic() - started > _LONGEST_PAUSE_S
-            pause_s = 0.2 if was_healthy else min(2 * pause_s, _LONGEST_PAUSE_S)
+            was_healthy = time.monotonic() - started > _MAX_BACKOFF_S
+            pause_s = 0.2 if was_healthy else min(2 * pause_s, _MAX_BACKOFF_S)
             await asyncio.sleep(pause_s)
 
     async def _run_node(self, command: list[str]) -> int:
@@ -90,17 +90,17 @@ class NodePlugin(WorkerPlugin):
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             start_new_session=True,
-            limit=_LONGEST_LOG_LINE,
+            limit=_MAX_LOG_LINE_BYTES,
         )
         assert node.stderr is not None
         self._pid = node.pid
         try:
-            last_words = await _relay_log(node.stderr)
+            error_lines = await _relay_log(node.stderr)
             status = await node.wait()
         finally:
             self._pid = None
             await _stop(node)
-        self._error = last_words or f"the node ended with status {status}"
+        self._error = error_lines or f"the node ended with status {status}"
         return status
 
 
@@ -125,20 +125,20 @@ def _options_of(worker: Worker) -> dict[str, object]:
 
 async def _relay_log(stream: asyncio.StreamReader) -> str:
     """Passes the node's log on to the worker's, and returns the error that it ends with."""
-    last_words: list[str] = []
+    error_lines: list[str] = []
     async for raw in stream:
         line = raw.decode(errors="replace").rstrip()
-        if line.startswith(_ERROR_PREFIX) or (last_words and line.startswith(" ")):
-            last_words.append(line.removeprefix(_ERROR_PREFIX))
+        if line.startswith(_ERROR_PREFIX) or (error_lines and line.startswith(" ")):
+            error_lines.append(line.removeprefix(_ERROR_PREFIX))
         logger.info("%s", line)
-    return "\n".join(last_words)
+    return "\n".join(error_lines)
 
 
 async def _stop(node: asyncio.subprocess.Process) -> None:
     assert node.stdin is not None
     node.stdin.close()
     try:
-        await asyncio.wait_for(node.wait(), _TIME_TO_LEAVE_S)
+        await asyncio.wait_for(node.wait(), _SHUTDOWN_TIMEOUT_S)
     except TimeoutError:
         with contextlib.suppress(ProcessLookupError):
             node.kill()

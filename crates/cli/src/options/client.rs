@@ -7,9 +7,9 @@ use clap::Args;
 use gridshift_cluster::Client;
 use gridshift_storage::Location;
 
-use crate::output::Refused;
+use crate::output::UsageError;
 
-const ASKING_PATIENCE: Duration = Duration::from_secs(15);
+const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// One try gets this long, however little patience there is.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -29,12 +29,12 @@ pub struct ClientArgs {
 
 impl ClientArgs {
     /// A client for one question. It outwaits a change of coordinator.
-    pub async fn to_ask(&self, cluster: &Location) -> Result<Client> {
-        self.connect(cluster, ASKING_PATIENCE).await
+    pub async fn connect_for_query(&self, cluster: &Location) -> Result<Client> {
+        self.connect(cluster, DEFAULT_QUERY_TIMEOUT).await
     }
 
     /// A client that follows a job. It outwaits a restart of all nodes.
-    pub async fn to_follow(&self, cluster: &Location) -> Result<Client> {
+    pub async fn connect_for_job(&self, cluster: &Location) -> Result<Client> {
         self.connect(cluster, Duration::from_mins(1)).await
     }
 
@@ -55,16 +55,16 @@ impl ClientArgs {
         cluster: &Location,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        within(self.patience_or(ASKING_PATIENCE), cluster, work).await?
+        within(self.patience_or(DEFAULT_QUERY_TIMEOUT), cluster, work).await?
     }
 
-    fn token(&self) -> Result<Option<String>, Refused> {
+    fn token(&self) -> Result<Option<String>, UsageError> {
         let Some(path) = &self.token_file else {
             return Ok(std::env::var("GRIDSHIFT_TOKEN").ok().filter(|token| !token.is_empty()));
         };
         match std::fs::read_to_string(path) {
             Ok(text) => Ok(Some(text.trim().to_owned())),
-            Err(error) => Err(Refused(format!("cannot read {}: {error}", path.display()))),
+            Err(error) => Err(UsageError(format!("cannot read {}: {error}", path.display()))),
         }
     }
 }

@@ -1,0 +1,128 @@
+//! `gridshift token` and `allow`: who may use a cluster, and on which data. Both only change files
+//! in CLUSTER, which the nodes read afresh.
+
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use gridshift_cluster::{Policy, Tokens};
+use gridshift_storage::Location;
+use serde_json::json;
+
+use crate::output::{
+    Outcome, Output, UsageError,
+    units::{count, table},
+};
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Make a token for a user, and print it; only its hash is kept
+    Create(TokenHolder),
+    /// End all tokens of a user, within a second
+    Revoke(TokenHolder),
+    /// List the users who have tokens
+    List {
+        /// The cluster's folder
+        cluster: Location,
+    },
+}
+
+#[derive(Args)]
+pub struct TokenHolder {
+    /// The cluster's folder
+    cluster: Location,
+    /// The user's name, by which jobs are owned and the cluster is shared
+    user: String,
+}
+
+impl TokenCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        match self {
+            Self::Create(TokenHolder { cluster, user }) => {
+                let token = Tokens::of(&cluster)?.create(&user).await?.reveal();
+                output.answer(&json!({ "user": user, "token": token }), &token);
+                output.note(format_args!(
+                    "{user} puts it in GRIDSHIFT_TOKEN, and needs somewhere to write:\n  \
+                     gridshift allow {cluster} --user {user} --write FOLDER"
+                ));
+            }
+            Self::Revoke(TokenHolder { cluster, user }) => {
+                let revoked = Tokens::of(&cluster)?.revoke(&user).await?;
+                let text = format!("{} revoked", count(revoked as u64, "token"));
+                output.answer(&json!({ "user": user, "revoked": revoked }), text);
+            }
+            Self::List { cluster } => {
+                let users = Tokens::of(&cluster)?.list().await?;
+                let rows = users.iter().map(|(user, &n)| [user.clone(), count(n as u64, "token")]);
+                let text = format!("{}\n{}", count(users.len() as u64, "user"), table(rows));
+                output.answer(&json!({ "users": users }), text);
+            }
+        }
+        Ok(Outcome::Done)
+    }
+}
+
+#[derive(Args)]
+pub struct AllowCommand {
+    /// The cluster's folder. With no option, what is allowed is listed
+    cluster: Location,
+    /// Let every user read all that is under this folder; repeatable
+    #[arg(long, value_name = "FOLDER")]
+    read: Vec<Location>,
+    /// Let one user write and read all that is under this folder; repeatable
+    #[arg(long, value_name = "FOLDER", requires = "user")]
+    write: Vec<Location>,
+    /// Who may --write
+    #[arg(long, value_name = "NAME", requires = "write")]
+    user: Option<String>,
+    /// Take these back instead
+    #[arg(long)]
+    withdraw: bool,
+}
+
+impl AllowCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let mut policy = Policy::load(&*self.cluster.open()?, &self.cluster).await?;
+        let reads = self.read.iter().map(|folder| (None, folder));
+        let writes = self.write.iter().map(|folder| (self.user.as_deref(), folder));
+        for (writer, folder) in reads.chain(writes) {
+            self.change(&mut policy, writer, folder).await?;
+        }
+        if !(self.read.is_empty() && self.write.is_empty()) {
+            policy.save().await?;
+        }
+        let grants = json!({ "read": policy.readable(), "write": policy.writable() });
+        output.answer(&grants, listing(&policy));
+        Ok(Outcome::Done)
+    }
+
+    async fn change(
+        &self,
+        policy: &mut Policy,
+        writer: Option<&str>,
+        folder: &Location,
+    ) -> Result<()> {
+        let withdrawn = match (self.withdraw, writer) {
+            (false, None) => return Ok(policy.allow_read(folder).await?),
+            (false, Some(user)) => return Ok(policy.allow_write(user, folder).await?),
+            (true, None) => policy.withdraw_read(folder).await?,
+            (true, Some(user)) => policy.withdraw_write(user, folder).await?,
+        };
+        if !withdrawn {
+            let cluster = &self.cluster;
+            bail!(UsageError(format!(
+                "{folder} is not in the list; see `gridshift allow {cluster}`"
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn listing(policy: &Policy) -> String {
+    let row =
+        |who: &str, what: &str, folder: &Location| [who.into(), what.into(), folder.to_string()];
+    let reads = policy.readable().iter().map(|folder| row("every user", "reads", folder));
+    let writes = policy
+        .writable()
+        .iter()
+        .flat_map(|(user, folders)| folders.iter().map(move |folder| row(user, "writes", folder)));
+    format!("Users with a token may read synthetic data.\n{}", table(reads.chain(writes)))
+}

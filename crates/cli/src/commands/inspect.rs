@@ -1,0 +1,114 @@
+//! `gridshift plan`, `describe` and `verify`: the commands that only read, and need no node.
+
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use clap::Args;
+use gridshift_cluster::{Estimate, NodeOptions, estimate};
+use gridshift_formats::Archive;
+use gridshift_grid::Variable;
+use gridshift_storage::{Destination, Location};
+use serde_json::{Map, json};
+
+use crate::{
+    options::{NodeArgs, RequestArgs},
+    output::{
+        Outcome, Output,
+        units::{budget, count, size, table},
+    },
+};
+
+#[derive(Args)]
+pub struct PlanCommand {
+    /// A Zarr store, or a synth:// URL
+    source: Location,
+    /// Plan for this many nodes. With this or a node option, spill and passes are worked out for
+    /// those budgets, and budgets in which no plan fits are refused
+    #[arg(long, value_name = "N")]
+    nodes: Option<NonZeroUsize>,
+    #[command(flatten)]
+    request: RequestArgs,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+impl PlanCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let nodes = self.nodes.map_or(1, usize::from);
+        let options = self.node.resolve(nodes);
+        let limited = self.nodes.is_some() || self.node != NodeArgs::default();
+        let budgets = limited.then_some((nodes, &options));
+        let mut estimate = estimate(&self.source, &self.request.into(), budgets).await?;
+        estimate.least_memory_bytes =
+            estimate.least_memory_bytes.max(NodeOptions::LEAST_MEMORY_BYTES);
+        output.answer(&estimate, costs(&estimate));
+        Ok(Outcome::Done)
+    }
+}
+
+fn costs(plan: &Estimate) -> String {
+    let within = |bytes, number, noun| format!("{} in {}", size(bytes), count(number, noun));
+    let roughly = |bytes| format!("{}, as a rough guess", size(bytes));
+    let (memory, nodes) = (budget(plan.least_memory_bytes), count(plan.nodes as u64, "node"));
+    let mut rows = vec![
+        ("read", within(plan.bytes_read, plan.input_chunks, "input chunk")),
+        ("send", roughly(plan.bytes_sent)),
+        ("spill", roughly(plan.bytes_spilled)),
+        ("write", within(plan.bytes_written, plan.result_files, "file") + ", before compression"),
+        ("memory", format!("at least {memory} a node, on {nodes}")),
+    ];
+    if plan.passes > 1 {
+        rows.push(("passes", format!("{}; larger budgets would read less", plan.passes)));
+    }
+    format!(
+        "{}, {}, {}\n{}",
+        count(plan.elements, "element"),
+        count(plan.sub_shuffles, "sub-shuffle"),
+        count(plan.tiles, "tile"),
+        table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
+    )
+}
+
+#[derive(Args)]
+pub struct DescribeCommand {
+    /// A Zarr store, or a synth:// URL
+    source: Location,
+}
+
+impl DescribeCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let archive = Archive::survey(&self.source).await?;
+        let (mut variables, mut rows) = (Map::new(), Vec::new());
+        for (name, Variable { dims, shape, encoding, .. }) in &archive.dataset().variables {
+            let dtype = encoding.dtype.to_string();
+            variables.insert(name.clone(), json!({ "dims": dims, "shape": shape, "dtype": dtype }));
+            let axes: Vec<_> = dims.iter().zip(shape).map(|(d, n)| format!("{d}: {n}")).collect();
+            rows.push([name.clone(), dtype, format!("({})", axes.join(", "))]);
+        }
+        let left_out = archive.left_out();
+        let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
+        let lines: Vec<_> =
+            [self.source.to_string(), table(rows)].into_iter().chain(reasons).collect();
+        output.answer(&json!({ "variables": variables, "left_out": left_out }), lines.join("\n"));
+        Ok(Outcome::Done)
+    }
+}
+
+#[derive(Args)]
+pub struct VerifyCommand {
+    /// A result, complete or not
+    dest: Location,
+    /// Check only the metadata, and that every chunk is there with its length; read no chunk
+    #[arg(long)]
+    quick: bool,
+}
+
+impl VerifyCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let verdict = Destination::new(self.dest.open()?, self.dest)
+            .verify(!self.quick, gridshift_formats::metadata_format())
+            .await?;
+        output.answer(&verdict, &verdict);
+        Ok(if verdict.is_complete() { Outcome::Done } else { Outcome::Failed })
+    }
+}

@@ -1,0 +1,116 @@
+//! What a job did, and how to open its result.
+
+use gridshift_cluster::{JobId, JobState, JobStatus};
+use serde::Serialize;
+
+use super::progress::progress_text;
+use crate::output::{
+    ERROR_PREFIX, Output, print_stderr,
+    units::{count, share, size, table, time},
+};
+
+/// A job as `--json` gives it.
+#[derive(Serialize)]
+pub struct JobOutput<'a> {
+    job: JobId,
+    /// For `cancel --submission`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    submission: Option<JobId>,
+    #[serde(flatten)]
+    status: &'a JobStatus,
+}
+
+impl<'a> JobOutput<'a> {
+    pub fn of(status: &'a JobStatus) -> Self {
+        Self { job: status.id, submission: None, status }
+    }
+
+    pub fn of_submission(status: &'a JobStatus, submission: JobId) -> Self {
+        Self { submission: Some(submission), ..Self::of(status) }
+    }
+}
+
+pub fn print_job(status: &JobStatus, output: Output) {
+    for warning in &status.warnings {
+        print_stderr(format_args!("warning: {warning}"));
+    }
+    if let (JobState::Failed, Some(error)) = (status.state, &status.error) {
+        print_stderr(format_args!("{ERROR_PREFIX}{error}"));
+    }
+    output.answer(&JobOutput::of(status), summary(status));
+}
+
+pub fn state_name(state: JobState) -> &'static str {
+    match state {
+        JobState::Queued => "queued",
+        JobState::Running => "running",
+        JobState::Committed => "committed",
+        JobState::Failed => "failed",
+        JobState::Cancelled => "cancelled",
+    }
+}
+
+fn summary(status: &JobStatus) -> String {
+    let (state, wall) = (state_name(status.state), time(status.wall_s));
+    match status.state {
+        JobState::Committed if status.sink => {
+            format!("computed in {wall}, and stored nothing (--sink)\n{}", costs(status))
+        }
+        JobState::Committed => format!("committed {} in {wall}\n{}", status.dest, costs(status)),
+        JobState::Queued | JobState::Running => {
+            format!("job {} has been {state} for {wall}: {}", status.id, progress_text(status))
+        }
+        JobState::Failed | JobState::Cancelled => format!(
+            "job {} {state} after {wall}: {}. The same request again resumes it.",
+            status.id,
+            progress_text(status)
+        ),
+    }
+}
+
+fn costs(status: &JobStatus) -> String {
+    let valid = share(status.valid_elements, status.elements);
+    let reused = match status.sub_shuffles_reused {
+        0 => String::new(),
+        reused => format!(", of which {reused} were committed already"),
+    };
+    let mut rows = vec![
+        ("input", format!("{}, {valid} of them valid", count(status.elements, "element"))),
+        ("work", format!("{}{reused}", count(status.sub_shuffles, "sub-shuffle"))),
+        (
+            "read",
+            format!("{} in {}", size(status.bytes_read), count(status.input_chunks, "input chunk")),
+        ),
+        ("sent", size(status.bytes_sent).to_string()),
+        ("spilled", size(status.bytes_spilled).to_string()),
+        (if status.sink { "discarded" } else { "written" }, size(status.bytes_written).to_string()),
+    ];
+    rows.extend(time_breakdown(status));
+    if !status.sink {
+        rows.extend(opening(&status.dest, &status.groups));
+    }
+    table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn time_breakdown(status: &JobStatus) -> Vec<(&'static str, String)> {
+    let Some(limit) = &status.limit else { return Vec::new() };
+    let percent = |seconds: f64| (100.0 * seconds / status.time_s.total()).round();
+    let parts = status.time_s.ranked().into_iter().filter(|&(_, seconds)| percent(seconds) > 0.0);
+    let parts: Vec<_> = parts
+        .map(|(activity, seconds)| format!("{} {}%", activity.name(), percent(seconds)))
+        .collect();
+    vec![("time", parts.join(", ")), ("limit", format!("{}. {}", limit.description, limit.advice))]
+}
+
+fn opening(dest: &str, groups: &[String]) -> Vec<(&'static str, String)> {
+    let names = match groups {
+        [] => return vec![("open", format!("xarray.open_zarr({dest:?})"))],
+        [first, _, _, _, .., last] => format!("{first} to {last}"),
+        few => few.join(", "),
+    };
+    vec![
+        ("groups", format!("one Zarr group for each period: {names}")),
+        ("open one", format!("xarray.open_zarr({dest:?}, group={:?})", groups[0])),
+        ("open all", format!("gridshift.open({dest:?}), or xarray.open_datatree")),
+    ]
+}

@@ -1,0 +1,8 @@
+//! The subcommands, except `up` and `down`, which are in [`crate::launch`].
+
+pub mod access;
+pub mod inspect;
+pub mod job;
+pub mod node;
+pub mod status;
+pub mod synth;

@@ -1,0 +1,108 @@
+//! `gridshift node`
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, bail};
+use clap::Args;
+use gridshift_cluster::{NodeOptions, run_node};
+use gridshift_storage::Location;
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use crate::{
+    launch::{Allocation, Launch, logs},
+    options::NodeArgs,
+    output::Outcome,
+    signals::stop_requested,
+};
+
+/// Saying goodbye needs the network and the store. Without them the node still has to go.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct NodeCommand {
+    /// A folder that all nodes share. Any number of them may start at once on an empty one
+    cluster: Location,
+    /// Leave when stdin closes, so as not to outlive the parent process
+    #[arg(long)]
+    exit_with_stdin: bool,
+    /// Refuse to start unless the record of this `up` is in CLUSTER
+    #[arg(long, value_name = "NAME")]
+    launch: Option<Launch>,
+    /// The file that stderr goes to, if the node should keep it short: at 16 MiB it becomes FILE.old
+    #[arg(long, value_name = "FILE")]
+    own_log: Option<PathBuf>,
+    #[command(flatten)]
+    options: NodeArgs,
+}
+
+impl NodeCommand {
+    /// Sets what must be set before there are threads, and returns how many should compute.
+    pub fn prepare_process(&self) -> usize {
+        gridshift_storage::panics::abort_outside_boundaries();
+        let options = self.resolve();
+        return_freed_memory(&options);
+        // A node has a link to every other node of its gangs, and the usual soft limit is 1,024.
+        let mut files = getrlimit(Resource::Nofile);
+        files.current = files.maximum;
+        if let Err(error) = setrlimit(Resource::Nofile, files) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
+        options.threads
+    }
+
+    pub async fn execute(self) -> Result<Outcome> {
+        let leave = stop_requested(self.exit_with_stdin)?;
+        if let Some(log) = &self.own_log {
+            tokio::spawn(logs::rotate(log.clone()));
+        } else if let Some(launch) = &self.launch {
+            tokio::spawn(logs::leave_launcher_log_when_large(self.cluster.clone(), launch.clone()));
+        }
+        let overdue = async {
+            leave.cancelled().await;
+            tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+        };
+        let serve = async {
+            if let Some(launch) = &self.launch {
+                launch.require(&self.cluster).await?;
+            }
+            run_node(self.cluster.clone(), self.resolve(), leave.clone()).await?;
+            Ok(Outcome::Done)
+        };
+        tokio::select! {
+            outcome = serve => outcome,
+            () = overdue => bail!("left without telling the cluster, which did not answer"),
+        }
+    }
+
+    fn resolve(&self) -> NodeOptions {
+        match &self.launch {
+            Some(launch) if launch.is_on_slurm() => {
+                Allocation::of_this_task().resolve(&self.options)
+            }
+            _ => self.options.resolve(1),
+        }
+    }
+}
+
+/// A memory budget is a promise about resident memory, so what is freed must go back to the
+/// system. Left alone, glibc raises its threshold for that to 32 MiB, in each of many arenas.
+///
+/// But a library that allocates more than the threshold on every call, as Blosc and the HTTP client
+/// do, then spends most of its time in page faults. So the threshold is as high as the node can
+/// afford for each of its threads to leave a few such blocks in the heap (journal 052).
+fn return_freed_memory(options: &NodeOptions) {
+    let headroom_bytes = (options.memory_bytes / 10).min(512 << 20);
+    let threshold_bytes = (headroom_bytes / (8 * options.threads as u64)).clamp(256 << 10, 4 << 20);
+    #[cfg(target_env = "gnu")]
+    for (parameter, value) in [
+        (libc::M_MMAP_THRESHOLD, threshold_bytes as i32),
+        (libc::M_TRIM_THRESHOLD, 4 * threshold_bytes as i32),
+        (libc::M_ARENA_MAX, 2),
+    ] {
+        #[allow(unsafe_code)]
+        // SAFETY: `mallopt` takes plain integers, and no other thread exists yet to allocate.
+        unsafe {
+            libc::mallopt(parameter, value)
+        };
+    }
+}

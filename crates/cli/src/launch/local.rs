@@ -1,0 +1,205 @@
+//! Nodes on this machine: detached ones for `up`, and private ones for a single `run`.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{self, PipeWriter},
+    os::unix::{fs::PermissionsExt, process::CommandExt},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
+use gridshift_storage::Location;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    logs,
+    watch::{PollBackoff, host_name, when_ready},
+};
+use crate::{options::NodeArgs, output::UsageError};
+
+const START_TIMEOUT: Duration = Duration::from_mins(2);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Starts nodes that outlive this command. If one cannot start, none is left.
+pub async fn up(cluster: &Location, nodes: usize, options: &NodeArgs) -> Result<ClusterStatus> {
+    let options = options.resolve(nodes);
+    let mut processes = NodeProcesses::default();
+    let logs = logs::folder(cluster)?;
+    processes.start(cluster, nodes, &options, &logs, |command| {
+        command.stdin(Stdio::null()).stdout(Stdio::null());
+        Ok(())
+    })?;
+    let (_, status) = processes.ready(cluster).await?;
+    // Forgotten, so that dropping `processes` does not kill them.
+    processes.0.clear();
+    Ok(status)
+}
+
+/// Nodes and a CLUSTER folder that last as long as this process, however it ends.
+///
+/// Pipes see to that, since the kernel closes them even after `kill -9`. Each node leaves when its
+/// stdin closes. A cleanup process removes the folder when its own stdin closes, which is a pipe
+/// that this process and every node hold open: so it goes last.
+pub struct PrivateCluster {
+    processes: NodeProcesses,
+    keep_folder: PipeWriter,
+    cleanup: tokio::process::Child,
+}
+
+impl PrivateCluster {
+    pub async fn start(nodes: usize, node: &NodeArgs) -> Result<(Self, Client)> {
+        let parent = &NodeOptions::defaults(nodes).scratch_dir;
+        let folder = tempfile::Builder::new()
+            .prefix("gridshift-")
+            .permissions(PermissionsExt::from_mode(0o700))
+            .tempdir_in(parent)
+            .with_context(|| format!("cannot write in {}; set TMPDIR", parent.display()))?;
+        let (folder_is_needed, keep_folder) = io::pipe()?;
+        let cleanup = tokio::process::Command::new("/bin/sh")
+            .args(["-c", r#"read -r _; exec rm -rf -- "$0""#])
+            .arg(folder.path())
+            .stdin(folder_is_needed)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .context("cannot start /bin/sh")?;
+        let folder = folder.keep();
+
+        let cluster: Location = folder.join("cluster").to_string_lossy().parse()?;
+        let scratch = node.scratch.clone().or_else(|| Some(folder.join("scratch")));
+        let options = NodeArgs { scratch, ..node.clone() }.resolve(nodes);
+        let mut processes = NodeProcesses::default();
+        processes.start(&cluster, nodes, &options, &folder, |command| {
+            command.arg("--exit-with-stdin").stdin(Stdio::piped()).stdout(keep_folder.try_clone()?);
+            if std::env::var_os("GRIDSHIFT_LOG").is_some() {
+                // The logs go with the folder, and somebody wants to read them.
+                command.stderr(Stdio::inherit());
+            }
+            Ok(())
+        })?;
+        let (client, _) = processes.ready(&cluster).await?;
+        Ok((Self { processes, keep_folder, cleanup }, client))
+    }
+
+    /// Ends only when no node is left, with the reason why one of them went.
+    pub async fn all_nodes_lost(&mut self) -> anyhow::Error {
+        loop {
+            let ends: Option<Vec<_>> =
+                self.processes.0.iter_mut().map(NodeProcess::why_ended).collect();
+            if let Some(end) = ends.and_then(|ends| ends.into_iter().next()) {
+                return anyhow!("no nodes are left: {end}");
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    pub async fn stop(self) {
+        let Self { mut processes, keep_folder, mut cleanup } = self;
+        for process in &mut processes.0 {
+            process.child.stdin = None;
+        }
+        let left = async {
+            let mut backoff = PollBackoff::default();
+            while processes.0.iter_mut().any(|process| process.exit_status().is_none()) {
+                backoff.pause().await;
+            }
+        };
+        let _ = timeout(STOP_TIMEOUT, left).await;
+        drop((processes, keep_folder));
+        let _ = timeout(STOP_TIMEOUT, cleanup.wait()).await;
+    }
+}
+
+/// Node processes, which are killed when this is dropped.
+#[derive(Default)]
+struct NodeProcesses(Vec<NodeProcess>);
+
+impl NodeProcesses {
+    fn start(
+        &mut self,
+        cluster: &Location,
+        nodes: usize,
+        options: &NodeOptions,
+        logs: &Path,
+        attach_streams: impl Fn(&mut Command) -> io::Result<()>,
+    ) -> Result<()> {
+        if nodes > 1 && options.listen.port() != 0 {
+            bail!(UsageError(
+                "nodes on one machine cannot share a port; --listen on port 0".into()
+            ));
+        }
+        let program = std::env::current_exe().context("cannot find this program's own file")?;
+        let arguments = NodeArgs::from(options).to_arguments();
+        let prefix = format!("{}-{}", host_name(), std::process::id());
+        for number in 0..nodes {
+            let log = logs.join(format!("{prefix}-{number}.log"));
+            let file =
+                File::create(&log).with_context(|| format!("cannot write {}", log.display()))?;
+            let mut command = Command::new(&program);
+            // A process group of its own keeps Ctrl-C away, so that a job can still be cancelled.
+            command.arg("node").arg(cluster.to_string()).args(&arguments).process_group(0);
+            attach_streams(command.arg("--own-log").arg(&log).stderr(file))?;
+            let child = command.spawn().with_context(|| format!("cannot start node {number}"))?;
+            self.0.push(NodeProcess { child, log });
+        }
+        Ok(())
+    }
+
+    async fn ready(&mut self, cluster: &Location) -> Result<(Client, ClusterStatus)> {
+        let host = host_name();
+        let pids: BTreeSet<_> = self.0.iter().map(|process| process.child.id()).collect();
+        let all_joined = |status: &ClusterStatus| {
+            let ours = status.nodes.iter().filter(|n| n.host == host && pids.contains(&n.pid));
+            ours.count() >= pids.len()
+        };
+        let one_failed = async {
+            loop {
+                sleep(Duration::from_millis(50)).await;
+                if let Some(end) = self.0.iter_mut().find_map(NodeProcess::why_ended) {
+                    return end;
+                }
+            }
+        };
+        tokio::select! {
+            ready = when_ready(cluster, all_joined) => Ok(ready),
+            end = one_failed => bail!("the nodes did not start: {end}"),
+            () = sleep(START_TIMEOUT) => bail!(
+                "the nodes did not all join {cluster} within {START_TIMEOUT:?}; the first one's \
+                 log ends:{}",
+                logs::last_lines(&self.0[0].log)
+            ),
+        }
+    }
+}
+
+impl Drop for NodeProcesses {
+    fn drop(&mut self) {
+        for process in &mut self.0 {
+            let _ = process.child.kill();
+        }
+    }
+}
+
+struct NodeProcess {
+    child: Child,
+    log: PathBuf,
+}
+
+impl NodeProcess {
+    fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().ok()?
+    }
+
+    /// `None` while it runs.
+    fn why_ended(&mut self) -> Option<String> {
+        let (status, pid) = (self.exit_status()?, self.child.id());
+        Some(logs::fatal_error(&self.log).unwrap_or_else(|| {
+            format!("node process {pid} ended ({status}){}", logs::last_lines(&self.log))
+        }))
+    }
+}

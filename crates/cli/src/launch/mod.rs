@@ -1,0 +1,145 @@
+//! `gridshift up` and `down`. Getting machines and starting processes on them is left to Slurm
+//! and Dask; all that they are given is the command `gridshift node`.
+
+mod dask;
+mod local;
+pub mod logs;
+mod record;
+mod slurm;
+mod watch;
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use anyhow::{Result, bail};
+use clap::{Args, ValueEnum};
+use futures::future::join_all;
+use gridshift_cluster::Error;
+use gridshift_storage::Location;
+use serde_json::json;
+use tokio::time::timeout;
+
+pub use self::{local::PrivateCluster, record::Launch, slurm::Allocation};
+use self::{
+    slurm::SlurmArgs,
+    watch::{status_if_up, wait_until_stopped},
+};
+use crate::{
+    options::{ClientArgs, NodeArgs},
+    output::{Outcome, Output, UsageError, units::count},
+};
+
+/// How long `down` waits for the nodes to end, unless `--patience` is given.
+const DEFAULT_DOWN_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+pub struct UpCommand {
+    /// A folder that all nodes share. If nodes run there already, the new ones join them
+    cluster: Location,
+    /// How many nodes to start; on Dask, how many workers to wait for
+    #[arg(long, value_name = "N", default_value = "1")]
+    nodes: NonZeroUsize,
+    /// What starts the nodes
+    #[arg(long, value_enum, default_value_t, value_name = "HOST")]
+    on: Launcher,
+    /// The Dask scheduler, such as `tcp://10.0.0.1:8786`
+    #[arg(long, value_name = "ADDRESS", required_if_eq("on", "dask"))]
+    scheduler: Option<String>,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    slurm: SlurmArgs,
+}
+
+#[derive(Clone, Copy, Default, ValueEnum)]
+enum Launcher {
+    /// This machine, which the nodes share
+    #[default]
+    Local,
+    /// A Slurm job, or a step of this allocation: a machine each, or with --threads that many cores
+    Slurm,
+    /// A Dask cluster: one node beside each worker, present and future
+    Dask,
+    /// You: the command that starts a node is printed
+    Manual,
+}
+
+impl UpCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let Self { cluster, nodes, on, scheduler, node, slurm } = self;
+        if !matches!(on, Launcher::Slurm) && slurm != SlurmArgs::default() {
+            bail!(UsageError("the options for Slurm need --on slurm".into()));
+        }
+        let status = match (on, scheduler) {
+            (Launcher::Dask, Some(address)) => {
+                dask::up(&cluster, &address, nodes.get(), &node, output).await?
+            }
+            (Launcher::Dask, None) | (_, Some(_)) => {
+                bail!(UsageError("--scheduler and --on dask go together".into()))
+            }
+            (Launcher::Local, None) => local::up(&cluster, nodes.get(), &node).await?,
+            (Launcher::Slurm, None) => {
+                slurm::up(&cluster, nodes.get(), &node, &slurm, output).await?
+            }
+            (Launcher::Manual, None) => {
+                let launch = Launch::record(&cluster, Launch::MANUAL).await?;
+                let command = launch.node_command(&cluster, &node)?;
+                let line = shlex::try_join(command.iter().map(String::as_str))?;
+                output.answer(&json!({ "command": command }), line);
+                return Ok(Outcome::Done);
+            }
+        };
+        let mut lines = vec![
+            format!("{} ready", count(status.nodes.len() as u64, "node")),
+            format!("gridshift run SOURCE DEST --cluster {cluster} ..."),
+            format!("gridshift down {cluster}"),
+        ];
+        lines.extend(status.page.iter().map(|page| format!("status page: {page}")));
+        output.answer(&status, lines.join("\n  "));
+        Ok(Outcome::Done)
+    }
+}
+
+#[derive(Args)]
+pub struct DownCommand {
+    /// The cluster's folder
+    cluster: Location,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl DownCommand {
+    pub async fn execute(self, output: Output) -> Result<Outcome> {
+        // Withdrawn first, or a host would restart the nodes as they stop.
+        let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
+        for launch in &launches {
+            self.client.in_folder(&self.cluster, launch.withdraw(&self.cluster)).await?;
+        }
+        let stopped = self.stop_nodes().await;
+        for launch in launches.iter().filter(|launch| launch.is_on_slurm()) {
+            slurm::cancel(launch).await;
+        }
+        let stopped = stopped?;
+        let text = format!("{} stopped", count(stopped as u64, "node"));
+        output.answer(&json!({ "nodes_stopped": stopped }), text);
+        Ok(Outcome::Done)
+    }
+
+    async fn stop_nodes(&self) -> Result<usize> {
+        let client = match self.client.connect_for_query(&self.cluster).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::NoCluster(_))) => {
+                return Ok(0);
+            }
+            connected => connected?,
+        };
+        if status_if_up(&self.cluster).await.is_none() && client.is_deserted().await? {
+            return Ok(0);
+        }
+        let nodes = client.status().await?.nodes;
+        client.shut_down().await?;
+        let patience = self.client.patience_or(DEFAULT_DOWN_TIMEOUT);
+        if timeout(patience, join_all(nodes.iter().map(wait_until_stopped))).await.is_err() {
+            bail!("some nodes still run {patience:?} after they were told to stop");
+        }
+        Ok(nodes.len())
+    }
+}

@@ -1,0 +1,89 @@
+//! The record that `up` leaves in CLUSTER for nodes that something else will start.
+//!
+//! Such a node starts only if it can see the record. So one that does not share CLUSTER says so
+//! at once, rather than founding a cluster of its own; and once `down` has withdrawn the record,
+//! a host that restarts nodes cannot bring them back.
+
+use std::{fmt, str::FromStr};
+
+use anyhow::{Context, Result, bail};
+use futures::TryStreamExt;
+use gridshift_storage::{Error, Location};
+use object_store::{ObjectStoreExt, PutPayload, path::Path as Key};
+
+use super::watch::host_name;
+use crate::{options::NodeArgs, output::UsageError};
+
+const FOLDER: &str = "launches";
+
+/// One `up`, named as `slurm-5f3a09c1`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Launch(String);
+
+impl Launch {
+    pub const SLURM: &str = "slurm";
+    pub const MANUAL: &str = "manual";
+
+    pub async fn record(cluster: &Location, kind: &str) -> Result<Self> {
+        let launch = Self(format!("{kind}-{:08x}", rand::random::<u32>()));
+        let written = cluster.open()?.put(&launch.key(), PutPayload::new()).await;
+        written.map_err(|cause| Error::store("write to", cluster, cause))?;
+        Ok(launch)
+    }
+
+    pub async fn all(cluster: &Location) -> Result<Vec<Self>> {
+        let listed = cluster.open()?.list(Some(&FOLDER.into())).try_collect::<Vec<_>>().await;
+        let records = listed.map_err(|cause| Error::store("list", cluster, cause))?;
+        Ok(records.iter().filter_map(|record| record.location.filename()?.parse().ok()).collect())
+    }
+
+    pub async fn withdraw(&self, cluster: &Location) -> Result<()> {
+        match cluster.open()?.delete(&self.key()).await {
+            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(cause) => bail!(Error::store("remove a record from", cluster, cause)),
+        }
+    }
+
+    pub async fn require(&self, cluster: &Location) -> Result<()> {
+        match cluster.open()?.head(&self.key()).await {
+            Ok(_) => Ok(()),
+            Err(object_store::Error::NotFound { .. }) => bail!(UsageError(format!(
+                "{} does not see the record of launch {self} in {cluster}\n  \
+                 Unless `down` has ended it, that folder is not shared with this machine: choose \
+                 a CLUSTER on a file system that all nodes share, or on S3.",
+                host_name()
+            ))),
+            Err(cause) => bail!(Error::store("read", cluster, cause)),
+        }
+    }
+
+    /// The command that starts one of its nodes.
+    pub fn node_command(&self, cluster: &Location, options: &NodeArgs) -> Result<Vec<String>> {
+        let program = std::env::current_exe().context("cannot find this program's own file")?;
+        let head = [program.display().to_string(), "node".into(), cluster.to_string()];
+        Ok([&head[..], &["--launch".into(), self.to_string()], &options.to_arguments()].concat())
+    }
+
+    pub fn is_on_slurm(&self) -> bool {
+        self.0.starts_with(Self::SLURM)
+    }
+
+    fn key(&self) -> Key {
+        Key::from_iter([FOLDER, &self.0])
+    }
+}
+
+impl FromStr for Launch {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let plain = !name.is_empty() && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+        plain.then(|| Self(name.to_owned())).ok_or("give the name that `up` printed")
+    }
+}
+
+impl fmt::Display for Launch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}

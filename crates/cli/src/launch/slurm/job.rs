@@ -1,0 +1,110 @@
+//! Starting, watching and ending a job or a step, through Slurm's own commands.
+
+use std::{ffi::OsStr, fs::File, path::Path, process::Stdio};
+
+use anyhow::{Context, Result};
+use tokio::process::{Child, Command};
+
+use super::request::{SlurmTasks, job_name};
+use crate::{launch::Launch, output::UsageError};
+
+pub const CHECK_THE_REQUEST: &str =
+    "Check --nodes, --time, --partition and --account against what `sinfo` offers.";
+
+pub enum SlurmJob {
+    Batch { id: String },
+    Step { srun: Box<Child> },
+}
+
+pub enum SlurmJobState {
+    /// With Slurm's reason.
+    Pending(String),
+    Running,
+    Cancelled,
+    Ended,
+}
+
+impl SlurmJob {
+    pub async fn start(tasks: &SlurmTasks<'_>, log: &Path) -> Result<Self> {
+        if std::env::var_os("SLURM_JOB_ID").is_none() {
+            let reply = run_slurm_command("sbatch", &tasks.as_job(log)?).await?;
+            let id = reply.split(';').next().unwrap_or_default().trim().to_owned();
+            return Ok(Self::Batch { id });
+        }
+        let file = File::create(log).with_context(|| format!("cannot write {}", log.display()))?;
+        let srun = Command::new("srun")
+            .args(tasks.as_step())
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(file)
+            .process_group(0)
+            .spawn()
+            .map_err(|error| missing("srun", &error))?;
+        Ok(Self::Step { srun: Box::new(srun) })
+    }
+
+    pub async fn state(&mut self) -> SlurmJobState {
+        match self {
+            Self::Batch { id } => batch_state(id).await,
+            Self::Step { srun } => match srun.try_wait() {
+                Ok(None) => SlurmJobState::Running,
+                _ => SlurmJobState::Ended,
+            },
+        }
+    }
+}
+
+async fn batch_state(id: &str) -> SlurmJobState {
+    match run_slurm_command(
+        "squeue",
+        &["--noheader", "--states=all", "--format=%T %r", "--jobs", id],
+    )
+    .await
+    {
+        Ok(line) => match line.trim().split_once(' ') {
+            Some(("PENDING" | "CONFIGURING", reason)) => SlurmJobState::Pending(reason.to_owned()),
+            Some(("RUNNING", _)) => SlurmJobState::Running,
+            Some(("CANCELLED", _)) => SlurmJobState::Cancelled,
+            _ => SlurmJobState::Ended,
+        },
+        Err(UsageError(message)) if message.contains("Invalid job id") => SlurmJobState::Ended,
+        Err(_) => SlurmJobState::Pending("its controller does not answer".into()),
+    }
+}
+
+/// Ends the launch's job or step, whether it runs or is still in the queue.
+pub async fn cancel(launch: &Launch) {
+    let name = job_name(launch);
+    let cancelled = async {
+        run_slurm_command("scancel", &["--quiet", "--name", &name]).await?;
+        // A name selects no step, and the allocation around one is not ours to end.
+        let steps =
+            run_slurm_command("squeue", &["--steps", "--me", "--noheader", "--format=%i %j"])
+                .await?;
+        for step in steps.lines().filter_map(|line| line.strip_suffix(&name)) {
+            run_slurm_command("scancel", &["--quiet", "--signal=TERM", step.trim()]).await?;
+        }
+        Ok::<_, UsageError>(())
+    };
+    if let Err(error) = cancelled.await {
+        tracing::warn!(%error, "cannot cancel {name}; its nodes will refuse to start");
+    }
+}
+
+async fn run_slurm_command(
+    program: &str,
+    arguments: &[impl AsRef<OsStr>],
+) -> Result<String, UsageError> {
+    let reply = Command::new(program).args(arguments).stdin(Stdio::null()).output().await;
+    let reply = reply.map_err(|error| missing(program, &error))?;
+    if reply.status.success() {
+        return Ok(String::from_utf8_lossy(&reply.stdout).into_owned());
+    }
+    let message = String::from_utf8_lossy(&reply.stderr).trim().replace('\n', "\n  ");
+    Err(UsageError(format!("Slurm turned the request down:\n  {message}\n  {CHECK_THE_REQUEST}")))
+}
+
+fn missing(program: &str, error: &std::io::Error) -> UsageError {
+    let advice = "Run this on a login node, with Slurm's commands in PATH.";
+    UsageError(format!("cannot run {program}: {error}\n  {advice}"))
+}

@@ -1,0 +1,145 @@
+//! Nodes as the tasks of a Slurm job, or of a step in the allocation that we are in.
+
+mod allocation;
+mod job;
+mod request;
+
+use std::{collections::BTreeSet, net::Ipv4Addr, path::Path, time::Duration};
+
+use anyhow::{Result, anyhow};
+use gridshift_cluster::ClusterStatus;
+use gridshift_storage::Location;
+use tokio::time::{Instant, sleep};
+
+pub use self::{allocation::Allocation, job::cancel, request::SlurmArgs};
+use self::{
+    job::{CHECK_THE_REQUEST, SlurmJob, SlurmJobState},
+    request::SlurmTasks,
+};
+use super::{
+    Launch, logs,
+    watch::{status_if_up, when_ready},
+};
+use crate::{
+    options::NodeArgs,
+    output::{Output, UsageError},
+    signals::stop_requested,
+};
+
+/// From the job's start. The wait in the queue has no limit, but is shown.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Starts the nodes and waits for them. If that fails or is interrupted, the job is cancelled.
+pub async fn up(
+    cluster: &Location,
+    nodes: usize,
+    node: &NodeArgs,
+    slurm: &SlurmArgs,
+    output: Output,
+) -> Result<ClusterStatus> {
+    let stop = stop_requested(false)?;
+    let log_folder = logs::folder(cluster)?;
+    let earlier: BTreeSet<_> = status_if_up(cluster)
+        .await
+        .iter()
+        .flat_map(|status| &status.nodes)
+        .map(|node| node.id)
+        .collect();
+    let all_joined = |status: &ClusterStatus| {
+        status.nodes.iter().filter(|node| !earlier.contains(&node.id)).count() >= nodes
+    };
+    let launch = Launch::record(cluster, Launch::SLURM).await?;
+    let log = log_folder.join(format!("{launch}.log"));
+    let listen = node.listen.or(Some((Ipv4Addr::UNSPECIFIED, 0).into()));
+    let command = launch.node_command(cluster, &NodeArgs { listen, ..node.clone() })?;
+    let tasks = SlurmTasks { launch: &launch, nodes, node, slurm, command };
+    let start = async {
+        let job = SlurmJob::start(&tasks, &log).await?;
+        tokio::select! {
+            (_, status) = when_ready(cluster, all_joined) => Ok(status),
+            error = failure(job, &log, output) => Err(error),
+        }
+    };
+    let started = stop.run_until_cancelled(start).await;
+    let started = started.unwrap_or_else(|| Err(anyhow!("interrupted; the job is cancelled")));
+    if started.is_err() {
+        launch.withdraw(cluster).await?;
+        cancel(&launch).await;
+    }
+    started
+}
+
+/// Ends only if the nodes will not all come, with the reason.
+async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error {
+    let (began, mut deadline, mut shown) = (Instant::now(), None, String::new());
+    loop {
+        // Soon at first, and then seldom enough for a busy controller.
+        let pause = began.elapsed() / 4;
+        sleep(pause.clamp(Duration::from_millis(250), Duration::from_secs(10))).await;
+        let state = job.state().await;
+        if let Some(error) = logs::fatal_error(log) {
+            return anyhow!("a node did not start: {error}");
+        }
+        match state {
+            SlurmJobState::Pending(reason) if will_never_start(&reason) => {
+                let message = format!("Slurm would never start the job ({reason})");
+                return UsageError(format!("{message}\n  {CHECK_THE_REQUEST}")).into();
+            }
+            SlurmJobState::Pending(reason) if reason == shown => {}
+            SlurmJobState::Pending(reason) => {
+                output.note(format_args!("waiting in Slurm's queue ({reason}); Ctrl-C cancels"));
+                shown = reason;
+            }
+            SlurmJobState::Running if a_task_has_ended(log) => return ended_early(log),
+            SlurmJobState::Running => {
+                if Instant::now() > *deadline.get_or_insert(Instant::now() + JOIN_TIMEOUT) {
+                    return not_joined(log);
+                }
+            }
+            SlurmJobState::Cancelled => {
+                return anyhow!("the job was cancelled before its nodes were ready");
+            }
+            SlurmJobState::Ended => return ended_early(log),
+        }
+    }
+}
+
+/// Many sites accept a job that breaks a limit, and then leave it in the queue for good.
+fn will_never_start(reason: &str) -> bool {
+    ["PartitionTimeLimit", "PartitionNodeLimit", "PartitionConfig", "InvalidAccount", "PerJobLimit"]
+        .iter()
+        .any(|permanent| reason.contains(permanent))
+}
+
+/// As in `srun: error: n3: task 2: Exited with exit code 2`.
+fn a_task_has_ended(log: &Path) -> bool {
+    let text = std::fs::read_to_string(log).unwrap_or_default();
+    text.lines().any(|line| line.starts_with("srun: error: ") && line.contains(": task"))
+}
+
+fn not_joined(log: &Path) -> anyhow::Error {
+    anyhow!(
+        "the job runs, but its nodes did not all join within {JOIN_TIMEOUT:?}\n  \
+         The machines must reach each other, and be reached from here, by their host names.\n  \
+         {} ends:{}",
+        log.display(),
+        logs::last_lines(log)
+    )
+}
+
+fn ended_early(log: &Path) -> anyhow::Error {
+    if !log.exists() {
+        return anyhow!(
+            "the job ended without writing {}\n  \
+             That folder is not shared with the compute nodes: choose a CLUSTER on a file system \
+             that they all share. For one on S3, set XDG_STATE_HOME to such a folder.",
+            log.display()
+        );
+    }
+    anyhow!(
+        "a task ended before its node was ready\n  \
+         This program must be at the same path on every machine.\n  {} ends:{}",
+        log.display(),
+        logs::last_lines(log)
+    )
+}

@@ -1,0 +1,70 @@
+//! Watching from outside for nodes to come and to go.
+
+use std::time::Duration;
+
+use gridshift_cluster::{Client, ClusterStatus, NodeStatus};
+use gridshift_storage::Location;
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+/// Returns when the node's process has ended or, on another machine, no longer listens.
+pub async fn wait_until_stopped(node: &NodeStatus) {
+    let is_local = node.host == host_name();
+    let mut backoff = PollBackoff::default();
+    loop {
+        let alive = if is_local {
+            // The link is missing too for a process that has ended and is not yet reaped.
+            std::fs::read_link(format!("/proc/{}/exe", node.pid)).is_ok()
+        } else {
+            let connected = timeout(Duration::from_secs(2), TcpStream::connect(&node.address));
+            matches!(connected.await, Ok(Ok(_)))
+        };
+        if !alive {
+            return;
+        }
+        backoff.pause().await;
+    }
+}
+
+/// The cluster's status, if it answers at the first try.
+pub async fn status_if_up(cluster: &Location) -> Option<ClusterStatus> {
+    let client = Client::connect(cluster, None).await.ok()?;
+    client.with_patience(Duration::ZERO).status().await.ok()
+}
+
+/// Waits until the cluster's status is `ready`. The caller watches for signs that it never will be.
+pub async fn when_ready(
+    cluster: &Location,
+    ready: impl Fn(&ClusterStatus) -> bool,
+) -> (Client, ClusterStatus) {
+    let mut backoff = PollBackoff::default();
+    loop {
+        backoff.pause().await;
+        if let Some(status) = status_if_up(cluster).await.filter(&ready)
+            && let Ok(client) = Client::connect(cluster, None).await
+        {
+            return (client, status);
+        }
+    }
+}
+
+/// Pauses that grow from a millisecond, so that a wait is overrun by a fifth at most.
+#[derive(Default)]
+pub struct PollBackoff {
+    waited: Duration,
+}
+
+impl PollBackoff {
+    pub async fn pause(&mut self) {
+        let pause = (self.waited / 5).clamp(Duration::from_millis(1), Duration::from_millis(500));
+        self.waited += pause;
+        sleep(pause).await;
+    }
+}
+
+/// The name of this machine, as a node on it would report it.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

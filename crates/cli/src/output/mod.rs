@@ -1,0 +1,127 @@
+//! How a command ends: its answer on stdout, for a person or as JSON, and its exit status.
+//!
+//! All that a command prints goes through here, and is escaped: it may quote another user's text.
+
+pub mod escape;
+pub mod units;
+
+use std::{
+    fmt::Display,
+    io::{Write, stderr, stdout},
+    process::ExitCode,
+};
+
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+use serde_json::json;
+
+use self::escape::escape;
+
+/// What begins the last words of a command that did not succeed.
+pub const ERROR_PREFIX: &str = "error: ";
+
+/// The exit status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Done = 0,
+    Failed = 1,
+    /// The command itself is at fault, and nothing was written.
+    Refused = 2,
+}
+
+impl From<Outcome> for ExitCode {
+    fn from(outcome: Outcome) -> Self {
+        Self::from(outcome as u8)
+    }
+}
+
+/// A command that cannot be carried out as it stands, and what to change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
+#[derive(Args, Clone, Copy)]
+pub struct Output {
+    /// Print the answer as one JSON object
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// How progress is shown, on stderr
+    #[arg(long, global = true, value_enum, default_value_t, value_name = "HOW")]
+    pub progress: ProgressMode,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, ValueEnum)]
+pub enum ProgressMode {
+    /// A bar on a terminal, and elsewhere a line now and then
+    #[default]
+    Auto,
+    /// The job's status as JSON, one to a line
+    Json,
+    /// Not at all
+    None,
+}
+
+impl Output {
+    /// Prints the command's answer in the form that was asked for.
+    pub fn answer(self, data: &impl Serialize, text: impl Display) {
+        let answer = if self.json { to_json(data) } else { text.to_string() };
+        // A reader that has gone, such as `head`, changes nothing about what was done.
+        let _ = writeln!(stdout(), "{}", escape(answer.trim_end()));
+    }
+
+    /// Tells a person who is waiting what is going on.
+    pub fn note(self, text: impl Display) {
+        if self.progress == ProgressMode::Auto {
+            print_stderr(text);
+        }
+    }
+
+    pub fn error(self, error: &anyhow::Error) -> Outcome {
+        let outcome =
+            if error.chain().any(is_refusal) { Outcome::Refused } else { Outcome::Failed };
+        let message = explain(error);
+        print_stderr(format_args!("{ERROR_PREFIX}{message}"));
+        if self.json {
+            self.answer(&json!({ "state": outcome, "error": message }), "");
+        }
+        outcome
+    }
+}
+
+/// Answers a command line that did not parse, or that asked for help.
+pub fn report_usage_error(error: &clap::Error) -> Outcome {
+    let _ = error.print();
+    if !error.use_stderr() {
+        return Outcome::Done;
+    }
+    if std::env::args_os().any(|argument| argument == "--json") {
+        let text = error.to_string();
+        let message = text.trim_start_matches(ERROR_PREFIX).split("\n\n").next();
+        let _ = writeln!(stdout(), "{}", json!({ "state": Outcome::Refused, "error": message }));
+    }
+    Outcome::Refused
+}
+
+/// Writes a line to stderr. Unlike `eprintln!`, it carries on if the terminal has gone.
+pub fn print_stderr(line: impl Display) {
+    let _ = stderr().write_all(escape(&format!("{line}\n")).as_bytes());
+}
+
+pub fn to_json(data: &impl Serialize) -> String {
+    serde_json::to_string(data).expect("answers have string keys")
+}
+
+/// The error and its causes, leaving out those that it already quotes.
+pub fn explain(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    })
+}
+
+fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
+    error.is::<UsageError>()
+        || error.downcast_ref().is_some_and(gridshift_cluster::Error::is_refusal)
+        || error.downcast_ref().is_some_and(gridshift_formats::Error::is_refusal)
+        || error.downcast_ref().is_some_and(gridshift_storage::Error::is_refusal)
+}

@@ -1,0 +1,1 @@
+"""The xarray-like API. It builds a logical plan, and reads no data."""

@@ -1,0 +1,176 @@
+"""The part that runs at the client: it installs the plugin, and waits for the nodes."""
+
+from __future__ import annotations
+
+import contextlib
+import posixpath
+import sys
+import time
+from typing import Any
+
+import dask
+from distributed import Client, Lock, Worker
+
+from gridshift import engine
+from gridshift.dask.cleanup import cleanup_plugin
+from gridshift.dask.plugin import NAME, NodePlugin, NodeState
+from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.locations import Location, absolute
+
+# Kept at the scheduler, so that all its clients use the same nodes. As a published dataset, which
+# lasts through `client.restart()` as the plugin does.
+_FOLDER = "gridshift-cluster"
+_JOIN_TIMEOUT_S = 20
+
+
+def up(client: Client, cluster: Location, *, workers: int = 1, **node_options: object) -> str:
+    """Starts a node beside each worker, present and future, and returns when they are ready.
+
+    Parameters
+    ----------
+    cluster
+        A folder that the workers and this process share, or an `s3://` URL.
+    workers
+        Wait until Dask has at least this many.
+    **node_options
+        Those of `gridshift node`, such as `scratch_budget="100GiB"`. Memory, threads and the
+        scratch folder are otherwise the worker's.
+
+    Returns
+    -------
+    The CLUSTER of the command line.
+    """
+    folder = absolute(cluster)
+    _wait_for_workers(client, workers)
+    _require_package(client)
+    launch = engine.call("up", folder, "--on=manual", *engine.flags(node_options))
+    try:
+        client.register_plugin(NodePlugin(launch["command"][1:]))
+        _wait_for_nodes(client, folder)
+    except BaseException:
+        _remove_plugin(client)
+        raise
+    client.publish_dataset(folder, name=_FOLDER, override=True)
+    return folder
+
+
+def down(client: Client) -> None:
+    """Stops the nodes, and leaves the workers. Unfinished jobs resume after the next `up`."""
+    _remove_plugin(client)
+
+
+def folder_for(client: Client, dest: str) -> str:
+    """The CLUSTER of the client's nodes, which are started if there are none.
+
+    Unless Dask's configuration names a folder in `gridshift.cluster`, it goes beside DEST: the
+    one place that every worker is known to need. There it lasts as long as the scheduler.
+    """
+    with Lock(NAME, scheduler_rpc=client.scheduler, loop=client.loop):
+        folder: str | None = client.get_dataset(_FOLDER, default=None)
+        some_run = any(node.pid for node in _node_states(client).values())
+        if folder is not None and some_run and _answers(folder):
+            return folder
+        if chosen := dask.config.get("gridshift.cluster", None):
+            return up(client, folder or chosen)
+        name = f".gridshift-{client.scheduler_info()['id']}"
+        if folder is not None and posixpath.basename(folder) != name:
+            return up(client, folder)
+        # An earlier folder is used again, since it may hold unfinished jobs. But it lay beside a
+        # DEST, and may have been removed with that.
+        if folder is None or ("://" not in folder and not posixpath.exists(folder)):
+            folder = _beside(dest, name)
+            client.register_plugin(cleanup_plugin(folder, NAME))
+        return up(client, folder)
+
+
+def _beside(dest: str, name: str) -> str:
+    parent = posixpath.dirname(dest.rstrip("/"))
+    if parent.endswith(":"):
+        raise RequestRefused(
+            f"there is no room for the nodes' CLUSTER beside {dest}\n"
+            "  Write to a folder in the bucket, or call gridshift.dask.up first."
+        )
+    return posixpath.join(parent, name)
+
+
+def _wait_for_workers(client: Client, workers: int) -> None:
+    try:
+        client.wait_for_workers(workers, timeout=2)
+    except TimeoutError:
+        # They may be in a batch queue, so this wait has no limit.
+        print(f"waiting until Dask has {workers} or more workers", file=sys.stderr)
+        client.wait_for_workers(workers)
+
+
+def _require_package(client: Client) -> None:
+    """Comes first because a plugin that cannot be unpickled would break every future worker."""
+
+    # Nested, so that it is pickled by value and runs where this package is missing.
+    def problem() -> str | None:
+        try:
+            from gridshift.engine import binary
+
+            binary()
+        except Exception as error:
+            return str(error).splitlines()[0]
+        return None
+
+    problems = {worker: found for worker, found in client.run(problem).items() if found}
+    if problems:
+        worker, found = min(problems.items())
+        raise RequestRefused(
+            f"{len(problems)} of the Dask workers cannot run Gridshift, such as {worker}: {found}\n"
+            "  Install it in the workers' environment: pip install 'gridshift[dask]'"
+        )
+
+
+def _wait_for_nodes(client: Client, folder: str) -> None:
+    deadline = time.monotonic() + _JOIN_TIMEOUT_S
+    while True:
+        nodes = _node_states(client)
+        for worker, node in nodes.items():
+            if node.error:
+                advice = "\n  The workers need the AWS_* variables too." if "://" in folder else ""
+                raise GridshiftError(
+                    f"the node beside {worker} did not start: {node.error}{advice}"
+                )
+        try:
+            members = engine.call("status", folder, "--patience=200ms")["nodes"]
+            joined = {(member["host"], member["pid"]) for member in members}
+            absent = [name for name, node in nodes.items() if (node.host, node.pid) not in joined]
+            if not absent:
+                return
+            problem = f"{len(absent)} are missing, such as the one beside {absent[0]}"
+        except GridshiftError as error:
+            problem = str(error)
+        if time.monotonic() > deadline:
+            raise GridshiftError(
+                f"the nodes did not all join within {_JOIN_TIMEOUT_S} s: {problem}\n"
+                "  The workers' machines must reach each other, and be reached from here, on any "
+                "port.\n  client.get_worker_logs() has the nodes' logs."
+            )
+        time.sleep(0.05)
+
+
+def _node_states(client: Client) -> dict[str, NodeState]:
+    def state(dask_worker: Worker) -> NodeState | None:
+        plugin: Any = dask_worker.plugins.get(NAME)
+        return plugin.state() if plugin else None
+
+    # A worker that is just arriving or leaving is not waited for.
+    states = client.run(state, on_error="ignore")
+    return {worker: node for worker, node in states.items() if node}
+
+
+def _answers(folder: str) -> bool:
+    try:
+        engine.call("status", folder)
+    except GridshiftError:
+        return False
+    return True
+
+
+def _remove_plugin(client: Client) -> None:
+    client.publish_dataset(None, name=_FOLDER, override=True)
+    with contextlib.suppress(ValueError):  # It was not there.
+        client.unregister_worker_plugin(NAME)

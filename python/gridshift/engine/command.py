@@ -1,0 +1,127 @@
+"""Runs the `gridshift` binary, which validates, plans and does everything."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import sysconfig
+import tempfile
+import threading
+from collections import deque
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from gridshift.errors import GridshiftError, RequestRefused
+
+Report = dict[str, Any]
+
+REFUSED = 2
+_MAX_LOG_LINES = 20
+
+
+def binary() -> str:
+    """The engine that was installed with this package, in preference to any on the PATH."""
+    folders = [
+        os.path.dirname(sys.executable),
+        sysconfig.get_path("scripts"),
+        sysconfig.get_path("scripts", sysconfig.get_preferred_scheme("user")),
+    ]
+    for folder in [*folders, None]:
+        if found := shutil.which("gridshift", path=folder):
+            return found
+    raise GridshiftError(
+        f"the gridshift command is neither beside {sys.executable} nor on the PATH\n"
+        "  Install the package with pip, which builds and installs both."
+    )
+
+
+def flags(options: Mapping[str, object]) -> list[str]:
+    """Keyword arguments as options. A list repeats its option, True is a flag, None is left out."""
+    return [
+        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
+        for name, values in options.items()
+        for value in (values if isinstance(values, list | tuple) else [values])
+        if value is not None and value is not False
+    ]
+
+
+def call(*arguments: str) -> Report:
+    """Runs a command to its end, and returns what it reports."""
+    return Command(arguments).report()
+
+
+class Command:
+    """A running command: its latest progress now, and its report at the end.
+
+    Its stdin is a pipe that nothing is written to. The kernel closes that pipe however Python
+    ends, which is how `--exit-with-stdin` leaves no process behind.
+    """
+
+    def __init__(self, arguments: Sequence[str]) -> None:
+        self.progress: Report | None = None
+        self._log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
+        self._stdout = ""
+        self._has_output = threading.Event()
+        self._ended = threading.Event()
+        # A file, since a long report would fill a pipe while the thread is reading stderr.
+        self._stdout_file = tempfile.TemporaryFile("w+", encoding="utf-8")  # noqa: SIM115
+        self._process = subprocess.Popen(
+            [binary(), *arguments, "--json"],
+            stdin=subprocess.PIPE,
+            stdout=self._stdout_file,
+            stderr=subprocess.PIPE,
+            encoding="utf-8",
+            errors="replace",
+            # Ctrl-C is for Python alone, which knows which of its jobs was being waited for.
+            start_new_session=True,
+        )
+        threading.Thread(target=self._follow, name="gridshift", daemon=True).start()
+
+    def wait_for_progress(self) -> None:
+        """Returns at the first line of progress, or at the end if there is none."""
+        self._has_output.wait()
+
+    def ended(self, within_s: float | None = 0) -> bool:
+        """Whether the command has ended, waiting that long for it."""
+        return self._ended.wait(within_s)
+
+    def close_stdin(self) -> None:
+        """Closes stdin, as the death of this process would."""
+        assert self._process.stdin is not None
+        self._process.stdin.close()
+
+    def report(self) -> Report:
+        """Waits for the end. A job that failed is a report; a command that failed is raised."""
+        self.ended(within_s=None)
+        status = self._process.returncode
+        try:
+            report: Report = json.loads(self._stdout)
+        except json.JSONDecodeError:
+            report = {"error": "".join(self._log).strip() or f"the engine ended with {status}"}
+        if status == REFUSED:
+            raise RequestRefused(report["error"])
+        if report.get("error") and "id" not in report:
+            raise GridshiftError(report["error"])
+        return report
+
+    def _follow(self) -> None:
+        with self._process, self._stdout_file:
+            for line in self._process.stderr or ():
+                self._on_stderr_line(line)
+            self._process.wait()
+            self._stdout_file.seek(0)
+            self._stdout = self._stdout_file.read()
+        self._ended.set()
+        self._has_output.set()
+
+    def _on_stderr_line(self, line: str) -> None:
+        with contextlib.suppress(json.JSONDecodeError):
+            if isinstance(message := json.loads(line), dict) and "state" in message:
+                self.progress = message
+                self._has_output.set()
+                return
+        self._log.append(line)

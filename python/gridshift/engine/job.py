@@ -1,0 +1,150 @@
+"""A job that has been started."""
+
+from __future__ import annotations
+
+import warnings
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+
+import xarray as xr
+
+from gridshift import engine
+from gridshift.engine import Command
+from gridshift.engine.progress import progress_bar
+from gridshift.engine.status import JobStatus
+from gridshift.errors import JobCancelled, JobFailed
+from gridshift.escape import escape
+
+_REDRAW_INTERVAL_S = 0.2
+_PROGRESS = "--progress=json"
+
+
+class Job(ABC):
+    """A running or finished job, as `submit` returns it."""
+
+    def __init__(self, open_result: Callable[[], xr.Dataset]) -> None:
+        self._open_result = open_result
+        self._final_status: JobStatus | None = None
+        self.id: str = self.status().id
+        """As `gridshift status`, `wait` and `cancel` know the job."""
+
+    def __repr__(self) -> str:
+        return f"<gridshift.Job {self.id}>"
+
+    def status(self) -> JobStatus:
+        """Where the job stands now."""
+        return self._final_status or self._query_status()
+
+    @abstractmethod
+    def cancel(self) -> JobStatus:
+        """Stops the job, and waits until it has. What it committed is kept."""
+
+    def result(self, progress: bool | None = None) -> xr.Dataset:
+        """Waits for the job, and opens its result lazily.
+
+        An interrupt cancels the job, unless an identical request for the same store wants it too.
+
+        Raises
+        ------
+        JobFailed, JobCancelled
+        """
+        # Remembered, since the cluster may be gone by the next time that somebody asks.
+        status = self._final_status = self._final_status or self._wait(progress)
+        for warning in status.warnings:
+            warnings.warn(escape(warning), stacklevel=2)
+        if status.state == "cancelled":
+            raise JobCancelled(status.error or "the job was cancelled; the same request resumes it")
+        if status.state != "committed":
+            raise JobFailed(_in_python_words(status.error))
+        return self._open_result()
+
+    def _wait(self, progress: bool | None) -> JobStatus:
+        with progress_bar(progress) as draw:
+            try:
+                watcher = self._watcher()
+                while not watcher.ended(within_s=_REDRAW_INTERVAL_S):
+                    if watcher.progress is not None:
+                        draw(JobStatus.from_report(watcher.progress))
+            except KeyboardInterrupt:
+                draw(self._withdraw())
+                raise
+            status = JobStatus.from_report(watcher.report())
+            draw(status)
+        return status
+
+    @abstractmethod
+    def _withdraw(self) -> JobStatus:
+        """Takes this request back, which cancels the job unless another has joined it."""
+
+    @abstractmethod
+    def _query_status(self) -> JobStatus:
+        """Where the engine says that the job stands."""
+
+    @abstractmethod
+    def _watcher(self) -> Command:
+        """A command that reports progress, and ends when the job does."""
+
+
+class AttachedJob(Job):
+    """A job that lives as long as its `gridshift run`, which lives no longer than Python."""
+
+    def __init__(
+        self, run: Sequence[str], cluster: str | None, open_result: Callable[[], xr.Dataset]
+    ) -> None:
+        self._cluster = cluster
+        self._run = Command([*run, _PROGRESS, "--exit-with-stdin"])
+        try:
+            self._run.wait_for_progress()
+        except KeyboardInterrupt:
+            self._run.close_stdin()
+            self._run.ended(within_s=None)
+            raise
+        super().__init__(open_result)
+
+    def _query_status(self) -> JobStatus:
+        progress = None if self._run.ended() else self._run.progress
+        return JobStatus.from_report(progress or self._run.report())
+
+    def cancel(self) -> JobStatus:
+        # On a cluster, hanging up would leave the job to any request that has joined it.
+        if self._cluster is not None and not self._run.ended():
+            engine.call("cancel", self._cluster, self.id)
+        return self._withdraw()
+
+    def _withdraw(self) -> JobStatus:
+        self._run.close_stdin()
+        return JobStatus.from_report(self._run.report())
+
+    def _watcher(self) -> Command:
+        return self._run
+
+
+class DetachedJob(Job):
+    """A job that a cluster has recorded, and finishes whether or not anybody waits."""
+
+    def __init__(
+        self, run: Sequence[str], cluster: str, open_result: Callable[[], xr.Dataset]
+    ) -> None:
+        recorded = engine.call(*run, "--detach")
+        self._job, self._submission = (cluster, recorded["id"]), recorded["submission"]
+        super().__init__(open_result)
+
+    def _query_status(self) -> JobStatus:
+        return JobStatus.from_report(engine.call("status", *self._job))
+
+    def cancel(self) -> JobStatus:
+        engine.call("cancel", *self._job)
+        return JobStatus.from_report(self._watcher().report())
+
+    def _withdraw(self) -> JobStatus:
+        report = engine.call("cancel", *self._job, f"--submission={self._submission}")
+        return JobStatus.from_report(report)
+
+    def _watcher(self) -> Command:
+        return Command(["wait", *self._job, _PROGRESS])
+
+
+def _in_python_words(error: str | None) -> str:
+    """zarr leaves out chunks of only the fill value, so this advice is needed more than any."""
+    option = 'absent_chunks="fill" to gridshift.source'
+    return (error or "").replace("--absent-chunks fill", option)

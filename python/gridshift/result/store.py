@@ -1,0 +1,184 @@
+"""A result in either layout, presented to xarray as one group of lazy, undecoded variables."""
+
+from __future__ import annotations
+
+import base64
+import json
+import re
+import struct
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xarray as xr
+import zarr
+from xarray.backends import AbstractDataStore, BackendArray
+from xarray.core import indexing
+from zarr.core.buffer import default_buffer_prototype
+from zarr.core.sync import collect_aiterator, sync
+from zarr.storage import FsspecStore, LocalStore, StorePath
+
+from gridshift.errors import IncompleteResult
+from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
+
+_SPLIT = "split_into_groups"
+"""The root's attribute that names the dimensions along which its groups join."""
+
+
+class StoredResult(AbstractDataStore):
+    """Reads the consolidated metadata, and nothing else until it is asked.
+
+    With `presence`, each variable that the job writes has a boolean `NAME_present` beside it.
+    """
+
+    def __init__(self, location: str, presence: bool = False) -> None:
+        opener = FsspecStore.from_url if "://" in location else LocalStore
+        root = StorePath(opener(location, read_only=True))
+        document = sync((root / "zarr.json").get(default_buffer_prototype()))
+        if document is None:
+            raise IncompleteResult(f"{location} holds no result yet")
+        group = json.loads(document.to_bytes())
+        self._presence = presence
+        self._attrs: dict[str, Any] = group["attributes"]
+        self._split = self._attrs.pop(_SPLIT, "").split()
+        self._arrays: dict[str, list[_Array]] = defaultdict(list)
+        for path, node in group["consolidated_metadata"]["metadata"].items():
+            if node["node_type"] == "array":
+                self._arrays[path.rpartition("/")[2]].append(_Array(root / path, node))
+
+    def get_attrs(self) -> dict[str, Any]:
+        return self._attrs
+
+    def get_variables(self) -> dict[str, xr.Variable]:
+        joined = {name: _Joined(parts, self._split) for name, parts in self._arrays.items()}
+        written = {name: it for name, it in joined.items() if it.parts[0].is_written_by_job()}
+        # Coordinates are stored whole, but Dask wants them cut as the variables are.
+        cuts = {dim: lengths for it in written.values() for dim, lengths in it.cuts().items()}
+        variables = {}
+        for name, it in joined.items():
+            dims = it.parts[0].dims
+            values = it.lazily(_Array.values)
+            chunks = {"preferred_chunks": it.cuts() if name in written else cuts}
+            # Without their type in the encoding, xarray would load strings to make objects of them.
+            encoding = {**chunks, "dtype": values.dtype}
+            variables[name] = xr.Variable(dims, values, it.parts[0].attrs(), encoding)
+            if self._presence and name in written:
+                present = it.lazily(_Array.presence)
+                variables[f"{name}_present"] = xr.Variable(dims, present, None, chunks)
+        return variables
+
+
+class _Joined:
+    """The arrays of one name in all groups."""
+
+    def __init__(self, parts: list[_Array], split: list[str]) -> None:
+        self._axis = next((axis for axis, dim in enumerate(parts[0].dims) if dim in split), None)
+        # What does not run along a split dimension is the same in every group.
+        self.parts = parts[:1] if self._axis is None else sorted(parts, key=_Array.period)
+
+    def lazily(self, aspect: Callable[[_Array], Readable]) -> indexing.LazilyIndexedArray:
+        arrays, axis = [aspect(part) for part in self.parts], self._axis
+        if axis is not None:
+            arrays = [ConcatArray([ConcatPart(it, range(it.shape[axis])) for it in arrays], axis)]
+        return indexing.LazilyIndexedArray(_Lazy(arrays[0]))
+
+    def cuts(self) -> dict[str, tuple[int, ...]]:
+        """One Dask chunk for each file, for those who pass `chunks={}`."""
+        cuts: dict[str, list[int]] = defaultdict(list)
+        for axis, dim in enumerate(self.parts[0].dims):
+            for part in self.parts if axis == self._axis else self.parts[:1]:
+                whole = part.file_lengths()[axis][:-1]
+                cuts[dim] += [*whole, part.metadata["shape"][axis] - sum(whole)]
+        return {dim: tuple(lengths) for dim, lengths in cuts.items()}
+
+
+@dataclass(frozen=True)
+class _Array:
+    """One Zarr array of the result."""
+
+    path: StorePath
+    metadata: dict[str, Any]
+
+    @property
+    def dims(self) -> list[str]:
+        return list(self.metadata.get("dimension_names", ()))
+
+    def period(self) -> list[int]:
+        """The year, month and day in its group's name, as numbers: a year may have five digits."""
+        group = self.path.path.partition("/")[0]
+        return [int(number) for number in re.findall(r"(?:^-)?\d+", group)]
+
+    def is_written_by_job(self) -> bool:
+        """Coordinates are written with the metadata, and only they have keys like `c.0`."""
+        return bool(self.metadata["chunk_key_encoding"]["configuration"]["separator"] == "/")
+
+    def attrs(self) -> dict[str, Any]:
+        attrs = dict(self.metadata.get("attributes", {}))
+        if "_FillValue" in attrs and str(self.metadata["data_type"]).startswith("float"):
+            (attrs["_FillValue"],) = struct.unpack("<d", base64.b64decode(attrs["_FillValue"]))
+        return attrs
+
+    def file_lengths(self) -> list[list[int]]:
+        """Along each axis, the length of each file. The last may reach beyond the array."""
+        grid = self.metadata["chunk_grid"]["configuration"]
+        edges = grid["chunk_shape"] if "chunk_shape" in grid else grid["chunk_shapes"]
+        return [
+            [edge] * -(-size // edge) if isinstance(edge, int) else edge
+            for size, edge in zip(self.metadata["shape"], edges, strict=True)
+        ]
+
+    def values(self) -> Readable:
+        return self._view(self.metadata["shape"], self.file_lengths())
+
+    def presence(self) -> Readable:
+        prefix = f"{self.path.path}/"
+        keys = collect_aiterator(self.path.store.list_prefix(prefix))
+        names = [key.removeprefix(prefix).split("/") for key in keys]
+        files = [list(map(int, i)) for c, *i in names if c == "c" and all(map(str.isdigit, i))]
+        return Presence(self.metadata["shape"], self.file_lengths(), files)
+
+    def _view(self, shape: list[int], lengths: list[list[int]]) -> Readable:
+        """The array, through regular grids alone, since zarr 3.1 knows no others.
+
+        Chunk i of a rectilinear axis, of length n, has the key and the bytes of chunk i on a
+        regular grid with a step of n. So one regular view for each distinct length reads them all.
+        """
+        for axis, edges in enumerate(lengths):
+            if len(set(edges)) > 1:
+                views = {
+                    n: self._view(
+                        [n * len(edges) if a == axis else size for a, size in enumerate(shape)],
+                        [[n] if a == axis else others for a, others in enumerate(lengths)],
+                    )
+                    for n in set(edges)
+                }
+                parts = [
+                    ConcatPart(views[n], range(i * n, (i + 1) * n)) for i, n in enumerate(edges)
+                ]
+                return ConcatArray(parts, axis)
+        grid: Any = {"name": "regular", "configuration": {"chunk_shape": [n[0] for n in lengths]}}
+        return zarr.Array.from_dict(
+            self.path, {**self.metadata, "shape": shape, "chunk_grid": grid}
+        )
+
+
+class _Lazy(BackendArray):
+    def __init__(self, array: Readable) -> None:
+        self._array, self.shape, self.dtype = array, array.shape, array.dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        support = indexing.IndexingSupport.BASIC
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[int | slice, ...]) -> np.ndarray:
+        runs = [range(size)[k] for size, k in zip(self.shape, key, strict=True)]
+        slices = tuple(
+            slice(run.start, run.stop, run.step)
+            if isinstance(run, range)
+            else slice(run, run + 1, 1)
+            for run in runs
+        )
+        kept = [len(run) for run in runs if isinstance(run, range)]
+        return np.asarray(self._array[slices], self.dtype).reshape(kept)
