@@ -18,6 +18,7 @@ mod synthetic;
 mod thumbnail;
 mod zarr;
 
+pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
 pub use source::{
     Attributes, Source, SourceArray,

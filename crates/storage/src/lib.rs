@@ -14,6 +14,7 @@ mod crash_markers;
 mod error;
 mod fs;
 mod location;
+mod multipart;
 pub mod panics;
 mod read;
 mod remote;
@@ -28,6 +29,7 @@ pub use commit::{
 pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result, is_full};
 pub use location::{Location, key_in};
+pub use multipart::{FilePart, part_bytes};
 pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,

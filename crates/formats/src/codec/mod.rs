@@ -10,6 +10,7 @@ pub(crate) mod filter;
 pub(crate) mod fletcher32;
 pub(crate) mod layer;
 pub(crate) mod pipeline;
+pub(crate) mod stream;
 pub(crate) mod unshuffle;
 
 use std::io::{self, Read};

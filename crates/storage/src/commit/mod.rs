@@ -37,6 +37,7 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 
 use self::client::DestClient;
+pub(crate) use self::client::with_deadline;
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},
@@ -72,6 +73,14 @@ impl Destination {
     #[must_use]
     pub fn closing_within(self, budget: Arc<RecordBudget>) -> Self {
         Self { closing: budget, ..self }
+    }
+
+    /// The same, but copies that pass through this process take their memory from `budget`. By
+    /// default they hold one part at a time.
+    #[must_use]
+    pub fn copying_within(mut self, budget: Arc<RecordBudget>) -> Self {
+        self.objects.copying = budget;
+        self
     }
 
     /// Where this is.

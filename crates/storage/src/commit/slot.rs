@@ -1,15 +1,18 @@
 //! A sub-shuffle's way into its slot: open, stage, commit.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, try_join};
-use object_store::path::Path;
+use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
+use object_store::{PutMultipartOptions, path::Path};
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
-    client::IN_FLIGHT,
+    client::{IN_FLIGHT, request_timeout},
     records::layout::{self, SlotId},
 };
-use crate::{Error, Fence, Result};
+use crate::{
+    Error, Fence, FilePart, Result,
+    multipart::{self, Uploaded},
+};
 
 /// What is wrong with a manifest that its job's [`ManifestLimits`] do not allow.
 const BEYOND_THE_PLAN: &str = "it holds more than the request's plan allows";
@@ -91,6 +94,41 @@ impl Destination {
         file: ResultFile,
     ) -> Result<Staged> {
         self.stage_in(&SlotId::new(claim, sub_shuffle).staging(), writer, file).await
+    }
+
+    /// Like [`stage`](Self::stage), for the file of `key` as it is produced. Returns `None` if the
+    /// `parts` stop early. A failed part is not retried here: the caller must start again.
+    ///
+    /// A staged file's name holds its checksum, which is known only at the end. So the file is
+    /// written under another name and then moved, which on S3 is a copy (journal 056).
+    pub async fn stage_in_parts(
+        &self,
+        claim: Claim,
+        sub_shuffle: u64,
+        writer: u64,
+        key: String,
+        parts: impl Stream<Item = FilePart>,
+    ) -> Result<Option<Staged>> {
+        self.zarr_key(&key)?;
+        let (client, folder) = (&self.objects, SlotId::new(claim, sub_shuffle).staging());
+        let streamed = layout::streamed(&folder, writer, &key);
+        let failed = |cause| Error::store("write", client.name(&streamed), cause);
+        // Several parts share the link, and so each may take as long as all of them.
+        let (options, timeout) = (PutMultipartOptions::default(), request_timeout(32 << 20));
+        let uploading = multipart::upload(&*client.store, &streamed, options, timeout, parts);
+        let Some(Uploaded { len, checksum }) = uploading.await.map_err(failed)? else {
+            return Ok(None);
+        };
+        let staged = Staged { key, writer, len, checksum };
+        let name = layout::staged(&folder, &staged);
+        // If a move took effect but reported an error, its retry finds nothing to move.
+        if client.place(&streamed, &name, len).await?
+            || client.durable_len(&name).await? == Some(len)
+        {
+            return Ok(Some(staged));
+        }
+        let source = "it was removed while it was written".into();
+        Err(failed(object_store::Error::Generic { store: "store", source }))
     }
 
     /// Clears away what was staged too late. A node writes and *then* calls this; whoever fills

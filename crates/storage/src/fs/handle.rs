@@ -6,12 +6,13 @@
 use std::{
     ffi::OsString,
     fs::{File, Metadata},
-    io::{self, ErrorKind, Write},
-    os::fd::OwnedFd,
+    io::{self, ErrorKind},
+    os::{fd::OwnedFd, unix::fs::FileExt},
     path::{Component, Path},
 };
 
 use object_store::PutPayload;
+use parking_lot::Mutex;
 use rustix::{
     fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags},
     io::Errno,
@@ -22,6 +23,7 @@ use super::{DEEPEST_KEY, is_unfinished, walk::DirectoryWalk};
 pub(super) const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 /// A name that may or may not exist, in a folder that does.
+#[derive(Debug)]
 pub(crate) struct PathHandle {
     folder: OwnedFd,
     name: OsString,
@@ -91,26 +93,14 @@ impl PathHandle {
     }
 
     /// Writes and syncs a file, which takes this name only once it is whole.
-    pub(super) fn write(&self, payload: &PutPayload, replace: bool) -> io::Result<()> {
-        let (unfinished, mut file) = self.begin_file()?;
-        let folder = &self.folder;
-        let mut finish = || {
-            payload.iter().try_for_each(|piece| file.write_all(piece))?;
-            file.sync_all()?;
-            io::Result::Ok(if replace {
-                fs::renameat(folder, &unfinished, folder, &self.name)
-            } else {
-                fs::linkat(folder, &unfinished, folder, &self.name, AtFlags::empty())
-            }?)
-        };
-        let outcome = finish();
-        if outcome.is_err() || !replace {
-            fs::unlinkat(folder, &unfinished, AtFlags::empty()).ok();
-        }
-        outcome.and_then(|()| self.sync_name())
+    pub(super) fn write(self, payload: &PutPayload, replace: bool) -> io::Result<()> {
+        let file = self.begin_file()?;
+        file.write_at(0, payload)?;
+        file.finish(replace)
     }
 
-    fn begin_file(&self) -> io::Result<(String, File)> {
+    /// Creates an empty file that can later take this name.
+    pub(super) fn begin_file(self) -> io::Result<UnfinishedFile> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | NO_LINKS;
         let mut number = 0;
         loop {
@@ -118,7 +108,10 @@ impl PathHandle {
             let name = format!("{}#{number}", self.name.display());
             match fs::openat(&self.folder, &name, flags, Mode::from(0o666)) {
                 Err(Errno::EXIST) => {}
-                opened => return Ok((name, opened?.into())),
+                opened => {
+                    let (file, name) = (opened?.into(), Mutex::new(Some(name)));
+                    return Ok(UnfinishedFile { target: self, name, file });
+                }
             }
         }
     }
@@ -186,6 +179,53 @@ impl PathHandle {
                 error.into()
             }
         })
+    }
+}
+
+/// A file that is being written beside its target, under a name that no listing shows. It is
+/// removed on drop, unless it has been renamed.
+#[derive(Debug)]
+pub(super) struct UnfinishedFile {
+    target: PathHandle,
+    /// `None` once the name is gone, since another writer may then take it.
+    name: Mutex<Option<String>>,
+    file: File,
+}
+
+impl UnfinishedFile {
+    pub(super) fn write_at(&self, mut offset: u64, payload: &PutPayload) -> io::Result<()> {
+        for piece in payload {
+            self.file.write_all_at(piece, offset)?;
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Syncs the file and gives it the target's name. Without `replace`, fails if that is taken.
+    pub(super) fn finish(&self, replace: bool) -> io::Result<()> {
+        self.file.sync_all()?;
+        let (PathHandle { folder, name: target }, mut held) = (&self.target, self.name.lock());
+        let name = held.as_ref().ok_or(ErrorKind::NotFound)?;
+        if replace {
+            fs::renameat(folder, name, folder, target)?;
+            *held = None;
+        } else {
+            fs::linkat(folder, name, folder, target, AtFlags::empty())?;
+        }
+        drop(held);
+        self.discard().ok();
+        self.target.sync_name()
+    }
+
+    pub(super) fn discard(&self) -> io::Result<()> {
+        let Some(name) = self.name.lock().take() else { return Ok(()) };
+        Ok(fs::unlinkat(&self.target.folder, name, AtFlags::empty())?)
+    }
+}
+
+impl Drop for UnfinishedFile {
+    fn drop(&mut self) {
+        self.discard().ok();
     }
 }
 

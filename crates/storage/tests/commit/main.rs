@@ -43,6 +43,8 @@ on_every_store! {
     protocol::a_removed_chunk_is_never_a_success,
     protocol::damage_is_found_and_named,
     protocol::a_file_of_many_parts_arrives_whole,
+    protocol::a_streamed_file_is_published_like_any_other,
+    protocol::a_stream_that_stops_early_stages_nothing,
     faults::reply_lost_at_every_step,
     faults::job_killed_at_every_step_and_resumed,
     faults::job_killed_at_every_step_and_taken_over,

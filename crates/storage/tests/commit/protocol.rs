@@ -1,7 +1,9 @@
 //! What the protocol promises on a store that works: order, refusals, races, and damage.
 
 use futures::future::join_all;
-use gridshift_storage::{Claim, Error, Fence, Problem, ProblemKind, ResultFile};
+use gridshift_storage::{
+    Claim, Error, Fence, FilePart, Problem, ProblemKind, ResultFile, part_bytes,
+};
 
 use crate::{
     job::{self, Documents, OTHER_REQUEST, REQUEST},
@@ -241,4 +243,39 @@ pub async fn publish_one_file(ground: &Ground, len: usize) {
     place.dest.publish(&place.dest.commit(claim, manifest).await.unwrap()).await.unwrap();
     assert_eq!(findings(&place, true).await, []);
     place.assert_swept().await;
+}
+
+/// A file of two and a half parts, and the parts that it is streamed in.
+fn file_in_parts() -> (ResultFile, Vec<FilePart>) {
+    let part_len = part_bytes(0) as usize;
+    let bytes: bytes::Bytes = (0..part_len * 5 / 2).map(|at| (at % 251) as u8).collect();
+    let file = ResultFile::new("t2m/c/0/0", bytes.clone());
+    let data = bytes.chunks(part_len).map(|part| FilePart::Data(bytes.slice_ref(part)));
+    let parts = data.chain([FilePart::End { checksum: file.checksum }]).collect();
+    (file, parts)
+}
+
+pub async fn a_streamed_file_is_published_like_any_other(ground: &Ground) {
+    let (place, (file, parts)) = (ground.place(), file_in_parts());
+    let (dest, claim) = (&place.dest, job::claim(&place.dest, 1).await);
+    dest.open(claim, 0).await.unwrap();
+    let parts = futures::stream::iter(parts);
+    let staged = dest.stage_in_parts(claim, 0, 10, file.key.clone(), parts).await.unwrap();
+    assert_eq!(place.get(&file.key).await, None);
+
+    let mut manifest = job::stage(dest, claim, 0, 10, []).await.unwrap();
+    manifest.files.extend(staged);
+    dest.publish(&dest.commit(claim, manifest).await.unwrap()).await.unwrap();
+    job::lead(dest.clone(), claim, 1, 10).await.unwrap();
+    assert!(place.assert_complete().await.objects[&file.key] == file.bytes);
+}
+
+pub async fn a_stream_that_stops_early_stages_nothing(ground: &Ground) {
+    let (place, (file, parts)) = (ground.place(), file_in_parts());
+    let claim = job::claim(&place.dest, 1).await;
+    place.dest.open(claim, 0).await.unwrap();
+    let before = place.keys().await.len();
+    let parts = futures::stream::iter(parts.into_iter().take(3));
+    assert_eq!(place.dest.stage_in_parts(claim, 0, 10, file.key, parts).await.unwrap(), None);
+    assert_eq!(place.keys().await.len(), before);
 }

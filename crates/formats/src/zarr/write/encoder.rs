@@ -5,7 +5,7 @@ use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
 use serde::{Deserialize, Serialize};
 
 use super::{array::ResultArray, shard::ShardShape};
-use crate::{Error, Result, codec::compress};
+use crate::{ChunkCompressor, Error, Result, codec::compress};
 
 /// All that an owner needs to write one sub-shuffle's files. Its methods block, on one thread.
 ///
@@ -111,6 +111,17 @@ impl ResultEncoder {
             _ => compress::compress(self.codec, *dtype, chunk, out),
         }
         .map_err(|cause| Error::Unencodable { array: path.clone(), cause })
+    }
+
+    /// Whether each file is one chunk that a [`compressor`](Self::compressor) can encode in pieces.
+    pub fn can_stream(&self) -> bool {
+        self.files == Files::Plain && ChunkCompressor::supports(self.codec)
+    }
+
+    /// Starts the file of a chunk that has `chunk_bytes`. Only if it [`can_stream`](Self::can_stream).
+    /// The compressor allocates at most [`overhead_bytes`](Self::overhead_bytes).
+    pub fn compressor(&self, chunk_bytes: u64) -> std::io::Result<ChunkCompressor> {
+        ChunkCompressor::new(self.codec, chunk_bytes)
     }
 
     /// The Zarr key of `shard`'s file of one field.

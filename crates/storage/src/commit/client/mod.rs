@@ -38,6 +38,8 @@ pub(crate) struct DestClient {
     pub location: Location,
     /// For the records that are being read.
     reading: Arc<RecordBudget>,
+    /// For the parts of objects that are copied through this process.
+    pub copying: Arc<RecordBudget>,
 }
 
 impl DestClient {
@@ -46,7 +48,7 @@ impl DestClient {
         location: Location,
         reading: Arc<RecordBudget>,
     ) -> Self {
-        Self { store, location, reading }
+        Self { store, location, reading, copying: RecordBudget::new(multipart::PART_BYTES as u32) }
     }
 
     /// Whether this is a file system, which can also rename, and must be told to sync.
@@ -201,17 +203,13 @@ impl DestClient {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let allowed = DEADLINE + Duration::from_secs(len / SLOWEST_BYTES_PER_S);
+        let allowed = request_timeout(len);
         let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
         loop {
             // Boxed, or the futures of all callers would each hold a whole request.
             let cause = match within(allowed, &mut waited, Box::pin(request())).await {
-                Some(Ok(answer)) => return Ok(answer),
-                Some(Err(cause)) => cause,
-                None => object_store::Error::Generic {
-                    store: "store",
-                    source: format!("no answer in {} s", allowed.as_secs()).into(),
-                },
+                Ok(answer) => return Ok(answer),
+                Err(cause) => cause,
             };
             if FailureKind::of(&cause) != FailureKind::Passing || waited + pause > PATIENCE {
                 return Err(Error::store(action, self.name(key), cause));
@@ -235,20 +233,35 @@ impl DestClient {
 
 /// Awaits `request` for as long as is `allowed`, and adds the wait to `waited`. A time in which
 /// this process was stopped says nothing about the store, so it counts as one tick.
-async fn within<F>(allowed: Duration, waited: &mut Duration, mut request: F) -> Option<F::Output>
-where
-    F: Future + Unpin,
-{
+async fn within<T>(
+    allowed: Duration,
+    waited: &mut Duration,
+    mut request: impl Future<Output = object_store::Result<T>> + Unpin,
+) -> object_store::Result<T> {
     const TICK: Duration = Duration::from_secs(1);
     for _ in 0..allowed.as_secs() {
         let start = Instant::now();
         let answer = timeout(TICK, &mut request).await;
         *waited += start.elapsed().min(TICK);
         if let Ok(answer) = answer {
-            return Some(answer);
+            return answer;
         }
     }
-    None
+    let source = format!("no answer in {} s", allowed.as_secs()).into();
+    Err(object_store::Error::Generic { store: "store", source })
+}
+
+/// Awaits a request that cannot be repeated, for up to the whole seconds of `allowed`.
+pub(crate) async fn with_deadline<T>(
+    allowed: Duration,
+    request: impl Future<Output = object_store::Result<T>> + Unpin,
+) -> object_store::Result<T> {
+    within(allowed, &mut Duration::default(), request).await
+}
+
+/// How long one attempt at a request that moves `len` bytes may take.
+pub(crate) fn request_timeout(len: u64) -> Duration {
+    DEADLINE + Duration::from_secs(len / SLOWEST_BYTES_PER_S)
 }
 
 /// Takes absence for an answer.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream::FuturesUnordered};
+use gridshift_tuning::tuning;
 use object_store::{ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -12,10 +13,8 @@ use crate::Result;
 
 /// S3 takes up to 5 GiB at once, but a request must also end in time on a slow link.
 const MOST_PUT_BYTES: u64 = 32 << 20;
-/// The most that S3 copies in one request.
-const MOST_COPY_BYTES: u64 = 5 << 30;
 const MOST_PARTS: u64 = 10_000;
-const PART_BYTES: u64 = 8 << 20;
+pub(super) const PART_BYTES: u64 = 8 << 20;
 const PARTS_IN_FLIGHT: usize = 4;
 
 impl DestClient {
@@ -24,20 +23,23 @@ impl DestClient {
     }
 
     pub fn needs_copy_in_parts(&self, len: u64) -> bool {
-        len > MOST_COPY_BYTES && !self.has_folders()
+        len > tuning().store.max_server_copy_bytes && !self.has_folders()
     }
 
     pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         let part = |at: Range<u64>| future::ok(bytes.slice(at.start as usize..at.end as usize));
-        self.retry("write", key, len, || self.upload(key, len, part)).await
+        self.retry("write", key, len, || self.upload(key, len, PARTS_IN_FLIGHT, part)).await
     }
 
     /// The client has no server-side copy in parts, so the bytes pass through this process.
     pub async fn copy_in_parts(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
+        let part_bytes = part_len(len);
+        let in_flight = self.copying.fits(part_bytes).min(PARTS_IN_FLIGHT);
+        let _memory = self.copying.reserve(in_flight as u64 * part_bytes).await;
         let copy = || async {
             let part = |range| self.store.get_range(from, range);
-            Ok(found(self.upload(to, len, part).await)?.is_some())
+            Ok(found(self.upload(to, len, in_flight, part).await)?.is_some())
         };
         self.retry("publish", to, len, copy).await
     }
@@ -57,6 +59,7 @@ impl DestClient {
         &self,
         key: &Path,
         len: u64,
+        in_flight: usize,
         part: impl Fn(Range<u64>) -> F,
     ) -> object_store::Result<()>
     where
@@ -68,7 +71,7 @@ impl DestClient {
             for range in parts(len) {
                 let bytes = part(range).await?;
                 sending.push(upload.put_part(bytes.into()));
-                if sending.len() == PARTS_IN_FLIGHT {
+                if sending.len() == in_flight {
                     sending.next().await.transpose()?;
                 }
             }
@@ -85,7 +88,11 @@ impl DestClient {
     }
 }
 
+fn part_len(len: u64) -> u64 {
+    PART_BYTES.max(len.div_ceil(MOST_PARTS))
+}
+
 fn parts(len: u64) -> impl Iterator<Item = Range<u64>> {
-    let step = PART_BYTES.max(len.div_ceil(MOST_PARTS));
+    let step = part_len(len);
     (0..len).step_by(step as usize).map(move |start| start..len.min(start + step))
 }

@@ -9,6 +9,7 @@
 //!                                           or an empty file, which is an abort record
 //!                staging/7.1/intent         a leader may fill that slot
 //!                staging/7.1/WRITER.KEY.SUM a result file that awaits its manifest
+//!                staging/7.1/WRITER.KEY.new a streamed file, until its checksum is known
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
 //! ```
 //!
@@ -69,6 +70,12 @@ pub(crate) fn staging(id: u64) -> Path {
 pub(crate) fn staged(folder: &Path, file: &Staged) -> Path {
     let key = xxh3_64(file.key.as_bytes());
     folder.clone().join(format!("{:016x}.{key:016x}.{:016x}", file.writer, file.checksum))
+}
+
+/// The name in a staging `folder` under which `writer` streams the file of the Zarr `key`. No
+/// manifest can refer to it.
+pub(crate) fn streamed(folder: &Path, writer: u64, key: &str) -> Path {
+    folder.clone().join(format!("{writer:016x}.{:016x}.new", xxh3_64(key.as_bytes())))
 }
 
 /// One generation's chance to commit one sub-shuffle.

@@ -81,7 +81,8 @@ impl RecordBudget {
         Self::new(64 << 20)
     }
 
-    fn new(capacity_bytes: u32) -> Arc<Self> {
+    /// A budget of any size.
+    pub fn new(capacity_bytes: u32) -> Arc<Self> {
         Arc::new(Self { capacity_bytes, free_bytes: Semaphore::new(capacity_bytes as usize) })
     }
 

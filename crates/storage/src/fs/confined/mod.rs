@@ -8,6 +8,7 @@
 
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use std::{fmt, fs::Metadata, io, io::ErrorKind, sync::Arc};
 
@@ -23,6 +24,7 @@ use object_store::{
     Result, path::Path as Key,
 };
 
+use self::upload::ConfinedUpload;
 use super::{DELETES_IN_FLIGHT, PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
 
 /// A sweep may remove an empty folder between its making and its use.
@@ -58,6 +60,18 @@ impl ConfinedFolder {
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
         Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
     }
+}
+
+/// Makes the folders of `key` and calls `write`, again if a sweep removes one of them meanwhile.
+fn in_new_folders<T>(
+    root: &std::path::Path,
+    key: &str,
+    write: impl Fn(PathHandle) -> io::Result<T>,
+) -> io::Result<T> {
+    let mut attempts = (0..WRITE_ATTEMPTS).map(|_| write(PathHandle::prepare(root, key)?));
+    let swept = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+    let settled = attempts.find(|outcome| !outcome.as_ref().is_err_and(swept));
+    settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
 }
 
 fn describe(location: Key, file: &Metadata) -> io::Result<ObjectMeta> {
@@ -119,24 +133,18 @@ impl ObjectStore for ConfinedFolder {
             PutMode::Create => false,
             PutMode::Update(_) => return self.unsupported("a conditional update"),
         };
-        let writing = self.at(key, move |root, key| {
-            let mut attempts =
-                (0..WRITE_ATTEMPTS).map(|_| PathHandle::prepare(root, key)?.write(&bytes, replace));
-            let swept = |error: &io::Error| error.kind() == ErrorKind::NotFound;
-            let settled = attempts.find(|outcome| !outcome.as_ref().is_err_and(swept));
-            settled.unwrap_or_else(|| Err(io::Error::other("its folder keeps being removed")))
-        });
-        writing.await?;
+        let write = move |path: PathHandle| path.write(&bytes, replace);
+        self.at(key, move |root, key| in_new_folders(root, key, write)).await?;
         Ok(PutResult { e_tag: None, version: None, extensions: Extensions::default() })
     }
 
-    /// Only S3 limits the size of one write.
     async fn put_multipart_opts(
         &self,
-        _: &Key,
+        key: &Key,
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.unsupported("a write in parts")
+        let file = self.at(key, |root, key| in_new_folders(root, key, PathHandle::begin_file));
+        Ok(Box::new(ConfinedUpload::new(key.clone(), file.await?)))
     }
 
     fn delete_stream(

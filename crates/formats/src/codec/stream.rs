@@ -1,0 +1,156 @@
+//! Streaming compression, for a chunk that is never in memory as a whole (journal 056).
+
+use std::{
+    collections::VecDeque,
+    io::{self, Read, Write},
+};
+
+use flate2::{Compression, write::GzEncoder};
+use gridshift_plan::Codec;
+use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
+
+/// Compresses one chunk piece by piece. The output is the same as if the chunk were encoded at once.
+pub struct ChunkCompressor(State);
+
+enum State {
+    Uncompressed,
+    Zstd(Encoder<'static>),
+    /// The queue holds the output of at most one step.
+    Gzip(Box<GzEncoder<VecDeque<u8>>>),
+}
+
+/// How far one call to a [`ChunkCompressor`] got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CompressorProgress {
+    /// Bytes taken from the start of the input.
+    pub read_bytes: usize,
+    /// Bytes put at the start of the output.
+    pub written_bytes: usize,
+    /// Whether the output is now complete.
+    pub is_done: bool,
+}
+
+impl ChunkCompressor {
+    /// Every input but the last must be a multiple of this long. It is one zstd block.
+    pub const STEP_BYTES: u64 = 128 << 10;
+
+    /// Whether `codec` has a streaming form with the same bytes. A Blosc chunk begins with the
+    /// offsets of all its compressed blocks. The matches that `miniz_oxide` finds at level 1 depend
+    /// on how its input is cut.
+    pub(crate) fn supports(codec: Codec) -> bool {
+        !matches!(codec, Codec::Blosc(..) | Codec::Gzip(1))
+    }
+
+    pub(crate) fn new(codec: Codec, chunk_bytes: u64) -> io::Result<Self> {
+        Ok(Self(match codec {
+            Codec::None => State::Uncompressed,
+            Codec::Zstd(level) => {
+                let mut encoder = Encoder::new(level)?;
+                encoder.set_pledged_src_size(Some(chunk_bytes))?;
+                State::Zstd(encoder)
+            }
+            Codec::Gzip(level) => {
+                State::Gzip(GzEncoder::new(VecDeque::new(), Compression::new(level)).into())
+            }
+            Codec::Blosc(..) => return Err(io::ErrorKind::Unsupported.into()),
+        }))
+    }
+
+    /// Compresses some of `input` into `out`, which must not be empty. Pass what is left of the
+    /// input again. An empty input ends the chunk: pass it until the output is done.
+    pub fn compress(&mut self, input: &[u8], out: &mut [u8]) -> io::Result<CompressorProgress> {
+        let is_end = input.is_empty();
+        let (read_bytes, written_bytes, is_drained) = match &mut self.0 {
+            State::Uncompressed => {
+                let len = input.len().min(out.len());
+                out[..len].copy_from_slice(&input[..len]);
+                (len, len, true)
+            }
+            State::Zstd(encoder) => {
+                let (mut input, mut out) = (InBuffer::around(input), OutBuffer::around(out));
+                let pending_bytes = match is_end {
+                    true => encoder.finish(&mut out, false)?,
+                    false => encoder.run(&mut input, &mut out)?,
+                };
+                (input.pos(), out.pos(), pending_bytes == 0)
+            }
+            State::Gzip(encoder) => {
+                let mut step = &input[..0];
+                if is_end {
+                    encoder.try_finish()?;
+                } else if encoder.get_ref().is_empty() {
+                    step = &input[..input.len().min(Self::STEP_BYTES as usize)];
+                    encoder.write_all(step)?;
+                }
+                (step.len(), encoder.get_mut().read(out)?, encoder.get_ref().is_empty())
+            }
+        };
+        Ok(CompressorProgress { read_bytes, written_bytes, is_done: is_end && is_drained })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridshift_grid::Dtype;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::codec::compress::{bound, compress, compress_in_place, headroom_bytes};
+
+    /// Stretches of noise, of zeros, of a slow ramp and of a short pattern with rare changes.
+    fn mixed(len: usize, stretch_len: usize) -> Vec<u8> {
+        let byte = |at: usize| {
+            let random = xxh3_64(&at.to_le_bytes());
+            match at / stretch_len % 4 {
+                0 => (at % 7) as u8 ^ u8::from(random.is_multiple_of(40)),
+                1 => random as u8,
+                2 => (at / 300) as u8 + (random & 1) as u8 * u8::from(at / 300 % 256 < 255),
+                _ => 0,
+            }
+        };
+        (0..len).map(byte).collect()
+    }
+
+    fn at_once(codec: Codec, chunk: &[u8]) -> Vec<u8> {
+        let Some(headroom) = headroom_bytes(codec, chunk.len() as u64) else {
+            let mut out = vec![0; bound(codec, chunk.len() as u64) as usize];
+            let len = compress(codec, Dtype::U8, chunk, &mut out).unwrap();
+            return out[..len].to_vec();
+        };
+        let mut buffer = [&vec![0; headroom as usize], chunk].concat();
+        let len = compress_in_place(codec, &mut buffer, headroom as usize).unwrap();
+        buffer[..len].to_vec()
+    }
+
+    fn streamed(codec: Codec, chunk: &[u8], steps: usize, out_len: usize) -> Vec<u8> {
+        let mut compressor = ChunkCompressor::new(codec, chunk.len() as u64).unwrap();
+        let (mut all, mut out) = (Vec::new(), vec![0; out_len]);
+        let mut inputs = chunk.chunks(steps * ChunkCompressor::STEP_BYTES as usize);
+        let mut input = &chunk[..0];
+        loop {
+            if input.is_empty() {
+                input = inputs.next().unwrap_or_default();
+            }
+            let progress = compressor.compress(input, &mut out).unwrap();
+            input = &input[progress.read_bytes..];
+            all.extend(&out[..progress.written_bytes]);
+            if progress.is_done {
+                return all;
+            }
+        }
+    }
+
+    #[test]
+    fn the_bytes_are_those_of_the_whole_chunk_however_it_is_cut() {
+        let chunks = [mixed(1, 1), mixed(1 << 20, 100_000), mixed(9_000_001, 3_000_000)];
+        for codec in "none zstd:-7 zstd zstd:3 zstd:9 gzip:0 gzip:2 gzip gzip:9".split(' ') {
+            for chunk in &chunks {
+                let expected = at_once(codec.parse().unwrap(), chunk);
+                for (steps, out_len) in [(1, 1000), (3, 5 << 20), (100, 70_000)] {
+                    let found = streamed(codec.parse().unwrap(), chunk, steps, out_len);
+                    assert!(found == expected, "{codec}, {} bytes, {steps} steps", chunk.len());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Writing a file while it is still being produced, as a multipart upload.
+//!
+//! The producer sends [`FilePart`]s. Each part owns its memory until the store has it, so the
+//! producer's memory reservation is what limits the parts in flight (journal 056).
+
+use std::{pin::pin, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
+use object_store::{MultipartUpload, ObjectStore, PutMultipartOptions, path::Path};
+
+use crate::commit::with_deadline;
+
+/// S3's limits on a multipart upload. Only the last part may be smaller.
+/// <https://docs.aws.amazon.com/AmazonS3/latest/userguide/qfacts.html>
+const MIN_PART_BYTES: u64 = 5 << 20;
+const MAX_PARTS: u64 = 10_000;
+
+/// The next step of a file that is written in parts. If the sequence stops before
+/// [`End`](Self::End), the file is discarded.
+#[derive(Clone, Debug)]
+pub enum FilePart {
+    /// The next bytes. All parts but the last must be [`part_bytes`] long.
+    Data(Bytes),
+    /// The file is complete.
+    End {
+        /// The XXH3 of all its bytes.
+        checksum: u64,
+    },
+}
+
+/// The length of each part of a file that has at most `max_file_bytes`.
+pub fn part_bytes(max_file_bytes: u64) -> u64 {
+    max_file_bytes.div_ceil(MAX_PARTS).next_multiple_of(1 << 20).max(MIN_PART_BYTES)
+}
+
+/// A file that is complete in its store.
+pub(crate) struct Uploaded {
+    pub len: u64,
+    pub checksum: u64,
+}
+
+/// Writes `parts` to `key`, where nothing appears until all of it does. Each request may take up
+/// to `timeout`. Returns `None` if the parts stop early.
+pub(crate) async fn upload(
+    store: &dyn ObjectStore,
+    key: &Path,
+    options: PutMultipartOptions,
+    timeout: Duration,
+    parts: impl Stream<Item = FilePart>,
+) -> object_store::Result<Option<Uploaded>> {
+    let mut upload = with_deadline(timeout, store.put_multipart_opts(key, options)).await?;
+    let outcome = send_all(&mut *upload, timeout, parts).await;
+    if !matches!(outcome, Ok(Some(_)))
+        && let Err(error) = with_deadline(timeout, upload.abort()).await
+    {
+        tracing::debug!(%key, %error, "an unfinished multipart upload may be left behind");
+    }
+    outcome
+}
+
+async fn send_all(
+    upload: &mut dyn MultipartUpload,
+    timeout: Duration,
+    parts: impl Stream<Item = FilePart>,
+) -> object_store::Result<Option<Uploaded>> {
+    let (mut parts, mut sending, mut len) = (pin!(parts), FuturesUnordered::new(), 0);
+    let checksum = loop {
+        tokio::select! {
+            biased;
+            Some(sent) = sending.next() => sent?,
+            part = parts.next() => match part {
+                Some(FilePart::Data(bytes)) => {
+                    len += bytes.len() as u64;
+                    sending.push(with_deadline(timeout, upload.put_part(bytes.into())));
+                }
+                Some(FilePart::End { checksum }) => break checksum,
+                None => return Ok(None),
+            },
+        }
+    };
+    sending.try_collect::<()>().await?;
+    // Completing syncs the whole file, or has the store join its parts.
+    let timeout = timeout * (1 + len / (16 * MIN_PART_BYTES)) as u32;
+    with_deadline(timeout, upload.complete()).await?;
+    Ok(Some(Uploaded { len, checksum }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_obey_the_limits_of_s3() {
+        for len in [1, 5 << 20, 50 << 30, 5 << 40] {
+            assert!(
+                part_bytes(len) >= MIN_PART_BYTES && len.div_ceil(part_bytes(len)) <= MAX_PARTS
+            );
+        }
+    }
+}
