@@ -35,7 +35,7 @@ MUTANTS = {
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),
         ("shuffle/src/receipts.rs", "if read.valid != ", "if false && read.valid != "),
-        ("shuffle/src/receipts.rs", "if read.stamps != ", "if false && read.stamps != "),
+        ("shuffle/src/receipts.rs", "if read.version_hashes != ", "if false && read.version_hashes != "),
     ],
     "publish-before-manifest": [
         (
@@ -49,7 +49,7 @@ MUTANTS = {
         ("cluster/src/coordinator/scheduler.rs", "if how != Departure::Left {", "if true {"),
     ],
     "clean-exit-charged-to-the-input": [
-        ("shuffle/src/leader/mod.rs", "seat.is_leaving = true;", "seat.is_leaving = false;"),
+        ("shuffle/src/leader/state/mod.rs", "seat.is_leaving = true;", "seat.is_leaving = false;"),
     ],
     "sweep-without-abort": [
         (

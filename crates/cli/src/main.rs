@@ -83,8 +83,8 @@ enum Command {
     /// Say which folders the holders of tokens may read and write
     Allow(access::AllowCommand),
     /// Read a source's metadata on a node's behalf
-    #[command(name = gridshift_cluster::ERRAND, hide = true)]
-    Errand,
+    #[command(name = gridshift_cluster::SANDBOX_SUBCOMMAND, hide = true)]
+    Sandbox,
 }
 
 #[derive(Clone, Copy, Default, ValueEnum)]
@@ -110,7 +110,7 @@ fn main() -> ExitCode {
 fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
     let threads = match &command {
         Command::Node(node) => node.prepare_process(),
-        Command::Errand => return Ok(gridshift_cluster::run_errand().map(|()| Outcome::Done)?),
+        Command::Sandbox => return Ok(gridshift_cluster::run_subprocess().map(|()| Outcome::Done)?),
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
     // These threads only move bytes between sockets and queues: the work is on blocking threads.
@@ -135,7 +135,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
             Command::Cancel(cancel) => cancel.execute(output).await,
             Command::Token(token) => token.execute(output).await,
             Command::Allow(allow) => allow.execute(output).await,
-            Command::Errand => unreachable!("it makes a runtime of its own"),
+            Command::Sandbox => unreachable!("it makes a runtime of its own"),
         }
     });
     // A read that hangs on a dead store must not keep the process alive.
@@ -149,7 +149,7 @@ fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> 
     match cli.command {
         _ if overrides.is_empty() => {}
         // Its stderr is kept for a crash report, and its node has said it already.
-        Command::Errand => {}
+        Command::Sandbox => {}
         Command::Node(_) => tracing::warn!(overrides, "tuning is overridden"),
         _ => cli.output.note(format_args!("tuning is overridden: {overrides}")),
     }

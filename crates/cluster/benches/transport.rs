@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridshift_cluster::{Caller, Machine, NodeOptions, Service};
-use gridshift_shuffle::{Host, Stream};
+use gridshift_runtime::{Host, Stream};
 use gridshift_storage::Location;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},

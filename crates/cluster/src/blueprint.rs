@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use gridshift_formats::{Archive, Copied, ResultEncoder, Source, SourceArray};
 use gridshift_plan::{PhysicalPlan, Request, Stage, SubShuffle};
-use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Gang, Sizing, Task};
 use gridshift_storage::Location;
 use serde::Serialize;
 

@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
-use gridshift_shuffle::{Host, Question};
+use gridshift_runtime::{Host, Rpc};
 use gridshift_storage::Location;
 use gridshift_timing::TracePage;
 use parking_lot::Mutex;
@@ -159,7 +159,7 @@ impl Client {
     /// frees the earlier events. `None` if it does not answer. Another user's job has no events.
     pub async fn trace(&self, node: &NodeStatus, job: JobId, from: u64) -> Option<TracePage> {
         let question = FetchTrace { node: node.id, job, from };
-        question.ask(&*self.host, &node.address, TRACE_TIMEOUT).await.ok()?
+        question.call(&*self.host, &node.address, TRACE_TIMEOUT).await.ok()?
     }
 
     /// Tells every node to leave. Jobs stay recorded, and go on when nodes come back.
@@ -273,7 +273,7 @@ impl Client {
             Some(address) => address,
             None => self.find_coordinator(watcher).await?,
         };
-        match wish.ask(&*self.host, &address, ANSWER_WITHIN).await {
+        match wish.call(&*self.host, &address, ANSWER_WITHIN).await {
             Ok(Some(reply)) => {
                 *self.coordinator.lock() = Some(address);
                 Ok(reply)

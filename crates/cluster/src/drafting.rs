@@ -11,7 +11,7 @@
 use bytes::Bytes;
 use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
 use gridshift_plan::Request;
-use gridshift_shuffle::{Errand, Errands, Host, Question, Undone};
+use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_storage::{Location, ResultMetadata};
 use serde::{Deserialize, Serialize};
 
@@ -56,44 +56,44 @@ impl Failing {
     }
 }
 
-impl Question for Commission {
-    const TOPIC: u8 = 20;
-    type Answer = Result<Draft, (Failing, String)>;
+impl Rpc for Commission {
+    const METHOD: u8 = 20;
+    type Response = Result<Draft, (Failing, String)>;
 }
 
-impl Errand for Commission {
+impl SandboxCall for Commission {
     fn is_confined(&self) -> bool {
         self.source.is_confined()
     }
 
-    async fn carry_out(&self) -> Self::Answer {
+    async fn execute(&self) -> Self::Response {
         self.draft().await.map_err(|error| (Failing::of(&error), error.to_string()))
     }
 
-    fn is_doubtful(answer: &Self::Answer) -> bool {
+    fn may_be_out_of_memory(answer: &Self::Response) -> bool {
         matches!(answer, Err((Failing::Corrupt, _)))
     }
 }
 
 impl Commission {
     /// Has a child plan it.
-    pub async fn place(&self, errands: &Errands, host: &dyn Host) -> Result<Draft, Error> {
+    pub async fn place(&self, sandbox: &Sandbox, host: &dyn Host) -> Result<Draft, Error> {
         let source = &self.source;
-        let mut outcome = errands.run(host, self).await;
+        let mut outcome = sandbox.run(host, self).await;
         for _ in 1..WAITS_FOR_ROOM {
-            if matches!(outcome, Err(Undone::Crowded)) {
-                outcome = errands.run(host, self).await;
+            if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
+                outcome = sandbox.run(host, self).await;
             }
         }
         match outcome {
             Ok(Ok(draft)) => Ok(draft),
             Ok(Err((Failing::Refused, refusal))) => Err(Error::Refused(refusal)),
             Ok(Err((_, failure))) => Err(Error::Failed(failure)),
-            Err(Undone::Crowded) => Err(Error::Overloaded),
-            Err(Undone::Process(error)) => {
+            Err(SandboxError::NoFreeMemory) => Err(Error::Overloaded),
+            Err(SandboxError::Process(error)) => {
                 Err(Error::Failed(format!("cannot plan {source}: {error}")))
             }
-            Err(too_large @ Undone::TooLarge(_)) => {
+            Err(too_large @ SandboxError::TooLarge(_)) => {
                 let remedy = if self.is_confined() {
                     "have the operator run it"
                 } else {

@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, path::PathBuf};
 
 use bytesize::ByteSize;
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use gridshift_storage::Location;
 
 use crate::{

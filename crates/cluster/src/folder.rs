@@ -18,7 +18,7 @@ use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use gridshift_events::Event;
-use gridshift_shuffle::Host;
+use gridshift_runtime::Host;
 use gridshift_storage::{Cache, CrashMarkers, Location, is_full};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use parking_lot::Mutex;

@@ -7,7 +7,8 @@ use gridshift_formats::Archive;
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Isel, Op, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, PhysicalPlan, Request};
-use gridshift_shuffle::{Assignment, Attempt, Capacity, Question};
+use gridshift_runtime::{Capacity, Rpc};
+use gridshift_shuffle::{Assignment, Attempt};
 use gridshift_storage::{Location, Manifest, Staged, Version};
 
 use crate::{
@@ -56,13 +57,13 @@ fn control_messages() {
     };
     let blueprint = Blueprint::new(&archive("4x6"), &request()).unwrap();
     let task = postcard::to_stdvec(&blueprint.task(blueprint.plan.sub_shuffle(0))).unwrap();
-    let wish = postcard::to_extend(&Wish::Submit(JobId(1), submission.into()), vec![Wish::TOPIC]);
-    let status = Wish::reply(&Some(Reply::Job(JobStatus::default().into())));
+    let wish = postcard::to_extend(&Wish::Submit(JobId(1), submission.into()), vec![Wish::METHOD]);
+    let status = Wish::encode_response(&Some(Reply::Job(JobStatus::default().into())));
     let sound = [wish.unwrap(), status.into(), task];
     for_each_input!(|input: &[u8]| {
         for sound in &sound {
             hold(input, sound, MESSAGE_BYTES, |bytes| {
-                drop((Wish::recognise(bytes), Heartbeat::recognise(bytes)));
+                drop((Wish::decode_request(bytes), Heartbeat::decode_request(bytes)));
                 postcard::from_bytes::<Option<Reply>>(bytes).ok();
                 postcard::from_bytes::<Option<Directive>>(bytes).ok();
                 postcard::from_bytes::<gridshift_shuffle::Task>(bytes).ok();

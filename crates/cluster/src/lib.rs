@@ -12,17 +12,14 @@
 
 mod access;
 mod blueprint;
-mod child;
 mod client;
 mod coordinator;
 mod drafting;
-mod drudges;
 mod envelope;
 mod error;
 mod folder;
 #[cfg(test)]
 mod fuzz;
-mod gauge;
 mod lease;
 mod limit;
 mod machine;
@@ -35,8 +32,8 @@ mod records;
 mod retry_budget;
 #[cfg(test)]
 mod schemas;
-mod scratch;
 mod status;
+mod subprocess;
 mod subscribers;
 mod transport;
 mod versions;
@@ -44,14 +41,15 @@ mod width;
 
 pub use access::{Caller, Permitted, Policy, Token, Tokens};
 pub use blueprint::{Estimate, estimate};
-pub use child::{ERRAND, run_errand};
 pub use client::{Client, Submitted};
 pub use error::Error;
-pub use gridshift_shuffle::NodeId;
+pub use gridshift_runtime::NodeId;
+pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
 pub use limit::Limit;
 pub use machine::Machine;
 pub use node::{Node, run_node};
 pub use options::{NodeOptions, Queueing, Sharing};
 pub use protocol::Nameplate;
 pub use status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Submission};
+pub use subprocess::run_subprocess;
 pub use transport::{Listener, Service};

@@ -5,9 +5,11 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_formats::{Source, SourceArray};
+use gridshift_formats::{Source, SourceArray, SourceOpener};
 use gridshift_plan::AbsentChunks;
-use gridshift_shuffle::{Bounds, Host, SpillFile, Stream};
+use gridshift_runtime::{
+    Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
+};
 use gridshift_storage::{Error as StoreError, Location};
 use object_store::ObjectStore;
 use tokio::{net::TcpStream, runtime::Handle};
@@ -15,7 +17,6 @@ use tokio::{net::TcpStream, runtime::Handle};
 use crate::{
     Error, NodeOptions,
     access::{Credentials, Identity, Token, Tokens, guard_folders},
-    scratch::Scratch,
     transport::{Dialer, Listener},
 };
 
@@ -24,7 +25,7 @@ pub struct Machine {
     runtime: Handle,
     dialer: Dialer,
     /// A client has none.
-    scratch: Option<Arc<Scratch>>,
+    scratch: Option<Arc<ScratchDir>>,
 }
 
 impl Machine {
@@ -38,8 +39,9 @@ impl Machine {
         let identity = Identity::load_or_create(cluster).await?;
         let listener = Listener::bind(options, &identity, Tokens::of(cluster)?).await?;
         let dir = &options.scratch_dir;
-        let scratch =
-            Scratch::open(dir).await.map_err(|cause| Error::Scratch { dir: dir.clone(), cause })?;
+        let scratch = ScratchDir::open(dir)
+            .await
+            .map_err(|cause| Error::Scratch { dir: dir.clone(), cause })?;
         Ok((Self::new(&Credentials::Operator(identity), Some(scratch)), listener))
     }
 
@@ -57,7 +59,7 @@ impl Machine {
         }
     }
 
-    fn new(credentials: &Credentials, scratch: Option<Arc<Scratch>>) -> Arc<Self> {
+    fn new(credentials: &Credentials, scratch: Option<Arc<ScratchDir>>) -> Arc<Self> {
         Arc::new(Self { runtime: Handle::current(), dialer: Dialer::new(credentials), scratch })
     }
 }
@@ -69,7 +71,7 @@ impl Host for Machine {
     }
 
     async fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        crate::drudges::run(work).await;
+        compute_pool::run(work).await;
     }
 
     fn random(&self) -> u64 {
@@ -84,12 +86,12 @@ impl Host for Machine {
         self.dialer.call(address, request).await
     }
 
-    async fn hail(&self, address: &str) -> io::Result<()> {
+    async fn tcp_probe(&self, address: &str) -> io::Result<()> {
         TcpStream::connect(address).await.map(drop)
     }
 
-    async fn ask_child(&self, question: Bytes, bounds: Bounds) -> io::Result<Bytes> {
-        crate::child::ask(question, bounds).await
+    async fn call_subprocess(&self, request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
+        subprocess::call(request, limits).await
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
@@ -100,7 +102,9 @@ impl Host for Machine {
     fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError> {
         location.open()
     }
+}
 
+impl SourceOpener for Machine {
     fn source(
         &self,
         array: &SourceArray,

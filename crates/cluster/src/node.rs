@@ -5,9 +5,9 @@ use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridshift_shuffle::{
-    Assignment, Bells, Capacity, Crew, Host, NodeId, Peer, Probe, Question, Scope, Standing, Stream,
-};
+use gridshift_formats::SourceOpener;
+use gridshift_runtime::{Capacity, Host, LongPolls, NodeId, Peer, Probe, Rpc, Scope, Stream};
+use gridshift_shuffle::{Assignment, Worker, WorkerStatus};
 use gridshift_storage::Location;
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -21,7 +21,6 @@ use crate::{
     Caller, Error, Machine, NodeOptions, Service, Sharing,
     coordinator::Coordinator,
     folder::Folder,
-    gauge,
     lease::{Absence, Lease, LeaseState, UnusableLease, UnusableLeaseWatcher, Vigil},
     options::machine_cores,
     page::Page,
@@ -48,13 +47,13 @@ pub async fn run_node(
     let node =
         Node::new(machine.clone(), &cluster, nameplate, options.capacity(), silence, sharing)?;
     let page = Arc::new(Page::new(node.clone(), &cluster).await?);
-    let weigh_in = |resident_bytes| node.crew.weigh_in(resident_bytes);
+    let weigh_in = |resident_bytes| node.worker.record_rss(resident_bytes);
     // A task among the others, so that new connections are let in only as fast as there is time.
     let mut serving = JoinSet::new();
     serving.spawn(listener.serve(page.clone()));
     let outcome = tokio::select! {
         never = page.observe() => match never {},
-        never = gauge::watch(options.memory_bytes, weigh_in) => match never {},
+        never = gridshift_runtime::monitor_rss(options.memory_bytes, weigh_in) => match never {},
         outcome = node.run(&leave) => outcome,
     };
     serving.shutdown().await;
@@ -71,7 +70,7 @@ pub struct Node {
     timeouts: Timeouts,
     sharing: Sharing,
     quota: Quota,
-    crew: Crew,
+    worker: Worker,
     coordinator: Mutex<Option<Arc<Coordinator>>>,
     /// The last orders, and the lease of who gave them.
     orders: Mutex<Option<(Lease, Vec<Assignment>)>>,
@@ -100,7 +99,7 @@ impl Answered {
 impl Node {
     /// A node that does nothing until it is [run](Self::run).
     pub fn new(
-        host: Arc<dyn Host>,
+        host: Arc<impl Host + SourceOpener>,
         cluster: &Location,
         nameplate: Nameplate,
         capacity: Capacity,
@@ -109,9 +108,10 @@ impl Node {
     ) -> Result<Arc<Self>, Error> {
         let timeouts = Timeouts::new(silence);
         let (folder, ended) = (Folder::open(&*host, cluster)?, CancellationToken::new());
-        let scope = Scope::new(host, ended.clone());
-        let crew = Crew::new(
+        let scope = Scope::new(host.clone(), ended.clone());
+        let worker = Worker::new(
             scope.clone(),
+            host,
             nameplate.peer.clone(),
             capacity,
             timeouts,
@@ -126,7 +126,7 @@ impl Node {
             timeouts,
             sharing,
             quota: Quota::of(capacity),
-            crew,
+            worker,
             coordinator: Mutex::default(),
             orders: Mutex::default(),
             reported_to: Mutex::default(),
@@ -139,7 +139,7 @@ impl Node {
         let outcome = leave.run_until_cancelled(self.take_part()).await;
         let shut_down = matches!(outcome, Some(Ok(())));
         // Leaders first: once the coordinator knows, they would take this node for crashed.
-        self.crew
+        self.worker
             .leave(if shut_down { Duration::ZERO } else { self.timeouts.leave_notice() })
             .await;
         let coordinator = self.coordinator.lock().clone();
@@ -148,7 +148,7 @@ impl Node {
             if let Some(lease) = last {
                 let heartbeat = Heartbeat { leaving: true, ..self.heartbeat(&lease) };
                 heartbeat
-                    .ask(self.scope.host(), &lease.holder.address, self.timeouts.leave_notice())
+                    .call(self.scope.host(), &lease.holder.address, self.timeouts.leave_notice())
                     .await
                     .ok();
             }
@@ -170,8 +170,8 @@ impl Node {
         &self.nameplate.peer.address
     }
 
-    pub(crate) fn standing(&self) -> Standing {
-        self.crew.standing()
+    pub(crate) fn standing(&self) -> WorkerStatus {
+        self.worker.status()
     }
 
     /// The coordinator, if this node is it.
@@ -220,7 +220,7 @@ impl Node {
                 Err(error) => tracing::warn!(%error, "cannot tell who coordinates"),
             }
             if answered.overdue() > self.timeouts.orphaned_node() {
-                self.crew.obey(&[], &[]);
+                self.worker.apply_assignments(&[], &[]);
             }
             // With jitter, so that a thousand nodes do not come to the store at once.
             let jitter = 0.5 + (self.scope.host().random() % 100) as f64 / 100.0;
@@ -271,7 +271,7 @@ impl Node {
                     self.timeouts,
                     self.sharing,
                     self.quota,
-                    self.crew.errands(),
+                    &self.worker,
                 ));
             }
         }
@@ -291,13 +291,13 @@ impl Node {
             loop {
                 let heartbeat = self.heartbeat(lease);
                 let Some((directive, respite)) =
-                    heartbeat.ask(host, address, self.timeouts.rpc()).await?
+                    heartbeat.call(host, address, self.timeouts.rpc()).await?
                 else {
                     return Ok(Parting::Unanswered(Absence::Silent));
                 };
                 match directive {
                     Directive::Work(assignments, attempts) => {
-                        self.crew.obey(&assignments, &attempts);
+                        self.worker.apply_assignments(&assignments, &attempts);
                         *self.orders.lock() = Some((lease.clone(), assignments));
                     }
                     Directive::CarryOn => {}
@@ -312,10 +312,15 @@ impl Node {
                 } else {
                     self.timeouts.heartbeat_interval()
                 } + respite;
-                timeout(beat, self.crew.news().notified()).await.ok();
+                timeout(beat, self.worker.status_changed().notified()).await.ok();
             }
         };
-        let bell = Bells::relay(host, address, Listen(self.nameplate.peer.id), self.crew.news());
+        let bell = LongPolls::poll(
+            host,
+            address,
+            Listen(self.nameplate.peer.id),
+            self.worker.status_changed(),
+        );
         tokio::select! {
             biased;
             parting = beating => parting.unwrap_or_else(|error: io::Error| {
@@ -330,11 +335,11 @@ impl Node {
     async fn greet(&self, address: &str, is_missed: bool) -> Result<(), Absence> {
         let (host, deadline) = (self.scope.host(), self.timeouts.rpc());
         let unreachable =
-            async { is_missed && timeout(deadline, host.hail(address)).await.is_err() };
+            async { is_missed && timeout(deadline, host.tcp_probe(address)).await.is_err() };
         tokio::select! {
             biased;
             true = unreachable => Err(Absence::Unreachable),
-            answer = Probe.ask(host, address, deadline) => answer.map(drop).map_err(Absence::from),
+            answer = Probe.call(host, address, deadline) => answer.map(drop).map_err(Absence::from),
         }
     }
 
@@ -342,12 +347,12 @@ impl Node {
         let orders = self.orders.lock();
         let earlier = orders.iter().filter(|(from, _)| from.term != to.term);
         let inherited = earlier.flat_map(|(_, assignments)| assignments).filter_map(|assignment| {
-            Some((self.crew.attempt(assignment.attempt)?, assignment.clone()))
+            Some((self.worker.attempt(assignment.attempt)?, assignment.clone()))
         });
         Heartbeat {
             node: self.nameplate.clone(),
             inherited: inherited.collect(),
-            standing: self.crew.standing(),
+            standing: self.worker.status(),
             leaving: false,
         }
     }
@@ -357,30 +362,30 @@ impl Node {
 impl Service for Node {
     async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
         let coordinator = self.coordinator();
-        if let Some(wish) = Wish::recognise(&request) {
-            return Wish::reply(&async { coordinator?.grant(caller, wish).await }.await);
+        if let Some(wish) = Wish::decode_request(&request) {
+            return Wish::encode_response(&async { coordinator?.grant(caller, wish).await }.await);
         }
-        if let Some(FetchTrace { node, job, from }) = FetchTrace::recognise(&request) {
-            let page = || self.crew.recorder().trace(job.0, from, |user| caller.speaks_for(user));
-            return FetchTrace::reply(&(node == self.nameplate.peer.id).then(page));
+        if let Some(FetchTrace { node, job, from }) = FetchTrace::decode_request(&request) {
+            let page = || self.worker.recorder().trace(job.0, from, |user| caller.speaks_for(user));
+            return FetchTrace::encode_response(&(node == self.nameplate.peer.id).then(page));
         }
         if caller != Caller::Operator {
             return Bytes::new();
         }
-        if let Some(heartbeat) = Heartbeat::recognise(&request) {
-            Heartbeat::reply(&async { Some(coordinator?.hear(heartbeat).await) }.await)
-        } else if let Some(Listen(node)) = Listen::recognise(&request) {
-            Listen::reply(&async { coordinator?.listen(node).await }.await)
-        } else if let Some(knock) = Knock::recognise(&request) {
-            Knock::reply(&knock.try_here(self.scope.host()).await)
-        } else if Probe::recognise(&request).is_some() {
-            Probe::reply(&self.nameplate.peer.id)
+        if let Some(heartbeat) = Heartbeat::decode_request(&request) {
+            Heartbeat::encode_response(&async { Some(coordinator?.hear(heartbeat).await) }.await)
+        } else if let Some(Listen(node)) = Listen::decode_request(&request) {
+            Listen::encode_response(&async { coordinator?.listen(node).await }.await)
+        } else if let Some(knock) = Knock::decode_request(&request) {
+            Knock::encode_response(&knock.try_here(self.scope.host()).await)
+        } else if Probe::decode_request(&request).is_some() {
+            Probe::encode_response(&self.nameplate.peer.id)
         } else {
-            self.crew.answer(&request).await.unwrap_or_default()
+            self.worker.handle_rpc(&request).await.unwrap_or_default()
         }
     }
 
     async fn serve_frames(&self, link: Box<dyn Stream>) {
-        self.crew.serve_frames(link).await;
+        self.worker.serve_frames(link).await;
     }
 }

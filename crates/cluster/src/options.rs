@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 
 use crate::Error;
 

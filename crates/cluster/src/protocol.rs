@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridshift_shuffle::{Assignment, Attempt, Host, NodeId, Peer, Question, Standing};
+use gridshift_runtime::{Host, NodeId, Peer, Rpc};
+use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
 use gridshift_storage::Location;
 use gridshift_timing::TracePage;
 use object_store::ObjectStoreExt;
@@ -27,7 +28,7 @@ pub struct Nameplate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub node: Nameplate,
-    pub standing: Standing,
+    pub standing: WorkerStatus,
     /// What an earlier coordinator told it to do, until this one has given it orders.
     pub inherited: Vec<(Arc<Attempt>, Assignment)>,
     pub leaving: bool,
@@ -43,30 +44,30 @@ pub(crate) enum Directive {
     ShutDown,
 }
 
-impl Question for Heartbeat {
-    const TOPIC: u8 = 10;
+impl Rpc for Heartbeat {
+    const METHOD: u8 = 10;
     /// With a respite: how much longer than usual the next heartbeat may wait.
     /// `None`, here and below: the node that was asked does not coordinate.
-    type Answer = Option<(Directive, Duration)>;
+    type Response = Option<(Directive, Duration)>;
 }
 
 /// Waits for the coordinator's bell.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Listen(pub NodeId);
 
-impl Question for Listen {
-    const TOPIC: u8 = 11;
-    type Answer = Option<bool>;
+impl Rpc for Listen {
+    const METHOD: u8 = 11;
+    type Response = Option<bool>;
 }
 
 /// Does the store at this place admit the node that is asked?
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Knock(pub Location);
 
-impl Question for Knock {
-    const TOPIC: u8 = 12;
+impl Rpc for Knock {
+    const METHOD: u8 = 12;
     /// `None` if it cannot tell.
-    type Answer = Option<bool>;
+    type Response = Option<bool>;
 }
 
 impl Knock {
@@ -88,10 +89,10 @@ pub(crate) struct FetchTrace {
     pub from: u64,
 }
 
-impl Question for FetchTrace {
-    const TOPIC: u8 = 20;
+impl Rpc for FetchTrace {
+    const METHOD: u8 = 20;
     /// `None` if another node has the port by now.
-    type Answer = Option<TracePage>;
+    type Response = Option<TracePage>;
 }
 
 /// What a client wants.
@@ -125,9 +126,9 @@ pub(crate) enum Reply {
     Unavailable(String),
 }
 
-impl Question for Wish {
-    const TOPIC: u8 = 13;
-    type Answer = Option<Reply>;
+impl Rpc for Wish {
+    const METHOD: u8 = 13;
+    type Response = Option<Reply>;
 }
 
 impl From<crate::Error> for Reply {

@@ -3,7 +3,7 @@
 //! It lies in the slack of every node's memory, since any of them may come to coordinate. So a
 //! takeover finds it free, and nothing here ever waits for a shuffle to give memory back.
 
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use serde::{Deserialize, Serialize};
 
 use crate::{Caller, Error};

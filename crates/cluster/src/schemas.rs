@@ -1,10 +1,10 @@
 //! Fails if a message or a stored record has changed and its version has not.
 
+use gridshift_runtime::Rpc;
 use gridshift_schema::{
     Encoding::{Json, Postcard},
     Schema, occurrences,
 };
-use gridshift_shuffle::Question;
 
 use crate::{
     JobState, JobStatus,
@@ -21,8 +21,8 @@ use crate::{
     },
 };
 
-fn with_call<Q: Question>(schema: Schema) -> Schema {
-    schema.with::<Q>(&format!("call {}", Q::TOPIC)).with::<Q::Answer>("answer")
+fn with_call<Q: Rpc>(schema: Schema) -> Schema {
+    schema.with::<Q>(&format!("call {}", Q::METHOD)).with::<Q::Response>("answer")
 }
 
 #[test]
@@ -35,7 +35,7 @@ fn messages() {
         with_call::<FetchTrace>,
         with_call::<Commission>,
     ];
-    let declared = occurrences("src".as_ref(), concat!("const TOPIC", ": u8 ="));
+    let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
     assert_eq!(calls.len(), declared, "list every call of this crate here");
     let schema = calls.iter().fold(Schema::default(), |schema, add| add(schema));
     schema.check("messages", Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);

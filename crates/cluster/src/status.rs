@@ -1,7 +1,7 @@
 //! What clients ask for, and what they are shown.
 
 use gridshift_plan::Request;
-use gridshift_shuffle::{NodeId, identifier};
+use gridshift_runtime::{NodeId, identifier};
 use gridshift_storage::Location;
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};

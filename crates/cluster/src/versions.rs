@@ -6,7 +6,7 @@
 //! The tests named `schemas` notice a new shape, and say which constant to raise. A new meaning, or a
 //! new layout of hand-packed bytes, they cannot notice.
 
-pub(crate) use gridshift_shuffle::PROTOCOL_VERSION;
+pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 
 /// This program's release. It is only ever shown to people, never compared.
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");

@@ -10,7 +10,8 @@
 //!   │      └────┴────┴──┘ time ►
 //! ```
 
-use gridshift_shuffle::{Capacity, Sizing, Task};
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Sizing, Task};
 
 const MIB: u64 = 1 << 20;
 

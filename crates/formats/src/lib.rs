@@ -21,7 +21,7 @@ mod zarr;
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
 pub use source::{
-    Attributes, Source, SourceArray,
+    Attributes, Source, SourceArray, SourceOpener,
     buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};

@@ -1,82 +1,14 @@
 //! One try at one sub-shuffle, and who takes part in it.
 
-use std::sync::Arc;
-
 use gridshift_formats::{ResultEncoder, SourceArray};
 use gridshift_grid::{CountRules, Encoding, Method, Op, Tile, fields};
 use gridshift_plan::{AbsentChunks, SubShuffle};
 use gridshift_reduce::Kernel;
+use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
 use serde::{Deserialize, Serialize};
 
 use crate::Sizing;
-
-/// Declares a random identifier that people see as 16 hex digits.
-#[macro_export]
-macro_rules! identifier {
-    ($(#[$doc:meta])* $name:ident) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(serde::Serialize, serde::Deserialize)]
-        #[serde(into = "String", try_from = "String")]
-        pub struct $name(pub u64);
-
-        impl std::fmt::Display for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(f, "{:016x}", self.0)
-            }
-        }
-
-        impl std::str::FromStr for $name {
-            type Err = std::num::ParseIntError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                u64::from_str_radix(text, 16).map(Self)
-            }
-        }
-
-        impl From<$name> for String {
-            fn from(id: $name) -> Self {
-                id.to_string()
-            }
-        }
-
-        impl TryFrom<String> for $name {
-            type Error = std::num::ParseIntError;
-
-            fn try_from(text: String) -> Result<Self, Self::Error> {
-                text.parse()
-            }
-        }
-    };
-}
-
-identifier! {
-    /// One life of one node. A restarted node is a new node.
-    NodeId
-}
-
-identifier! {
-    /// One try at a sub-shuffle. It outlives any of its nodes, the leader too.
-    AttemptId
-}
-
-/// A node, and where to find it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    /// Who.
-    pub id: NodeId,
-    /// Where.
-    pub address: Arc<str>,
-}
-
-impl Peer {
-    pub(crate) fn shares_host_with(&self, other: &Self) -> bool {
-        let [mine, theirs] =
-            [self, other].map(|peer| peer.address.rsplit_once(':').map(|(host, _)| host));
-        mine.is_some() && mine == theirs
-    }
-}
 
 /// What a sub-shuffle computes: all that decides its answer, and where the answer goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,7 +132,7 @@ pub struct Assignment {
     /// How much of its retry budget the sub-shuffle has spent.
     pub retries_spent: u32,
     /// Its place in line for each node's cores: lower goes first.
-    pub rank: u32,
+    pub priority: u32,
     /// The gang. Only the leader is told.
     pub gang: Vec<Peer>,
 }

@@ -24,24 +24,24 @@ use crate::Attempt;
     bytemuck::Zeroable,
 )]
 #[repr(C)]
-pub(crate) struct Tally {
+pub(crate) struct ReadSummary {
     pub elements: u64,
     pub valid: u64,
-    /// The sum of the [`stamp`]s of its pieces. It changes if a piece is left out, is counted
+    /// The sum of the [`version_hash`]s of its pieces. It changes if a piece is left out, is counted
     /// twice, or comes from another version of its input.
-    pub stamps: u64,
+    pub version_hashes: u64,
 }
 
-impl AddAssign for Tally {
+impl AddAssign for ReadSummary {
     fn add_assign(&mut self, other: Self) {
         self.elements += other.elements;
         self.valid += other.valid;
-        self.stamps = self.stamps.wrapping_add(other.stamps);
+        self.version_hashes = self.version_hashes.wrapping_add(other.version_hashes);
     }
 }
 
 /// Stands for one input in one version.
-pub(crate) fn stamp(input: u32, version: Version) -> u64 {
+pub(crate) fn version_hash(input: u32, version: Version) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&version.0.to_le_bytes(), input.into())
 }
 
@@ -50,7 +50,7 @@ pub(crate) fn stamp(input: u32, version: Version) -> u64 {
 pub(crate) struct Receipt {
     pub shard: u32,
     /// As the readers counted.
-    pub read: Tally,
+    pub read: ReadSummary,
     /// The elements in the blocks that the owner's kernel finished its tiles from.
     pub received: u64,
     /// The valid elements of each tile, as that kernel counted them in the values themselves.
@@ -60,7 +60,7 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     /// Adds the shard's next tile, as its readers and its owner's kernel counted it.
-    pub fn add_tile(&mut self, read: Tally, finished: TileCounts) {
+    pub fn add_tile(&mut self, read: ReadSummary, finished: TileCounts) {
         self.read += read;
         self.received += finished.elements;
         self.valid.push(finished.valid);
@@ -97,24 +97,25 @@ pub(crate) fn seal(
 ) -> Result<Sealed, Unsealed> {
     let (mut counts, mut valid_by_period, mut files) = (Counts::default(), Vec::new(), Vec::new());
     let mut receipts = receipts.into_iter();
-    let mut stamps = PerInputBox::default();
+    let mut version_hashes = PerInputBox::default();
     for shard in 0..sub_shuffle.shards() {
         let receipt = receipts.next().filter(|r| r.shard == shard);
         let Receipt { read, received, valid, files: staged, .. } =
             receipt.ok_or(Unsealed::Receipts(shard))?;
 
-        let mut planned = Tally::default();
+        let mut planned = ReadSummary::default();
         for (&(tile, _), valid) in sub_shuffle.shard(shard).tiles.iter().zip(&valid) {
             let period = sub_shuffle.period_of(tile);
             valid_by_period.resize(valid_by_period.len().max(period + 1), 0);
             valid_by_period[period] += valid;
 
-            let stamps = *stamps.get(sub_shuffle, tile, || {
-                let stamps = sub_shuffle.inputs_of(tile).map(|i| stamp(i, versions[i as usize]));
-                stamps.fold(0, u64::wrapping_add)
+            let version_hashes = *version_hashes.get(sub_shuffle, tile, || {
+                let version_hashes =
+                    sub_shuffle.inputs_of(tile).map(|i| version_hash(i, versions[i as usize]));
+                version_hashes.fold(0, u64::wrapping_add)
             });
             let elements = sub_shuffle.tile(tile).region.elements();
-            planned += Tally { elements, valid: 0, stamps };
+            planned += ReadSummary { elements, valid: 0, version_hashes };
         }
         if (read.elements, received) != (planned.elements, planned.elements) {
             let (planned, read) = (planned.elements, read.elements);
@@ -124,7 +125,7 @@ pub(crate) fn seal(
         if read.valid != valid {
             return Err(Unsealed::Valid { shard, read: read.valid, received: valid });
         }
-        if read.stamps != planned.stamps {
+        if read.version_hashes != planned.version_hashes {
             return Err(Unsealed::Versions(shard));
         }
         counts += Counts { planned: planned.elements, read: read.elements, received, valid };
@@ -194,11 +195,11 @@ mod tests {
         let source = "synth://?years=2019&grid=2x2".parse().unwrap();
         let archive = Archive::open(&source, &request).await.unwrap();
         let sub_shuffle = PhysicalPlan::new(archive.dataset(), &request).unwrap().sub_shuffle(0);
-        let stamps = [0, 1, 2].map(|input| stamp(input, Version(7)));
-        let stamps = stamps.into_iter().fold(0, u64::wrapping_add);
+        let version_hashes = [0, 1, 2].map(|input| version_hash(input, Version(7)));
+        let version_hashes = version_hashes.into_iter().fold(0, u64::wrapping_add);
         let receipt = |shard| Receipt {
             shard,
-            read: Tally { elements: 6, valid: 5, stamps },
+            read: ReadSummary { elements: 6, valid: 5, version_hashes },
             received: 6,
             valid: vec![5],
             files: vec![Staged { key: format!("c/{shard}"), writer: 1, len: 24, checksum: 0 }],
@@ -266,7 +267,7 @@ mod tests {
         let short = Unsealed::Elements { shard: 1, planned: 6, read: 6, received: 4 };
         for (hours, refusal) in [(3, None), (2, Some(short))] {
             let sealed = seal_after(|all| {
-                let read = Tally { valid: 2 * hours, ..all[1].read };
+                let read = ReadSummary { valid: 2 * hours, ..all[1].read };
                 all[1] = Receipt { shard: 1, ..Receipt::default() };
                 all[1].add_tile(read, finish(hours));
             });
@@ -277,10 +278,11 @@ mod tests {
     #[tokio::test]
     async fn the_right_count_from_the_wrong_inputs_is_refused() {
         // Instead of input 2: another version of it, and input 1 a second time.
-        for wrong in [stamp(2, Version(8)), stamp(1, Version(7))] {
-            let shift = wrong.wrapping_sub(stamp(2, Version(7)));
-            let sealed =
-                seal_after(|all| all[1].read.stamps = all[1].read.stamps.wrapping_add(shift));
+        for wrong in [version_hash(2, Version(8)), version_hash(1, Version(7))] {
+            let shift = wrong.wrapping_sub(version_hash(2, Version(7)));
+            let sealed = seal_after(|all| {
+                all[1].read.version_hashes = all[1].read.version_hashes.wrapping_add(shift)
+            });
             assert_eq!(sealed.await.err(), Some(Unsealed::Versions(1)));
         }
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use gridshift_storage::Manifest;
 use rayon::prelude::*;
 use tokio::time::{sleep, timeout};

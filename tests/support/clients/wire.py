@@ -13,7 +13,7 @@ import h2.events
 
 from support.binary import ROOT
 
-_VERSIONS = (ROOT / "crates/shuffle/src/call.rs").read_text()
+_VERSIONS = (ROOT / "crates/runtime/src/rpc/mod.rs").read_text()
 (PROTOCOL,) = map(int, re.findall(r"PROTOCOL_VERSION: u32 = (\d+)", _VERSIONS))
 CALLS, FRAMES = "h2", f"gridshift-frames/{PROTOCOL}"
 METHOD = f"/gridshift.v{PROTOCOL}.Node/Call"

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_shuffle::{Capacity, NodeId, Sizing};
+use gridshift_runtime::{Capacity, NodeId};
+use gridshift_shuffle::Sizing;
 
 /// A node takes on two sub-shuffles: one finishes while the next reads. A third would only hold room.
 const FULL_LOAD: f64 = 1.999;
@@ -15,7 +16,7 @@ const ENOUGH_SEATS: f64 = 0.749;
 /// What an attempt takes on each node of its gang.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Booking {
-    pub ration_bytes: u64,
+    pub min_reservation_bytes: u64,
     pub room_bytes: u64,
     /// The most of that room that it takes in memory, if scratch is short. For the rest it reads
     /// its inputs in several passes.
@@ -26,13 +27,13 @@ pub(super) struct Booking {
 
 impl Booking {
     pub fn of(sizing: &Sizing, width: usize, node: Capacity) -> Self {
-        let turns = width.max(1) as f64 * f64::from(node.turns());
+        let turns = width.max(1) as f64 * f64::from(node.cpu_permits());
         let share_bytes = sizing.total_bytes.div_ceil(width.max(1) as u64);
         let room_bytes = (share_bytes + sizing.shard_bytes).min(sizing.total_bytes);
         let space = sizing.space_on(node);
         Self {
             max_in_memory_bytes: space.map_or(room_bytes, |it| it.memory_bytes.min(room_bytes)),
-            ration_bytes: sizing.ration_bytes(),
+            min_reservation_bytes: sizing.min_reservation_bytes(),
             room_bytes,
             load: (f64::from(sizing.batches) / turns).min(1.0),
         }
@@ -41,7 +42,7 @@ impl Booking {
 
 impl std::ops::AddAssign for Booking {
     fn add_assign(&mut self, other: Self) {
-        self.ration_bytes += other.ration_bytes;
+        self.min_reservation_bytes += other.min_reservation_bytes;
         self.room_bytes += other.room_bytes;
         self.max_in_memory_bytes += other.max_in_memory_bytes;
         self.load += other.load;
@@ -79,7 +80,8 @@ impl Offer {
             (self.capacity.usable_bytes(), self.capacity.scratch_bytes);
         let in_memory_bytes =
             if all.room_bytes <= part(scratch_bytes) { 0 } else { all.max_in_memory_bytes };
-        self.booked.ration_bytes == 0 || all.ration_bytes + in_memory_bytes <= part(memory_bytes)
+        self.booked.min_reservation_bytes == 0
+            || all.min_reservation_bytes + in_memory_bytes <= part(memory_bytes)
     }
 }
 

@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::{Attempt, AttemptId, Capacity, NodeId, Peer, Progress, Reuse, Standing};
+use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
+use gridshift_shuffle::{Attempt, Progress, Reuse, WorkerStatus};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
@@ -30,7 +31,7 @@ const SHUN_DOUBLINGS: u32 = 4;
 
 pub(super) struct LiveNode {
     pub nameplate: Nameplate,
-    pub standing: Standing,
+    pub standing: WorkerStatus,
     pub pulse: Pulse,
     /// The attempts whose gangs it is in.
     pub attempts: BTreeSet<AttemptId>,
@@ -85,7 +86,7 @@ pub(super) struct Census {
 
 impl Census {
     /// Whether the node, or its size, is new.
-    pub fn hear(&mut self, now: Instant, nameplate: Nameplate, standing: Standing) -> bool {
+    pub fn hear(&mut self, now: Instant, nameplate: Nameplate, standing: WorkerStatus) -> bool {
         let pulse = Pulse::after(now, Duration::ZERO);
         if let Some(node) = self.nodes.get_mut(&nameplate.peer.id) {
             node.pulse = pulse;
@@ -284,7 +285,8 @@ impl Census {
     pub fn offers(&self, place: usize, coordinator: NodeId) -> Vec<Offer> {
         let mut machines = self.machines.blank_loads();
         let offer = |(&id, node): (&NodeId, &LiveNode)| {
-            let &LiveNode { machine, last_chosen, standing: Standing { capacity, .. }, .. } = node;
+            let &LiveNode { machine, last_chosen, standing: WorkerStatus { capacity, .. }, .. } =
+                node;
             let cores = f64::from(capacity.threads) / f64::from(node.nameplate.cores.max(1));
             let (mut booked, mut load_ahead) = (Booking::default(), 0.0);
             machines[machine].threads += cores;

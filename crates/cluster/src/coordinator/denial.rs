@@ -4,7 +4,7 @@
 //! should coordinate. A bucket that is closed to all is the job's, and no takeover would help.
 
 use futures::future::join_all;
-use gridshift_shuffle::Question;
+use gridshift_runtime::Rpc;
 use gridshift_storage::Location;
 use tokio::time::timeout;
 
@@ -28,7 +28,7 @@ impl Coordinator {
                 others.take(NODES_ASKED).map(|(_, it)| it.nameplate.peer.address.clone()).collect()
             });
             let others: Vec<_> = others.unwrap_or_default();
-            let answers = join_all(others.iter().map(|other| knock.ask(host, other, deadline)));
+            let answers = join_all(others.iter().map(|other| knock.call(host, other, deadline)));
             if answers.await.iter().any(|answer| matches!(answer, Ok(Some(true)))) {
                 tracing::warn!(%place, "the store denies this node, and admits others");
                 self.step_down().await;

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use gridshift_events::DepartureCause;
-use gridshift_shuffle::{Capacity, NodeId};
+use gridshift_runtime::{Capacity, NodeId};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 

@@ -8,7 +8,8 @@
 //! ```
 
 use gridshift_events::Event;
-use gridshift_shuffle::{Attempt, AttemptId, NodeId, Reuse, Sizing, Task};
+use gridshift_runtime::{AttemptId, NodeId};
+use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
 use tokio::time::Instant;
 
 use super::{

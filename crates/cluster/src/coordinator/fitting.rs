@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use gridshift_formats::Source;
-use gridshift_shuffle::{Capacity, Gang, Sizing, Task};
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Gang, Sizing, Task};
 
 use super::admission::{Offer, seats};
 use crate::{

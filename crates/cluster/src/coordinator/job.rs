@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::{Attempt, NodeId, Progress, Task};
+use gridshift_runtime::NodeId;
+use gridshift_shuffle::{Attempt, Progress, Task};
 use gridshift_storage::{CacheKey, Costs, Counts};
 use tokio::time::Instant;
 

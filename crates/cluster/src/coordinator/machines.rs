@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_shuffle::AttemptId;
+use gridshift_runtime::AttemptId;
 
 use crate::Nameplate;
 

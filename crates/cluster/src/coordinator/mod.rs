@@ -67,7 +67,9 @@ use std::{
 };
 
 use gridshift_events::Event;
-use gridshift_shuffle::{Bells, Errands, NodeId, Peer, Probe, Question, Scope};
+use gridshift_formats::SourceOpener;
+use gridshift_runtime::{LongPolls, NodeId, Peer, Probe, Rpc, Scope};
+use gridshift_shuffle::Worker;
 use gridshift_storage::{Destination, Location, panics};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -111,7 +113,8 @@ pub(crate) struct Coordinator {
     retiring: CancellationToken,
     /// When it resigned because most nodes could not reach it, or a store denied it alone.
     cut_off: Mutex<Option<Instant>>,
-    bells: Bells,
+    long_polls: LongPolls,
+    sources: Arc<dyn SourceOpener>,
     intake: Intake,
     /// The last jobs that ended, newest first.
     ended: Mutex<VecDeque<JobStatus>>,
@@ -128,7 +131,7 @@ impl Coordinator {
         timeouts: Timeouts,
         sharing: Sharing,
         quota: Quota,
-        errands: Errands,
+        worker: &Worker,
     ) -> Arc<Self> {
         Event::CoordinatorElected { term: lease.term }.emit();
         let (scope, office) = node.child();
@@ -145,8 +148,9 @@ impl Coordinator {
             recovering: Mutex::default(),
             retiring: CancellationToken::new(),
             cut_off: Mutex::default(),
-            bells: Bells::default(),
-            intake: Intake::new(quota, errands),
+            long_polls: LongPolls::default(),
+            intake: Intake::new(quota, worker.sandbox()),
+            sources: worker.sources(),
             ended: Mutex::default(),
             job_ended: Notify::new(),
             atlas: atlas::Atlas::default(),
@@ -172,7 +176,7 @@ impl Coordinator {
     }
 
     pub async fn listen(&self, node: NodeId) -> Option<bool> {
-        self.scope.within(self.bells.listen(node)).await
+        self.scope.within(self.long_polls.wait(node)).await
     }
 
     fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
@@ -192,7 +196,7 @@ impl Coordinator {
         let answer = panics::outside_boundary(|| event(&mut scheduler, Instant::now()));
         for node in std::mem::take(&mut scheduler.census.to_ring) {
             if scheduler.census.nodes.contains_key(&node) {
-                self.bells.ring(node);
+                self.long_polls.notify(node);
             }
         }
         for action in scheduler.actions.drain(..) {
@@ -214,9 +218,8 @@ impl Coordinator {
 
     /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
     async fn size(self: Arc<Self>, request: SizingRequest) {
-        let (job, scope) = (request.job, self.scope.clone());
-        let size =
-            move || request.run(|task| scope.host().source(&task.source, task.absent_chunks));
+        let (job, sources) = (request.job, self.sources.clone());
+        let size = move || request.run(|task| sources.source(&task.source, task.absent_chunks));
         let fitting = self.scope.blocking(|| panics::catch(size)).await;
         let fitting =
             fitting.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
@@ -226,7 +229,7 @@ impl Coordinator {
 
     /// A node whose port refuses, or is now another's, is not waited for.
     async fn probe(self: Arc<Self>, peer: Peer) {
-        let is_gone = match Probe.ask(self.scope.host(), &peer.address, self.timeouts.peer()).await
+        let is_gone = match Probe.call(self.scope.host(), &peer.address, self.timeouts.peer()).await
         {
             Ok(id) => id != peer.id,
             Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
@@ -278,7 +281,7 @@ impl Coordinator {
         loop {
             sleep(self.timeouts.cleanup_interval()).await;
             self.view(|scheduler| {
-                self.bells.retain(|node| scheduler.census.nodes.contains_key(&node));
+                self.long_polls.retain(|node| scheduler.census.nodes.contains_key(&node));
             });
             let tidied = futures::try_join!(lease.tidy(&self.folder), history::tidy(&self.folder));
             tracing::debug!(?tidied, "tidied the cluster folder");

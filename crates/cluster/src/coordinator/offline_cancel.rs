@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridshift_shuffle::Host;
+use gridshift_runtime::Host;
 use gridshift_storage::{Destination, ManifestSummary};
 use tokio::time::{Instant, timeout};
 

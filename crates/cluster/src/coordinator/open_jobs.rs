@@ -56,7 +56,7 @@ impl Limits<'_> {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_shuffle::Capacity;
+    use gridshift_runtime::Capacity;
 
     use super::*;
 

@@ -1,7 +1,8 @@
 //! What follows when a leader's term ends: a commit, another leader, another gang, or failure.
 
 use gridshift_events::Event;
-use gridshift_shuffle::{AttemptId, Leadership, NodeId, Outcome, Reuse};
+use gridshift_runtime::{AttemptId, NodeId};
+use gridshift_shuffle::{Leadership, Outcome, Reuse};
 use tokio::time::Instant;
 
 use super::scheduler::{Action, Scheduler};

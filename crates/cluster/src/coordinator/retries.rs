@@ -2,7 +2,7 @@
 //! crash can be charged to: those that nodes are working for, and not those that only wait.
 
 use gridshift_events::Event;
-use gridshift_shuffle::NodeId;
+use gridshift_runtime::NodeId;
 
 use super::{
     census::Running,

@@ -10,7 +10,8 @@ use std::{
 };
 
 use gridshift_events::Event;
-use gridshift_shuffle::{Assignment, AttemptId, NodeId, Peer};
+use gridshift_runtime::{AttemptId, NodeId, Peer};
+use gridshift_shuffle::Assignment;
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
@@ -279,7 +280,7 @@ impl Scheduler {
                 leader: running.leader.clone(),
                 epoch: running.epoch,
                 retries_spent: job.map_or(0, |job| job.record.retries.spent(running.index())),
-                rank: running.rank,
+                priority: running.rank,
                 gang: gang.map(|member| census.nodes[member].nameplate.peer.clone()).collect(),
             }
         });

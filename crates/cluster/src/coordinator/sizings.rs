@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use tokio::time::Instant;
 
 use super::fitting::{Fitting, SizingRequest};

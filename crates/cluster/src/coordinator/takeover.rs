@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use gridshift_shuffle::{Assignment, Attempt, NodeId, Progress};
+use gridshift_runtime::NodeId;
+use gridshift_shuffle::{Assignment, Attempt, Progress};
 use tokio::time::Instant;
 
 use super::{
@@ -78,7 +79,7 @@ impl Scheduler {
                 leader: told.leader.clone(),
                 epoch: told.epoch,
                 place: 0,
-                rank: told.rank,
+                rank: told.priority,
                 progress: Progress::default(),
             });
         }

@@ -7,9 +7,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_grid::Period;
 use gridshift_plan::Request;
-use gridshift_shuffle::{
-    AttemptId, Capacity, Enlistment, Leadership, NodeId, Outcome, Peer, Progress, Reuse, Standing,
-};
+use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
+use gridshift_shuffle::{AttemptStatus, Leadership, Outcome, Progress, Reuse, WorkerStatus};
 use gridshift_storage::{Claim, Costs, Counts};
 use tokio::time::Instant;
 
@@ -66,8 +65,8 @@ impl Cluster {
         cluster
     }
 
-    fn beat(&mut self, id: NodeId, attempts: Vec<Enlistment>) -> Directive {
-        let standing = Standing {
+    fn beat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> Directive {
+        let standing = WorkerStatus {
             capacity: self.node,
             memory_used_bytes: 0,
             scratch_used_bytes: 0,
@@ -116,7 +115,7 @@ impl Cluster {
         self.shuffles += usize::from(shuffled);
         self.beat(
             leader,
-            vec![Enlistment {
+            vec![AttemptStatus {
                 panic: None,
                 attempt,
                 leading: Some(Leadership { epoch: 0, progress, outcome: Some(outcome) }),
@@ -360,7 +359,7 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
         let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
         let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
         let leading = Some(Leadership { epoch, progress, outcome });
-        cluster.beat(leader, vec![Enlistment { attempt, leading, panic: None }]);
+        cluster.beat(leader, vec![AttemptStatus { attempt, leading, panic: None }]);
         leader.0
     });
     assert_eq!(leaders, [1, 0, 1, 0]);
@@ -378,7 +377,7 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
     let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
     let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
     let leading = Some(Leadership { epoch, progress, outcome });
-    cluster.beat(leader, vec![Enlistment { attempt, leading, panic: None }]);
+    cluster.beat(leader, vec![AttemptStatus { attempt, leading, panic: None }]);
     assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use futures::TryFutureExt;
 use gridshift_events::Event;
-use gridshift_shuffle::Errands;
+use gridshift_runtime::Sandbox;
 use gridshift_storage::{Claim, Location, panics};
 use parking_lot::Mutex;
 use tokio::{
@@ -48,7 +48,7 @@ pub(super) struct Intake {
     users: Doors<String>,
     planning_for_users: Semaphore,
     planning_for_operator: Semaphore,
-    errands: Errands,
+    sandbox: Sandbox,
     quota: Quota,
     /// The jobs that have passed it and are still being recorded: their users, and their bytes.
     entering: Mutex<BTreeMap<JobId, (String, u64)>>,
@@ -56,14 +56,14 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub fn new(quota: Quota, errands: Errands) -> Self {
+    pub fn new(quota: Quota, sandbox: Sandbox) -> Self {
         Self {
             submissions: Submissions::default(),
             doors: Doors(Mutex::default()),
             users: Doors(Mutex::default()),
             planning_for_users: Semaphore::new(TAKEN_IN_AT_ONCE),
             planning_for_operator: Semaphore::new(TAKEN_IN_AT_ONCE),
-            errands,
+            sandbox,
             quota,
             entering: Mutex::default(),
             arrivals: AtomicU64::default(),
@@ -329,7 +329,7 @@ impl Coordinator {
     ) -> Result<Draft, Error> {
         let (source, request) = (submission.source.clone(), submission.request.clone());
         let quota = self.intake.quota.share_of(caller);
-        Commission { source, request, quota }.place(&self.intake.errands, self.scope.host()).await
+        Commission { source, request, quota }.place(&self.intake.sandbox, self.scope.host()).await
     }
 
     /// Counts the job `id` against the quota from now on, unless there are too many jobs, or too

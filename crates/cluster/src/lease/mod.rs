@@ -14,7 +14,7 @@ mod unusable;
 
 use std::{collections::BTreeMap, io};
 
-use gridshift_shuffle::{Capacity, NodeId, Peer};
+use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};

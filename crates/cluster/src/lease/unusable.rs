@@ -4,7 +4,7 @@
 //! listing. So such a lease is succeeded only after it has stood still for long, and then as any
 //! other is: by put-if-absent of the next term. It is never removed, so no term is given twice.
 
-use gridshift_shuffle::Peer;
+use gridshift_runtime::Peer;
 use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use tokio::time::Instant;

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use gridshift_shuffle::Stream;
+use gridshift_runtime::Stream;
 use http::{HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::Full;
 use hyper::service::service_fn;

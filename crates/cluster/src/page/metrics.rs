@@ -5,13 +5,13 @@
 
 use std::fmt::{Display, Write};
 
-use gridshift_shuffle::Standing;
+use gridshift_shuffle::WorkerStatus;
 use gridshift_timing::Activity;
 
 use super::history::{ENDINGS, Snapshot};
 use crate::{JobState, NodeStatus, limit::explain};
 
-pub(super) fn text(node: &Standing, cluster: Option<&Snapshot>) -> String {
+pub(super) fn text(node: &WorkerStatus, cluster: Option<&Snapshot>) -> String {
     let mut text = Text::default();
     text.gauge("node_coordinates", "1 on the coordinator", cluster.is_some().into());
     text.gauge("node_sub_shuffles", "Sub-shuffles that it works on", node.attempts.len() as u64);

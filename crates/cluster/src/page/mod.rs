@@ -20,7 +20,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridshift_shuffle::{Question, Stream};
+use gridshift_runtime::{Rpc, Stream};
 use gridshift_storage::Location;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -65,7 +65,7 @@ impl Page {
 impl Service for Page {
     /// Adds the caller's address of the page to the cluster's status.
     async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
-        let wish = Wish::recognise(&request);
+        let wish = Wish::decode_request(&request);
         let (Some(coordinator), Some(Wish::Status)) = (self.node.coordinator(), wish) else {
             return self.node.answer(caller, request).await;
         };
@@ -75,7 +75,7 @@ impl Service for Page {
             let page = |key| format!("http://{}/#{key}", self.node.address());
             status.page = self.keys.key_for(&caller).await.map(page);
         }
-        Wish::reply(&reply)
+        Wish::encode_response(&reply)
     }
 
     async fn serve_frames(&self, link: Box<dyn Stream>) {

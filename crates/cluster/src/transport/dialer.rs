@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
-use gridshift_shuffle::Stream;
+use gridshift_runtime::Stream;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes};
-use gridshift_shuffle::Stream;
+use gridshift_runtime::Stream;
 use http::uri::{PathAndQuery, Uri};
 use hyper::{body::Incoming, client::conn::http2::SendRequest};
 use hyper_util::{

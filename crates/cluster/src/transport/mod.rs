@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridshift_shuffle::Stream;
+use gridshift_runtime::Stream;
 
 pub(crate) use self::dialer::Dialer;
 pub(crate) use self::grpc::USER_MESSAGE_BYTES;

@@ -2,7 +2,7 @@
 
 use std::{io::ErrorKind, sync::Arc};
 
-use gridshift_shuffle::Host;
+use gridshift_runtime::Host;
 use gridshift_storage::Location;
 use rand::{Rng, SeedableRng};
 use rustls::sign::CertifiedKey;

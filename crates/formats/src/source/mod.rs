@@ -12,6 +12,8 @@
 
 pub(crate) mod buffers;
 
+mod opener;
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -21,6 +23,7 @@ use gridshift_storage::{FetchLimits, Location, ObjectReader, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::opener::SourceOpener;
 use crate::{
     FetchedChunk, ReadBuffers, ReadMemory, Result, Synthetic,
     zarr::read::{

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
+use gridshift_runtime::{MemoryPool, Reservation};
 use gridshift_storage::{Version, VersionDigest};
 use gridshift_tuning::tuning;
 
 use super::Outcome;
-use crate::budget::{Pool, Room};
 
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
 /// That takes no more than one part in this many of the node's memory.
@@ -17,7 +17,7 @@ const LISTING_ONE_IN: u64 = 4;
 pub(super) struct Inputs<'a> {
     pub source: Arc<dyn Source>,
     pub sub_shuffle: &'a SubShuffle,
-    pub memory: &'a Pool,
+    pub memory: &'a MemoryPool,
 }
 
 impl Inputs<'_> {
@@ -28,9 +28,11 @@ impl Inputs<'_> {
     /// The version that each has now.
     pub async fn versions(&self) -> gridshift_formats::Result<Vec<Version>> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
-        let room = self.room_to_list();
-        let at_once = room.as_ref().map_or(0, |room| room.bytes() / LISTED_INPUT_BYTES) as usize
-            + tuning().gang.unreserved_version_lookups as usize;
+        let reservation = self.room_to_list();
+        let at_once =
+            reservation.as_ref().map_or(0, |reservation| reservation.bytes() / LISTED_INPUT_BYTES)
+                as usize
+                + tuning().gang.unreserved_version_lookups as usize;
         for first in (0..count).step_by(at_once) {
             let some = (first..count).take(at_once);
             let some: Vec<_> = some.map(|input| self.sub_shuffle.input(input)).collect();
@@ -40,13 +42,13 @@ impl Inputs<'_> {
     }
 
     /// For the inputs beyond those that are always looked up at once.
-    fn room_to_list(&self) -> Option<Room> {
+    fn room_to_list(&self) -> Option<Reservation> {
         let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
         let more = listed
             .checked_sub(tuning().gang.unreserved_version_lookups)
             .filter(|_| self.source.lists_versions())?;
         let most_bytes = self.memory.capacity() / LISTING_ONE_IN;
-        self.memory.borrow(most_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
+        self.memory.try_borrow(most_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
     }
 
     /// Fails unless all are still in the `versions` of a manifest. If just one is not, it is named.

@@ -1,10 +1,11 @@
 //! What a leader tells the coordinator.
 
+use gridshift_runtime::NodeId;
 use gridshift_storage::{Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Wait};
+use crate::Wait;
 
 /// How things stand with the leader of an attempt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,17 +6,12 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Field, Tile};
+use gridshift_runtime::{Buffer, Reservation, size_class};
 use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
 
 use super::{OwnedShard, error::ShardError};
-use crate::{
-    Reuse, Wait,
-    budget::{Buffer, Room, footprint},
-    desk::Desk,
-    receipts::Receipt,
-    slot::Writes,
-};
+use crate::{Reuse, Wait, owner::StagingWrites, receipts::Receipt, worker::AttemptContext};
 
 /// The memory that a shard's files are made in.
 pub(crate) struct ShardBuffers {
@@ -51,17 +46,22 @@ impl ShardBuffers {
     /// The room for a shard of so many `tiles`, whose chunks are all shaped like `tile`'s.
     pub fn bytes(encoder: &ResultEncoder, fields: &[Field], tile: &Tile, tiles: usize) -> u64 {
         let chunks = fields.iter().map(|field| chunk_bytes(field, tile));
-        let files = chunks.map(|bytes| footprint(chunk_start(encoder, bytes, tiles) + bytes));
+        let files = chunks.map(|bytes| size_class(chunk_start(encoder, bytes, tiles) + bytes));
         files.sum::<u64>() + encoding_bytes(encoder, fields, tile)
     }
 
-    fn carve(desk: &Desk, room: &mut Room, tile: &Tile, tiles: usize) -> Self {
-        let (encoder, recycler) = (&desk.attempt.task.encoder, &desk.site.budgets.recycler);
-        let files = desk.fields.iter().map(|field| {
+    fn carve(
+        context: &AttemptContext,
+        reservation: &mut Reservation,
+        tile: &Tile,
+        tiles: usize,
+    ) -> Self {
+        let (encoder, buffer_pool) = (&context.attempt.task.encoder, &context.budgets.buffer_pool);
+        let files = context.fields.iter().map(|field| {
             let bytes = chunk_bytes(field, tile);
             let start = chunk_start(encoder, bytes, tiles);
             FileBuffer {
-                buffer: recycler.carve(room, start + bytes),
+                buffer: buffer_pool.carve(reservation, start + bytes),
                 chunk_start: start as usize,
                 in_place: encoder.headroom_bytes(bytes).is_some(),
                 lengths: Vec::new(),
@@ -69,7 +69,8 @@ impl ShardBuffers {
         });
         Self {
             files: files.collect(),
-            _encoding: recycler.buffer(room.split(encoding_bytes(encoder, &desk.fields, tile)), 0),
+            _encoding: buffer_pool
+                .buffer(reservation.split(encoding_bytes(encoder, &context.fields, tile)), 0),
         }
     }
 
@@ -110,73 +111,85 @@ impl FileBuffer {
 }
 
 /// Finishes every tile of a complete shard, and stages its files.
-pub(super) async fn stage(desk: &Arc<Desk>, shard: Arc<OwnedShard>) -> Result<Receipt, ShardError> {
-    let turn = desk.turn().await;
-    let (at, held) = (desk.clone(), shard.clone());
-    let wanted_bytes = desk.scope.blocking(move || wanted_bytes(&at, &held)).await;
-    let room = desk.timer.wait(Activity::Memory, desk.finishing.take_up_to(wanted_bytes)).await;
-    let (at, tenure) = (desk.clone(), shard.tenure);
+pub(super) async fn stage(
+    context: &Arc<AttemptContext>,
+    shard: Arc<OwnedShard>,
+) -> Result<Receipt, ShardError> {
+    let permit = context.cpu_permit().await;
+    let (at, held) = (context.clone(), shard.clone());
+    let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
+    let reservation = context
+        .timer
+        .wait(Activity::Memory, context.memory.finishing.reserve_up_to(wanted_bytes))
+        .await;
+    let (at, ownership) = (context.clone(), shard.ownership);
     let (mut receipt, files) =
-        desk.compute(Activity::Finishing, move || finish(&at, &shard, room)).await?;
-    drop(turn);
+        context.compute(Activity::Finishing, move || finish(&at, &shard, reservation)).await?;
+    drop(permit);
 
     let written_bytes: u64 = files.iter().map(|file| file.bytes.len() as u64).sum();
-    if let Some(claim) = desk.attempt.claim {
-        let _waiting = desk.timer.waiting(Activity::Committing);
-        let storing =
-            join(put(desk, claim, tenure, files.clone()), keep(desk, receipt.shard, &files));
-        receipt.files = desk.outbox.wait(Wait::Store, storing).await.0?;
+    if let Some(claim) = context.attempt.claim {
+        let _waiting = context.timer.waiting(Activity::Committing);
+        let storing = join(
+            put(context, claim, ownership, files.clone()),
+            keep(context, receipt.shard, &files),
+        );
+        receipt.files = context.report_state.wait(Wait::Store, storing).await.0?;
     }
-    desk.outbox.notes().costs.bytes_written += written_bytes;
+    context.report_state.pending().costs.bytes_written += written_bytes;
     Ok(receipt)
 }
 
-/// Stages `files`. A tenure finishes each shard once, so its number makes their names unique.
+/// Stages `files`. A ownership finishes each shard once, so its number makes their names unique.
 async fn put(
-    desk: &Desk,
+    context: &AttemptContext,
     claim: Claim,
-    tenure: u64,
+    ownership: u64,
     files: Vec<ResultFile>,
 ) -> gridshift_storage::Result<Vec<Staged>> {
-    let index = desk.sub_shuffle().index;
-    let writes = Writes::begin(&desk.scope, &desk.dest, claim, index);
-    let stage =
-        |file| writes.add(move |dest| async move { dest.stage(claim, index, tenure, file).await });
+    let index = context.sub_shuffle().index;
+    let writes = StagingWrites::begin(&context.scope, &context.dest, claim, index);
+    let stage = |file| {
+        writes.add(move |dest| async move { dest.stage(claim, index, ownership, file).await })
+    };
     join_all(files.into_iter().map(stage)).await.into_iter().collect()
 }
 
 /// Gives the cache the files of a shard, straight from the memory that they were made in.
-async fn keep(desk: &Desk, shard: u32, files: &[ResultFile]) {
-    if let Reuse::Keep(key) = desk.attempt.reuse {
+async fn keep(context: &AttemptContext, shard: u32, files: &[ResultFile]) {
+    if let Reuse::Keep(key) = context.attempt.reuse {
         let numbered = files.iter().zip(shard as usize * files.len()..);
-        join_all(numbered.map(|(file, n)| desk.site.cache.keep_file(key, n, file.bytes.clone())))
-            .await;
+        join_all(
+            numbered.map(|(file, n)| context.worker.cache.keep_file(key, n, file.bytes.clone())),
+        )
+        .await;
     }
 }
 
-fn wanted_bytes(desk: &Desk, shard: &OwnedShard) -> u64 {
-    let workspaces = shard.tiles.iter().map(|tile| tile.lock().workspace_bytes(desk));
-    let first = desk.sub_shuffle().tile(shard.shard.tiles[0].0);
-    ShardBuffers::bytes(&desk.attempt.task.encoder, &desk.fields, &first, shard.tiles.len())
+fn wanted_bytes(context: &AttemptContext, shard: &OwnedShard) -> u64 {
+    let workspaces = shard.tiles.iter().map(|tile| tile.lock().workspace_bytes(context));
+    let first = context.sub_shuffle().tile(shard.shard.tiles[0].0);
+    ShardBuffers::bytes(&context.attempt.task.encoder, &context.fields, &first, shard.tiles.len())
         + workspaces.max().unwrap_or(0)
 }
 
 fn finish(
-    desk: &Desk,
+    context: &AttemptContext,
     shard: &OwnedShard,
-    mut room: Room,
+    mut reservation: Reservation,
 ) -> Result<(Receipt, Vec<ResultFile>), ShardError> {
-    let encoder = &desk.attempt.task.encoder;
-    let first = desk.sub_shuffle().tile(shard.shard.tiles[0].0);
-    let mut buffers = ShardBuffers::carve(desk, &mut room, &first, shard.tiles.len());
-    let workspaces = room.into_pool();
+    let encoder = &context.attempt.task.encoder;
+    let first = context.sub_shuffle().tile(shard.shard.tiles[0].0);
+    let mut buffers = ShardBuffers::carve(context, &mut reservation, &first, shard.tiles.len());
+    let workspaces = reservation.into_pool();
     let mut receipt = Receipt { shard: shard.index, ..Receipt::default() };
     for tile in &shard.tiles {
         let mut tile = tile.lock();
-        let room = workspaces.take(workspaces.capacity(), 0).expect("the last tile gave it back");
-        let mut workspace = tile.workspace(desk, room);
-        let finished = tile.finish(desk, &mut workspace, &mut buffers.chunks())?;
-        receipt.add_tile(tile.tally, finished);
+        let reservation =
+            workspaces.try_reserve(workspaces.capacity(), 0).expect("the last tile gave it back");
+        let mut workspace = tile.workspace(context, reservation);
+        let finished = tile.finish(context, &mut workspace, &mut buffers.chunks())?;
+        receipt.add_tile(tile.summary, finished);
         buffers.encode(encoder, tile.tile())?;
     }
     Ok((receipt, buffers.into_files(encoder, shard)))

@@ -6,13 +6,14 @@
 //!                  cut-offs ◄─┘  └──── merge ◄──┘
 //! ```
 //!
-//! Whatever goes wrong with a shard, the owner lets go of it and asks for an audit. The leader
-//! then finds it a new tenure, and has its inputs read again.
+//! Whatever goes wrong with a shard, the owner lets go of it and asks for an inventory. The leader
+//! then finds it a new ownership, and has its inputs read again.
 
 mod error;
 mod finish;
 mod receive;
 mod spill;
+mod staging;
 mod tile;
 mod tile_buffer;
 
@@ -40,19 +41,20 @@ use self::{
     tile_buffer::TileBuffer,
 };
 pub(crate) use self::{
-    finish::ShardBuffers, spill::spill_range_bytes, tile_buffer::RECORD_OVERHEAD,
+    finish::ShardBuffers, spill::spill_range_bytes, staging::StagingWrites,
+    tile_buffer::RECORD_OVERHEAD,
 };
 use crate::{
-    desk::Desk,
-    protocol::{Audit, Lack, Routes, Tenure, Trouble},
     receipts::PerInputBox,
+    wire::{Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
+    worker::AttemptContext,
 };
 
 /// Damage may be a fluke, but a disk that keeps doing it is failing.
 const DAMAGES_FORGIVEN: u32 = 2;
 
 pub(crate) struct Owner {
-    desk: Arc<Desk>,
+    context: Arc<AttemptContext>,
     holdings: Mutex<Holdings>,
     /// Cut-offs are urgent, so they do not wait for a turn. This bounds them instead.
     sampling: Semaphore,
@@ -61,15 +63,15 @@ pub(crate) struct Owner {
 #[derive(Default)]
 struct Holdings {
     shards: BTreeMap<u32, Arc<OwnedShard>>,
-    /// Every tenure that was ever offered. None is adopted twice.
-    tenures: BTreeMap<u64, Tenure>,
+    /// Every ownership that was ever offered. None is adopted twice.
+    ownerships: BTreeMap<u64, Ownership>,
     damages: u32,
 }
 
 struct OwnedShard {
     index: u32,
     shard: Shard,
-    tenure: u64,
+    ownership: u64,
     /// In the order of `shard.tiles`. Locked only on blocking threads: a holder may be spilling.
     tiles: Vec<Mutex<OwnedTile>>,
     lacking: Vec<Lacking>,
@@ -85,36 +87,37 @@ impl OwnedShard {
 }
 
 impl Owner {
-    pub fn new(desk: Arc<Desk>) -> Self {
-        let sampling = Semaphore::new(desk.site.budgets.capacity.threads as usize);
-        Self { desk, holdings: Mutex::default(), sampling }
+    pub fn new(context: Arc<AttemptContext>) -> Self {
+        let sampling = Semaphore::new(context.budgets.capacity.threads as usize);
+        Self { context, holdings: Mutex::default(), sampling }
     }
 
     /// Lets go of what `routes` gives to others, and adopts what it gives to this node. Blocks.
-    pub fn follow(self: &Arc<Self>, routes: &Routes) {
-        let mine = || routes.tenures.iter().filter(|t| t.owner.id == self.desk.site.me.id);
+    pub fn follow(self: &Arc<Self>, routes: &RoutingTable) {
+        let mine = || routes.ownerships.iter().filter(|t| t.owner.id == self.context.worker.me.id);
         let given: BTreeSet<_> =
             mine().flat_map(|t| t.shards.iter().map(|&shard| (shard, t.number))).collect();
-        self.holdings.lock().shards.retain(|&index, held| given.contains(&(index, held.tenure)));
-        for tenure in mine() {
-            if self.holdings.lock().tenures.insert(tenure.number, tenure.clone()).is_none() {
-                for held in self.adopt(tenure).unwrap_or_default() {
+        self.holdings.lock().shards.retain(|&index, held| given.contains(&(index, held.ownership)));
+        for ownership in mine() {
+            if self.holdings.lock().ownerships.insert(ownership.number, ownership.clone()).is_none()
+            {
+                for held in self.adopt(ownership).unwrap_or_default() {
                     self.holdings.lock().shards.insert(held.index, held.clone());
                     // A period without a single time is owed nothing.
                     if held.incomplete.load(Relaxed) == 0 {
-                        self.desk.scope.spawn(self.clone().stage(held));
+                        self.context.scope.spawn(self.clone().stage(held));
                     }
                 }
             }
         }
     }
 
-    /// The empty shards of `tenure`, if there is room for all that they can need.
-    fn adopt(&self, tenure: &Tenure) -> Option<Vec<Arc<OwnedShard>>> {
-        let (desk, sub_shuffle) = (&*self.desk, self.desk.sub_shuffle());
-        let (task, sizing, kernel) = (&desk.attempt.task, desk.sizing(), &desk.kernel);
-        let needs = tenure.shards.iter().map(|&s| sizing.shard_need_bytes(task, kernel, s));
-        let spill = Arc::new(Spill::reserve(desk, tenure.backing, needs.sum())?);
+    /// The empty shards of `ownership`, if there is room for all that they can need.
+    fn adopt(&self, ownership: &Ownership) -> Option<Vec<Arc<OwnedShard>>> {
+        let (context, sub_shuffle) = (&*self.context, self.context.sub_shuffle());
+        let (task, sizing, kernel) = (&context.attempt.task, context.sizing(), &context.kernel);
+        let needs = ownership.shards.iter().map(|&s| sizing.shard_need_bytes(task, kernel, s));
+        let spill = Arc::new(Spill::reserve(context, ownership.backing, needs.sum())?);
 
         let (mut offset, mut owed) = (0, PerInputBox::default());
         let mut hold = |index: u32| {
@@ -122,18 +125,18 @@ impl Owner {
             let (start, bytes) =
                 (offset, sizing.tile_bytes(kernel, &sub_shuffle.tile(index), pieces));
             offset += spill_range_bytes(bytes);
-            let owed =
-                owed.get(sub_shuffle, index, || Arc::new(desk.batches.owing(sub_shuffle, index)));
+            let owed = owed
+                .get(sub_shuffle, index, || Arc::new(context.batches.owing(sub_shuffle, index)));
             let tile_buffer = TileBuffer::new(spill.clone(), start, bytes);
-            Mutex::new(OwnedTile::new(desk, index, owed.clone(), tile_buffer, tenure.sieve))
+            Mutex::new(OwnedTile::new(context, index, owed.clone(), tile_buffer, ownership.sieve))
         };
-        let shards = tenure.shards.iter().map(|&index| {
+        let shards = ownership.shards.iter().map(|&index| {
             let shard = sub_shuffle.shard(index);
             let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| hold(tile)).collect();
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
             let lacking = tiles.iter().map(|tile| tile.lock().lacking()).collect();
-            let (tenure, elements) = (tenure.number, AtomicU64::default());
-            Arc::new(OwnedShard { index, shard, tenure, tiles, lacking, incomplete, elements })
+            let (ownership, elements) = (ownership.number, AtomicU64::default());
+            Arc::new(OwnedShard { index, shard, ownership, tiles, lacking, incomplete, elements })
         });
         Some(shards.collect())
     }
@@ -143,11 +146,11 @@ impl Owner {
     }
 
     /// What it holds, and which batches that lacks. Blocks.
-    pub fn audit(&self) -> Audit {
+    pub fn inventory(&self) -> Inventory {
         let mut holds: BTreeMap<u64, Vec<u32>> = BTreeMap::new();
-        let mut lacks: Vec<Lack> = Vec::new();
+        let mut missing: Vec<MissingBatches> = Vec::new();
         for held in self.shards() {
-            holds.entry(held.tenure).or_default().push(held.index);
+            holds.entry(held.ownership).or_default().push(held.index);
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
@@ -155,14 +158,19 @@ impl Owner {
                 held.lacking.iter().map(|it| it.lock().clone()).collect();
             covers.dedup();
             let batches: BatchSet = covers.iter().flat_map(BatchSet::iter).collect();
-            match lacks.last_mut() {
+            match missing.last_mut() {
                 Some(lack) if lack.batches == batches => lack.shards.push(held.index),
-                _ => lacks.push(Lack { shards: vec![held.index], batches }),
+                _ => missing.push(MissingBatches { shards: vec![held.index], batches }),
             }
         }
-        let tenures = &self.holdings.lock().tenures;
-        let holds = holds.into_iter().map(|(n, shards)| Tenure { shards, ..tenures[&n].clone() });
-        Audit { holds: holds.collect(), lacks, missed: self.desk.outbox.notes().missed.clone() }
+        let ownerships = &self.holdings.lock().ownerships;
+        let holds =
+            holds.into_iter().map(|(n, shards)| Ownership { shards, ..ownerships[&n].clone() });
+        Inventory {
+            holds: holds.collect(),
+            missing,
+            missed: self.context.report_state.pending().missed.clone(),
+        }
     }
 
     pub fn held_elements(&self) -> u64 {
@@ -170,10 +178,10 @@ impl Owner {
     }
 
     /// Spills until nobody waits for memory. Blocks.
-    pub fn make_way(&self) {
+    pub fn reclaim_memory(&self) {
         for held in self.shards() {
             for tile in &held.tiles {
-                if !self.desk.site.budgets.memory.is_claimed() {
+                if !self.context.budgets.memory.is_under_pressure() {
                     return;
                 }
                 // A complete shard is about to free its memory, and has sized its workspace.
@@ -181,7 +189,7 @@ impl Owner {
                 else {
                     continue;
                 };
-                if let Err(error) = tile.evict(&self.desk) {
+                if let Err(error) = tile.evict(&self.context) {
                     return self.lose(&held, error.into());
                 }
             }
@@ -189,8 +197,8 @@ impl Owner {
     }
 
     async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
-        match finish::stage(&self.desk, held.clone()).await {
-            // Both under one lock: an audit must find the shard held, or its receipt.
+        match finish::stage(&self.context, held.clone()).await {
+            // Both under one lock: an inventory must find the shard held, or its receipt.
             Ok(receipt) => {
                 let mut holdings = self.holdings.lock();
                 if holdings.shards.get(&held.index).is_some_and(|now| Arc::ptr_eq(now, &held)) {
@@ -198,7 +206,7 @@ impl Owner {
                 }
                 // Its room is free before the leader hears, since the next pass may need it.
                 drop(held);
-                self.desk.outbox.tell(|notes| notes.receipts.push(receipt));
+                self.context.report_state.update_now(|pending| pending.receipts.push(receipt));
             }
             Err(loss) => self.lose(&held, loss),
         }
@@ -207,32 +215,32 @@ impl Owner {
     /// Lets go of a shard that cannot be finished here, and of all that share its spill if that
     /// is the reason.
     fn lose(&self, held: &OwnedShard, loss: ShardError) {
-        let (desk, mut holdings) = (&self.desk, self.holdings.lock());
-        if holdings.shards.get(&held.index).is_none_or(|now| now.tenure != held.tenure) {
+        let (context, mut holdings) = (&self.context, self.holdings.lock());
+        if holdings.shards.get(&held.index).is_none_or(|now| now.ownership != held.ownership) {
             return;
         }
         Event::ShardLost { shard: held.index, cause: loss.cause(), error: loss.to_string() }.emit();
         holdings.shards.remove(&held.index);
         match loss {
             ShardError::Spill(error) => {
-                holdings.shards.retain(|_, other| other.tenure != held.tenure);
+                holdings.shards.retain(|_, other| other.ownership != held.ownership);
                 holdings.damages += 1;
                 if matches!(error, SpillError::Disk(_)) || holdings.damages > DAMAGES_FORGIVEN {
-                    desk.site.budgets.quarantine_scratch(error.to_string());
+                    context.budgets.quarantine_scratch(error.to_string());
                 }
             }
             ShardError::Kernel(gridshift_reduce::Error::FeedbackFailed) => {
-                desk.outbox.notes().missed.push(held.index);
+                context.report_state.pending().missed.push(held.index);
             }
             ShardError::Kernel(error @ gridshift_reduce::Error::Inexact { .. }) => {
-                desk.outbox.give_up(Trouble { message: error.to_string(), local: false });
+                context.report_state.fail(MemberError { message: error.to_string(), local: false });
             }
             ShardError::Kernel(error) => {
                 let message = format!("the partials of shard {} are wrong: {error}", held.index);
-                desk.outbox.give_up(Trouble { message, local: true });
+                context.report_state.fail(MemberError { message, local: true });
             }
-            ShardError::Store(error) => desk.outbox.give_up(error),
+            ShardError::Store(error) => context.report_state.fail(error),
         }
-        desk.outbox.tell(|notes| notes.needs_audit = true);
+        context.report_state.update_now(|pending| pending.needs_inventory = true);
     }
 }

@@ -5,12 +5,11 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+use gridshift_runtime::{NodeId, Reservation};
 use gridshift_timing::Activity;
 
 use super::{OwnedShard, Owner, tile::InsertOutcome};
-use crate::{
-    NodeId,
-    budget::Room,
+use crate::wire::{
     frame::{BlockHeader, Frame, HEADER_LEN},
     link::{Body, Feedback},
 };
@@ -29,61 +28,67 @@ struct Arrival {
 impl Owner {
     /// Takes a frame off a link, once there is credit for it.
     pub async fn receive(self: &Arc<Self>, body: Body<'_>) -> io::Result<Vec<Feedback>> {
-        let (desk, len) = (&self.desk, body.header.len);
-        if !(HEADER_LEN as u64..=desk.sizing().frame_bytes).contains(&len) {
+        let (context, len) = (&self.context, body.header.len);
+        if !(HEADER_LEN as u64..=context.sizing().frame_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let credit = async {
             self.give_way_to_samples().await;
-            desk.inbound.take(desk.sizing().frame_room_bytes()).await
+            context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await
         };
-        let Some(room) = desk.scope.within(credit).await else {
+        let Some(reservation) = context.scope.within(credit).await else {
             return body.discard().await.map(|()| Vec::new());
         };
-        let mut buffer = desk.frame_buffer(room);
-        desk.timer.wait(Activity::Network, body.read(&mut buffer[..len as usize])).await?;
+        let mut buffer = context.frame_buffer(reservation);
+        context.timer.wait(Activity::Network, body.read(&mut buffer[..len as usize])).await?;
         let frame = Frame::check(buffer, len as usize).map_err(io::Error::other)?;
-        Ok(desk.scope.within(self.accept(frame)).await.unwrap_or_default())
+        Ok(context.scope.within(self.accept(frame)).await.unwrap_or_default())
     }
 
     /// Takes in the blocks of `frame`, and returns the cut-offs that its reader should have.
     pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<Feedback> {
-        let desk = &self.desk;
+        let context = &self.context;
         let mut arrival = Arrival { frame, taken: 0, cutoffs: Vec::new(), cutoff_bytes: 0 };
-        let mut room_to_merge = None;
+        let mut merge_reservation = None;
         loop {
             let owner = self.clone();
             let done;
-            (done, arrival) = desk
+            (done, arrival) = context
                 .compute(Activity::Filtering, move || {
-                    (owner.take_in(&mut arrival, room_to_merge), arrival)
+                    (owner.take_in(&mut arrival, merge_reservation), arrival)
                 })
                 .await;
             if done {
                 return arrival.cutoffs;
             }
-            room_to_merge = Some(desk.finishing.take(desk.sizing().finishing_bytes).await);
+            merge_reservation =
+                Some(context.memory.finishing.reserve(context.sizing().finishing_bytes).await);
         }
     }
 
     /// Goes on with a frame. False if it stopped at a tile that must be merged, for want of room.
-    fn take_in(self: &Arc<Self>, arrival: &mut Arrival, mut room_to_merge: Option<Room>) -> bool {
-        let (desk, header) = (&*self.desk, *arrival.frame.header());
+    fn take_in(
+        self: &Arc<Self>,
+        arrival: &mut Arrival,
+        mut merge_reservation: Option<Reservation>,
+    ) -> bool {
+        let (context, header) = (&*self.context, *arrival.frame.header());
         for (label, block) in arrival.frame.blocks().skip(arrival.taken) {
             if let Some((held, place)) = self.addressee(&label) {
                 let mut tile = held.lock_tile(place);
-                match tile.take(desk, label.batch, label.tally, block, &mut room_to_merge) {
+                match tile.take(context, label.batch, label.summary, block, &mut merge_reservation)
+                {
                     Ok(InsertOutcome::NeedsCompaction) => return false,
-                    Ok(intake) => self.note(&held, place, &intake, label.tally.elements),
+                    Ok(intake) => self.note(&held, place, &intake, label.summary.elements),
                     Err(loss) => self.lose(&held, loss),
                 }
-                let room_bytes = desk.sizing().frame_bytes.saturating_sub(arrival.cutoff_bytes);
+                let room_bytes = context.sizing().frame_bytes.saturating_sub(arrival.cutoff_bytes);
                 if header.sieves != 0
                     && let Some(values) = tile.cutoffs_for(NodeId(header.reader), room_bytes)
                 {
                     arrival.cutoff_bytes += values.len() as u64 + CUTOFFS_OVERHEAD;
-                    let (tile, tenure) = (label.tile, label.tenure);
-                    arrival.cutoffs.push(Feedback { tile, tenure, values });
+                    let (tile, ownership) = (label.tile, label.ownership);
+                    arrival.cutoffs.push(Feedback { tile, ownership, values });
                 }
             }
             arrival.taken += 1;
@@ -93,11 +98,11 @@ impl Owner {
 
     /// The shard that a block is for, and its tile's place in it.
     fn addressee(&self, label: &BlockHeader) -> Option<(Arc<OwnedShard>, usize)> {
-        let sub_shuffle = self.desk.sub_shuffle();
+        let sub_shuffle = self.context.sub_shuffle();
         let tile = Some(label.tile).filter(|&tile| tile < sub_shuffle.tiles())?;
         let held = self.holdings.lock().shards.get(&sub_shuffle.shard_of(tile))?.clone();
         let place = held.shard.tiles.iter().position(|&(index, _)| index == tile)?;
-        (held.tenure == label.tenure).then_some((held, place))
+        (held.ownership == label.ownership).then_some((held, place))
     }
 
     /// Starts whatever a block has made due.
@@ -113,10 +118,10 @@ impl Owner {
         }
         match intake {
             InsertOutcome::Sampled => {
-                self.desk.scope.spawn(self.clone().sample(held.clone(), place))
+                self.context.scope.spawn(self.clone().sample(held.clone(), place))
             }
             InsertOutcome::Complete if held.incomplete.fetch_sub(1, Relaxed) == 1 => {
-                self.desk.scope.spawn(self.clone().stage(held.clone()));
+                self.context.scope.spawn(self.clone().stage(held.clone()));
             }
             _ => {}
         }
@@ -132,10 +137,10 @@ impl Owner {
 
     async fn sample(self: Arc<Self>, held: Arc<OwnedShard>, place: usize) {
         let _sampling = self.sampling.acquire().await;
-        let (desk, owner) = (&self.desk, self.clone());
-        let room = desk.finishing.take(desk.sizing().finishing_bytes).await;
-        let sampling = desk.compute(Activity::Filtering, move || {
-            let made = held.lock_tile(place).make_cutoffs(&owner.desk, room);
+        let (context, owner) = (&self.context, self.clone());
+        let reservation = context.memory.finishing.reserve(context.sizing().finishing_bytes).await;
+        let sampling = context.compute(Activity::Filtering, move || {
+            let made = held.lock_tile(place).make_cutoffs(&owner.context, reservation);
             made.unwrap_or_else(|loss| owner.lose(&held, loss));
         });
         sampling.await;

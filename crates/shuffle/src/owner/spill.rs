@@ -1,20 +1,22 @@
 //! Where blocks go when memory is short.
 //!
-//! A tenure has one file, in which each tile has a stretch as long as it can ever need. So the
+//! A ownership has one file, in which each tile has a stretch as long as it can ever need. So the
 //! file never outgrows its reservation, and a tile is read back in one sweep. Spill can be
 //! recomputed: it is never synced, and nothing but this process ever trusts it.
 
 use std::{io, ops::Range, sync::OnceLock};
 
+use gridshift_runtime::{Buffer, Reservation, SpillFile, size_class};
 use gridshift_timing::{Activity, during};
 use parking_lot::RwLock;
 
 use crate::{
-    SpillFile, Wait,
-    budget::{Buffer, Room, footprint},
-    desk::Desk,
-    frame::{CHECKSUM, checksum},
-    protocol::Backing,
+    Wait,
+    wire::{
+        Backing,
+        frame::{CHECKSUM, checksum},
+    },
+    worker::AttemptContext,
 };
 
 /// Why spilled bytes are lost.
@@ -26,11 +28,11 @@ pub(crate) enum SpillError {
     Damaged,
 }
 
-/// The reserved room of one tenure.
+/// The reserved room of one ownership.
 pub(super) enum Spill {
     /// The file is made when it is first needed. It is declared first so that it is gone before
     /// its room is given back.
-    Scratch { file: OnceLock<io::Result<Box<dyn SpillFile>>>, _room: Room },
+    Scratch { file: OnceLock<io::Result<Box<dyn SpillFile>>>, _reservation: Reservation },
     /// For a node whose scratch budget is too small.
     Memory(RwLock<Buffer>),
 }
@@ -79,28 +81,34 @@ impl Extent {
 }
 
 impl Spill {
-    pub fn reserve(desk: &Desk, backing: Backing, bytes: u64) -> Option<Self> {
-        let budgets = &desk.site.budgets;
+    pub fn reserve(context: &AttemptContext, backing: Backing, bytes: u64) -> Option<Self> {
+        let budgets = &context.budgets;
         Some(match backing {
-            Backing::Scratch => {
-                Self::Scratch { file: OnceLock::new(), _room: budgets.scratch.take(bytes, 0)? }
-            }
+            Backing::Scratch => Self::Scratch {
+                file: OnceLock::new(),
+                _reservation: budgets.scratch.try_reserve(bytes, 0)?,
+            },
             Backing::Memory => {
-                let room = budgets.memory.take(footprint(bytes), 0)?;
-                Self::Memory(RwLock::new(budgets.recycler.buffer(room, bytes as usize)))
+                let reservation = budgets.memory.try_reserve(size_class(bytes), 0)?;
+                Self::Memory(RwLock::new(budgets.buffer_pool.buffer(reservation, bytes as usize)))
             }
         })
     }
 
-    pub fn write(&self, desk: &Desk, offset: u64, bytes: &[u8]) -> Result<(), SpillError> {
+    pub fn write(
+        &self,
+        context: &AttemptContext,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), SpillError> {
         match self {
             Self::Scratch { file, .. } => {
-                let _waiting = desk.outbox.waiting(Wait::Disk);
-                let create = || desk.scope.host().spill_file();
+                let _waiting = context.report_state.waiting(Wait::Disk);
+                let create = || context.scope.host().spill_file();
                 during(Activity::Spill, || {
                     opened(file.get_or_init(create))?.write_at(offset, bytes)
                 })?;
-                desk.outbox.notes().costs.bytes_spilled += bytes.len() as u64;
+                context.report_state.pending().costs.bytes_spilled += bytes.len() as u64;
             }
             Self::Memory(memory) => {
                 memory.write()[offset as usize..][..bytes.len()].copy_from_slice(bytes);

@@ -11,12 +11,13 @@ use std::{ops::Range, sync::Arc};
 
 use gridshift_events::Event;
 use gridshift_reduce::{BlockVisitor, Blocks, Error, Kernel, decompressed_len};
+use gridshift_runtime::Buffer;
 
 use super::{
     error::ShardError,
     spill::{Extent, PAGE_BYTES, Spill, SpillError},
 };
-use crate::{budget::Buffer, desk::Desk};
+use crate::worker::AttemptContext;
 
 /// The most that a run adds to a block: its length, and padding.
 pub(crate) const RECORD_OVERHEAD: u64 = 16;
@@ -125,28 +126,28 @@ impl TileBuffer {
     }
 
     /// Whether `block` can be kept without going to the disk.
-    pub fn make_room_in_memory(&mut self, desk: &Desk, block: &[u8]) -> bool {
+    pub fn make_room_in_memory(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
         if self.runs.last().is_some_and(|run| run.fits(block)) {
             return true;
         }
         // A large block would leave too much of a run unused, so it gets one of its own size.
-        let (len, usual) = (record_len(block), desk.sizing().run_bytes as usize);
+        let (len, usual) = (record_len(block), context.sizing().run_bytes as usize);
         let len = if len > usual / 4 { len.next_multiple_of(PAGE_BYTES as usize) } else { usual };
-        let Some(buffer) = desk.site.budgets.spare_buffer(len) else { return false };
+        let Some(buffer) = context.budgets.optional_buffer(len) else { return false };
         self.runs.push(Run { buffer, len: 0 });
         true
     }
 
-    pub fn push(&mut self, desk: &Desk, block: &[u8]) -> Result<(), SpillError> {
+    pub fn push(&mut self, context: &AttemptContext, block: &[u8]) -> Result<(), SpillError> {
         assert!(self.has_room_for(block), "a tile's blocks stay within its reservation");
         self.held_bytes += weight_bytes(block);
         self.widest_bytes = self.widest_bytes.max(decompressed_len(block).unwrap_or(0) as u64);
-        if !self.make_room_in_memory(desk, block) {
+        if !self.make_room_in_memory(context, block) {
             // Memory is short. The last run goes to the disk, and its buffer is filled again.
-            let emptied = self.spill_run(desk)?.filter(|run| run.fits(block));
+            let emptied = self.spill_run(context)?.filter(|run| run.fits(block));
             match emptied {
                 Some(run) => self.runs.push(run),
-                None => return self.spill_block(desk, block),
+                None => return self.spill_block(context, block),
             }
         }
         self.runs.last_mut().expect("room was just made").push(block);
@@ -155,32 +156,32 @@ impl TileBuffer {
     }
 
     /// Gives up all memory.
-    pub fn evict(&mut self, desk: &Desk) -> Result<(), SpillError> {
-        while self.spill_run(desk)?.is_some() {}
+    pub fn evict(&mut self, context: &AttemptContext) -> Result<(), SpillError> {
+        while self.spill_run(context)?.is_some() {}
         Ok(())
     }
 
-    fn spill_run(&mut self, desk: &Desk) -> Result<Option<Run>, SpillError> {
+    fn spill_run(&mut self, context: &AttemptContext) -> Result<Option<Run>, SpillError> {
         let Some(run) = self.runs.pop() else { return Ok(None) };
         self.resident_bytes -= run.len as u64;
         let extent = Extent::after(self.spilled().end, &[run.bytes()]);
         let Range { start, end } = extent.place;
-        self.spill.write(desk, start, &run.buffer[..(end - start) as usize])?;
+        self.spill.write(context, start, &run.buffer[..(end - start) as usize])?;
         self.extents.push(extent);
         Ok(Some(Run { len: 0, ..run }))
     }
 
     /// With no memory at all, a block makes a run on the disk by itself.
-    fn spill_block(&mut self, desk: &Desk, block: &[u8]) -> Result<(), SpillError> {
+    fn spill_block(&mut self, context: &AttemptContext, block: &[u8]) -> Result<(), SpillError> {
         const ZEROS: [u8; PAGE_BYTES as usize + 8] = [0; _];
         let length = (block.len() as u64).to_le_bytes();
         let padding = &ZEROS[..record_len(block) - 8 - block.len()];
         let extent = Extent::after(self.spilled().end, &[&length, block, padding]);
         let Range { start, end } = extent.place;
         let block_end = start + 8 + block.len() as u64;
-        self.spill.write(desk, start, &length)?;
-        self.spill.write(desk, start + 8, block)?;
-        self.spill.write(desk, block_end, &ZEROS[..(end - block_end) as usize])?;
+        self.spill.write(context, start, &length)?;
+        self.spill.write(context, start + 8, block)?;
+        self.spill.write(context, block_end, &ZEROS[..(end - block_end) as usize])?;
         self.extents.push(extent);
         Ok(())
     }

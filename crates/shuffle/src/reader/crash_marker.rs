@@ -2,20 +2,24 @@
 
 use tokio::sync::oneshot;
 
-use crate::desk::Desk;
+use crate::worker::AttemptContext;
 
 /// Awaits the `reading` of `batch`, with a crash marker meanwhile.
 ///
 /// A task of its own writes and removes the marker. So the marker is also removed if the read is
 /// cancelled, as on a clean exit, and only a crash leaves it behind.
-pub(super) async fn during<T>(desk: &Desk, batch: u32, reading: impl Future<Output = T>) -> T {
-    let (site, host) = (&desk.site, desk.scope.host());
-    let (markers, inputs) = (site.crash_markers.clone(), desk.batches.inputs(batch).to_vec());
-    let (id, number) = ((desk.attempt.job, desk.sub_shuffle().index), host.random());
+pub(super) async fn during<T>(
+    context: &AttemptContext,
+    batch: u32,
+    reading: impl Future<Output = T>,
+) -> T {
+    let (worker, host) = (&context.worker, context.scope.host());
+    let (markers, inputs) = (worker.crash_markers.clone(), context.batches.inputs(batch).to_vec());
+    let (id, number) = ((context.attempt.job, context.sub_shuffle().index), host.random());
     // Each of these signals by dropping its sender.
     let [(writing, written), (unread, read), (removing, removed)] =
         [(); 3].map(|()| oneshot::channel::<()>());
-    host.spawn(Box::pin(site.open_markers.track_future(async move {
+    host.spawn(Box::pin(worker.open_markers.track_future(async move {
         let until_read = async move {
             drop(writing);
             read.await.ok();

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use gridshift_runtime::Buffer;
 use parking_lot::Mutex;
 
-use crate::{budget::Buffer, link::Feedback};
+use crate::wire::link::Feedback;
 
 /// Single inputs may pass whole, in a hot hour. So many in a row do not by chance.
 const TRIAL_PIECES: u64 = 24;
@@ -18,7 +19,7 @@ const LEAST_SAVING: u64 = 6;
 
 pub(super) struct FeedbackCache {
     tiles: Mutex<BTreeMap<u32, (Feedback, Yield)>>,
-    _room: Buffer,
+    _reservation: Buffer,
 }
 
 /// What has been put through one tile's cut-offs, and what came out.
@@ -37,9 +38,9 @@ impl Yield {
 }
 
 impl FeedbackCache {
-    /// `room` pays for the cut-offs of all tiles.
-    pub fn new(room: Buffer) -> Self {
-        Self { tiles: Mutex::default(), _room: room }
+    /// `reservation` pays for the cut-offs of all tiles.
+    pub fn new(reservation: Buffer) -> Self {
+        Self { tiles: Mutex::default(), _reservation: reservation }
     }
 
     /// Newer cut-offs are tighter, so they get a trial of their own.
@@ -48,10 +49,10 @@ impl FeedbackCache {
     }
 
     /// The cut-offs to sieve `tile` by, if any.
-    pub fn of(&self, tile: u32, tenure: u64) -> Option<Bytes> {
+    pub fn of(&self, tile: u32, ownership: u64) -> Option<Bytes> {
         let tiles = self.tiles.lock();
         let (cutoffs, so_far) = tiles.get(&tile)?;
-        (cutoffs.tenure == tenure && so_far.may_pay()).then(|| cutoffs.values.clone())
+        (cutoffs.ownership == ownership && so_far.may_pay()).then(|| cutoffs.values.clone())
     }
 
     pub fn note(&self, tile: u32, block: Yield) {
@@ -68,13 +69,13 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::budget::{Pool, Recycler};
+    use gridshift_runtime::{BufferPool, MemoryPool};
 
     #[test]
     fn cutoffs_that_save_little_are_set_aside_until_newer_ones_come() {
-        let room = Pool::new(0).take(0, 0).unwrap();
-        let sieves = FeedbackCache::new(Arc::new(Recycler::new(0)).buffer(room, 0));
-        let cutoffs = |tile| Feedback { tile, tenure: 1, values: Bytes::new() };
+        let reservation = MemoryPool::new(0).try_reserve(0, 0).unwrap();
+        let sieves = FeedbackCache::new(Arc::new(BufferPool::new(0)).buffer(reservation, 0));
+        let cutoffs = |tile| Feedback { tile, ownership: 1, values: Bytes::new() };
         let (rain, heat) = (0, 1);
         sieves.learn(vec![cutoffs(rain), cutoffs(heat)]);
         for hour in 0..TRIAL_PIECES {

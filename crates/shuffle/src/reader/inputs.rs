@@ -2,7 +2,7 @@
 
 use gridshift_grid::{Input, Region};
 
-use crate::desk::Desk;
+use crate::worker::AttemptContext;
 
 /// The inputs of one batch. They are read in *rounds* of as many as fit in memory, and unless the
 /// batch is folded one round reads them all.
@@ -25,10 +25,10 @@ impl BatchInputs {
         self.numbers.chunks(self.inputs_a_round).nth(round).unwrap_or_default()
     }
 
-    pub fn round(&self, desk: &Desk, round: usize) -> Vec<Input> {
+    pub fn round(&self, context: &AttemptContext, round: usize) -> Vec<Input> {
         let input = |&number| {
-            let input = desk.sub_shuffle().input(number);
-            if self.is_repair { desk.source.narrow(input, &self.wanted) } else { input }
+            let input = context.sub_shuffle().input(number);
+            if self.is_repair { context.source.narrow(input, &self.wanted) } else { input }
         };
         self.numbers_in(round).iter().map(input).collect()
     }

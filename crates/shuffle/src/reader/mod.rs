@@ -19,6 +19,7 @@ mod send_buffer;
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
+use gridshift_runtime::Peer;
 use gridshift_timing::Activity;
 use tokio::sync::{Semaphore, watch};
 
@@ -27,18 +28,20 @@ use self::{
     send_buffer::{InFlightBatch, OutgoingFrame, SendBuffer},
 };
 use crate::{
-    Peer, Wait,
-    desk::Desk,
-    frame::{Frame, FrameHeader},
+    Wait,
     owner::Owner,
-    protocol::{Read, Routes, Tenure},
+    wire::{
+        Ownership, ReadRequest, RoutingTable,
+        frame::{Frame, FrameHeader},
+    },
+    worker::AttemptContext,
 };
 
 pub(crate) struct Reader {
-    desk: Arc<Desk>,
+    context: Arc<AttemptContext>,
     /// Frames for this node go to its owner without touching a socket.
     owner: Arc<Owner>,
-    routes: watch::Sender<Arc<Routes>>,
+    routes: watch::Sender<Arc<RoutingTable>>,
     /// `None` if there was no room to keep cut-offs.
     sieves: Option<FeedbackCache>,
     send_buffer: SendBuffer,
@@ -47,61 +50,66 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn new(desk: Arc<Desk>, owner: Arc<Owner>) -> Self {
-        let (sizing, budgets) = (desk.sizing(), &desk.site.budgets);
+    pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
+        let (sizing, budgets) = (context.sizing(), &context.budgets);
         // Where memory must stand in for scratch, the shards need it more.
         let kept_bytes = if budgets.scratch.capacity() < sizing.shard_bytes {
             2 * sizing.shard_bytes
         } else {
             0
         };
-        let room = budgets.memory.take(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
-        let sieves = room.map(|room| FeedbackCache::new(budgets.recycler.buffer(room, 0)));
-        let in_memory = Semaphore::new(budgets.capacity.turns() as usize);
+        let reservation =
+            budgets.memory.try_reserve(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
+        let sieves = reservation
+            .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));
+        let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
         let (routes, send_buffer) = Default::default();
-        Self { desk, owner, routes, sieves, send_buffer, in_memory }
+        Self { context, owner, routes, sieves, send_buffer, in_memory }
     }
 
-    pub fn follow(&self, routes: Arc<Routes>) {
+    pub fn follow(&self, routes: Arc<RoutingTable>) {
         self.routes.send_replace(routes);
     }
 
-    pub fn start(self: &Arc<Self>, read: Read) {
-        if let Some(ticket) = InFlightBatch::issue(&self.desk.outbox, read.batch) {
-            self.desk.scope.spawn(self.clone().serve(read, ticket));
+    pub fn start(self: &Arc<Self>, read: ReadRequest) {
+        if let Some(ticket) = InFlightBatch::issue(&self.context.report_state, read.batch) {
+            self.context.scope.spawn(self.clone().serve(read, ticket));
         }
     }
 
     /// How many more batches like those that it is `reading` would fill the store's request window.
     pub fn batches_ahead(&self, reading: &BTreeSet<u32>) -> u32 {
-        let (desk, sizing) = (&self.desk, self.desk.sizing());
+        let (context, sizing) = (&self.context, self.context.sizing());
         // A folded batch is long, and fetches its own later rounds.
         let Some(fetch) = sizing.read_memory.fetch.filter(|_| !sizing.fold) else { return 0 };
-        let inputs: usize = reading.iter().map(|&batch| desk.batches.inputs(batch).len()).sum();
+        let inputs: usize = reading.iter().map(|&batch| context.batches.inputs(batch).len()).sum();
         let inputs = (inputs / reading.len().max(1)) as u32;
         let requests = (fetch.requests * inputs).div_ceil(sizing.read_inputs).max(1);
-        desk.source.request_window() / requests
+        context.source.request_window() / requests
     }
 
     /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
-    pub fn make_way(self: &Arc<Self>) {
+    pub fn reclaim_memory(self: &Arc<Self>) {
         for shipment in self.send_buffer.clear() {
             let reader = self.clone();
-            self.desk.scope.spawn(async move { reader.dispatch(shipment).await });
+            self.context.scope.spawn(async move { reader.dispatch(shipment).await });
         }
     }
 
-    async fn serve(self: Arc<Self>, read: Read, ticket: Arc<InFlightBatch>) {
-        let (desk, budgets) = (&self.desk, &self.desk.site.budgets);
-        desk.give_way().await;
+    async fn serve(self: Arc<Self>, read: ReadRequest, ticket: Arc<InFlightBatch>) {
+        let (context, budgets) = (&self.context, &self.context.budgets);
+        context.wait_for_priority().await;
         self.send_buffer.expect(ticket.batch);
         if let Err(error) = self.read_and_pack(read, &ticket).await {
-            desk.outbox.give_up(error);
+            context.report_state.fail(error);
         }
-        let enough_bytes =
-            if budgets.memory.is_claimed() { 0 } else { desk.sizing().frame_target_bytes / 2 };
+        let enough_bytes = if budgets.memory.is_under_pressure() {
+            0
+        } else {
+            context.sizing().frame_target_bytes / 2
+        };
         let Some(mut shipments) = self.send_buffer.packed(ticket.batch, enough_bytes) else {
-            desk.outbox.tell(|notes| notes.held_back.insert(ticket.batch));
+            context.report_state.update_now(|pending| pending.held_back.insert(ticket.batch));
             return;
         };
         // Each reader begins with another owner.
@@ -116,14 +124,14 @@ impl Reader {
     /// Reads a batch, and packs all that it owes.
     async fn read_and_pack(
         self: &Arc<Self>,
-        read: Read,
+        read: ReadRequest,
         ticket: &Arc<InFlightBatch>,
     ) -> gridshift_formats::Result<()> {
-        let (desk, sizing) = (&self.desk, self.desk.sizing());
+        let (context, sizing) = (&self.context, self.context.sizing());
         let (mut batch, mut routes, _permits) = self.read_batch(&read).await?;
         // If an owner was lost meanwhile, this spares its heirs a second read.
         let newest = self.routes.borrow().clone();
-        if newest.tenures != routes.tenures && batch.reroute(desk, &read, &newest) {
+        if newest.ownerships != routes.ownerships && batch.reroute(context, &read, &newest) {
             routes = newest;
         }
 
@@ -131,14 +139,14 @@ impl Reader {
         self.owner.give_way_to_samples().await;
 
         while let Some(creditor) = batch.next_creditor() {
-            let mut shipment = self.shipment_for(&routes.tenures[creditor]).await;
+            let mut shipment = self.shipment_for(&routes.ownerships[creditor]).await;
             shipment.tickets.push(ticket.clone());
             let (reader, routes) = (self.clone(), routes.clone());
-            let packing = desk.compute(Activity::Filtering, move || {
-                batch.pack(&reader.desk, reader.sieves.as_ref(), &routes, &mut shipment.frame);
+            let packing = context.compute(Activity::Filtering, move || {
+                batch.pack(&reader.context, reader.sieves.as_ref(), &routes, &mut shipment.frame);
                 (batch, shipment)
             });
-            (batch, shipment) = desk.site.drag.during(packing).await;
+            (batch, shipment) = context.worker.stragglers.during(packing).await;
             let is_full = shipment.frame.block_bytes() >= sizing.frame_target_bytes;
             if let Some(shipment) = self.send_buffer.keep(shipment, is_full) {
                 self.dispatch(shipment).await;
@@ -147,28 +155,34 @@ impl Reader {
         Ok(())
     }
 
-    /// A frame that is waiting for `tenure`, or a new one once there is room.
-    async fn shipment_for(&self, tenure: &Tenure) -> OutgoingFrame {
-        if let Some(shipment) = self.send_buffer.take(tenure.number) {
+    /// A frame that is waiting for `ownership`, or a new one once there is room.
+    async fn shipment_for(&self, ownership: &Ownership) -> OutgoingFrame {
+        if let Some(shipment) = self.send_buffer.take(ownership.number) {
             return shipment;
         }
-        let (desk, bytes) = (&self.desk, self.desk.sizing().frame_room_bytes());
-        let (room, may_wait) = match desk.site.budgets.spare_room(bytes) {
-            Some(room) => (room, true),
-            None => (desk.outbox.wait(Wait::Network, desk.outbound.take(bytes)).await, false),
+        let (context, bytes) = (&self.context, self.context.sizing().frame_reservation_bytes());
+        let (reservation, may_wait) = match context.budgets.optional_reservation(bytes) {
+            Some(reservation) => (reservation, true),
+            None => (
+                context
+                    .report_state
+                    .wait(Wait::Network, context.memory.outbound.reserve(bytes))
+                    .await,
+                false,
+            ),
         };
-        let (attempt, reader) = (desk.attempt.id.0, desk.site.me.id.0);
+        let (attempt, reader) = (context.attempt.id.0, context.worker.me.id.0);
         let header = FrameHeader {
             attempt,
             reader,
             sieves: self.sieves.is_some().into(),
             ..FrameHeader::default()
         };
-        let frame = Frame::new(desk.frame_buffer(room), header);
+        let frame = Frame::new(context.frame_buffer(reservation), header);
         OutgoingFrame {
             frame,
-            owner: tenure.owner.clone(),
-            tenure: tenure.number,
+            owner: ownership.owner.clone(),
+            ownership: ownership.number,
             tickets: Vec::new(),
             may_wait,
         }
@@ -176,34 +190,39 @@ impl Reader {
 
     /// Waits for a place in the window, and lets `shipment` go its way.
     async fn dispatch(self: &Arc<Self>, shipment: OutgoingFrame) {
-        let (reader, window) = (self.clone(), self.desk.site.budgets.window.clone());
-        let permit = self.desk.outbox.wait(Wait::Network, window.acquire_owned()).await;
-        self.desk.scope.spawn(async move {
-            let OutgoingFrame { frame, owner, tenure, tickets, .. } = shipment;
-            reader.desk.outbox.wait(Wait::Network, reader.send(&owner, tenure, frame)).await;
+        let (reader, window) = (self.clone(), self.context.budgets.send_window.clone());
+        let permit = self.context.report_state.wait(Wait::Network, window.acquire_owned()).await;
+        self.context.scope.spawn(async move {
+            let OutgoingFrame { frame, owner, ownership, tickets, .. } = shipment;
+            reader
+                .context
+                .report_state
+                .wait(Wait::Network, reader.send(&owner, ownership, frame))
+                .await;
             drop((permit, tickets));
         });
     }
 
-    /// Sends `frame`, unless its tenure ends first.
-    async fn send(&self, owner: &Peer, tenure: u64, mut frame: Frame) {
-        let (desk, site) = (&self.desk, &self.desk.site);
+    /// Sends `frame`, unless its ownership ends first.
+    async fn send(&self, owner: &Peer, ownership: u64, mut frame: Frame) {
+        let (context, worker) = (&self.context, &self.context.worker);
         let mut routes = self.routes.subscribe();
         // Few peers with many cores need several links each to keep the cores busy.
-        let lanes =
-            (site.budgets.capacity.threads as usize).div_ceil(routes.borrow().tenures.len().max(1));
+        let lanes = (worker.budgets.capacity.threads as usize)
+            .div_ceil(routes.borrow().ownerships.len().max(1));
         let len = frame.bytes().len() as u64;
-        let _awaiting = site.drag.awaiting(owner.id, len);
+        let _awaiting = worker.stragglers.awaiting(owner.id, len);
         let delivery = async {
-            if owner.id == site.me.id {
+            if owner.id == worker.me.id {
                 return Ok(self.owner.accept(frame).await);
             }
             frame.close();
-            let _waiting = desk.timer.waiting(Activity::Network);
-            let longest_answer = 2 * desk.sizing().frame_bytes;
-            site.links.deliver(desk.scope.host(), owner, lanes, &frame, longest_answer).await
+            let _waiting = context.timer.waiting(Activity::Network);
+            let longest_answer = 2 * context.sizing().frame_bytes;
+            worker.links.deliver(context.scope.host(), owner, lanes, &frame, longest_answer).await
         };
-        let ended = routes.wait_for(|routes| routes.tenures.iter().all(|t| t.number != tenure));
+        let ended =
+            routes.wait_for(|routes| routes.ownerships.iter().all(|t| t.number != ownership));
         let delivered = tokio::select! {
             biased;
             _ = ended => return,
@@ -211,7 +230,7 @@ impl Reader {
         };
         match delivered {
             Ok(cutoffs) => {
-                desk.outbox.notes().costs.bytes_sent += len;
+                context.report_state.pending().costs.bytes_sent += len;
                 if let Some(sieves) = &self.sieves {
                     sieves.learn(cutoffs);
                 }
@@ -219,8 +238,8 @@ impl Reader {
             Err(error) => {
                 Event::FrameUndelivered { owner: owner.id.to_string(), error: error.to_string() }
                     .emit();
-                site.note_failure(owner.id, &error);
-                desk.outbox.tell(|notes| notes.cannot_reach.insert(owner.id));
+                worker.note_failure(owner.id, &error);
+                context.report_state.update_now(|pending| pending.cannot_reach.insert(owner.id));
             }
         }
     }

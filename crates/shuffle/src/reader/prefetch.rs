@@ -12,16 +12,13 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use gridshift_formats::{FetchMemory, FetchedChunk, Result};
+use gridshift_runtime::{Buffer, Reservation, Scope};
 use gridshift_timing::Activity;
 use tokio::sync::oneshot;
 use tokio_util::sync::DropGuard;
 
 use super::inputs::BatchInputs;
-use crate::{
-    Scope, Wait,
-    budget::{Buffer, Room},
-    desk::Desk,
-};
+use crate::{Wait, worker::AttemptContext};
 
 /// The stored bytes of one round of a batch.
 pub(super) struct FetchedRound {
@@ -31,7 +28,7 @@ pub(super) struct FetchedRound {
 
 /// Fetches the rounds of one batch in order. Dropping it ends the fetches and frees their memory.
 pub(super) struct Prefetcher {
-    desk: Arc<Desk>,
+    context: Arc<AttemptContext>,
     inputs: Arc<BatchInputs>,
     memory: FetchMemory,
     /// The first round that has not been started.
@@ -43,11 +40,16 @@ pub(super) struct Prefetcher {
 
 impl Prefetcher {
     /// Begins with `first_round`, once it is asked for. `None` if the source needs no fetching.
-    pub fn new(desk: &Arc<Desk>, inputs: &Arc<BatchInputs>, first_round: usize) -> Option<Self> {
-        let memory = desk.sizing().read_memory.fetch.filter(|_| first_round < inputs.rounds())?;
-        let (scope, guard) = desk.scope.child();
+    pub fn new(
+        context: &Arc<AttemptContext>,
+        inputs: &Arc<BatchInputs>,
+        first_round: usize,
+    ) -> Option<Self> {
+        let memory =
+            context.sizing().read_memory.fetch.filter(|_| first_round < inputs.rounds())?;
+        let (scope, guard) = context.scope.child();
         Some(Self {
-            desk: desk.clone(),
+            context: context.clone(),
             inputs: inputs.clone(),
             memory,
             next_round: first_round,
@@ -59,15 +61,15 @@ impl Prefetcher {
 
     /// Waits for the next round. There must be one.
     pub async fn next(&mut self) -> Result<FetchedRound> {
-        let desk = self.desk.clone();
+        let context = self.context.clone();
         if self.started.is_empty() {
-            let room = desk.fetching.take(desk.sizing().fetching_bytes);
-            self.start(desk.timer.wait(Activity::Memory, room).await);
+            let reservation = context.memory.fetching.reserve(context.sizing().fetching_bytes);
+            self.start(context.timer.wait(Activity::Memory, reservation).await);
         }
         self.run_ahead();
         let round = self.started.pop_front().expect("a round has been started");
-        let round = desk.site.drag.during(desk.timer.wait(Activity::Store, round));
-        match desk.outbox.wait(Wait::Store, round).await {
+        let round = context.worker.stragglers.during(context.timer.wait(Activity::Store, round));
+        match context.report_state.wait(Wait::Store, round).await {
             Ok(round) => round,
             // The attempt has ended, and this task is next.
             Err(_) => std::future::pending().await,
@@ -84,30 +86,31 @@ impl Prefetcher {
 
     /// Starts this batch's share of the request window, and one round more, as memory allows.
     fn run_ahead(&mut self) {
-        let desk = self.desk.clone();
-        let requests_a_round = self.memory.requests * desk.site.budgets.capacity.turns();
-        let rounds = 1 + desk.source.request_window().div_ceil(requests_a_round).max(1) as usize;
+        let context = self.context.clone();
+        let requests_a_round = self.memory.requests * context.budgets.capacity.cpu_permits();
+        let rounds = 1 + context.source.request_window().div_ceil(requests_a_round).max(1) as usize;
         while self.started.len() < rounds
             && self.next_round < self.inputs.rounds()
-            && let Some(room) = desk.fetching.try_take(desk.sizing().fetching_bytes)
+            && let Some(reservation) =
+                context.memory.fetching.try_reserve(context.sizing().fetching_bytes)
         {
-            self.start(room);
+            self.start(reservation);
         }
     }
 
-    fn start(&mut self, mut room: Room) {
-        let (desk, (done, round)) = (self.desk.clone(), oneshot::channel());
-        let inputs = self.inputs.round(&desk, self.next_round);
-        let stride = self.memory.stored_stride_bytes.unwrap_or(desk.sizing().stride_bytes);
+    fn start(&mut self, mut reservation: Reservation) {
+        let (context, (done, round)) = (self.context.clone(), oneshot::channel());
+        let inputs = self.inputs.round(&context, self.next_round);
+        let stride = self.memory.stored_stride_bytes.unwrap_or(context.sizing().stride_bytes);
         self.next_round += 1;
         self.started.push_back(round);
         self.scope.spawn(async move {
-            let budgets = &desk.site.budgets;
-            let len = u64::from(desk.sizing().read_inputs) * stride;
-            let mut buffer = budgets.recycler.carve(&mut room, len);
-            let _for_the_client = budgets.recycler.buffer(room, 0);
-            let limits = budgets.capacity.fetch_limits(desk.rank.get());
-            let chunks = desk.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
+            let budgets = &context.budgets;
+            let len = u64::from(context.sizing().read_inputs) * stride;
+            let mut buffer = budgets.buffer_pool.carve(&mut reservation, len);
+            let _for_the_client = budgets.buffer_pool.buffer(reservation, 0);
+            let limits = budgets.capacity.fetch_limits(context.priority.get());
+            let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
             done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();
         });
     }

@@ -14,9 +14,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridshift_runtime::Peer;
 use parking_lot::Mutex;
 
-use crate::{Peer, frame::Frame, outbox::Outbox};
+use crate::{wire::frame::Frame, worker::ReportState};
 
 /// Owners make cut-offs from what has arrived, and readers learn of them from the answers to
 /// frames. So for each batch that a reader holds back, it must have sent this many.
@@ -25,22 +26,22 @@ const SENT_FOR_EACH_HELD: u32 = 2;
 /// A batch counts as being read for as long as its ticket lives.
 pub(super) struct InFlightBatch {
     pub batch: u32,
-    outbox: Arc<Outbox>,
+    report_state: Arc<ReportState>,
 }
 
 impl InFlightBatch {
     /// `None` if `batch` is being read already.
-    pub fn issue(outbox: &Arc<Outbox>, batch: u32) -> Option<Arc<Self>> {
-        let is_new = outbox.notes().reading.insert(batch);
-        is_new.then(|| Arc::new(Self { batch, outbox: outbox.clone() }))
+    pub fn issue(report_state: &Arc<ReportState>, batch: u32) -> Option<Arc<Self>> {
+        let is_new = report_state.pending().reading.insert(batch);
+        is_new.then(|| Arc::new(Self { batch, report_state: report_state.clone() }))
     }
 }
 
 impl Drop for InFlightBatch {
     fn drop(&mut self) {
-        self.outbox.tell(|notes| {
-            notes.reading.remove(&self.batch);
-            notes.held_back.remove(&self.batch);
+        self.report_state.update_now(|pending| {
+            pending.reading.remove(&self.batch);
+            pending.held_back.remove(&self.batch);
         });
     }
 }
@@ -49,9 +50,9 @@ impl Drop for InFlightBatch {
 pub(super) struct OutgoingFrame {
     pub frame: Frame,
     pub owner: Peer,
-    pub tenure: u64,
+    pub ownership: u64,
     pub tickets: Vec<Arc<InFlightBatch>>,
-    /// Not if it is in the attempt's ration, which the next frame may need.
+    /// Not if it is in the attempt's minimum reservation, which the next frame may need.
     pub may_wait: bool,
 }
 
@@ -60,7 +61,7 @@ pub(super) struct SendBuffer(Mutex<Pending>);
 
 #[derive(Default)]
 struct Pending {
-    /// By tenure. There are several if threads pack for one tenure at the same time.
+    /// By ownership. There are several if threads pack for one ownership at the same time.
     shipments: BTreeMap<u64, Vec<OutgoingFrame>>,
     /// The batch that began last, until it is packed.
     coming: Option<u32>,
@@ -77,9 +78,9 @@ impl SendBuffer {
         self.0.lock().coming = Some(batch);
     }
 
-    /// A frame for `tenure` that has room left.
-    pub fn take(&self, tenure: u64) -> Option<OutgoingFrame> {
-        self.0.lock().shipments.get_mut(&tenure)?.pop()
+    /// A frame for `ownership` that has room left.
+    pub fn take(&self, ownership: u64) -> Option<OutgoingFrame> {
+        self.0.lock().shipments.get_mut(&ownership)?.pop()
     }
 
     /// Keeps `shipment`, or gives it back if it must leave now.
@@ -89,7 +90,7 @@ impl SendBuffer {
             quay.is_overdue = true;
             return Some(shipment);
         }
-        quay.shipments.entry(shipment.tenure).or_default().push(shipment);
+        quay.shipments.entry(shipment.ownership).or_default().push(shipment);
         None
     }
 
@@ -126,71 +127,70 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        NodeId,
-        budget::{Pool, Recycler},
-        frame::{BlockHeader, FrameHeader},
-    };
+    use crate::wire::frame::{BlockHeader, FrameHeader};
+    use gridshift_runtime::{BufferPool, MemoryPool, NodeId};
 
     const AMPLE_BYTES: u64 = 1 << 20;
 
-    /// Packs a block for one tenure, and says how many batches' blocks then leave.
+    /// Packs a block for one ownership, and says how many batches' blocks then leave.
     fn pack(
         send_buffer: &SendBuffer,
-        outbox: &Arc<Outbox>,
+        report_state: &Arc<ReportState>,
         batch: u32,
         enough_bytes: u64,
     ) -> Option<usize> {
         let mut shipment = send_buffer.take(1).unwrap_or_else(|| {
-            let room = Pool::new(4096).take(4096, 0).unwrap();
-            let buffer = Arc::new(Recycler::new(4096)).buffer(room, 4096);
+            let reservation = MemoryPool::new(4096).try_reserve(4096, 0).unwrap();
+            let buffer = Arc::new(BufferPool::new(4096)).buffer(reservation, 4096);
             let (frame, owner) = (
                 Frame::new(buffer, FrameHeader::default()),
                 Peer { id: NodeId(1), address: "".into() },
             );
-            OutgoingFrame { frame, owner, tenure: 1, tickets: Vec::new(), may_wait: true }
+            OutgoingFrame { frame, owner, ownership: 1, tickets: Vec::new(), may_wait: true }
         });
         shipment.frame.push(|_| BlockHeader { batch, ..BlockHeader::default() });
-        shipment.tickets.extend(InFlightBatch::issue(outbox, batch));
+        shipment.tickets.extend(InFlightBatch::issue(report_state, batch));
         assert!(send_buffer.keep(shipment, false).is_none());
         Some(send_buffer.packed(batch, enough_bytes)?[0].frame.blocks().count())
     }
 
     #[test]
     fn frames_wait_longer_and_longer_but_never_for_a_batch_that_has_not_begun() {
-        let (send_buffer, outbox) = (SendBuffer::default(), Arc::default());
+        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
         (0..22).for_each(|batch| send_buffer.expect(batch));
-        let sent = (0..21).filter_map(|batch| pack(&send_buffer, &outbox, batch, AMPLE_BYTES));
+        let sent =
+            (0..21).filter_map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES));
         assert_eq!(sent.collect::<Vec<_>>(), [1, 1, 1, 1, 2, 3, 4, 6]);
-        assert_eq!(outbox.notes().reading, [19, 20].into(), "they are not delivered yet");
-        assert_eq!(pack(&send_buffer, &outbox, 21, AMPLE_BYTES), Some(3));
-        assert!(outbox.notes().reading.is_empty());
+        assert_eq!(report_state.pending().reading, [19, 20].into(), "they are not delivered yet");
+        assert_eq!(pack(&send_buffer, &report_state, 21, AMPLE_BYTES), Some(3));
+        assert!(report_state.pending().reading.is_empty());
     }
 
     #[test]
     fn frames_that_wait_for_a_stuck_batch_can_be_sent_without_it() {
-        let (send_buffer, outbox) = (SendBuffer::default(), Arc::default());
+        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
         (0..6).for_each(|batch| send_buffer.expect(batch));
         let sent: Vec<_> =
-            (0..5).map(|batch| pack(&send_buffer, &outbox, batch, AMPLE_BYTES)).collect();
+            (0..5).map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES)).collect();
         assert_eq!((sent[4], send_buffer.clear().len()), (None, 1));
-        assert!(outbox.notes().reading.is_empty());
+        assert!(report_state.pending().reading.is_empty());
     }
 
     #[test]
     fn frames_do_not_wait_for_a_batch_that_was_overtaken() {
-        let (send_buffer, outbox) = (SendBuffer::default(), Arc::default());
+        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
         (0..6).for_each(|batch| send_buffer.expect(batch));
-        let sent = (1..6).filter_map(|batch| pack(&send_buffer, &outbox, batch, AMPLE_BYTES));
+        let sent = (1..6).filter_map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES));
         assert_eq!(sent.sum::<usize>(), 5);
     }
 
     #[test]
     fn frames_that_are_long_enough_leave() {
-        let (send_buffer, outbox) = (SendBuffer::default(), Arc::default());
+        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
         (0..99).for_each(|batch| send_buffer.expect(batch));
         let three_blocks = 3 * size_of::<BlockHeader>() as u64;
-        let sent = (0..30).filter_map(|batch| pack(&send_buffer, &outbox, batch, three_blocks));
+        let sent =
+            (0..30).filter_map(|batch| pack(&send_buffer, &report_state, batch, three_blocks));
         assert_eq!(sent.max(), Some(3));
     }
 }

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use gridshift_shuffle::SpillFile;
+use gridshift_runtime::SpillFile;
 use parking_lot::Mutex;
 
 use crate::{

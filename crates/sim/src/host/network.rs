@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use gridshift_cluster::{Caller, Node, Service};
-use gridshift_shuffle::Stream;
+use gridshift_runtime::Stream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
 
@@ -67,7 +67,7 @@ impl SimNetwork {
         Err(ErrorKind::ConnectionRefused.into())
     }
 
-    pub async fn hail(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<()> {
+    pub async fn tcp_probe(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<()> {
         self.reach(from, address).await?.0.back().cross().await
     }
 

@@ -13,9 +13,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Nameplate, Node, Sharing};
-use gridshift_formats::{Source, SourceArray, Synthetic};
+use gridshift_formats::{Source, SourceArray, SourceOpener, Synthetic};
 use gridshift_plan::AbsentChunks;
-use gridshift_shuffle::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
+use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_storage::Location;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -188,8 +188,8 @@ impl Host for SimProcess {
         self.fleet.network.call(self.pid, address, request).await
     }
 
-    async fn hail(&self, address: &str) -> io::Result<()> {
-        self.fleet.network.hail(self.pid, address).await
+    async fn tcp_probe(&self, address: &str) -> io::Result<()> {
+        self.fleet.network.tcp_probe(self.pid, address).await
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
@@ -199,7 +199,9 @@ impl Host for SimProcess {
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
         Ok(self.fleet.bucket.clone().open(self.world.clone(), self.pid, location))
     }
+}
 
+impl SourceOpener for SimProcess {
     fn source(
         &self,
         array: &SourceArray,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use gridshift_cluster::{NodeOptions, Submission, estimate};
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{Fault, Workload, scenario::random::pick};

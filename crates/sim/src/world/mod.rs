@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use parking_lot::Mutex;
 use rand::{
     RngExt, SeedableRng,

@@ -13,7 +13,7 @@ use gridshift_cluster::JobState::{Cancelled, Committed, Failed};
 use gridshift_events::{Event::*, ExclusionCause, RetryCause};
 use gridshift_grid::{Op, Period};
 use gridshift_plan::Codec;
-use gridshift_shuffle::Capacity;
+use gridshift_runtime::Capacity;
 use gridshift_sim::{
     ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern,
     RunReport, Scenario, SimEvent::*, Trigger, UserScript, Workload, pattern, run,

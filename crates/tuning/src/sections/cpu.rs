@@ -15,6 +15,8 @@ section! {
         /// The niceness of the compute threads. Under Linux, 10 leaves them a tenth of the weight
         /// of the threads that serve requests and commit (journal 013).
         compute_niceness: i32 = 10, 0..=19;
+        /// How long a subprocess may take to respond. A guess.
+        subprocess_timeout: Duration = secs(60), secs(1)..=secs(3600);
         /// How long an idle compute thread is kept. A guess.
         idle_thread_lifetime: Duration = secs(3), millis(1)..=secs(3600);
     }

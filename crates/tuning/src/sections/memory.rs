@@ -18,6 +18,11 @@ section! {
         /// Optional buffers leave a tenth of the pool free, and at least this much unless that is
         /// over a quarter, so that reading and finishing stay parallel. A guess.
         min_free_after_optional_bytes: u64 = 64 * MIB, 0..=64 * GIB;
+        /// The fixed part of a node's send window: the frames that it may have sent and not had
+        /// acknowledged. A longer window gained nothing (journal 039).
+        base_send_window_frames: usize = 32, 1..=100_000;
+        /// The send window grows by this many frames for each thread. A guess.
+        send_window_frames_per_thread: usize = 2, 0..=1000;
         /// How often a waiting reservation checks whether it is first. Priorities change without
         /// notice. A guess.
         queue_poll_interval: Duration = millis(20), millis(1)..=secs(10);

@@ -1,0 +1,31 @@
+//! The interface through which a node opens its sources.
+
+use std::sync::Arc;
+
+use gridshift_plan::AbsentChunks;
+
+use crate::{Result, Source, SourceArray};
+
+/// Opens sources for a node. A real node calls [`SourceArray::open`], and the simulation returns
+/// sources that it can slow down, change or fail.
+///
+/// # Notes for implementers
+///
+/// It is called on async threads and on compute threads, so it must not wait for a store.
+///
+/// ```
+/// # use std::sync::Arc;
+/// # use gridshift_formats::{Result, Source, SourceArray, SourceOpener};
+/// # use gridshift_plan::AbsentChunks;
+/// struct Direct;
+///
+/// impl SourceOpener for Direct {
+///     fn source(&self, array: &SourceArray, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
+///         array.open(absent)
+///     }
+/// }
+/// ```
+pub trait SourceOpener: Send + Sync + 'static {
+    /// Opens one variable for reading. `absent` says what a missing chunk means.
+    fn source(&self, array: &SourceArray, absent: AbsentChunks) -> Result<Arc<dyn Source>>;
+}

@@ -1,0 +1,157 @@
+//! What a node may use, over all of its jobs.
+//!
+//! ```text
+//!   memory ┬ headroom   untracked: sockets, TLS, stacks, the allocator, the coordinator, subprocesses
+//!          └ pool ┬ minimum reservations   for each attempt: one batch, one frame each way, one shard
+//!                 └ the rest               borrowed while it is free: more of each, and held blocks
+//!   scratch   one reservation for all that an owner's shards can ever spill
+//! ```
+//!
+//! An attempt starts on a node only once it has its minimum reservation, and an owner accepts a
+//! shard only once it has reserved all that the shard can need. So work that has begun can always
+//! end, and nothing deadlocks on a budget.
+//!
+//! Untracked memory cannot be counted beforehand, so it is measured as the resident set size (RSS)
+//! less the buffers. What outgrows the headroom is withheld from borrowers (journal 025).
+
+use std::sync::Arc;
+
+use gridshift_events::Event;
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::Instant};
+
+use crate::{
+    Buffer, BufferPool, Capacity, CpuPermits, MemoryPool, MemoryQueue, PriorityGate, Reservation,
+    ScratchPool, sandbox::subprocess_headroom_bytes, size_class,
+};
+
+/// The pools and semaphores that hand out one node's memory, scratch space and cores.
+pub struct Budgets {
+    /// The sizes that all of these derive from.
+    pub capacity: Capacity,
+    /// All memory but the headroom.
+    pub memory: MemoryPool,
+    /// The queue for reservations from `memory` that a job cannot start without.
+    pub memory_queue: MemoryQueue,
+    /// The scratch disk's space.
+    pub scratch: ScratchPool,
+    /// Turns reservations from `memory` into buffers.
+    pub buffer_pool: Arc<BufferPool>,
+    /// One permit for each batch or shard that is being computed.
+    pub cpu_permits: CpuPermits,
+    /// Holds an attempt's reads back while one of higher priority has reads left.
+    pub priority_gate: PriorityGate,
+    /// One permit for each frame that is sent and not yet acknowledged. This is the backpressure
+    /// that slows a fast reader.
+    pub send_window: Arc<Semaphore>,
+    /// The part of the headroom that subprocesses may use.
+    pub(crate) subprocess_headroom: MemoryPool,
+    unbuffered: Mutex<UnbufferedMemory>,
+    /// When the scratch disk last failed, and its error.
+    scratch_fault: Mutex<Option<(Instant, String)>>,
+}
+
+/// The memory that is in use outside the buffer pool.
+#[derive(Default)]
+#[expect(clippy::struct_field_names, reason = "units end a name")]
+pub(crate) struct UnbufferedMemory {
+    /// This process's RSS less its buffers, at the last sample.
+    untracked_bytes: u64,
+    /// What subprocesses have reserved from the headroom.
+    pub subprocess_headroom_bytes: u64,
+    /// What subprocesses have reserved from the pool.
+    pub subprocess_pool_bytes: u64,
+}
+
+impl Budgets {
+    /// The budgets of an idle node of this size.
+    pub fn new(capacity: Capacity) -> Self {
+        let memory = MemoryPool::new(capacity.usable_bytes());
+        Self {
+            capacity,
+            memory_queue: MemoryQueue::new(memory.clone()),
+            memory,
+            scratch: ScratchPool::new(capacity.scratch_bytes),
+            buffer_pool: Arc::new(BufferPool::new(capacity.usable_bytes())),
+            cpu_permits: CpuPermits::new(capacity.cpu_permits()),
+            priority_gate: PriorityGate::default(),
+            send_window: Arc::new(Semaphore::new(capacity.send_window_frames())),
+            subprocess_headroom: MemoryPool::new(subprocess_headroom_bytes(capacity)),
+            unbuffered: Mutex::default(),
+            scratch_fault: Mutex::default(),
+        }
+    }
+
+    /// A buffer of `len` bytes in [optional](Self::optional_reservation) memory, if there is some.
+    pub fn optional_buffer(&self, len: usize) -> Option<Buffer> {
+        Some(self.buffer_pool.buffer(self.optional_reservation(size_class(len as u64))?, len))
+    }
+
+    /// Borrows memory that makes work faster but can be done without. It leaves enough free for
+    /// reading and finishing to stay parallel.
+    pub fn optional_reservation(&self, bytes: u64) -> Option<Reservation> {
+        let pool_bytes = self.memory.capacity();
+        let min_free_bytes = tuning().memory.min_free_after_optional_bytes;
+        self.memory.try_borrow(bytes, (pool_bytes / 10).max(min_free_bytes).min(pool_bytes / 4))
+    }
+
+    /// Records that the process's RSS is `resident_bytes` above an idle node's.
+    pub fn record_rss(&self, resident_bytes: u64) {
+        let untracked_bytes = resident_bytes.saturating_sub(self.buffer_pool.resident_bytes());
+        self.update_unbuffered(|memory| memory.untracked_bytes = untracked_bytes);
+    }
+
+    /// Applies `change`, and withholds from both pools whatever has then outgrown the headroom.
+    pub(crate) fn update_unbuffered(&self, change: impl FnOnce(&mut UnbufferedMemory)) {
+        let mut memory = self.unbuffered.lock();
+        change(&mut memory);
+        // The last third of the headroom is for growth between two samples.
+        let excess_bytes = (memory.untracked_bytes + memory.subprocess_headroom_bytes)
+            .saturating_sub(self.capacity.headroom_bytes() / 3 * 2);
+        self.memory.withhold(excess_bytes);
+        self.buffer_pool.withhold(excess_bytes + memory.subprocess_pool_bytes);
+    }
+
+    /// Takes the scratch disk out of use for a while. The node goes on without it.
+    pub fn quarantine_scratch(&self, why: String) {
+        Event::ScratchQuarantined { error: why.clone() }.emit();
+        *self.scratch_fault.lock() = Some((Instant::now(), why));
+    }
+
+    /// Why the scratch disk is quarantined, if it is.
+    pub fn scratch_fault(&self) -> Option<String> {
+        let fault = self.scratch_fault.lock();
+        let (since, why) = fault.as_ref()?;
+        (since.elapsed() < tuning().memory.scratch_quarantine).then(|| why.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn what_outgrows_the_headroom_is_taken_from_borrowers_and_not_from_minimum_reservations() {
+        let capacity = Capacity { memory_bytes: 48 * MIB, scratch_bytes: 0, threads: 1 };
+        let budgets = Budgets::new(capacity);
+        let held = budgets.optional_buffer(8 << 20).unwrap();
+        drop(budgets.optional_buffer(4 << 20));
+
+        budgets.record_rss((12 + 16) * MIB);
+        assert_eq!(budgets.buffer_pool.resident_bytes(), 12 * MIB);
+        assert!(budgets.memory.try_borrow(16 * MIB, 0).is_some());
+
+        budgets.record_rss((12 + 16 + 14) * MIB);
+        assert_eq!(budgets.buffer_pool.resident_bytes(), 8 * MIB, "the free buffer is evicted");
+        assert!(budgets.memory.try_borrow(3 * MIB, 0).is_none());
+        assert!(!budgets.memory.is_under_pressure());
+
+        let _minimum = budgets.memory.try_reserve(4 * MIB, 0).unwrap();
+        assert!(budgets.memory.is_under_pressure(), "owners spill");
+        drop(held);
+        assert!(!budgets.memory.is_under_pressure());
+    }
+}

@@ -1,0 +1,20 @@
+//! Memory accounting and allocation.
+//!
+//! ```text
+//!   MemoryQueue ► MemoryPool ─► Reservation ─► BufferPool ─► Buffer
+//!   (by priority)   ▲   └► SubPool ─┘ (a guaranteed minimum, and borrowing beyond it)
+//!                   └── monitor_rss: untracked memory shrinks what may be borrowed
+//! ```
+//!
+//! A [`MemoryPool`] only counts bytes. The [`BufferPool`] allocates them.
+
+mod buffer_pool;
+mod mapping;
+mod pool;
+mod queue;
+mod rss;
+
+pub use buffer_pool::{Buffer, BufferPool, size_class};
+pub use pool::{MemoryPool, Reservation, ScratchPool, SubPool};
+pub use queue::MemoryQueue;
+pub use rss::monitor_rss;

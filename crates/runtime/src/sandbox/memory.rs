@@ -1,0 +1,110 @@
+//! Reserving memory for subprocesses (journal 032 and 059).
+//!
+//! Running attempts may fill the memory pool for hours. A submission must not wait for them, and a
+//! leader would wait for its own attempt. So the headroom always has space for at least one
+//! subprocess at its initial limit. Further ones, and all beyond that limit, come from the pool.
+
+use std::time::Duration;
+
+use gridshift_tuning::tuning;
+use tokio::time::{sleep, timeout};
+
+use crate::{Budgets, Capacity, Priority, Reservation};
+
+/// The part of a `node`'s headroom that subprocesses may use: a third, and enough for one.
+pub(crate) fn subprocess_headroom_bytes(node: Capacity) -> u64 {
+    let initial_bytes = tuning().memory.initial_subprocess_bytes;
+    (node.headroom_bytes() / 3 / initial_bytes).max(1) * initial_bytes
+}
+
+/// The memory of one subprocess, which is given back when this is dropped.
+pub(super) struct SubprocessReservation<'a> {
+    budgets: &'a Budgets,
+    headroom_bytes: u64,
+    pool_bytes: u64,
+    _reservations: [Reservation; 2],
+}
+
+/// Reserves `bytes` for a subprocess. `None` if those beyond the initial limit cannot be had within
+/// `max_wait`.
+pub(super) async fn reserve(
+    budgets: &Budgets,
+    bytes: u64,
+    max_wait: Duration,
+) -> Option<SubprocessReservation<'_>> {
+    let (initial_bytes, highest) = (tuning().memory.initial_subprocess_bytes, Priority::default());
+    let extra = budgets.memory_queue.reserve(bytes - initial_bytes, &highest);
+    let extra = timeout(max_wait, extra).await.ok()?;
+    let from_pool = async {
+        if let Some(reservation) = budgets.optional_reservation(initial_bytes) {
+            return reservation;
+        }
+        sleep(tuning().memory.subprocess_headroom_wait).await;
+        budgets.memory.reserve(initial_bytes).await
+    };
+    let (initial, headroom_bytes) = tokio::select! {
+        biased;
+        reservation = budgets.subprocess_headroom.reserve(initial_bytes) => (reservation, initial_bytes),
+        reservation = from_pool => (reservation, 0),
+    };
+    let pool_bytes = bytes - headroom_bytes;
+    budgets.update_unbuffered(|memory| {
+        memory.subprocess_headroom_bytes += headroom_bytes;
+        memory.subprocess_pool_bytes += pool_bytes;
+    });
+    Some(SubprocessReservation {
+        budgets,
+        headroom_bytes,
+        pool_bytes,
+        _reservations: [initial, extra],
+    })
+}
+
+impl Drop for SubprocessReservation<'_> {
+    fn drop(&mut self) {
+        self.budgets.update_unbuffered(|memory| {
+            memory.subprocess_headroom_bytes -= self.headroom_bytes;
+            memory.subprocess_pool_bytes -= self.pool_bytes;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const INITIAL_BYTES: u64 = 16 * MIB;
+    const WAIT: Duration = Duration::from_secs(10);
+
+    /// A node with a pool of 24 MiB, and headroom for one subprocess.
+    fn small_node() -> Budgets {
+        Budgets::new(Capacity { memory_bytes: 48 * MIB, scratch_bytes: 0, threads: 1 })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_pool_keeps_out_all_but_one_subprocess_of_the_initial_size() {
+        let budgets = small_node();
+        let whole_pool = budgets.memory.try_reserve(24 * MIB, 0).unwrap();
+        assert!(reserve(&budgets, INITIAL_BYTES + 1, WAIT).await.is_none());
+
+        let _first = reserve(&budgets, INITIAL_BYTES, WAIT).await.unwrap();
+        assert!(timeout(9 * WAIT, reserve(&budgets, INITIAL_BYTES, WAIT)).await.is_err());
+        drop(whole_pool);
+        let _second = reserve(&budgets, INITIAL_BYTES, WAIT).await.unwrap();
+        assert_eq!(budgets.memory.used(), INITIAL_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_subprocess_displaces_borrowers_and_free_buffers() {
+        let budgets = small_node();
+        drop(budgets.optional_buffer(16 << 20));
+        budgets.record_rss((16 + 6) * MIB);
+
+        let subprocess = reserve(&budgets, INITIAL_BYTES + 4 * MIB, WAIT).await.unwrap();
+        assert_eq!(budgets.buffer_pool.resident_bytes(), 0);
+        assert!(budgets.memory.try_borrow(15 * MIB, 0).is_none());
+        drop(subprocess);
+        assert!(budgets.memory.try_borrow(24 * MIB, 0).is_some());
+    }
+}

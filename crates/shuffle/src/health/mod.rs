@@ -1,0 +1,14 @@
+//! Finding what slows or kills a gang: stragglers and poison inputs.
+//!
+//! These only gather evidence. The leader's state machine acts on it, and a wrong verdict costs
+//! time, never a wrong answer.
+
+mod poison;
+mod stragglers;
+mod throughput;
+
+pub(crate) use self::{
+    poison::{PoisonTracker, accuse},
+    stragglers::StragglerDetector,
+    throughput::{RelativeThroughput, ThroughputEstimate},
+};

@@ -1,0 +1,73 @@
+//! Finding a poison input: one that crashes whichever node reads it (journal 034).
+//!
+//! Most batches that a reader crashed with did nothing to deserve it. But they are read again
+//! before all others, so that one which does kill shows it within seconds, however long it took to
+//! come to it. A reader that exits cleanly counts against no batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_events::Event;
+use gridshift_tuning::tuning;
+
+/// The error names no more input chunks than this.
+const MAX_NAMED: usize = 10;
+
+/// Counts, for each batch, the readers that crashed while reading it.
+pub(crate) struct PoisonTracker {
+    pub needs_crash_markers: bool,
+    crashes: BTreeMap<u32, u32>,
+}
+
+impl PoisonTracker {
+    /// For a sub-shuffle that has spent so much of its retry budget.
+    pub fn after(retries_spent: u32) -> Self {
+        let needs_crash_markers = retries_spent >= tuning().gang.min_failures_for_markers;
+        Self { needs_crash_markers, crashes: BTreeMap::new() }
+    }
+
+    /// PendingReport that so many `readers` crashed with `batch` under earlier leaders.
+    pub fn inherit(&mut self, batch: u32, readers: u32) {
+        let crashes = self.crashes.entry(batch).or_default();
+        *crashes = readers.max(*crashes);
+    }
+
+    /// PendingReport that a reader has crashed with `batch`.
+    pub fn charge(&mut self, batch: u32) {
+        let crashes = self.crashes.entry(batch).or_default();
+        *crashes += 1;
+        self.needs_crash_markers |= *crashes >= tuning().gang.min_failures_for_markers;
+    }
+
+    /// The batches with the most crashes, once one of them must hold a poison input. Those that
+    /// are read together cannot be told apart.
+    pub fn poisoned(&self) -> Option<Vec<u32>> {
+        let most =
+            self.crashes.values().max().filter(|&&most| most >= tuning().gang.poison_crashes)?;
+        let worst = self.crashes.iter().filter(|&(_, crashes)| crashes == most);
+        Some(worst.map(|(&batch, _)| batch).collect())
+    }
+
+    /// Takes the next batch to read out of `queue`: the one with the most crashes, if any has one.
+    pub fn pick(&self, queue: &mut BTreeSet<u32>) -> Option<u32> {
+        let queued = self.crashes.iter().filter(|(batch, _)| queue.contains(batch));
+        match queued.max_by_key(|&(_, crashes)| crashes) {
+            Some((worst, _)) => queue.take(worst),
+            None => queue.pop_first(),
+        }
+    }
+}
+
+/// The error of a job that one of these input `chunks` has ended.
+pub(crate) fn accuse(chunks: &[String]) -> String {
+    Event::PoisonInputFound { chunks: chunks.join(" ") }.emit();
+    let (named, others) = chunks.split_at(chunks.len().min(MAX_NAMED));
+    let others = match others.len() {
+        0 => String::new(),
+        others => format!(" or one of {others} others, which the leader's log lists"),
+    };
+    format!(
+        "node after node died while reading input chunk {}{others}\n  \
+         Check those chunks, and the nodes' logs and memory limits.",
+        named.join(" or ")
+    )
+}

@@ -1,0 +1,49 @@
+//! Writing under an attempt's slot without leaving anything behind.
+//!
+//! A write cannot be called back, so these outlive the scope that began them. A node that wakes
+//! after it was replaced sees its writes end, finds the slot filled, and takes away what it wrote.
+
+use std::convert::Infallible;
+
+use gridshift_runtime::Scope;
+use gridshift_storage::{Claim, Destination};
+use tokio::sync::{mpsc, oneshot};
+
+/// StagingWrites of an intent or of staged files. The slot is looked at once, when this is dropped and
+/// the last of them has ended.
+pub(crate) struct StagingWrites<'a> {
+    scope: &'a Scope,
+    dest: &'a Destination,
+    under_way: mpsc::Sender<Infallible>,
+}
+
+impl<'a> StagingWrites<'a> {
+    pub fn begin(scope: &'a Scope, dest: &'a Destination, claim: Claim, index: u64) -> Self {
+        let (swept, (under_way, mut all_ended)) = (dest.clone(), mpsc::channel(1));
+        scope.spawn_detached(async move {
+            all_ended.recv().await;
+            if let Err(error) = swept.sweep_if_settled(claim, index).await {
+                tracing::debug!(%error, "late staging may be left for the next job to sweep");
+            }
+        });
+        Self { scope, dest, under_way }
+    }
+
+    pub async fn add<T, Write>(&self, write: impl FnOnce(Destination) -> Write) -> T
+    where
+        T: Send + 'static,
+        Write: Future<Output = T> + Send + 'static,
+    {
+        let (writing, under_way) = (write(self.dest.clone()), self.under_way.clone());
+        let (done, written) = oneshot::channel();
+        self.scope.spawn_detached(async move {
+            done.send(writing.await).ok();
+            drop(under_way);
+        });
+        match written.await {
+            Ok(written) => written,
+            // The host is shutting down, or a panic has ended the scope.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

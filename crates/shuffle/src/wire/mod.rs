@@ -1,0 +1,17 @@
+//! What crosses the network within a gang.
+//!
+//! ```text
+//!   member ── messages: reports and their responses, as RPCs ──► leader
+//!   reader ══ frames of blocks, over a link ═══════════════════► owner
+//! ```
+
+pub(crate) mod frame;
+#[cfg(test)]
+mod fuzz;
+pub(crate) mod link;
+mod messages;
+#[cfg(test)]
+mod schemas;
+
+pub use self::messages::Wait;
+pub(crate) use self::messages::*;

@@ -1,0 +1,37 @@
+//! Fails if a message has changed and the protocol's version has not.
+
+use gridshift_runtime::{PROTOCOL_VERSION, Probe, ProcessLimits, Rpc};
+use gridshift_schema::{Encoding, Schema, occurrences};
+
+use crate::{
+    SourceCheck,
+    wire::{
+        Leaving, PollLeader, Report,
+        frame::{BlockHeader, FrameHeader},
+        link::Feedback,
+    },
+};
+
+fn with_call<Q: Rpc>(schema: Schema) -> Schema {
+    schema.with::<Q>(&format!("call {}", Q::METHOD)).with::<Q::Response>("answer")
+}
+
+#[test]
+fn messages() {
+    let calls = [
+        with_call::<Probe>,
+        with_call::<Report>,
+        with_call::<PollLeader>,
+        with_call::<Leaving>,
+        with_call::<SourceCheck>,
+    ];
+    // `Probe` is declared in the runtime.
+    let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
+    assert_eq!(calls.len(), declared + 1, "list every call of this crate here");
+    (calls.iter().fold(Schema::default(), |schema, add| add(schema)))
+        .with::<Vec<Feedback>>("answer to a frame")
+        .with::<ProcessLimits>("limits of a child process")
+        .with_fact(&format!("a frame's header has {} bytes", size_of::<FrameHeader>()))
+        .with_fact(&format!("a label has {} bytes", size_of::<BlockHeader>()))
+        .check("messages", Encoding::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
+}
