@@ -49,7 +49,7 @@ MUTANTS = {
         ("cluster/src/coordinator/scheduler.rs", "if how != Departure::Left {", "if true {"),
     ],
     "clean-exit-charged-to-the-input": [
-        ("shuffle/src/leader/state/mod.rs", "seat.is_leaving = true;", "seat.is_leaving = false;"),
+        ("shuffle/src/leader/state/mod.rs", "member.is_leaving = true;", "member.is_leaving = false;"),
     ],
     "sweep-without-abort": [
         (

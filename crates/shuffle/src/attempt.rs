@@ -1,4 +1,4 @@
-//! One try at one sub-shuffle, and who takes part in it.
+//! What the coordinator asks of a gang: one attempt at one sub-shuffle.
 
 use gridshift_formats::{ResultEncoder, SourceArray};
 use gridshift_grid::{CountRules, Encoding, Method, Op, Tile, fields};
@@ -78,61 +78,61 @@ impl Task {
     }
 }
 
-/// What an attempt has to do with other results.
+/// How an attempt uses the result cache, or an earlier job's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reuse {
-    /// Nothing.
+    /// The gang computes the result, and does not cache it.
     Never,
-    /// It shuffles, and also writes its result to the cache.
+    /// The gang computes the result, and also writes it to the cache under this key.
     Keep(CacheKey),
-    /// Its leader copies the result from there. It has no members, and its sizing means nothing.
+    /// The leader copies the result from the cache. There are no members, and the sizing is unused.
     Copy(CacheKey),
-    /// The same, but its leader expects a manifest in DEST, and only sees that it is published.
+    /// DEST is expected to have a manifest already, and the leader only checks and publishes it.
     Found,
 }
 
 impl Reuse {
-    /// Whether its leader does it alone.
+    /// Whether the leader does the whole attempt alone.
     pub fn needs_no_gang(self) -> bool {
         matches!(self, Self::Copy(_) | Self::Found)
     }
 }
 
-/// Everything about an attempt that never changes.
+/// The fixed part of an attempt at a sub-shuffle. [`Assignment`] is the part that changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
-    /// Its name.
+    /// Identifies the attempt in all messages.
     pub id: AttemptId,
-    /// The job that it is part of.
+    /// The id of the job that the attempt belongs to.
     pub job: u64,
     /// What to compute.
     pub task: Task,
-    /// Where to commit it.
+    /// The DEST that the result is committed to.
     pub dest: Location,
-    /// The job's right to do so. A `--sink` job has none, so it cannot write to DEST: its files are
-    /// checksummed and thrown away.
+    /// The job's fencing token for DEST. A `--sink` job has none, so it cannot write there: its
+    /// files are checksummed and discarded.
     pub claim: Option<Claim>,
-    /// The user who may fetch its timeline, if one is to be kept.
+    /// The user who may fetch the attempt's timeline, if one is to be recorded.
     pub traced_for: Option<String>,
-    /// Whether it fills the cache, or draws on it.
+    /// Whether the attempt fills the cache, or copies from it.
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
     pub sizing: Sizing,
 }
 
-/// Everything about an attempt that the coordinator may change.
+/// The part of an attempt that the coordinator may change while it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
-    /// Which attempt.
+    /// The attempt that this is about.
     pub attempt: AttemptId,
-    /// Who leads it.
+    /// The node that leads the attempt now.
     pub leader: Peer,
-    /// How many led it before.
+    /// How many leaders the attempt had before this one.
     pub epoch: u32,
     /// How much of its retry budget the sub-shuffle has spent.
     pub retries_spent: u32,
-    /// Its place in line for each node's cores: lower goes first.
+    /// The attempt's priority for each node's cores and memory. A lower value goes first.
     pub priority: u32,
-    /// The gang. Only the leader is told.
+    /// The attempt's members. Only the leader is told, and for others it is empty.
     pub gang: Vec<Peer>,
 }

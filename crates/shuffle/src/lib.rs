@@ -1,53 +1,46 @@
-//! One sub-shuffle on its gang of nodes.
+//! One sub-shuffle on its gang of nodes: a peer-to-peer, disk-backed shuffle.
 //!
 //! ```text
 //!                               leader ── seal ► manifest ► publish
 //!                 batches ┌───────┴───────┐ shards
 //!                         ▼               ▼            ▲ receipts
-//!   reserve ► read ► sieve, fold ═ frames ═► check ► hold, spill ► finish ► stage
-//!      ▲      reader                │            owner
-//!      └──── credits, cut-offs ─────┘
+//!   reserve ► read ► blocks ═══ frames ═══► check ► buffer, spill ► finish ► stage
+//!      ▲      reader               │            owner
+//!      └── credits, feedback ──────┘
 //! ```
 //!
-//! Every node of a gang is a *member*: a reader and an owner. One of them also leads.
+//! Every node of a gang is a *member*: both a reader (Spark's map task) and an owner (its reduce
+//! task). One of them also leads.
 //!
-//! **Invariant.** An owner takes each batch's block for a tile at most once; a manifest is made
+//! **Invariant.** An owner accepts each batch's block for a tile at most once; a manifest is made
 //! only from receipts that equal the plan; and no byte is used before it is reserved. Everything
 //! else, from who is alive to whether a frame arrived, may be wrong at the cost of time.
-//!
-//! Tasks, network, disk and stores are reached through [`Host`] alone, and time through Tokio's
-//! clock, which can be paused. So a simulation runs this same code.
 //!
 //! # What runs on a node
 //!
 //! ```text
-//!   Worker ┬ WorkerContext           what all attempts share: the budgets, the links to other nodes
-//!        └ for each attempt
-//!          ├ Member       reports to the leader, and passes its orders on
-//!          │ ├ AttemptContext       the reserved memory and the handles that the next two share
-//!          │ ├ Reader     reads batches, and sends frames
-//!          │ └ Owner      holds shards ─► tiles ─► a TileBuffer of blocks each, in memory or spilled
-//!          └ LeaderDriver         if this node leads: the I/O around Leader, a pure state machine
+//!   Worker ┬ WorkerContext       what all attempts share: the budgets, the links to other nodes
+//!          └ for each attempt
+//!            ├ Member            reports to the leader, and applies its responses
+//!            │ ├ AttemptContext  the reserved memory and the handles that the next two share
+//!            │ ├ Reader          reads batches, and sends frames
+//!            │ └ Owner           holds shards ─► tiles ─► their blocks, in memory or spilled
+//!            └ LeaderDriver      if this node leads: the I/O around Leader, a pure state machine
 //! ```
 //!
-//! # Words
-//!
-//! `docs/architecture.md` has those of the whole engine. These are this crate's own:
-//!
-//! | | |
+//! | Module | What it holds |
 //! |---|---|
-//! | room | Reserved bytes of memory or scratch, given back when dropped. |
-//! | minimum reservation | The memory that a member reserves before it starts: the least that it can work in. |
-//! | shipment | A frame with its address. A short one waits at the reader's *send_buffer* for more blocks. |
-//! | errand | Work for a child process, whose memory the kernel limits. |
-//! | turn | The right to keep one of the node's cores busy. |
-//! | rank | An attempt's place in line for turns. |
-//! | silence | The time for which a peer may say nothing. Most other times are fractions of it. |
-//! | bell | A call that is left open, so that its answer can say "report now". |
-//! | routes | Who owns which shards. Each change is a new *edition*. |
-//! | inventory | An owner's answer to an edition: what it holds, and which batches it lacks. |
-//! | epoch | How many leaders an attempt had before the present one. |
-//! | benched | Still in the gang, but given no work. |
+//! | `attempt` | What the coordinator asks a gang to do. |
+//! | `config` | The sizes of batches, frames and reservations for one attempt. |
+//! | `worker` | The entry point: starts and stops a node's members and leaders. |
+//! | `reader`, `owner` | The two ends of the data path. |
+//! | `wire` | Frames, links and control messages. |
+//! | `leader` | Assigns shards and batches, recovers from losses, and commits. |
+//! | `receipts` | The exactly-once check before a commit. |
+//! | `health` | Detection of stragglers and poison inputs. |
+//!
+//! The machine is reached only through [`gridshift_runtime::Host`] and
+//! [`gridshift_formats::SourceOpener`], so the simulation runs this same code.
 
 mod attempt;
 mod config;

@@ -1,4 +1,8 @@
-//! Proof that every input element went into the result exactly once.
+//! The exactly-once check before a commit.
+//!
+//! Readers summarise each block that they make, and owners add the summaries to their own counts in a
+//! [`Receipt`] for each shard (a task's commit message, in Spark's terms). The leader can make a
+//! manifest only by passing all receipts to [`seal`], which compares them with the plan.
 
 use std::ops::AddAssign;
 
@@ -10,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
-/// What a reader vouches for in a block. Tallies add up.
+/// What a reader counted in a block. Summaries add up.
 #[derive(
     Clone,
     Copy,
@@ -40,16 +44,16 @@ impl AddAssign for ReadSummary {
     }
 }
 
-/// Stands for one input in one version.
+/// A hash of one input's number and version.
 pub(crate) fn version_hash(input: u32, version: Version) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&version.0.to_le_bytes(), input.into())
 }
 
-/// An owner's word that a shard is staged, and on what it was made from.
+/// An owner's statement that a shard is staged, with the counts of what it was made from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub shard: u32,
-    /// As the readers counted.
+    /// The sum of the readers' summaries.
     pub read: ReadSummary,
     /// The elements in the blocks that the owner's kernel finished its tiles from.
     pub received: u64,
@@ -67,7 +71,7 @@ impl Receipt {
     }
 }
 
-/// Why receipts do not add up.
+/// How receipts differ from the plan.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Unsealed {
     #[error("shard {0} has no receipt, or more than one")]
@@ -158,7 +162,7 @@ impl Sealed {
     }
 }
 
-/// Remembers something about the inputs of the last tile, which its neighbours usually share.
+/// A cache with one entry, keyed by a tile's box of inputs, which adjacent tiles usually share.
 /// Without it, a full-size year would take a step for each of 45,000 tiles times 8,760 inputs.
 pub(crate) struct PerInputBox<T>(Option<(Region, T)>);
 

@@ -8,7 +8,7 @@ mod stragglers;
 mod throughput;
 
 pub(crate) use self::{
-    poison::{PoisonTracker, accuse},
+    poison::{PoisonTracker, poison_error},
     stragglers::StragglerDetector,
     throughput::{RelativeThroughput, ThroughputEstimate},
 };

@@ -1,8 +1,8 @@
 //! Finding a poison input: one that crashes whichever node reads it (journal 034).
 //!
-//! Most batches that a reader crashed with did nothing to deserve it. But they are read again
-//! before all others, so that one which does kill shows it within seconds, however long it took to
-//! come to it. A reader that exits cleanly counts against no batch.
+//! Most batches that a reader crashed with did not cause the crash. But they are read again before
+//! all others, so a poison input shows itself within seconds, however long it took to reach it.
+//! A reader that exits cleanly counts against no batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,29 +10,30 @@ use gridshift_events::Event;
 use gridshift_tuning::tuning;
 
 /// The error names no more input chunks than this.
-const MAX_NAMED: usize = 10;
+const MAX_NAMED_CHUNKS: usize = 10;
 
 /// Counts, for each batch, the readers that crashed while reading it.
 pub(crate) struct PoisonTracker {
+    /// Whether readers must write crash markers, which keep the count when leaders crash too.
     pub needs_crash_markers: bool,
     crashes: BTreeMap<u32, u32>,
 }
 
 impl PoisonTracker {
-    /// For a sub-shuffle that has spent so much of its retry budget.
+    /// A tracker for a sub-shuffle that has spent `retries_spent` of its retry budget.
     pub fn after(retries_spent: u32) -> Self {
         let needs_crash_markers = retries_spent >= tuning().gang.min_failures_for_markers;
         Self { needs_crash_markers, crashes: BTreeMap::new() }
     }
 
-    /// PendingReport that so many `readers` crashed with `batch` under earlier leaders.
-    pub fn inherit(&mut self, batch: u32, readers: u32) {
+    /// Records that this many `readers` crashed with `batch` under earlier leaders.
+    pub fn inherit_crashes(&mut self, batch: u32, readers: u32) {
         let crashes = self.crashes.entry(batch).or_default();
         *crashes = readers.max(*crashes);
     }
 
-    /// PendingReport that a reader has crashed with `batch`.
-    pub fn charge(&mut self, batch: u32) {
+    /// Records that a reader has crashed with `batch`.
+    pub fn record_crash(&mut self, batch: u32) {
         let crashes = self.crashes.entry(batch).or_default();
         *crashes += 1;
         self.needs_crash_markers |= *crashes >= tuning().gang.min_failures_for_markers;
@@ -57,10 +58,10 @@ impl PoisonTracker {
     }
 }
 
-/// The error of a job that one of these input `chunks` has ended.
-pub(crate) fn accuse(chunks: &[String]) -> String {
+/// The error for a job that fails because one of these input `chunks` is a poison input.
+pub(crate) fn poison_error(chunks: &[String]) -> String {
     Event::PoisonInputFound { chunks: chunks.join(" ") }.emit();
-    let (named, others) = chunks.split_at(chunks.len().min(MAX_NAMED));
+    let (named, others) = chunks.split_at(chunks.len().min(MAX_NAMED_CHUNKS));
     let others = match others.len() {
         0 => String::new(),
         others => format!(" or one of {others} others, which the leader's log lists"),

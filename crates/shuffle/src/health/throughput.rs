@@ -1,9 +1,10 @@
-//! How fast a node is beside the others, so that it is dealt no more shards than it can carry.
+//! A node's throughput relative to its gang, so that a slow node is assigned fewer shards
+//! (journal 039).
 //!
-//! Reading follows speed by itself, because readers ask for batches as they finish. Owning does not:
-//! shards are dealt before the first read, and the last owner to finish keeps everyone waiting. But
-//! a node that is dealt too much has little time left to read. So the work that it got through, of
-//! both kinds, tells its speed, whether it is held back by its cores, its network or a neighbour.
+//! Reading follows speed by itself, because readers pull batches as they finish. Owning does not:
+//! shards are assigned before the first read, and the last owner to finish keeps everyone waiting.
+//! But a node that owns too much has little time left to read. So the work of both kinds that it got
+//! through measures its throughput, whether its cores, its network or a neighbour limit it.
 //!
 //! ```text
 //!   owned  ████████    █████     ████      a slow node's share, in three sub-shuffles
@@ -15,17 +16,17 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// For each core, in percent of the gang's mean. None counts as faster than that, so that chance
+/// Throughput for each core, in percent of the gang's mean. It is capped at 100, so that chance
 /// gives no owner much more than its share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelativeThroughput(u8);
 
 impl RelativeThroughput {
-    pub const USUAL: Self = Self(100);
-    const LEAST: Self = Self(33);
+    pub const AVERAGE: Self = Self(100);
+    const MIN: Self = Self(33);
 
-    /// Of a member that has so large a share of its gang's cores, shards and reading.
-    /// Owning and reading are about as much work as each other.
+    /// The throughput of a member with these shares of its gang's `cores`, of the `owned` elements
+    /// and of the bytes `read`. Owning and reading are about equally much work.
     pub fn of(cores: f64, owned: f64, read: f64) -> Self {
         Self((100.0 * f64::midpoint(owned, read) / cores).round() as u8).bounded()
     }
@@ -35,23 +36,24 @@ impl RelativeThroughput {
     }
 
     fn bounded(self) -> Self {
-        Self(self.0.clamp(Self::LEAST.0, Self::USUAL.0))
+        Self(self.0.clamp(Self::MIN.0, Self::AVERAGE.0))
     }
 }
 
-/// What a leader last found this node's speed to be.
+/// This node's throughput as a leader last estimated it, and when.
 #[derive(Default)]
 pub(crate) struct ThroughputEstimate(Mutex<Option<(Instant, RelativeThroughput)>>);
 
 impl ThroughputEstimate {
-    pub fn learn(&self, speed: RelativeThroughput) {
+    pub fn set(&self, speed: RelativeThroughput) {
         *self.0.lock() = Some((Instant::now(), speed));
     }
 
-    pub fn speed(&self) -> RelativeThroughput {
+    /// The last estimate, or the average if that is old: the node may have recovered since.
+    pub fn get(&self) -> RelativeThroughput {
         let recent =
             self.0.lock().filter(|(since, _)| since.elapsed() < tuning().gang.estimate_lifetime);
-        recent.map_or(RelativeThroughput::USUAL, |(_, speed)| speed)
+        recent.map_or(RelativeThroughput::AVERAGE, |(_, speed)| speed)
     }
 }
 
@@ -72,10 +74,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn slowness_is_forgotten() {
-        let throughput = ThroughputEstimate::default();
-        throughput.learn(RelativeThroughput::of(1.0, 0.0, 0.0));
-        assert_eq!(throughput.speed(), RelativeThroughput::LEAST);
+        let estimate = ThroughputEstimate::default();
+        estimate.set(RelativeThroughput::of(1.0, 0.0, 0.0));
+        assert_eq!(estimate.get(), RelativeThroughput::MIN);
         tokio::time::advance(tuning().gang.estimate_lifetime).await;
-        assert_eq!(throughput.speed(), RelativeThroughput::USUAL);
+        assert_eq!(estimate.get(), RelativeThroughput::AVERAGE);
     }
 }

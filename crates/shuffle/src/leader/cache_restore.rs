@@ -1,4 +1,4 @@
-//! Staging a sub-shuffle's files from the cache, in place of shuffling them.
+//! Staging a sub-shuffle's files from the result cache, in place of computing them (journal 013).
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::fields;
@@ -11,7 +11,7 @@ use gridshift_tuning::tuning;
 use super::Outcome;
 use crate::{Attempt, owner::StagingWrites, worker::WorkerContext};
 
-/// One leader's try at a copy. It needs no gang and no turn at the cores.
+/// A leader's copy of a cached result. It needs no gang and no CPU permit.
 pub(super) struct CacheRestore<'a> {
     pub worker: &'a WorkerContext,
     pub scope: &'a Scope,
@@ -22,16 +22,16 @@ pub(super) struct CacheRestore<'a> {
 }
 
 impl CacheRestore<'_> {
-    /// Stages all files, if the cache has them for the inputs in the versions that `survey` finds.
+    /// Stages all files, if the cache has them for exactly these `input_versions`.
     pub async fn stage(
         &self,
         key: CacheKey,
-        survey: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
+        input_versions: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
     ) -> Result<Manifest, Outcome> {
         let (task, write_id) = (&self.attempt.task, self.scope.host().random());
         let (cache, memory) = (&self.worker.cache, &self.worker.budgets.memory);
         let fields = fields(&task.reduce, &task.encoding).len();
-        let (entry, versions) = futures::join!(cache.entry(key), survey);
+        let (entry, versions) = futures::join!(cache.entry(key), input_versions);
         let versions = VersionDigest::of(&versions?);
         let entry = entry.filter(|entry| {
             entry.is_from(versions)
@@ -45,8 +45,8 @@ impl CacheRestore<'_> {
         let copy = |number: usize| async move {
             let (len, checksum) = entry.files[number];
             let reservation = self.worker.budgets.memory_queue.reserve(len, self.priority).await;
-            // The store allocates the bytes. An empty buffer holds their room, so that the buffer
-            // pool counts it and lets go of as much idle memory.
+            // The store allocates the bytes. An empty buffer holds their reservation, so that the
+            // buffer pool counts it and evicts as much free memory.
             let reservation = self.worker.budgets.buffer_pool.buffer(reservation, 0);
             let bytes = cache.file(entry, number).await.ok_or(Outcome::Missed)?;
             let shard = task.sub_shuffle.shard((number / fields) as u32);

@@ -1,4 +1,4 @@
-//! One leader's term of office: open the slot, run the shuffle, seal, commit, publish.
+//! The I/O of one leader: open the slot, run the shuffle, seal, commit and publish.
 
 use std::sync::Arc;
 
@@ -23,27 +23,32 @@ use super::{
 use crate::{
     Assignment, Attempt, Reuse, Sizing, Wait,
     config::Batches,
-    health::{PoisonTracker, accuse},
+    health::{PoisonTracker, poison_error},
     owner::StagingWrites,
     receipts::{Receipt, seal},
     wire::{Report, ReportResponse},
     worker::WorkerContext,
 };
 
+/// One node's term as the leader of an attempt. It feeds reports and ticks to the [`Leader`] state
+/// machine, and carries out its actions.
 pub(crate) struct LeaderDriver {
     worker: Arc<WorkerContext>,
     scope: Scope,
     attempt: Arc<Attempt>,
+    /// How many leaders the attempt had before this one.
     epoch: u32,
-    /// How much of its retry budget the sub-shuffle had spent when this term began.
+    /// How much of its retry budget the sub-shuffle had spent when this leader started.
     retries_spent: u32,
-    /// A copy from the cache waits for its memory with this.
+    /// The priority with which a copy from the cache waits for memory.
     priority: Priority,
     gang: watch::Sender<Vec<Peer>>,
-    /// Set once the slot is known to be open. Until then, reports wait.
+    /// The state machine. It is set once the slot is known to be open, and until then reports wait.
     leader: watch::Sender<Option<Arc<Mutex<Leader>>>>,
+    /// Carries the state machine's actions to [`Self::run`].
     actions: mpsc::UnboundedSender<LeaderAction>,
     long_polls: LongPolls,
+    /// Set when the term has ended.
     outcome: Mutex<Option<Outcome>>,
 }
 
@@ -54,9 +59,10 @@ impl LeaderDriver {
         attempt: Arc<Attempt>,
         assignment: &Assignment,
     ) -> Arc<Self> {
-        // It cannot grow long: the leader says `Drained` at most once for each inventory, and ends once.
-        let (actions, decided) = mpsc::unbounded_channel();
-        let term = Arc::new(Self {
+        // The channel stays short: it gets `ReadsEnded` at most once for each inventory, and one
+        // last action.
+        let (sender, actions) = mpsc::unbounded_channel();
+        let driver = Arc::new(Self {
             epoch: assignment.epoch,
             retries_spent: assignment.retries_spent,
             priority: Priority::new(attempt.job, assignment.priority),
@@ -64,18 +70,18 @@ impl LeaderDriver {
             leader: watch::Sender::default(),
             long_polls: LongPolls::default(),
             outcome: Mutex::default(),
-            actions,
+            actions: sender,
             worker,
             scope,
             attempt,
         });
-        let serving = term.clone();
-        term.scope.spawn(async move {
-            let outcome = serving.serve(decided).await.unwrap_or_else(|outcome| outcome);
-            *serving.outcome.lock() = Some(outcome);
-            serving.worker.news.notify_one();
+        let running = driver.clone();
+        driver.scope.spawn(async move {
+            let outcome = running.run(actions).await.unwrap_or_else(|outcome| outcome);
+            *running.outcome.lock() = Some(outcome);
+            running.worker.status_changed.notify_one();
         });
-        term
+        driver
     }
 
     pub fn epoch(&self) -> u32 {
@@ -86,6 +92,7 @@ impl LeaderDriver {
         self.gang.borrow().clone()
     }
 
+    /// Applies a change of priority or of the gang's members.
     pub fn reassign(&self, Assignment { gang, priority, .. }: &Assignment) {
         self.priority.set(*priority);
         if *self.gang.borrow() != *gang {
@@ -94,7 +101,7 @@ impl LeaderDriver {
         }
     }
 
-    /// The member `node` is about to exit cleanly.
+    /// Records that the member `node` is about to exit cleanly.
     pub fn on_leaving(&self, node: NodeId) {
         self.decide(|leader, _| leader.on_leaving(node));
     }
@@ -111,13 +118,15 @@ impl LeaderDriver {
         Leadership { epoch: self.epoch, progress, outcome: self.outcome.lock().clone() }
     }
 
-    pub async fn hear(&self, report: Report) -> Option<ReportResponse> {
+    /// Handles a member's report. `None` if the sender is not in the gang, or the term has ended.
+    pub async fn on_report(&self, report: Report) -> Option<ReportResponse> {
         let mut leader = self.leader.subscribe();
         self.scope.within(leader.wait_for(Option::is_some)).await?.ok()?;
         self.decide(|leader, now| leader.on_report(now, report))?
     }
 
-    pub async fn listen(&self, node: NodeId) -> Option<bool> {
+    /// Serves a member's long poll. `None` if the term ends first.
+    pub async fn long_poll(&self, node: NodeId) -> Option<bool> {
         self.scope.within(self.long_polls.wait(node)).await
     }
 
@@ -128,11 +137,11 @@ impl LeaderDriver {
         let answer = self.scope.catch(|| event(&mut leader, Instant::now()))?;
         for action in leader.actions.drain(..) {
             match action {
-                LeaderAction::Ring => {
-                    self.gang.borrow().iter().for_each(|peer| self.long_polls.notify(peer.id))
+                LeaderAction::NotifyMembers => {
+                    self.gang.borrow().iter().for_each(|peer| self.long_polls.notify(peer.id));
                 }
                 action => {
-                    // Nobody listens once the term has ended.
+                    // The receiver is gone once the term has ended.
                     self.actions.send(action).ok();
                 }
             }
@@ -140,9 +149,10 @@ impl LeaderDriver {
         Some(answer)
     }
 
-    async fn serve(
+    /// The whole term. Either way it returns the outcome: `Err` is for leaving early with `?`.
+    async fn run(
         self: &Arc<Self>,
-        mut decided: mpsc::UnboundedReceiver<LeaderAction>,
+        mut actions: mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<Outcome, Outcome> {
         let (attempt, host) = (&*self.attempt, self.scope.host());
         let sub_shuffle = &attempt.task.sub_shuffle;
@@ -152,7 +162,7 @@ impl LeaderDriver {
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
-            let manifest = self.compute(&inputs, &mut decided).await?;
+            let manifest = self.compute(&inputs, &mut actions).await?;
             return Ok(Outcome::of(&manifest, None));
         };
         let mut committing = timer.waiting(Activity::Committing);
@@ -161,7 +171,7 @@ impl LeaderDriver {
         let open = |dest: Destination| async move { dest.open(claim, index).await };
         let slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;
         let (committed, kept_bytes) = match (slot, attempt.reuse) {
-            // The leader that wrote it has checked the inputs for this very job.
+            // An earlier leader of this same job wrote the manifest, and has checked the inputs.
             (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
             (Slot::Committed(committed), _) => {
                 let since = format!("{} was committed", sub_shuffle.label);
@@ -172,15 +182,15 @@ impl LeaderDriver {
             (Slot::Open, Reuse::Found) => return Err(Outcome::Missed),
             (Slot::Open, Reuse::Copy(key)) => {
                 let Self { worker, scope, priority, .. } = &**self;
-                let copyist = CacheRestore { worker, scope, attempt, dest: &dest, claim, priority };
-                let manifest = copyist.stage(key, inputs.versions()).await?;
+                let restore = CacheRestore { worker, scope, attempt, dest: &dest, claim, priority };
+                let manifest = restore.stage(key, inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_premises(&inputs).await?;
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
                 drop(committing);
-                let manifest = self.compute(&inputs, &mut decided).await?;
+                let manifest = self.compute(&inputs, &mut actions).await?;
                 committing = timer.waiting(Activity::Committing);
                 self.commit(&dest, claim, manifest).await?
             }
@@ -194,15 +204,15 @@ impl LeaderDriver {
     async fn compute(
         self: &Arc<Self>,
         inputs: &Inputs<'_>,
-        decided: &mut mpsc::UnboundedReceiver<LeaderAction>,
+        actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<Manifest, Outcome> {
-        self.take_office().await;
-        let (receipts, versions) = self.shuffle(inputs, decided).await?;
+        self.start_state_machine().await;
+        let (receipts, versions) = self.shuffle(inputs, actions).await?;
         self.seal(receipts, versions).await
     }
 
-    /// Starts the state machine and its clock.
-    async fn take_office(self: &Arc<Self>) {
+    /// Creates the state machine, and starts the task that ticks it.
+    async fn start_state_machine(self: &Arc<Self>) {
         let attempt = self.attempt.clone();
         let Sizing { batches, fold, sieve, thrifty, .. } = attempt.sizing;
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
@@ -216,24 +226,24 @@ impl LeaderDriver {
             compacts_eagerly: thrifty,
         }
         .emit();
-        let weights = self.scope.blocking(move || weigh(&attempt)).await;
+        let sizes = self.scope.blocking(move || shard_sizes(&attempt)).await;
         let poison = self.poison_tracker().await;
         let (now, timeouts) = (Instant::now(), self.worker.timeouts);
-        // Never 0, which is the term of a member that has heard no leader.
+        // A term is never 0, which stands for a member that has had no response from a leader.
         let (me, term) = (self.worker.me.id, self.scope.host().random() | 1);
-        let leader = Leader::new(now, me, term, timeouts, self.epoch, weights, poison);
+        let leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, poison);
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
-        let term = self.clone();
+        let driver = self.clone();
         self.scope.spawn(async move {
             loop {
                 tokio::time::sleep(timeouts.leader_tick()).await;
-                term.decide(Leader::on_tick);
+                driver.decide(Leader::on_tick);
             }
         });
     }
 
-    /// Starts from what the crash markers say of earlier readers, if they may have left any.
+    /// A tracker that starts from the crash markers of earlier readers, if they may have left any.
     async fn poison_tracker(&self) -> PoisonTracker {
         let attempt = self.attempt.clone();
         let mut poison = PoisonTracker::after(self.retries_spent);
@@ -244,33 +254,34 @@ impl LeaderDriver {
             let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
             for (input, readers) in left {
                 if let Some(batch) = batches.of(input) {
-                    poison.inherit(batch, readers);
+                    poison.inherit_crashes(batch, readers);
                 }
             }
         }
         poison
     }
 
-    /// Waits for every receipt. Looks at the inputs' versions as reading starts and as it ends.
+    /// Waits for every receipt. It looks up the inputs' versions as reading starts, and checks that
+    /// they are unchanged as it ends.
     async fn shuffle(
         &self,
         inputs: &Inputs<'_>,
-        decided: &mut mpsc::UnboundedReceiver<LeaderAction>,
+        actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<(Vec<Receipt>, Vec<Version>), Outcome> {
-        let survey = inputs.versions().err_into();
-        let (versions, mut receipts) = futures::try_join!(survey, self.next(inputs, decided))?;
+        let looking_up = inputs.versions().err_into();
+        let (versions, mut receipts) = futures::try_join!(looking_up, self.next(inputs, actions))?;
         let staged = async {
             loop {
                 match receipts {
                     Some(receipts) => return Ok(receipts),
-                    None => receipts = self.next(inputs, decided).await?,
+                    None => receipts = self.next(inputs, actions).await?,
                 }
             }
         };
         let advice = "Run the same command again once the source is at rest.";
         let unchanged = inputs.check(&versions, "the job began", advice);
-        let understood = self.check_premises(inputs);
-        let ((), (), receipts) = futures::try_join!(unchanged, understood, staged)?;
+        let source_unchanged = self.check_premises(inputs);
+        let ((), (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
         Ok((receipts, versions))
     }
 
@@ -279,15 +290,15 @@ impl LeaderDriver {
         source_check::check(&self.worker, self.scope.host(), array, &*inputs.source).await
     }
 
-    /// The next thing that the state machine decides: `None` when reading has ended, and the
+    /// Waits for the state machine's next action. Returns `None` when reading has ended, and the
     /// receipts when staging has.
     async fn next(
         &self,
         inputs: &Inputs<'_>,
-        decided: &mut mpsc::UnboundedReceiver<LeaderAction>,
+        actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<Option<Vec<Receipt>>, Outcome> {
-        Err(match decided.recv().await.expect("the term holds the sender") {
-            LeaderAction::Ring | LeaderAction::Drained => return Ok(None),
+        Err(match actions.recv().await.expect("the driver holds the sender") {
+            LeaderAction::NotifyMembers | LeaderAction::ReadsEnded => return Ok(None),
             LeaderAction::Seal(receipts) => return Ok(Some(receipts)),
             LeaderAction::Fail(message) => Outcome::Failed(message),
             LeaderAction::Stall(message) => Outcome::Stalled(message),
@@ -295,11 +306,14 @@ impl LeaderDriver {
             LeaderAction::Poisoned(worst) => {
                 let batches = Batches::new(&self.attempt);
                 let suspects = worst.into_iter().flat_map(|batch| batches.inputs(batch));
-                Outcome::Failed(accuse(&suspects.map(|&it| inputs.name(it)).collect::<Vec<_>>()))
+                Outcome::Failed(poison_error(
+                    &suspects.map(|&it| inputs.name(it)).collect::<Vec<_>>(),
+                ))
             }
         })
     }
 
+    /// Checks the receipts against the plan, and makes the manifest.
     async fn seal(
         &self,
         receipts: Vec<Receipt>,
@@ -316,32 +330,33 @@ impl LeaderDriver {
         Ok(sealed.into_manifest(&self.attempt, write_id, self.progress().costs))
     }
 
-    /// Commits, and meanwhile completes the cache's entry. That is made from our own `manifest`,
-    /// since whoever owns DEST could have forged the one in the slot. Also returns the bytes that
-    /// the result takes in the cache.
+    /// Commits `manifest`, and meanwhile completes the cache's entry. The entry is made from this
+    /// manifest and not from the one in the slot, which whoever owns DEST could have forged. Also
+    /// returns the bytes that the result takes in the cache.
     async fn commit(
         &self,
         dest: &Destination,
         claim: Claim,
         manifest: Manifest,
     ) -> Result<(Committed, Option<u64>), Outcome> {
-        let keeping = async {
+        let caching = async {
             let Reuse::Keep(key) = self.attempt.reuse else { return None };
             self.worker.cache.keep_entry(key, &manifest).await
         };
-        let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), keeping);
+        let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), caching);
         Ok((committed?, kept_bytes))
     }
 }
 
-fn weigh(attempt: &Attempt) -> Vec<ShardSize> {
+/// The work and the space of each shard. This walks every tile, so it blocks.
+fn shard_sizes(attempt: &Attempt) -> Vec<ShardSize> {
     let (task, kernel) = (&attempt.task, attempt.task.kernel(attempt.sizing.is_on_one_machine));
-    let weigh = |shard| {
+    let size = |shard| {
         let tiles = task.sub_shuffle.shard(shard).tiles.into_iter();
         ShardSize {
             elements: tiles.map(|(tile, _)| task.sub_shuffle.tile(tile).region.elements()).sum(),
             need_bytes: attempt.sizing.shard_need_bytes(task, &kernel, shard),
         }
     };
-    (0..task.sub_shuffle.shards()).map(weigh).collect()
+    (0..task.sub_shuffle.shards()).map(size).collect()
 }

@@ -1,4 +1,4 @@
-//! Looking at the versions of a sub-shuffle's input chunks.
+//! Looking up the versions of a sub-shuffle's input chunks, and checking that they have not changed.
 
 use std::sync::Arc;
 
@@ -10,10 +10,12 @@ use gridshift_tuning::tuning;
 
 use super::Outcome;
 
+/// The memory that a bulk listing takes for each input, with its share of the listing's pages.
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
-/// That takes no more than one part in this many of the node's memory.
-const LISTING_ONE_IN: u64 = 4;
+/// A bulk listing takes at most the memory pool's size divided by this.
+const LISTING_POOL_DIVISOR: u64 = 4;
 
+/// The input chunks of one sub-shuffle.
 pub(super) struct Inputs<'a> {
     pub source: Arc<dyn Source>,
     pub sub_shuffle: &'a SubShuffle,
@@ -21,14 +23,15 @@ pub(super) struct Inputs<'a> {
 }
 
 impl Inputs<'_> {
+    /// The key of an input chunk, for messages.
     pub fn name(&self, input: u32) -> String {
         self.source.name(&self.sub_shuffle.input(input))
     }
 
-    /// The version that each has now.
+    /// The current version of each input.
     pub async fn versions(&self) -> gridshift_formats::Result<Vec<Version>> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
-        let reservation = self.room_to_list();
+        let reservation = self.reserve_for_listing();
         let at_once =
             reservation.as_ref().map_or(0, |reservation| reservation.bytes() / LISTED_INPUT_BYTES)
                 as usize
@@ -41,17 +44,19 @@ impl Inputs<'_> {
         Ok(versions)
     }
 
-    /// For the inputs beyond those that are always looked up at once.
-    fn room_to_list(&self) -> Option<Reservation> {
+    /// Borrows memory to look up more inputs at once than need no reservation, if the store lists
+    /// them in bulk.
+    fn reserve_for_listing(&self) -> Option<Reservation> {
         let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
         let more = listed
             .checked_sub(tuning().gang.unreserved_version_lookups)
             .filter(|_| self.source.lists_versions())?;
-        let most_bytes = self.memory.capacity() / LISTING_ONE_IN;
-        self.memory.try_borrow(most_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
+        let max_bytes = self.memory.capacity() / LISTING_POOL_DIVISOR;
+        self.memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
     }
 
-    /// Fails unless all are still in the `versions` of a manifest. If just one is not, it is named.
+    /// Fails unless all inputs still have the `versions` that a manifest recorded. If only one has
+    /// changed, the error names it.
     pub async fn check_digest(
         &self,
         versions: VersionDigest,
@@ -69,7 +74,7 @@ impl Inputs<'_> {
         Err(Outcome::Failed(format!("{what} changed since {since}\n  {advice}")))
     }
 
-    /// Fails, naming a chunk, unless all are still in these `versions`.
+    /// Fails, naming a chunk, unless all inputs still have these `versions`.
     pub async fn check(
         &self,
         versions: &[Version],

@@ -7,59 +7,59 @@ use serde::{Deserialize, Serialize};
 
 use crate::Wait;
 
-/// How things stand with the leader of an attempt.
+/// The state of an attempt's leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Leadership {
     /// How many leaders the attempt had before this one.
     pub epoch: u32,
-    /// How far it has come.
+    /// How far the attempt has come.
     pub progress: Progress,
-    /// How its term ended, if it has.
+    /// How the leader's term ended, if it has.
     pub outcome: Option<Outcome>,
 }
 
 /// How far an attempt has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The share of its elements that have reached their owners.
+    /// The share of the sub-shuffle's elements that have reached their owners, from 0 to 1.
     pub done: f64,
-    /// What holds it back.
+    /// The resource that the attempt is waiting for, if any.
     pub waiting_for: Option<Wait>,
-    /// What its members have spent, repeated work included.
+    /// What the members have read, sent, spilled and written, including repeated work.
     pub costs: Costs,
-    /// What their cores have done, or waited for.
+    /// What the members' cores have done, or waited for.
     pub core_s: Breakdown,
     /// Whether the gang has finished, and only the leader is still at work.
     pub is_committing: bool,
-    /// A member that held all the others up, and is best left out of the next gangs.
+    /// A straggler that held all the others up, and is best left out of the next gangs.
     pub slow: Option<NodeId>,
 }
 
-/// How a term ended.
+/// How a leader's term ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The sub-shuffle has a manifest, and is published.
     Committed {
         /// The job that wrote the manifest, which may be an earlier one.
         job: u64,
-        /// The manifest's.
+        /// The element counts in the manifest.
         counts: Counts,
-        /// The manifest's.
+        /// The valid elements of each period, from the manifest.
         valid_by_period: Vec<u64>,
-        /// The manifest's.
+        /// What computing the result cost, from the manifest.
         costs: Costs,
         /// What the result takes in the cache, if this leader put it there.
         kept_bytes: Option<u64>,
     },
-    /// There was nothing to copy: the cache has lost the result, or its inputs have changed.
+    /// A cache miss: the result to be reused is gone, or its inputs have changed.
     Missed,
-    /// Another leader may do better, with all that the gang holds.
+    /// This leader cannot go on. Another may, and the gang keeps all that it holds.
     Resigned(String),
-    /// The same, but it was found out at once: the store denies this leader.
+    /// The store denies this leader access. Another leader may have it.
     Denied(String),
-    /// Another gang may do better.
+    /// This gang cannot finish the sub-shuffle. Another gang may.
     Stalled(String),
-    /// The job cannot succeed.
+    /// The job cannot succeed, and this is the error for its user.
     Failed(String),
 }
 

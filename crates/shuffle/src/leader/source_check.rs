@@ -1,4 +1,5 @@
-//! Seeing that the source is still what the plan took it for. The plan may be days old.
+//! Checking that a source's metadata and coordinates are still those that the job was planned from.
+//! The plan may be days old (journal 031).
 
 use std::sync::Arc;
 
@@ -9,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::Outcome;
 use crate::worker::WorkerContext;
 
-/// To read an array's metadata and labels again, and compare them with the plan's.
+/// A sandboxed call that reads an array's metadata and coordinates again, and compares them with
+/// the plan's.
 #[derive(Serialize, Deserialize)]
 pub struct SourceCheck(SourceArray);
 
@@ -32,7 +34,8 @@ impl SandboxCall for SourceCheck {
     }
 }
 
-/// Fails unless the premises of `array`, which is open as `source`, still hold.
+/// Fails if `array`, which is open as `source`, no longer matches the plan. A subprocess is started
+/// only if its metadata or coordinates were written to.
 pub(super) async fn check(
     worker: &Arc<WorkerContext>,
     host: &dyn Host,
@@ -43,13 +46,13 @@ pub(super) async fn check(
         return Ok(());
     }
     Sandbox::new(worker.budgets.clone()).run(host, &SourceCheck(array.clone())).await.map_err(
-        |undone| {
+        |error| {
             let why = format!(
                 "the metadata or the labels of {} were written to after the job was accepted, and \
-             cannot be read again: {undone}\n  Run the same command again.",
+             cannot be read again: {error}\n  Run the same command again.",
                 array.location()
             );
-            match undone {
+            match error {
                 SandboxError::TooLarge(_) => Outcome::Failed(why),
                 SandboxError::NoFreeMemory | SandboxError::Process(_) => Outcome::Resigned(why),
             }

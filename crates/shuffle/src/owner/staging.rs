@@ -1,7 +1,7 @@
-//! Writing under an attempt's slot without leaving anything behind.
+//! Writing under a sub-shuffle's slot in DEST without leaving anything behind.
 //!
-//! A write cannot be called back, so these outlive the scope that began them. A node that wakes
-//! after it was replaced sees its writes end, finds the slot filled, and takes away what it wrote.
+//! A write cannot be cancelled, so these outlive the scope that began them. A node that wakes from a
+//! pause after it was replaced sees its writes end, finds the slot settled, and removes what it wrote.
 
 use std::convert::Infallible;
 
@@ -9,8 +9,8 @@ use gridshift_runtime::Scope;
 use gridshift_storage::{Claim, Destination};
 use tokio::sync::{mpsc, oneshot};
 
-/// StagingWrites of an intent or of staged files. The slot is looked at once, when this is dropped and
-/// the last of them has ended.
+/// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
+/// checked once, and swept if it has been settled meanwhile.
 pub(crate) struct StagingWrites<'a> {
     scope: &'a Scope,
     dest: &'a Destination,
@@ -29,6 +29,7 @@ impl<'a> StagingWrites<'a> {
         Self { scope, dest, under_way }
     }
 
+    /// Runs `write` in a task that outlives the scope, and waits for its result.
     pub async fn add<T, Write>(&self, write: impl FnOnce(Destination) -> Write) -> T
     where
         T: Send + 'static,

@@ -64,19 +64,19 @@ fn control_messages() {
     let owner = Peer { id: NodeId(1), address: "host:1".into() };
     let ownership =
         Ownership { number: 2, owner, backing: Backing::Scratch, sieve: true, shards: vec![3] };
-    let routes = Some(RoutingTable { routes_version: 4, ownerships: vec![ownership] }.into());
+    let routes = Some(RoutingTable { version: 4, ownerships: vec![ownership] }.into());
     let reads = vec![ReadRequest {
         batch: 5,
         shards: Some([3].into()),
         repair: true,
         needs_crash_marker: true,
     }];
-    let (read_state, speed) = (ReadState::Reads, Some(RelativeThroughput::USUAL));
+    let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
         routes,
         reads,
         read_state,
-        speed,
+        throughput,
         term: 6,
     }));
     // Any message starts with its names, and zeros then stand for an empty rest.

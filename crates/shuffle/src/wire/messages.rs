@@ -1,7 +1,7 @@
-//! What members and their leader tell each other.
+//! The control messages between members and their leader.
 //!
-//! A member reports, and the answer is its orders. Reports say how things stand, not what
-//! happened, so any of them may be lost and any leader may be new.
+//! A member sends a [`Report`], and the [`ReportResponse`] says what to do next. Reports are
+//! level-triggered: they carry state, not events. So any of them may be lost, and any leader may be new.
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
@@ -13,17 +13,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ShardSpace, health::RelativeThroughput, receipts::Receipt};
 
-/// Where an owner has set room aside for shards.
+/// Where an owner reserves the space for its shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Backing {
     Scratch,
     Memory,
 }
 
-/// Shards given to one owner at one time. A block is good only for the ownership that it names, so
-/// nothing meant for an earlier owner, or sieved by its cut-offs, reaches a later one.
+/// Shards that were assigned to one owner at one time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ownership {
+    /// A fencing token. A block is accepted only under the number that it names, so nothing that
+    /// was meant for an earlier owner, or filtered by its feedback, reaches a later one.
     pub number: u64,
     pub owner: Peer,
     pub backing: Backing,
@@ -31,39 +32,41 @@ pub(crate) struct Ownership {
     pub shards: Vec<u32>,
 }
 
-/// Who owns what. A new edition also asks every owner for an [`Inventory`].
+/// Which member owns which shards. A new version also asks every owner for an [`Inventory`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RoutingTable {
-    pub routes_version: u64,
+    /// Counts up from 1 within a leader's term.
+    pub version: u64,
     pub ownerships: Vec<Ownership>,
 }
 
 /// What an owner holds, and what it still lacks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Inventory {
+    /// The shards that the owner holds and has not staged.
     pub holds: Vec<Ownership>,
     pub missing: Vec<MissingBatches>,
     /// Shards whose cut-offs proved too high.
     pub missed: Vec<u32>,
 }
 
-/// These shards lack these batches.
+/// A group of shards that all lack the same batches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MissingBatches {
     pub shards: Vec<u32>,
     pub batches: BatchSet,
 }
 
-/// Read this batch, and send these shards their blocks.
+/// Tells a reader to read one batch, and to send its blocks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub batch: u32,
-    /// `None`: every shard that has an owner.
+    /// The shards to send blocks to. `None` stands for every shard that has an owner.
     pub shards: Option<BTreeSet<u32>>,
-    /// Something was lost, so read no more of the batch than those shards need. Until then a job
-    /// reads just what its plan says.
+    /// Whether to read only the part of the batch that those shards need. It is set once something
+    /// has been lost, so that until then a job reads just what its plan says (journal 017).
     pub repair: bool,
-    /// Nodes keep dying under this job, so the reader must write a crash marker first.
+    /// Whether the reader must write a crash marker first, because nodes keep dying under this job.
     pub needs_crash_marker: bool,
 }
 
@@ -71,7 +74,8 @@ pub(crate) struct ReadRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MemberError {
     pub message: String,
-    /// Another node may fare better.
+    /// Whether the cause may lie with this node, so that another could succeed. If not, the job
+    /// fails.
     pub local: bool,
 }
 
@@ -87,18 +91,19 @@ impl From<gridshift_storage::Error> for MemberError {
     }
 }
 
-/// What holds reading back, most telling first.
+/// A resource that an attempt is waiting for. If there are several, users are shown the first in
+/// this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Wait {
-    /// Shards wait for an owner with room.
+    /// Shards wait for an owner with enough free space.
     Scratch,
     /// An owner is writing spill.
     Disk,
     /// A member waits for memory.
     Memory,
-    /// Jobs that are ahead in line have the cores.
+    /// Jobs of higher priority have the cores.
     OtherJobs,
-    /// Frames wait for credit.
+    /// Frames wait for their owner's credit: backpressure.
     Network,
     /// Inputs are being fetched, or results stored.
     Store,
@@ -117,77 +122,82 @@ impl fmt::Display for Wait {
     }
 }
 
-/// How things stand at one member.
+/// A member's state, which it sends to its leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub attempt: AttemptId,
     pub node: NodeId,
-    /// Tells this member from an earlier one on the same node.
+    /// A random number that tells this member from an earlier one on the same node.
     pub member: u64,
+    /// Counts the member's reports, so that one that was overtaken can be ignored.
     pub sequence: u64,
-    /// The term of the leader that it believes it is talking to.
+    /// The leader's term, as far as the member knows.
     pub term: u64,
-    /// The edition of the routes that it follows; 0 if it has none from this leader.
+    /// The version of the routing table that the member follows; 0 if it has none from this leader.
     pub routes_version: u64,
-    /// For that edition, until the leader has heard it.
+    /// The member's inventory under that version, until the leader has acknowledged it.
     pub inventory: Option<Inventory>,
-    /// It has lost shards since its last inventory.
+    /// Whether the member has lost shards since its last inventory.
     pub needs_inventory: bool,
-    /// Until the leader has heard them.
+    /// The receipts that this leader has not acknowledged.
     pub receipts: Vec<Receipt>,
-    /// `None` while it waits for its minimum reservation.
+    /// The member's free space for shards. `None` while it waits for its minimum reservation.
     pub space: Option<ShardSpace>,
     pub threads: u32,
-    /// As the last leader found it.
-    pub speed: RelativeThroughput,
+    /// The node's relative throughput, as a leader last estimated it.
+    pub throughput: RelativeThroughput,
+    /// The batches that the member has been assigned and has not delivered.
     pub reading: BTreeSet<u32>,
+    /// How many batches the member would like to have in `reading`.
     pub wants_reads: u32,
-    /// Owners that its frames did not reach, until the leader has heard.
+    /// The owners that its frames did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,
     pub error: Option<MemberError>,
+    /// Why the node's scratch disk is quarantined, if it is.
     pub scratch_fault: Option<String>,
     pub waiting_for: Option<Wait>,
-    /// In the shards that it holds.
+    /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
-    /// Owners without which its node would read several times as fast.
-    pub held_up_by: BTreeSet<NodeId>,
+    /// The owners without which this node would read several times as fast.
+    pub stragglers: BTreeSet<NodeId>,
     pub costs: Costs,
-    /// What its cores have done, or waited for, so far.
+    /// What the member's cores have done, or waited for, so far.
     pub core_s: Breakdown,
 }
 
-/// What a member is to do next.
+/// A leader's response to a [`Report`]: what the member is to do next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReportResponse {
-    /// If it does not have the newest.
+    /// The newest routing table, unless the member has it.
     pub routes: Option<Arc<RoutingTable>>,
     pub reads: Vec<ReadRequest>,
     pub read_state: ReadState,
-    /// The member's, once the attempt has shown it.
-    pub speed: Option<RelativeThroughput>,
-    /// The leader's term. If that is news, the report was ignored, and the member must start over
-    /// by telling all that it holds and has staged.
+    /// A new estimate of the member's throughput, once the attempt has shown enough for one.
+    pub throughput: Option<RelativeThroughput>,
+    /// The leader's term. If the report named another, it was ignored, and the member must start
+    /// over by reporting all that it holds and has staged.
     pub term: u64,
 }
 
-/// What an attempt will yet need of a member's node. Later attempts give way to that.
+/// What an attempt will still need of a member's node. Attempts of lower priority wait for that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReadState {
     /// More batches will follow.
-    Reads,
-    /// None are left for it, but shards are still to be staged.
+    Reading,
+    /// No batches are left for the node, but shards are still to be staged.
     Finishing,
+    /// The attempt needs nothing that others should wait for.
     #[default]
-    Nothing,
+    Idle,
 }
 
 impl Rpc for Report {
     const METHOD: u8 = 1;
-    /// `None`: the node does not lead that attempt, or not yet with this member in its gang.
+    /// `None` if the node does not lead that attempt, or does not yet have this member in its gang.
     type Response = Option<ReportResponse>;
 }
 
-/// Waits for the leader's bell.
+/// A member's long poll, which the leader completes when it wants a report at once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollLeader {
     pub attempt: AttemptId,

@@ -16,10 +16,14 @@ use crate::{
     worker::{ReportState, WorkerContext},
 };
 
-/// One attempt on one node, with its minimum reservation reserved.
+/// One attempt on one node, like DataFusion's `TaskContext`. It exists only once the attempt's
+/// minimum memory is reserved.
 pub(crate) struct AttemptContext {
+    /// What the attempt shares with all others on the node.
     pub worker: Arc<WorkerContext>,
+    /// The node's budgets, which `worker` holds too.
     pub budgets: Arc<Budgets>,
+    /// Cancels the member's tasks when the attempt ends here.
     pub scope: Scope,
     pub priority: Priority,
     pub report_state: Arc<ReportState>,
@@ -31,23 +35,29 @@ pub(crate) struct AttemptContext {
     pub source: Arc<dyn Source>,
     pub dest: Destination,
     pub memory: AttemptMemory,
-    /// Holds the room that pays for the owner's bookkeeping.
-    _ledger: Buffer,
+    /// The reservation that covers the owner's records of its tiles.
+    _bookkeeping: Buffer,
 }
 
+/// An attempt's minimum reservation, split between its kinds of work.
+///
+/// Each kind waits only for kinds further down this list, so they cannot deadlock. The exception is
+/// an attempt that aggregates at the readers: all of its batches take `reading` before `fetching`.
 pub(crate) struct AttemptMemory {
-    // Each kind of work has a minimum reservation of its own, and waits only on those further down this list, so
-    // they cannot deadlock.
-    // A folded batch takes `reading` before `fetching`, and so do all batches of its attempt.
+    /// For stored chunks, from their download until they are decoded.
     pub fetching: SubPool,
+    /// For a batch's decoded chunks, until its blocks are made.
     pub reading: SubPool,
+    /// For frames that are being filled or sent.
     pub outbound: SubPool,
+    /// For frames that are being received. A reservation from here is the sender's credit.
     pub inbound: SubPool,
+    /// For compacting and finishing tiles, and for a shard's files until they are staged.
     pub finishing: SubPool,
 }
 
 impl AttemptContext {
-    /// Waits until the node has memory for the attempt's minimum reservation.
+    /// Waits for the attempt's minimum reservation, and opens its source and DEST.
     pub async fn set_up(
         worker: Arc<WorkerContext>,
         scope: Scope,
@@ -59,21 +69,22 @@ impl AttemptContext {
         let (task, sizing) = (&attempt.task, &attempt.sizing);
         let reserving =
             worker.budgets.memory_queue.reserve(sizing.min_reservation_bytes(), &priority);
-        let mut rations = timer.wait(Activity::Memory, reserving).await;
-        let mut allowance = |bytes| SubPool::new(rations.split(bytes));
+        let mut minimum = timer.wait(Activity::Memory, reserving).await;
+        let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         let short_job_bytes = worker.budgets.capacity.short_job_bytes();
-        // A folded batch can give its memory back, so it need leave none free.
-        let reading_headroom_bytes = if sizing.fold { 0 } else { short_job_bytes };
+        // A batch that is aggregated as it is read can give its memory back, so it need leave none
+        // free.
+        let reading_free_bytes = if sizing.fold { 0 } else { short_job_bytes };
         Ok(Self {
             budgets: worker.budgets.clone(),
             memory: AttemptMemory {
-                fetching: allowance(sizing.fetching_bytes).leaving_free(short_job_bytes),
-                reading: allowance(sizing.reading_bytes).leaving_free(reading_headroom_bytes),
-                outbound: allowance(sizing.frame_reservation_bytes()),
-                inbound: allowance(sizing.frame_reservation_bytes()),
-                finishing: allowance(sizing.finishing_bytes).leaving_free(short_job_bytes),
+                fetching: sub_pool(sizing.fetching_bytes).leaving_free(short_job_bytes),
+                reading: sub_pool(sizing.reading_bytes).leaving_free(reading_free_bytes),
+                outbound: sub_pool(sizing.frame_reservation_bytes()),
+                inbound: sub_pool(sizing.frame_reservation_bytes()),
+                finishing: sub_pool(sizing.finishing_bytes).leaving_free(short_job_bytes),
             },
-            _ledger: worker.budgets.buffer_pool.buffer(rations, 0),
+            _bookkeeping: worker.budgets.buffer_pool.buffer(minimum, 0),
             batches: Batches::new(&attempt),
             kernel: task.kernel(sizing.is_on_one_machine),
             fields: fields(&task.reduce, &task.encoding),
@@ -88,7 +99,7 @@ impl AttemptContext {
         })
     }
 
-    /// Runs `work` on a blocking thread, and records the time as `activity`.
+    /// Runs `work` on a compute thread, and records the time as `activity`.
     pub async fn compute<T: Send + 'static>(
         &self,
         activity: Activity,
@@ -98,16 +109,17 @@ impl AttemptContext {
         self.scope.blocking(move || timer.run(activity, work)).await
     }
 
-    /// Waits until no attempt ahead in line has batches left for this node.
+    /// Waits until no attempt of higher priority has batches left for this node.
     pub async fn wait_for_priority(&self) {
         self.queue(self.budgets.priority_gate.wait(&self.priority)).await;
     }
 
-    /// Waits for a turn at the cores.
+    /// Waits for a permit to keep one core busy.
     pub async fn cpu_permit(&self) -> CpuPermit {
         self.queue(self.budgets.cpu_permits.acquire(&self.priority)).await
     }
 
+    /// Awaits `wait`, and shows the time as spent waiting for other jobs.
     async fn queue<T>(&self, wait: impl Future<Output = T>) -> T {
         self.report_state.wait(Wait::OtherJobs, self.timer.wait(Activity::Queue, wait)).await
     }
@@ -116,6 +128,7 @@ impl AttemptContext {
         &self.attempt.task.sub_shuffle
     }
 
+    /// Turns `reservation` into a buffer that holds any frame of this attempt.
     pub fn frame_buffer(&self, reservation: Reservation) -> Buffer {
         self.budgets.buffer_pool.buffer(reservation, self.sizing().frame_bytes as usize)
     }

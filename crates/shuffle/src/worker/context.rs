@@ -17,21 +17,26 @@ use crate::{
     wire::link::Links,
 };
 
+/// The services of one node, like DataFusion's `RuntimeEnv`.
 pub(crate) struct WorkerContext {
+    /// This node.
     pub me: Peer,
     pub timeouts: Timeouts,
     pub budgets: Arc<Budgets>,
     pub sources: Arc<dyn SourceOpener>,
+    /// The pool of outgoing connections for frames.
     pub links: Links,
     pub stragglers: StragglerDetector,
     pub throughput: ThroughputEstimate,
     pub recorder: Recorder,
+    /// The cluster's cache of results.
     pub cache: Cache,
     pub crash_markers: CrashMarkers,
     /// One task for each crash marker of this node that has yet to be removed.
     pub open_markers: TaskTracker,
-    /// Signals something that the coordinator should hear at once.
-    pub news: Notify,
+    /// Signalled when the coordinator should get a heartbeat at once.
+    pub status_changed: Notify,
+    /// The nodes that have refused a connection since the last heartbeat.
     refusing: Mutex<BTreeSet<NodeId>>,
 }
 
@@ -56,7 +61,7 @@ impl WorkerContext {
             cache,
             crash_markers,
             open_markers: TaskTracker::new(),
-            news: Notify::new(),
+            status_changed: Notify::new(),
             refusing: Mutex::default(),
         }
     }
@@ -66,14 +71,15 @@ impl WorkerContext {
         self.recorder.timer(attempt.job, label, attempt.traced_for.as_deref())
     }
 
-    /// A port that refuses is better evidence than any silence, so the coordinator is told.
+    /// Records a failed call to `node`. A refused connection is better evidence of a dead node than
+    /// any timeout, so the coordinator is told of it at once.
     pub fn note_failure(&self, node: NodeId, error: &io::Error) {
         if error.kind() == io::ErrorKind::ConnectionRefused && self.refusing.lock().insert(node) {
-            self.news.notify_one();
+            self.status_changed.notify_one();
         }
     }
 
-    /// The nodes whose ports have refused since the last call.
+    /// The nodes that have refused a connection since the last call of this.
     pub fn take_refusing(&self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.refusing.lock())
     }

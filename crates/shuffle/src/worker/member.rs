@@ -1,4 +1,10 @@
-//! One node's part in one attempt: a reader and an owner, reporting to whoever leads.
+//! One node's part in one attempt: a reader, an owner, and the loop that reports to the leader.
+//!
+//! ```text
+//!   Report ─► leader ─► ReportResponse ┬ a new routing table ► take inventory ► report at once
+//!     ▲                                └ batches ► the reader
+//!     └── on a change, on the leader's long poll, or after the report interval
+//! ```
 
 use std::{
     convert::Infallible,
@@ -21,29 +27,35 @@ use crate::{
     worker::{AttemptContext, ReportState, WorkerContext},
 };
 
+/// A node's reader and owner in one attempt. It outlives changes of leader.
 pub(crate) struct Member {
     worker: Arc<WorkerContext>,
     scope: Scope,
     attempt: Arc<Attempt>,
-    /// Tells this member from an earlier one on the same node.
+    /// A random number that tells this member from an earlier one on the same node.
     number: u64,
+    /// The sequence number of the next report.
     reports: AtomicU64,
     priority: Priority,
-    /// With its epoch, since one node may lead twice.
+    /// The current leader and its epoch. One node may lead twice, so its address is not enough.
     leader: watch::Sender<(Peer, u32)>,
     report_state: Arc<ReportState>,
     timer: Timer,
-    /// Set once the minimum reservation are reserved.
+    /// Set once the attempt's minimum memory is reserved.
     roles: OnceLock<(Arc<Reader>, Arc<Owner>)>,
 }
 
-/// What the present leader has been told.
+/// What the current leader has acknowledged. It is reset whenever the leader's term changes.
 #[derive(Default)]
-struct Conversation {
+struct LeaderSession {
+    /// The leader's term, or 0 before its first response.
     term: u64,
+    /// The version of the routing table that the member follows.
     routes_version: u64,
-    unheard_audit: Option<Inventory>,
-    receipts_heard: usize,
+    /// Sent with every report until one gets a response.
+    unacknowledged_inventory: Option<Inventory>,
+    /// How many of the member's receipts the leader has.
+    acknowledged_receipts: usize,
 }
 
 impl Member {
@@ -52,6 +64,7 @@ impl Member {
         self.leader.borrow().0.clone()
     }
 
+    /// Starts a member, which reports at once and reserves its memory meanwhile.
     pub fn start(
         worker: Arc<WorkerContext>,
         scope: Scope,
@@ -72,10 +85,11 @@ impl Member {
         });
         member.reassign(assignment);
         member.scope.spawn(member.clone().set_up());
-        member.scope.spawn(member.clone().serve());
+        member.scope.spawn(member.clone().report_to_leaders());
         member
     }
 
+    /// Applies a change of priority or of leader.
     pub fn reassign(&self, assignment: &Assignment) {
         if self.priority.get() != assignment.priority {
             self.priority.set(assignment.priority);
@@ -85,11 +99,13 @@ impl Member {
         self.leader.send_if_modified(|now| std::mem::replace(now, leader) != *now);
     }
 
+    /// The member's owner, once its memory is reserved.
     pub fn owner(&self) -> Option<&Arc<Owner>> {
         self.roles.get().map(|(_, owner)| owner)
     }
 
-    /// Takes up the two roles, and from then on gives way to members that wait for their minimum reservation.
+    /// Starts the reader and the owner. From then on, it has them give borrowed memory back
+    /// whenever the node is under memory pressure.
     async fn set_up(self: Arc<Self>) {
         let Self { worker, scope, priority, report_state, attempt, .. } = &*self;
         let context = AttemptContext::set_up(
@@ -108,7 +124,7 @@ impl Member {
         let (reader, _) = self
             .roles
             .get_or_init(|| (Arc::new(Reader::new(context, owner.clone())), owner.clone()));
-        report_state.news.notify_one();
+        report_state.changed.notify_one();
         loop {
             tokio::time::sleep(tuning().memory.pressure_poll_interval).await;
             if worker.budgets.memory.is_under_pressure() {
@@ -119,80 +135,84 @@ impl Member {
         }
     }
 
-    /// Talks to one leader after another.
-    async fn serve(self: Arc<Self>) {
+    /// Reports to the current leader, and starts again whenever that changes.
+    async fn report_to_leaders(self: Arc<Self>) {
         let mut leaders = self.leader.subscribe();
         loop {
             let (leader, _) = leaders.borrow_and_update().clone();
-            let listen = PollLeader { attempt: self.attempt.id, node: self.worker.me.id };
-            let bell = LongPolls::poll(
+            let request = PollLeader { attempt: self.attempt.id, node: self.worker.me.id };
+            let long_poll = LongPolls::poll(
                 self.scope.host(),
                 &leader.address,
-                listen,
-                &self.report_state.news,
+                request,
+                &self.report_state.changed,
             );
             tokio::select! {
                 biased;
                 _ = leaders.changed() => {}
-                never = self.converse(&leader) => match never {},
-                never = bell => match never {},
+                never = self.report_to(&leader) => match never {},
+                never = long_poll => match never {},
             }
         }
     }
 
-    async fn converse(&self, leader: &Peer) -> Infallible {
+    /// Sends reports to `leader` and applies its responses, with exponential backoff on failure.
+    async fn report_to(&self, leader: &Peer) -> Infallible {
         let (host, timeouts) = (self.scope.host(), self.worker.timeouts);
-        // Every call costs the leader, so a member that has nothing to say says it seldom.
-        let beat = timeouts.report_interval();
-        let (mut conversation, mut retry_after) =
-            (Conversation::default(), timeouts.min_report_backoff());
-        let mut hears = true;
+        // Every call costs the leader time, so a member with no news reports seldom.
+        let interval = timeouts.report_interval();
+        let (mut session, mut backoff) = (LeaderSession::default(), timeouts.min_report_backoff());
+        let mut got_response = true;
         loop {
-            let exchange = async {
-                if !hears {
+            let round_trip = async {
+                if !got_response {
                     Probe.call(host, &leader.address, timeouts.rpc()).await?;
                 }
-                let report = self.report(&conversation);
+                let report = self.report(&session);
                 let response = report.call(host, &leader.address, timeouts.rpc()).await?;
                 Ok(response.map(|response| (report, response)))
             };
-            let answer = exchange.await;
-            hears = answer.is_ok();
-            match answer {
+            let result = round_trip.await;
+            got_response = result.is_ok();
+            match result {
                 Ok(Some((report, response))) => {
-                    let is_resting = response.read_state == ReadState::Reads
+                    let is_idle_reader = response.read_state == ReadState::Reading
                         && response.reads.is_empty()
                         && report.reading.is_empty();
-                    let beat =
-                        if is_resting { timeouts.idle_reader_report_interval() } else { beat };
-                    self.obey(leader, &mut conversation, &report, response).await;
-                    retry_after = timeouts.min_report_backoff();
-                    timeout(beat, self.report_state.news.notified()).await.ok();
+                    let interval = if is_idle_reader {
+                        timeouts.idle_reader_report_interval()
+                    } else {
+                        interval
+                    };
+                    self.apply_response(leader, &mut session, &report, response).await;
+                    backoff = timeouts.min_report_backoff();
+                    timeout(interval, self.report_state.changed.notified()).await.ok();
                 }
-                // The leader may simply not have heard of its appointment yet.
-                refusal => {
-                    self.expect(ReadState::Nothing);
-                    if let Err(error) = refusal {
+                // The leader may not have learnt of its own role yet, so this is no reason to stop.
+                failure => {
+                    self.set_read_state(ReadState::Idle);
+                    if let Err(error) = failure {
                         self.worker.note_failure(leader.id, &error);
                     }
-                    tokio::time::sleep(retry_after).await;
-                    retry_after = (retry_after * 2).min(timeouts.max_report_backoff());
+                    tokio::time::sleep(backoff).await;
+                    backoff = (backoff * 2).min(timeouts.max_report_backoff());
                 }
             }
         }
     }
 
-    /// Tells the node's other attempts what to give way to.
-    fn expect(&self, read_state: ReadState) {
+    /// Tells the node's priority gate whether attempts of lower priority must wait for this one.
+    fn set_read_state(&self, read_state: ReadState) {
         let (priority_gate, id) = (&self.worker.budgets.priority_gate, self.attempt.id);
         match read_state {
-            ReadState::Reads => priority_gate.set_reading(id, &self.priority),
+            ReadState::Reading => priority_gate.set_reading(id, &self.priority),
             ReadState::Finishing => priority_gate.set_finishing(id),
-            ReadState::Nothing => priority_gate.remove(id),
+            ReadState::Idle => priority_gate.remove(id),
         }
     }
 
-    fn report(&self, conversation: &Conversation) -> Report {
+    /// The member's current state, with all that the leader of `session` has not acknowledged.
+    fn report(&self, session: &LeaderSession) -> Report {
         let (budgets, owner) = (&self.worker.budgets, self.owner());
         let held_elements = owner.map_or(0, |owner| owner.held_elements());
         let scratch_fault = budgets.scratch_fault();
@@ -208,17 +228,17 @@ impl Member {
             node: self.worker.me.id,
             member: self.number,
             sequence: self.reports.fetch_add(1, Relaxed),
-            term: conversation.term,
-            routes_version: conversation.routes_version,
-            inventory: conversation.unheard_audit.clone(),
+            term: session.term,
+            routes_version: session.routes_version,
+            inventory: session.unacknowledged_inventory.clone(),
             needs_inventory: pending.needs_inventory,
-            receipts: pending.receipts[conversation.receipts_heard..].to_vec(),
+            receipts: pending.receipts[session.acknowledged_receipts..].to_vec(),
             space: owner.map(|_| {
                 let free = ShardSpace { scratch_bytes, memory_bytes: budgets.memory.free() };
                 self.attempt.sizing.space_in(free, budgets.capacity)
             }),
             threads: budgets.capacity.threads,
-            speed: self.worker.throughput.speed(),
+            throughput: self.worker.throughput.get(),
             reading: pending.reading.clone(),
             wants_reads: budgets.capacity.batches_in_flight()
                 + 1
@@ -229,73 +249,79 @@ impl Member {
             scratch_fault,
             waiting_for: pending.waiting_for(is_behind_another_job),
             held_elements,
-            held_up_by: self.worker.stragglers.culprits(),
+            stragglers: self.worker.stragglers.stragglers(),
             costs: pending.costs,
             core_s: pending.core_s,
         }
     }
 
-    async fn obey(
+    /// Applies the leader's `response` to the `acknowledged` report.
+    async fn apply_response(
         &self,
         leader: &Peer,
-        conversation: &mut Conversation,
-        heard: &Report,
+        session: &mut LeaderSession,
+        acknowledged: &Report,
         response: ReportResponse,
     ) {
-        self.expect(response.read_state);
-        if let Some(speed) = response.speed {
-            self.worker.throughput.learn(speed);
+        self.set_read_state(response.read_state);
+        if let Some(throughput) = response.throughput {
+            self.worker.throughput.set(throughput);
         }
-        if response.term != conversation.term {
-            *conversation = Conversation { term: response.term, ..Conversation::default() };
-            return self.inventory(leader, conversation, None).await;
+        if response.term != session.term {
+            *session = LeaderSession { term: response.term, ..LeaderSession::default() };
+            return self.take_inventory(leader, session, None).await;
         }
-        conversation.unheard_audit = None;
-        conversation.receipts_heard += heard.receipts.len();
-        self.report_state.pending().cannot_reach.retain(|node| !heard.cannot_reach.contains(node));
+        session.unacknowledged_inventory = None;
+        session.acknowledged_receipts += acknowledged.receipts.len();
+        self.report_state
+            .pending()
+            .cannot_reach
+            .retain(|node| !acknowledged.cannot_reach.contains(node));
 
         let Some((reader, _)) = self.roles.get() else { return };
         if let Some(routes) = response.routes {
-            conversation.routes_version = routes.routes_version;
+            session.routes_version = routes.version;
             reader.follow(routes.clone());
-            self.inventory(leader, conversation, Some(routes)).await;
+            self.take_inventory(leader, session, Some(routes)).await;
         }
         for read in response.reads {
             reader.start(read);
         }
     }
 
-    async fn inventory(
+    /// Has the owner follow `routes`, if there are new ones, and list what it holds and lacks.
+    async fn take_inventory(
         &self,
         leader: &Peer,
-        conversation: &mut Conversation,
+        session: &mut LeaderSession,
         routes: Option<Arc<RoutingTable>>,
     ) {
         self.report_state.pending().needs_inventory = false;
-        let auditing = async {
+        let taking_inventory = async {
             let Some(owner) = self.owner().cloned() else { return Inventory::default() };
-            let follow_and_audit = move || {
+            let follow_routes = move || {
                 if let Some(routes) = &routes {
                     owner.follow(routes);
                 }
                 owner.inventory()
             };
-            self.scope.blocking(follow_and_audit).await
+            self.scope.blocking(follow_routes).await
         };
         let inventory = tokio::select! {
             biased;
-            inventory = auditing => inventory,
-            never = self.stay_in_touch(leader, conversation) => match never {},
+            inventory = taking_inventory => inventory,
+            never = self.keep_alive(leader, session) => match never {},
         };
-        conversation.unheard_audit = Some(inventory);
-        self.report_state.news.notify_one();
+        session.unacknowledged_inventory = Some(inventory);
+        self.report_state.changed.notify_one();
     }
 
-    /// Adopting and letting go of shards may wait for a slow disk. That must not look like silence.
-    async fn stay_in_touch(&self, leader: &Peer, conversation: &Conversation) -> Infallible {
+    /// Keeps reporting while an inventory waits for a slow disk, so that the leader does not take
+    /// this member for failed. It asks for no batches, and ignores the responses.
+    async fn keep_alive(&self, leader: &Peer, session: &LeaderSession) -> Infallible {
         loop {
             tokio::time::sleep(self.worker.timeouts.inventory_keepalive_interval()).await;
-            let report = Report { wants_reads: 0, ..self.report(conversation) };
+            let report = Report { wants_reads: 0, ..self.report(session) };
             report.call(self.scope.host(), &leader.address, self.worker.timeouts.rpc()).await.ok();
         }
     }
@@ -303,6 +329,6 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        self.expect(ReadState::Nothing);
+        self.set_read_state(ReadState::Idle);
     }
 }

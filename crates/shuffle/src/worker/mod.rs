@@ -1,4 +1,5 @@
-//! All that one node does for sub-shuffles: the members and leaders that it runs.
+//! A node's worker: it starts and stops the members and leaders that the coordinator assigns to it,
+//! and routes incoming calls and frames to them.
 
 mod attempt_context;
 mod context;
@@ -37,55 +38,57 @@ use crate::{
     },
 };
 
-/// A node's members and leaders.
+/// Runs a node's part of every attempt, as a Dask worker or a Spark executor does.
 pub struct Worker {
-    worker: Arc<WorkerContext>,
+    context: Arc<WorkerContext>,
     scope: Scope,
-    posts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
+    attempts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
 }
 
-/// This node's roles in one attempt. Dropping a guard ends that role's tasks.
+/// This node's roles in one attempt. Dropping a role's guard cancels its tasks.
 struct AttemptHandle {
     attempt: Arc<Attempt>,
-    /// `None` if the attempt is a copy from the cache.
+    /// `None` if the attempt needs no gang.
     member: Option<(Arc<Member>, DropGuard)>,
-    term: Option<(Arc<LeaderDriver>, DropGuard)>,
-    /// The panic boundary round both roles.
+    /// `None` unless this node leads the attempt.
+    leader: Option<(Arc<LeaderDriver>, DropGuard)>,
+    /// The panic boundary around both roles.
     scope: (Scope, DropGuard),
-    /// The error for the user, once a panic has ended them.
+    /// The error for the user, once a panic has ended the roles.
     panic: Arc<OnceLock<String>>,
 }
 
-/// How things stand on a node. From these alone a new coordinator learns what is running.
+/// A worker's state, as sent in each heartbeat. From these alone a new coordinator learns what is
+/// running.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
-    /// Its size, without a scratch disk that has failed.
+    /// The node's budgets. Its scratch is 0 while its disk is quarantined.
     pub capacity: Capacity,
-    /// Reserved now.
+    /// The memory that is reserved now.
     pub memory_used_bytes: u64,
-    /// Reserved now.
+    /// The scratch space that is reserved now.
     pub scratch_used_bytes: u64,
-    /// Why its scratch disk is out of use, if it is.
+    /// Why the scratch disk is quarantined, if it is.
     pub scratch_fault: Option<String>,
-    /// The attempts that it is a member of.
+    /// The attempts that the node takes part in.
     pub attempts: Vec<AttemptStatus>,
-    /// Nodes whose ports refused it.
+    /// The nodes that have refused a connection since the last status, and so are probably dead.
     pub refusing: BTreeSet<NodeId>,
 }
 
-/// A node's part in one attempt.
+/// The state of a node's part in one attempt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptStatus {
-    /// Which.
+    /// The attempt that this is about.
     pub attempt: AttemptId,
-    /// `None` unless it leads.
+    /// The leader's state, if this node leads the attempt.
     pub leading: Option<Leadership>,
     /// The error for the user, if the attempt has panicked on this node. That fails its job.
     pub panic: Option<String>,
 }
 
 impl Worker {
-    /// An idle crew for the node `me`.
+    /// An idle worker for the node `me`. Its tasks run in `scope`.
     pub fn new(
         scope: Scope,
         sources: Arc<dyn SourceOpener>,
@@ -95,122 +98,125 @@ impl Worker {
         cache: Cache,
         crash_markers: CrashMarkers,
     ) -> Self {
-        let worker =
+        let context =
             Arc::new(WorkerContext::new(sources, me, capacity, timeouts, cache, crash_markers));
-        let idle = worker.clone();
+        let shared = context.clone();
         scope.spawn(async move {
             loop {
                 tokio::time::sleep(tuning().memory.trim_interval).await;
-                idle.budgets.buffer_pool.trim();
-                idle.links.trim();
-                idle.recorder.trim();
+                shared.budgets.buffer_pool.trim();
+                shared.links.trim();
+                shared.recorder.trim();
             }
         });
-        Self { worker, scope, posts: Mutex::default() }
+        Self { context, scope, attempts: Mutex::default() }
     }
 
-    /// Signalled when [`Self::status`] has something that should not wait.
+    /// Signalled when [`Self::status`] has changed in a way that the coordinator should learn at
+    /// once.
     pub fn status_changed(&self) -> &Notify {
-        &self.worker.news
+        &self.context.status_changed
     }
 
-    /// Takes part in exactly these `assignments`, and drops all else. `attempts` are those that
-    /// the node does not know yet.
-    pub fn apply_assignments(&self, assignments: &[Assignment], attempts: &[Arc<Attempt>]) {
-        let mut posts = self.posts.lock();
-        posts.retain(|id, _| assignments.iter().any(|assignment| assignment.attempt == *id));
+    /// Makes the node take part in exactly these `assignments`, and cancels all else. `new` are the
+    /// attempts that the node does not know yet.
+    pub fn apply_assignments(&self, assignments: &[Assignment], new: &[Arc<Attempt>]) {
+        let mut attempts = self.attempts.lock();
+        attempts.retain(|id, _| assignments.iter().any(|assignment| assignment.attempt == *id));
         for assignment in assignments {
-            if let Some(attempt) = attempts.iter().find(|attempt| attempt.id == assignment.attempt)
-            {
-                posts.entry(attempt.id).or_insert_with(|| self.enlist(attempt, assignment));
+            if let Some(attempt) = new.iter().find(|attempt| attempt.id == assignment.attempt) {
+                attempts
+                    .entry(attempt.id)
+                    .or_insert_with(|| self.start_attempt(attempt, assignment));
             }
-            let Some(post) = posts.get_mut(&assignment.attempt) else { continue };
-            if let Some((member, _)) = &post.member {
+            let Some(handle) = attempts.get_mut(&assignment.attempt) else { continue };
+            if let Some((member, _)) = &handle.member {
                 member.reassign(assignment);
             }
 
-            let leads = assignment.leader.id == self.worker.me.id;
-            post.term.take_if(|(term, _)| !leads || term.epoch() != assignment.epoch);
-            match &post.term {
-                Some((term, _)) => term.reassign(assignment),
+            let leads = assignment.leader.id == self.context.me.id;
+            handle.leader.take_if(|(leader, _)| !leads || leader.epoch() != assignment.epoch);
+            match &handle.leader {
+                Some((leader, _)) => leader.reassign(assignment),
                 None if leads => {
-                    let (scope, guard) = post.scope.0.child();
-                    let term = LeaderDriver::start(
-                        self.worker.clone(),
+                    let (scope, guard) = handle.scope.0.child();
+                    let leader = LeaderDriver::start(
+                        self.context.clone(),
                         scope,
-                        post.attempt.clone(),
+                        handle.attempt.clone(),
                         assignment,
                     );
-                    post.term = Some((term, guard));
+                    handle.leader = Some((leader, guard));
                 }
                 None => {}
             }
         }
     }
 
-    /// Drops all work before a clean exit. Within `deadline`, tells the leaders so and removes this
-    /// node's crash markers, so that no input is blamed for the exit.
+    /// Cancels all work before a clean exit. Within `deadline`, tells the leaders so and removes
+    /// this node's crash markers, so that no input is suspected of causing the exit.
     pub async fn leave(&self, deadline: Duration) {
-        let posts = std::mem::take(&mut *self.posts.lock());
+        let attempts = std::mem::take(&mut *self.attempts.lock());
         let leaders =
-            posts.into_iter().filter_map(|(id, post)| Some((id, post.member?.0.leader())));
+            attempts.into_iter().filter_map(|(id, handle)| Some((id, handle.member?.0.leader())));
         let notices = join_all(leaders.map(|(attempt, leader)| async move {
-            let leaving = Leaving { attempt, node: self.worker.me.id };
+            let leaving = Leaving { attempt, node: self.context.me.id };
             leaving.call(self.scope.host(), &leader.address, deadline).await.ok();
         }));
-        self.worker.open_markers.close();
-        let _ = futures::join!(notices, timeout(deadline, self.worker.open_markers.wait()));
+        self.context.open_markers.close();
+        let _ = futures::join!(notices, timeout(deadline, self.context.open_markers.wait()));
     }
 
-    fn enlist(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> AttemptHandle {
+    /// Creates the attempt's panic boundary, and starts this node's member if the attempt has a
+    /// gang.
+    fn start_attempt(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> AttemptHandle {
         let panic = Arc::<OnceLock<String>>::default();
-        let (worker, first_panic) = (self.worker.clone(), panic.clone());
+        let (worker, first_panic) = (self.context.clone(), panic.clone());
         let doing = format!("computing {}", attempt.task.sub_shuffle.label);
         let scope = self.scope.isolated_child(move |panic| {
             first_panic.get_or_init(|| panic.into_error(&doing).to_string());
-            worker.news.notify_one();
+            worker.status_changed.notify_one();
         });
         let member = (!attempt.reuse.needs_no_gang()).then(|| {
             let (scope, guard) = scope.0.child();
-            (Member::start(self.worker.clone(), scope, attempt.clone(), assignment), guard)
+            (Member::start(self.context.clone(), scope, attempt.clone(), assignment), guard)
         });
-        AttemptHandle { attempt: attempt.clone(), member, term: None, scope, panic }
+        AttemptHandle { attempt: attempt.clone(), member, leader: None, scope, panic }
     }
 
-    /// Takes from the work's memory whatever else in the process has outgrown the slack, given
-    /// its `resident_bytes` above an idle node's.
+    /// Records that the process's resident set size is `resident_bytes` above an idle node's.
     pub fn record_rss(&self, resident_bytes: u64) {
-        self.worker.budgets.record_rss(resident_bytes);
+        self.context.budgets.record_rss(resident_bytes);
     }
 
-    /// What records the timelines of traced jobs.
+    /// The recorder of traced jobs' timelines.
     pub fn recorder(&self) -> &Recorder {
-        &self.worker.recorder
+        &self.context.recorder
     }
 
-    /// For running child processes within the node's budget.
+    /// Runs subprocesses within this node's memory budget.
     pub fn sandbox(&self) -> Sandbox {
-        Sandbox::new(self.worker.budgets.clone())
+        Sandbox::new(self.context.budgets.clone())
     }
 
-    /// What this node opens its sources with.
+    /// Opens sources as this node's readers do.
     pub fn sources(&self) -> Arc<dyn SourceOpener> {
-        self.worker.sources.clone()
+        self.context.sources.clone()
     }
 
     /// The attempt with this id, if the node takes part in it.
     pub fn attempt(&self, id: AttemptId) -> Option<Arc<Attempt>> {
-        Some(self.posts.lock().get(&id)?.attempt.clone())
+        Some(self.attempts.lock().get(&id)?.attempt.clone())
     }
 
-    /// How things stand.
+    /// The worker's state, for a heartbeat. It resets [`WorkerStatus::refusing`].
     pub fn status(&self) -> WorkerStatus {
-        let budgets = &self.worker.budgets;
-        let posts = self.posts.lock();
-        let attempts = posts.iter().map(|(&attempt, post)| AttemptStatus {
+        let budgets = &self.context.budgets;
+        let attempts = self.attempts.lock();
+        let attempts = attempts.iter().map(|(&attempt, handle)| AttemptStatus {
             attempt,
-            leading: post.term.as_ref().map(|(term, _)| term.leadership()),
-            panic: post.panic.get().cloned(),
+            leading: handle.leader.as_ref().map(|(leader, _)| leader.leadership()),
+            panic: handle.panic.get().cloned(),
         });
         let (mut capacity, scratch_fault) = (budgets.capacity, budgets.scratch_fault());
         if scratch_fault.is_some() {
@@ -222,29 +228,29 @@ impl Worker {
             scratch_used_bytes: budgets.scratch.used(),
             scratch_fault,
             attempts: attempts.collect(),
-            refusing: self.worker.take_refusing(),
+            refusing: self.context.take_refusing(),
         }
     }
 
-    /// Answers a member's call to its leader. `None` if `request` is something else.
+    /// Handles a member's call to its leader. `None` if `request` is for another method.
     pub async fn handle_rpc(&self, request: &[u8]) -> Option<Bytes> {
-        let term = |attempt| Some(self.posts.lock().get(&attempt)?.term.as_ref()?.0.clone());
+        let leader = |attempt| Some(self.attempts.lock().get(&attempt)?.leader.as_ref()?.0.clone());
         if let Some(report) = Report::decode_request(request) {
             return Some(Report::encode_response(
-                &async { term(report.attempt)?.hear(report).await }.await,
+                &async { leader(report.attempt)?.on_report(report).await }.await,
             ));
         }
         if let Some(Leaving { attempt, node }) = Leaving::decode_request(request) {
-            term(attempt).inspect(|term| term.on_leaving(node));
+            leader(attempt).inspect(|leader| leader.on_leaving(node));
             return Some(Leaving::encode_response(&()));
         }
         let PollLeader { attempt, node } = PollLeader::decode_request(request)?;
-        Some(PollLeader::encode_response(&async { term(attempt)?.listen(node).await }.await))
+        Some(PollLeader::encode_response(&async { leader(attempt)?.long_poll(node).await }.await))
     }
 
-    /// Takes frames from `link` until it closes.
+    /// Receives frames from `link` until it closes.
     pub async fn serve_frames(&self, link: Box<dyn Stream>) {
-        link::serve(link, self.worker.timeouts, self).await;
+        link::serve(link, self.context.timeouts, self).await;
     }
 }
 
@@ -252,10 +258,10 @@ impl Receiver for Worker {
     async fn receive(&self, body: Body<'_>) -> io::Result<Vec<Feedback>> {
         let attempt = AttemptId(body.header.attempt);
         let owner = self
-            .posts
+            .attempts
             .lock()
             .get(&attempt)
-            .and_then(|post| post.member.as_ref()?.0.owner().cloned());
+            .and_then(|handle| handle.member.as_ref()?.0.owner().cloned());
         match owner {
             Some(owner) => owner.receive(body).await,
             None => body.discard().await.map(|()| Vec::new()),

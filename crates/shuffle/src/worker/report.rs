@@ -1,4 +1,4 @@
-//! What a member's reader and owner want the leader to know.
+//! The state that a member's reader and owner want the leader to know.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,45 +11,50 @@ use tokio::{sync::Notify, time::Instant};
 
 use crate::{Wait, receipts::Receipt, wire::MemberError};
 
+/// What goes into a member's next report. The reader and the owner write to it.
 #[derive(Default)]
 pub(crate) struct ReportState {
     pending: Mutex<PendingReport>,
-    /// Signals that a report should not wait for its time.
-    pub news: Notify,
+    /// Signalled when the next report should be sent at once.
+    pub changed: Notify,
 }
 
 #[derive(Default)]
 pub(crate) struct PendingReport {
-    /// All of them, since a new leader needs them again.
+    /// All receipts so far, including acknowledged ones, because a new leader needs them again.
     pub receipts: Vec<Receipt>,
-    /// The batches that are not yet delivered.
+    /// The batches that were assigned and are not yet delivered to their owners.
     pub reading: BTreeSet<u32>,
-    /// Those of them whose blocks were held back, to share frames with later ones.
+    /// Those of `reading` whose blocks wait in the send buffer, to share frames with later ones.
     pub held_back: BTreeSet<u32>,
+    /// The owners that a frame did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,
+    /// Whether the owner has lost a shard since its last inventory.
     pub needs_inventory: bool,
     pub missed: Vec<u32>,
+    /// The first error that stopped the member.
     pub error: Option<MemberError>,
     pub costs: Costs,
     /// The core seconds that this member has collected from its timer.
     pub core_s: Breakdown,
-    /// When each wait that is going on began, by a number that is never used again.
+    /// Each current wait and when it began, by a number that is never reused.
     waits: BTreeMap<u64, (Wait, Instant)>,
     waits_begun: u64,
 }
 
 impl ReportState {
-    /// For what can go with the next regular report.
+    /// Locks the state, for a change that can wait for the next regular report.
     pub fn pending(&self) -> MutexGuard<'_, PendingReport> {
         self.pending.lock()
     }
 
-    /// For what the leader should hear at once.
-    pub fn update_now<T>(&self, note: impl FnOnce(&mut PendingReport) -> T) {
-        note(&mut self.pending());
-        self.news.notify_one();
+    /// Changes the state, and has a report sent at once.
+    pub fn update_now<T>(&self, update: impl FnOnce(&mut PendingReport) -> T) {
+        update(&mut self.pending());
+        self.changed.notify_one();
     }
 
+    /// Tells the leader that this member cannot go on.
     pub fn fail(&self, error: impl Into<MemberError>) {
         self.update_now(|pending| {
             pending.error.get_or_insert_with(|| error.into());
@@ -57,14 +62,15 @@ impl ReportState {
     }
 
     /// Shows `wait` to the user for as long as the guard lives.
-    pub fn waiting(&self, wait: Wait) -> Waiting<'_> {
+    pub fn waiting(&self, wait: Wait) -> WaitGuard<'_> {
         let mut pending = self.pending();
         pending.waits_begun += 1;
         let number = pending.waits_begun;
         pending.waits.insert(number, (wait, Instant::now()));
-        Waiting { report_state: self, number }
+        WaitGuard { report_state: self, number }
     }
 
+    /// Awaits `work`, and shows `wait` to the user meanwhile.
     pub async fn wait<T>(&self, wait: Wait, work: impl Future<Output = T>) -> T {
         let _waiting = self.waiting(wait);
         work.await
@@ -72,8 +78,8 @@ impl ReportState {
 }
 
 impl PendingReport {
-    /// A wait for the cores is shown only if the member `is_behind_another_job`. Otherwise it waits
-    /// for its own job, which is at work.
+    /// The most significant of the waits that have lasted long enough to show. A wait for the cores
+    /// counts only if the member `is_behind_another_job`, since otherwise its own job is at work.
     pub fn waiting_for(&self, is_behind_another_job: bool) -> Option<Wait> {
         let long =
             self.waits.values().filter(|(_, since)| since.elapsed() > tuning().gang.min_shown_wait);
@@ -82,12 +88,13 @@ impl PendingReport {
     }
 }
 
-pub(crate) struct Waiting<'a> {
+/// Ends a shown wait when it is dropped.
+pub(crate) struct WaitGuard<'a> {
     report_state: &'a ReportState,
     number: u64,
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for WaitGuard<'_> {
     fn drop(&mut self) {
         self.report_state.pending().waits.remove(&self.number);
     }

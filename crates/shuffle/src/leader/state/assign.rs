@@ -1,4 +1,5 @@
-//! Dealing shards to owners.
+//! Assigning shards to owners, by longest processing time first
+//! ([LPT](https://en.wikipedia.org/wiki/Longest-processing-time-first_scheduling)).
 
 use std::{
     cmp::Reverse,
@@ -7,119 +8,128 @@ use std::{
 
 use crate::{ShardSpace, wire::Backing};
 
-/// The two sizes of a shard.
+/// What a shard costs its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ShardSize {
-    /// The work that it is.
+    /// The shard's elements, as a measure of work.
     pub elements: u64,
-    /// The room that it needs.
+    /// The scratch space or memory that its owner must reserve.
     pub need_bytes: u64,
 }
 
-/// A member that may be dealt shards, with the room and the work that it has.
+/// A member that may be assigned shards, with its free space and the work that it has.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OwnerCandidate {
     pub space: ShardSpace,
-    /// Its cores times their speed.
-    pub strength: u64,
+    /// Its cores times their relative speed.
+    pub throughput: u64,
     pub owned_elements: u64,
-    /// It is dealt only what no other has room for.
-    pub is_spared: bool,
+    /// Whether it gets only the shards that no other member has space for.
+    pub is_last_resort: bool,
 }
 
 impl OwnerCandidate {
-    /// How long it would take, with one more shard of this `weight`.
-    fn load_with(&self, weight: ShardSize) -> (bool, u128) {
-        let elements = u128::from(self.owned_elements + weight.elements);
-        (self.is_spared, (elements << u32::BITS) / u128::from(self.strength.max(1)))
+    /// A sort key for how long it would take with one more shard of this `size`.
+    fn load_with(&self, size: ShardSize) -> (bool, u128) {
+        let elements = u128::from(self.owned_elements + size.elements);
+        (self.is_last_resort, (elements << u32::BITS) / u128::from(self.throughput.max(1)))
     }
 
-    fn take(&mut self, weight: ShardSize) -> Option<Backing> {
+    /// Takes a shard if it fits, on scratch or else in memory.
+    fn take(&mut self, size: ShardSize) -> Option<Backing> {
         let ShardSpace { scratch_bytes, memory_bytes } = &mut self.space;
         let (backing, free_bytes) =
             [(Backing::Scratch, scratch_bytes), (Backing::Memory, memory_bytes)]
                 .into_iter()
-                .find(|(_, free_bytes)| **free_bytes >= weight.need_bytes)?;
-        *free_bytes -= weight.need_bytes;
-        self.owned_elements += weight.elements;
+                .find(|(_, free_bytes)| **free_bytes >= size.need_bytes)?;
+        *free_bytes -= size.need_bytes;
+        self.owned_elements += size.elements;
         Some(backing)
     }
 }
 
-/// Who gets each of `shards` for which there is room, as (player, backing).
+/// The owner of each of `shards` that fits somewhere, as an index into `candidates` and a backing.
 ///
-/// The largest go first, each to the player with room for it that would be done soonest.
-pub(super) fn deal(
+/// The largest shard goes first, each to the candidate with space for it that would finish soonest.
+pub(super) fn assign_shards(
     mut shards: Vec<u32>,
-    weights: &[ShardSize],
-    mut players: Vec<OwnerCandidate>,
+    shard_sizes: &[ShardSize],
+    mut candidates: Vec<OwnerCandidate>,
 ) -> BTreeMap<u32, (usize, Backing)> {
-    let weight = |shard: &u32| weights[*shard as usize];
-    shards.sort_by_key(|shard| Reverse((weight(shard).elements, weight(shard).need_bytes)));
-    let mut dealt = BTreeMap::new();
-    for alike in shards.chunk_by(|a, b| weight(a) == weight(b)) {
-        let each = weight(&alike[0]);
-        let loads = players.iter().enumerate().map(|(at, it)| Reverse((it.load_with(each), at)));
+    let size = |shard: &u32| shard_sizes[*shard as usize];
+    shards.sort_by_key(|shard| Reverse((size(shard).elements, size(shard).need_bytes)));
+    let mut assigned = BTreeMap::new();
+    for same_size in shards.chunk_by(|a, b| size(a) == size(b)) {
+        let each = size(&same_size[0]);
+        let loads = candidates.iter().enumerate().map(|(at, it)| Reverse((it.load_with(each), at)));
         let mut by_load: BinaryHeap<_> = loads.collect();
-        let mut takers = Vec::new();
-        while takers.len() < alike.len()
+        let mut owners = Vec::new();
+        while owners.len() < same_size.len()
             && let Some(Reverse((_, at))) = by_load.pop()
         {
-            if let Some(backing) = players[at].take(each) {
-                takers.push((at, backing));
-                by_load.push(Reverse((players[at].load_with(each), at)));
+            if let Some(backing) = candidates[at].take(each) {
+                owners.push((at, backing));
+                by_load.push(Reverse((candidates[at].load_with(each), at)));
             }
         }
-        // Neighbours go to one owner: their pieces are neighbours in a reader's memory too.
-        takers.sort_unstable();
-        dealt.extend(alike.iter().copied().zip(takers));
+        // Adjacent shards go to one owner, because their pieces are adjacent in a reader's memory.
+        owners.sort_unstable();
+        assigned.extend(same_size.iter().copied().zip(owners));
     }
-    dealt
+    assigned
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn player(scratch_bytes: u64, memory_bytes: u64) -> OwnerCandidate {
+    fn candidate(scratch_bytes: u64, memory_bytes: u64) -> OwnerCandidate {
         OwnerCandidate {
             space: ShardSpace { scratch_bytes, memory_bytes },
-            strength: 100,
+            throughput: 100,
             owned_elements: 0,
-            is_spared: false,
+            is_last_resort: false,
         }
     }
 
-    fn weights(sizes: &[u64]) -> Vec<ShardSize> {
+    fn shard_sizes(sizes: &[u64]) -> Vec<ShardSize> {
         sizes.iter().map(|&size| ShardSize { elements: size, need_bytes: size }).collect()
     }
 
     #[test]
     fn work_is_even_and_neighbours_stay_together() {
-        let dealt = deal((0..6).collect(), &weights(&[4, 4, 4, 4, 1, 1]), vec![player(99, 0); 2]);
-        assert_eq!(dealt.values().map(|&(at, _)| at).collect::<Vec<_>>(), [0, 0, 1, 1, 0, 1]);
+        let assigned = assign_shards(
+            (0..6).collect(),
+            &shard_sizes(&[4, 4, 4, 4, 1, 1]),
+            vec![candidate(99, 0); 2],
+        );
+        assert_eq!(assigned.values().map(|&(at, _)| at).collect::<Vec<_>>(), [0, 0, 1, 1, 0, 1]);
     }
 
     #[test]
-    fn a_weak_player_takes_only_what_it_can_finish_in_time() {
-        let players = vec![OwnerCandidate { strength: 40, ..player(99, 0) }, player(99, 0)];
+    fn a_slow_candidate_takes_only_what_it_can_finish_in_time() {
+        let candidates =
+            vec![OwnerCandidate { throughput: 40, ..candidate(99, 0) }, candidate(99, 0)];
         for (shards, its_own) in [(2, 0), (3, 1), (14, 4)] {
-            let dealt = deal((0..shards).collect(), &weights(&[4; 14]), players.clone());
-            assert_eq!(dealt.values().filter(|&&(at, _)| at == 0).count(), its_own);
+            let assigned =
+                assign_shards((0..shards).collect(), &shard_sizes(&[4; 14]), candidates.clone());
+            assert_eq!(assigned.values().filter(|&&(at, _)| at == 0).count(), its_own);
         }
     }
 
     #[test]
-    fn one_that_is_spared_takes_only_what_is_left_over() {
-        let players = vec![OwnerCandidate { is_spared: true, ..player(99, 0) }, player(12, 0)];
-        let dealt = deal((0..4).collect(), &weights(&[4; 4]), players);
-        assert_eq!(dealt.values().map(|&(at, _)| at).collect::<Vec<_>>(), [0, 1, 1, 1]);
+    fn a_last_resort_takes_only_what_is_left_over() {
+        let candidates =
+            vec![OwnerCandidate { is_last_resort: true, ..candidate(99, 0) }, candidate(12, 0)];
+        let assigned = assign_shards((0..4).collect(), &shard_sizes(&[4; 4]), candidates);
+        assert_eq!(assigned.values().map(|&(at, _)| at).collect::<Vec<_>>(), [0, 1, 1, 1]);
     }
 
     #[test]
     fn memory_stands_in_for_scratch_and_the_rest_waits_for_another_pass() {
-        let dealt = deal((0..4).collect(), &weights(&[4, 4, 4, 1]), vec![player(5, 4)]);
-        let backings: Vec<_> = dealt.into_iter().map(|(shard, (_, b))| (shard, b)).collect();
+        let assigned =
+            assign_shards((0..4).collect(), &shard_sizes(&[4, 4, 4, 1]), vec![candidate(5, 4)]);
+        let backings: Vec<_> = assigned.into_iter().map(|(shard, (_, b))| (shard, b)).collect();
         assert_eq!(backings, [(0, Backing::Scratch), (1, Backing::Memory), (3, Backing::Scratch)]);
     }
 }

@@ -1,14 +1,19 @@
-//! The leader's decisions, as a state machine.
+//! The leader's decisions, as a state machine without I/O. It is one reconciliation loop:
 //!
 //! ```text
-//!   gather ──► deal, inventory ──► read what is lacking ──► all staged
-//!                   ▲                    │
-//!                   └────────────────────┘  reads have ended, or an owner or a shard is lost
+//!   gather ──► assign shards, take inventory ──► read what is missing ──► all staged
+//!                        ▲                                │
+//!                        └────────────────────────────────┘
+//!               the reads have ended, or an owner or a shard is lost
 //! ```
 //!
-//! The leader remembers nothing that it cannot ask for again: owners are the truth about what they
-//! hold. So the first read, a later pass, a repair and a change of leader are all this one loop.
-//! Its two halves are in `ownerships` (who owns what) and `reads` (who reads what).
+//! The leader keeps nothing that it cannot ask for again, because the owners are the source of truth
+//! about what they hold. So the first read, a later pass, the recovery of a lost owner and a change
+//! of leader are all this same loop (journal 021).
+//!
+//! When an owner is lost, [`Leader::advance`] drops its ownerships. `begin_inventory` assigns its
+//! shards to other members and sends out a new routing table. The new owners report that they lack
+//! every batch, and `end_inventory` queues those batches to be read again, for those shards alone.
 
 mod assign;
 mod members;
@@ -37,72 +42,80 @@ use crate::{
     wire::{MissingBatches, Ownership, ReadState, Report, ReportResponse, RoutingTable},
 };
 
-/// What the leader wants done.
+/// What the state machine asks its driver to do.
 #[derive(Debug, PartialEq)]
 pub(super) enum LeaderAction {
-    /// Have everyone report now.
-    Ring,
-    /// Every input has been read.
-    Drained,
-    /// These are the receipts of all shards, in order.
+    /// Complete every member's long poll, so that all report now.
+    NotifyMembers,
+    /// Every input has been read, so its version can be checked again.
+    ReadsEnded,
+    /// Seal and commit these receipts: one for each shard, in order.
     Seal(Vec<Receipt>),
-    /// The job cannot succeed.
+    /// End the term with an error that fails the job.
     Fail(String),
-    /// Reading one of these batches kills nodes.
+    /// Fail the job, because reading one of these batches crashes nodes.
     Poisoned(Vec<u32>),
-    /// This gang cannot do it.
+    /// End the term, because this gang cannot finish.
     Stall(String),
-    /// This leader cannot do it.
+    /// End the term, because this leader cannot reach most of its gang.
     Resign,
 }
 
 enum LeaderPhase {
-    /// Waiting to hear what everyone holds.
+    /// Waiting for every member's first report, which says what it holds from earlier leaders.
     Gathering {
         since: Instant,
     },
-    /// Waiting to hear what every owner lacks. Those batches were in flight when it began.
-    Auditing {
+    /// Waiting for every owner's inventory under the newest routing table.
+    TakingInventory {
+        /// The batches that were being read when the inventory began.
         in_flight: BTreeSet<u32>,
         is_after_loss: bool,
     },
-    /// Handing out batches. Unless `settled`, another inventory follows.
+    /// Assigning batches to readers.
     Reading {
+        /// The batches that some shard lacks, and that no reader has been assigned.
         queue: BTreeSet<u32>,
         missing: Vec<MissingBatches>,
-        /// Batches that were in flight at a loss, and so may miss the heirs. They are audited as
-        /// soon as they have landed, or they would need a round of their own at the end.
-        strays: BTreeSet<u32>,
-        settled: bool,
+        /// Batches that were in flight when an owner was lost, and so may not reach the new owners.
+        /// An inventory follows as soon as they are delivered, or they would need a round of their
+        /// own at the end.
+        in_flight_at_loss: BTreeSet<u32>,
+        /// Whether the last inventory found nothing missing. Otherwise another one follows.
+        is_complete: bool,
     },
     Ended,
 }
 
+/// The state of one leader's term. Its `on_*` methods take events, and add to `actions`.
 pub(super) struct Leader {
+    /// A random number that identifies this leader's term, and seeds its ownerships' numbers.
     term: u64,
     timeouts: Timeouts,
     may_resign: bool,
-    weights: Vec<ShardSize>,
-    roster: Members,
+    shard_sizes: Vec<ShardSize>,
+    members: Members,
     phase: LeaderPhase,
     /// The shards that are owned and not yet staged.
     ownerships: Vec<Ownership>,
-    tenures_made: u64,
-    /// What members were last told.
+    ownerships_made: u64,
+    /// The routing table that members were last sent.
     routes: Arc<RoutingTable>,
-    /// `routes` is out of date, or an owner asks for an inventory.
-    stale: bool,
-    /// Something has been lost, a shard or an earlier leader, so reads from now on are repairs.
-    repairing: bool,
+    /// Whether `routes` is out of date, or an owner has asked for an inventory.
+    needs_inventory: bool,
+    /// Whether a shard or an earlier leader has been lost, which makes all later reads repairs.
+    is_repairing: bool,
+    /// The receipt of each staged shard.
     receipts: BTreeMap<u32, Receipt>,
     /// Shards whose cut-offs proved too high. They are sent every value next time.
     missed: BTreeSet<u32>,
-    /// Of every member that there ever was.
+    /// The costs of every member, including lost ones, by the member's number.
     costs: BTreeMap<u64, Costs>,
     poison: PoisonTracker,
-    /// The cores of every member that there ever was, and what they have spent their time on.
+    /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
     pass: Pass,
+    /// What the driver has yet to carry out.
     pub actions: Vec<LeaderAction>,
 }
 
@@ -113,21 +126,21 @@ impl Leader {
         term: u64,
         timeouts: Timeouts,
         epoch: u32,
-        weights: Vec<ShardSize>,
+        shard_sizes: Vec<ShardSize>,
         poison: PoisonTracker,
     ) -> Self {
         Self {
             term,
             timeouts,
             may_resign: epoch < tuning().gang.max_leader_resignations,
-            weights,
-            roster: Members::new(now, me, timeouts),
+            shard_sizes,
+            members: Members::new(now, me, timeouts),
             phase: LeaderPhase::Gathering { since: now },
             ownerships: Vec::new(),
-            tenures_made: 0,
+            ownerships_made: 0,
             routes: Arc::default(),
-            stale: false,
-            repairing: epoch > 0,
+            needs_inventory: false,
+            is_repairing: epoch > 0,
             receipts: BTreeMap::new(),
             missed: BTreeSet::new(),
             costs: BTreeMap::new(),
@@ -138,29 +151,34 @@ impl Leader {
         }
     }
 
+    /// Handles a change of the gang. A member that has gone without a clean exit counts as a crash
+    /// against each batch that it was reading.
     pub fn on_gang(&mut self, now: Instant, gang: &[Peer]) {
-        let gone = self.roster.seats().iter().filter(|seat| !gang.contains(&seat.peer));
-        for &batch in gone.filter(|seat| !seat.is_leaving).flat_map(|seat| seat.reading.keys()) {
+        let gone = self.members.all().iter().filter(|member| !gang.contains(&member.peer));
+        for &batch in
+            gone.filter(|member| !member.is_leaving).flat_map(|member| member.reading.keys())
+        {
             Event::ReaderCrashed { batch }.emit();
-            self.poison.charge(batch);
+            self.poison.record_crash(batch);
         }
         if let Some(batches) = self.poison.poisoned() {
             self.end(LeaderAction::Poisoned(batches));
         }
-        self.roster.set_gang(now, gang);
+        self.members.set_gang(now, gang);
         self.advance(now);
     }
 
-    /// The member `node` is about to exit cleanly.
+    /// Records that the member `node` is about to exit cleanly.
     pub fn on_leaving(&mut self, node: NodeId) {
-        if let Some(seat) = self.roster.seat(node) {
-            seat.is_leaving = true;
+        if let Some(member) = self.members.get_mut(node) {
+            member.is_leaving = true;
         }
     }
 
+    /// Handles a member's report. `None` if it is from outside the gang, or is out of order.
     pub fn on_report(&mut self, now: Instant, mut report: Report) -> Option<ReportResponse> {
         let (node, routes_version) = (report.node, report.routes_version);
-        let last = self.roster.seat(node)?.report.as_ref();
+        let last = self.members.get_mut(node)?.report.as_ref();
         let mut response = ReportResponse { term: self.term, ..ReportResponse::default() };
         if report.term != self.term {
             return Some(response);
@@ -176,54 +194,65 @@ impl Leader {
         // A member that starts over while it owns shards may have lost them.
         let started_over =
             routes_version == 0 && report.inventory.is_some() && self.owners().contains(&node);
-        self.stale |=
-            started_over || report.needs_inventory && routes_version == self.routes.routes_version;
+        self.needs_inventory |=
+            started_over || report.needs_inventory && routes_version == self.routes.version;
         self.missed.extend(report.inventory.iter().flat_map(|inventory| &inventory.missed));
         self.costs.insert(report.member, report.costs);
         self.core_s.insert(report.member, (report.threads, report.core_s));
         self.take_receipts(std::mem::take(&mut report.receipts));
-        self.roster.hear(now, report);
+        self.members.on_report(now, report);
         self.advance(now);
 
-        response.routes =
-            (routes_version != self.routes.routes_version).then(|| self.routes.clone());
+        response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
         if !self.is_behind(node) {
-            response.reads = self.hand_out(now, node);
+            response.reads = self.assign_reads(now, node);
         }
-        response.speed = self.speed_of(node);
-        let may_read = self.roster.seat(node).is_some_and(|seat| seat.may_read());
+        response.throughput = self.throughput_of(node);
+        let may_read = self.members.get_mut(node).is_some_and(|member| member.may_read());
         response.read_state = match &self.phase {
-            LeaderPhase::Reading { queue, .. } if may_read && !queue.is_empty() => ReadState::Reads,
-            LeaderPhase::Ended => ReadState::Nothing,
+            LeaderPhase::Reading { queue, .. } if may_read && !queue.is_empty() => {
+                ReadState::Reading
+            }
+            LeaderPhase::Ended => ReadState::Idle,
             _ => ReadState::Finishing,
         };
         Some(response)
     }
 
+    /// Checks for members that have timed out, and for stragglers.
     pub fn on_tick(&mut self, now: Instant) {
-        self.roster.tick(now);
-        if self.may_resign && self.roster.is_isolated() {
+        self.members.tick(now);
+        if self.may_resign && self.members.is_isolated() {
             return self.end(LeaderAction::Resign);
         }
-        // The more its owner holds, the longer a hold-up is borne: it may be a spell of spilling.
-        // Readers take up to a silence to notice one, and a short pass has no more time to spare.
-        let patience = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
+        self.mitigate_stragglers(now);
+        self.advance(now);
+    }
+
+    /// Moves work away from slow owners, and has late reads repeated.
+    fn mitigate_stragglers(&mut self, now: Instant) {
+        // The more an owner holds, the longer it may straggle, because it may only be spilling.
+        // Readers need up to a peer timeout to notice, and a short pass has no more time to spare.
+        let min_duration = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
             / tuning().gang.straggler_patience_divisor;
-        if let Some(slow) = self.roster.lasting(self.roster.bottleneck(), patience) {
-            self.roster.slow = Some(slow);
+        if let Some(straggler) =
+            self.members.persistent_straggler(self.members.reported_straggler(), min_duration)
+        {
+            self.members.straggler = Some(straggler);
             if self.progress().done < tuning().gang.max_reassigned_progress_share {
-                self.roster.bench_as_slow(slow);
+                self.members.exclude_straggler(straggler);
             }
         }
         let owners = self.owners();
         match &self.phase {
-            LeaderPhase::Reading { queue, settled: false, .. } if queue.is_empty() => {
-                self.roster.give_up_on_late_reads(now);
+            LeaderPhase::Reading { queue, is_complete: false, .. } if queue.is_empty() => {
+                self.members.speculate_on_late_reads(now);
             }
-            LeaderPhase::Reading { settled: true, .. } => self.bench_late_finishers(now, &owners),
+            LeaderPhase::Reading { is_complete: true, .. } => {
+                self.exclude_late_owners(now, &owners)
+            }
             _ => {}
         }
-        self.advance(now);
     }
 
     /// Takes every step that has become possible.
@@ -231,50 +260,55 @@ impl Leader {
         if matches!(self.phase, LeaderPhase::Ended) {
             return;
         }
-        self.roster.settle_accusations(now, &self.owners());
-        let fit: BTreeSet<_> = self.roster.fit().map(|seat| seat.peer.id).collect();
-        self.stale |= self.ownerships.extract_if(.., |t| !fit.contains(&t.owner.id)).count() > 0;
+        self.members.resolve_unreachable(now, &self.owners());
+        let active: BTreeSet<_> = self.members.active().map(|member| member.peer.id).collect();
+        self.needs_inventory |=
+            self.ownerships.extract_if(.., |it| !active.contains(&it.owner.id)).count() > 0;
 
-        if self.receipts.len() == self.weights.len() {
+        if self.receipts.len() == self.shard_sizes.len() {
             return self.end(LeaderAction::Seal(self.receipts.values().cloned().collect()));
         }
-        if let Some(error) = self.roster.hopeless() {
+        if let Some(error) = self.members.error_if_all_failed() {
             return self.end(LeaderAction::Stall(error.to_owned()));
         }
         match &self.phase {
             LeaderPhase::Gathering { since } => {
                 if now - *since > self.timeouts.peer()
-                    || self.roster.fit().all(members::MemberState::is_ready)
+                    || self.members.active().all(members::MemberState::is_ready)
                 {
-                    self.inherit();
-                    self.begin_audit(now);
+                    self.inherit_ownerships();
+                    self.begin_inventory(now);
                 }
             }
-            _ if self.stale => self.begin_audit(now),
-            LeaderPhase::Auditing { .. } => self.conclude_audit(now),
+            _ if self.needs_inventory => self.begin_inventory(now),
+            LeaderPhase::TakingInventory { .. } => self.end_inventory(now),
             LeaderPhase::Reading { .. } if self.ownerships.is_empty() => self.next_pass(now),
-            LeaderPhase::Reading { queue, strays, settled: false, .. } => {
-                let is_drained = queue.is_empty() && self.roster.in_flight().next().is_none();
-                let have_landed = || !self.roster.in_flight().any(|batch| strays.contains(&batch));
-                if is_drained || !queue.is_empty() && !strays.is_empty() && have_landed() {
-                    self.begin_audit(now);
+            LeaderPhase::Reading { queue, in_flight_at_loss, is_complete: false, .. } => {
+                let is_drained = queue.is_empty() && self.members.in_flight().next().is_none();
+                let are_delivered =
+                    || !self.members.in_flight().any(|batch| in_flight_at_loss.contains(&batch));
+                if is_drained
+                    || !queue.is_empty() && !in_flight_at_loss.is_empty() && are_delivered()
+                {
+                    self.begin_inventory(now);
                 }
             }
             LeaderPhase::Reading { .. } | LeaderPhase::Ended => {}
         }
     }
 
+    /// Ends the term with `action`, unless it has ended already.
     fn end(&mut self, action: LeaderAction) {
         if !matches!(std::mem::replace(&mut self.phase, LeaderPhase::Ended), LeaderPhase::Ended) {
-            self.actions.extend([action, LeaderAction::Ring]);
+            self.actions.extend([action, LeaderAction::NotifyMembers]);
         }
     }
 
     pub fn progress(&self) -> Progress {
-        let reports = || self.roster.fit().filter_map(|seat| seat.report.as_ref());
+        let reports = || self.members.active().filter_map(|member| member.report.as_ref());
         let held: u64 = reports().map(|report| report.held_elements).sum();
-        let all: u64 = self.weights.iter().map(|weight| weight.elements).sum();
-        let starved =
+        let all: u64 = self.shard_sizes.iter().map(|size| size.elements).sum();
+        let lacks_space =
             matches!(self.phase, LeaderPhase::Reading { .. }) && self.ownerships.is_empty();
         let waits = reports().filter_map(|report| report.waiting_for);
         let mut costs = Costs::default();
@@ -282,11 +316,11 @@ impl Leader {
         Progress {
             done: ((self.elements(self.receipts.keys()) + held) as f64 / all.max(1) as f64)
                 .min(1.0),
-            waiting_for: waits.min().or(starved.then_some(Wait::Scratch)),
+            waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_committing: matches!(self.phase, LeaderPhase::Ended),
-            slow: self.roster.slow,
+            slow: self.members.straggler,
         }
     }
 }

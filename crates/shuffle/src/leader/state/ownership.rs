@@ -1,4 +1,4 @@
-//! Which member owns which shards, from the deal until the receipt.
+//! Which member owns which shards, from their assignment until their receipts.
 
 use std::{
     cmp::Reverse,
@@ -10,23 +10,23 @@ use gridshift_runtime::NodeId;
 use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
-use super::{Leader, LeaderAction, LeaderPhase, assign::deal};
+use super::{Leader, LeaderAction, LeaderPhase, assign::assign_shards};
 use crate::{health::RelativeThroughput, receipts::Receipt, wire::Ownership};
 
-/// The time since shards were last dealt.
+/// One pass over the inputs, for the shards that fit. It begins whenever shards are assigned.
 pub(super) struct Pass {
     began: Instant,
-    /// Since when the owners have held what they do. A deal that replaces one of them keeps this.
+    /// When the owners began to hold their shards. Replacing one owner does not reset it.
     pub held_since: Instant,
-    /// How many owners there were then.
-    dealt_to: usize,
-    /// When half of those were found to be done.
+    /// How many owners there were when the pass began.
+    initial_owners: usize,
+    /// When half of the owners were found to have finished.
     half_done: Option<Instant>,
 }
 
 impl Pass {
-    pub fn new(began: Instant, dealt_to: usize) -> Self {
-        Self { began, held_since: began, dealt_to, half_done: None }
+    pub fn new(began: Instant, initial_owners: usize) -> Self {
+        Self { began, held_since: began, initial_owners, half_done: None }
     }
 }
 
@@ -36,23 +36,24 @@ impl Leader {
     }
 
     pub(super) fn elements<'a>(&self, shards: impl Iterator<Item = &'a u32>) -> u64 {
-        shards.map(|&shard| self.weights[shard as usize].elements).sum()
+        shards.map(|&shard| self.shard_sizes[shard as usize].elements).sum()
     }
 
-    /// The speed of the owner at `node`, while the last quarter of a pass is read in which nothing
-    /// was lost. Before that, a slow owner has had most of its frames and little time to read.
-    pub(super) fn speed_of(&self, node: NodeId) -> Option<RelativeThroughput> {
+    /// Estimates the relative throughput of the owner at `node`, during the last quarter of a pass
+    /// without losses. Before that, a slow owner has had most of its frames and little time to
+    /// read.
+    pub(super) fn throughput_of(&self, node: NodeId) -> Option<RelativeThroughput> {
         let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return None };
-        let batches = missing.first().filter(|_| !self.repairing)?.batches.len();
-        let reports = || self.roster.fit().filter_map(|seat| seat.report.as_ref());
+        let batches = missing.first().filter(|_| !self.is_repairing)?.batches.len();
+        let reports = || self.members.active().filter_map(|member| member.report.as_ref());
         let cores: u64 = reports().map(|report| u64::from(report.threads)).sum();
         let members = reports().count() as u64;
-        let is_telling = members > 1
+        let is_significant = members > 1
             && batches as u64
                 >= tuning().gang.min_estimate_batches_per_core * cores
                     + tuning().gang.min_estimate_batches_per_member * members
             && (1..=batches / 4).contains(&queue.len());
-        let own = reports().find(|report| is_telling && report.node == node)?;
+        let own = reports().find(|report| is_significant && report.node == node)?;
         let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
         let all = self.elements(self.ownerships.iter().flat_map(|ownership| &ownership.shards));
         let share = |part: u64, whole: u64| part as f64 / whole as f64;
@@ -66,12 +67,16 @@ impl Leader {
         self.elements(ownerships.flat_map(|ownership| &ownership.shards))
     }
 
-    /// Takes over the ownerships that earlier leaders gave. Of two for one shard, the fuller wins.
-    pub(super) fn inherit(&mut self) {
-        let mut seats: Vec<_> = self.roster.fit().filter(|seat| seat.is_ready()).collect();
-        seats.sort_by_key(|seat| seat.report.as_ref().map(|report| Reverse(report.held_elements)));
+    /// Takes over the ownerships that earlier leaders assigned. If two members hold the same shard,
+    /// the one that holds more elements keeps it.
+    pub(super) fn inherit_ownerships(&mut self) {
+        let mut members: Vec<_> =
+            self.members.active().filter(|member| member.is_ready()).collect();
+        members.sort_by_key(|member| {
+            member.report.as_ref().map(|report| Reverse(report.held_elements))
+        });
         let mut taken: BTreeSet<u32> = self.receipts.keys().copied().collect();
-        for (_, inventory) in seats.iter().filter_map(|seat| seat.inventory.as_ref()) {
+        for (_, inventory) in members.iter().filter_map(|member| member.inventory.as_ref()) {
             self.ownerships.extend(inventory.holds.iter().cloned().filter_map(|mut ownership| {
                 ownership.shards.retain(|&shard| taken.insert(shard));
                 (!ownership.shards.is_empty()).then_some(ownership)
@@ -79,42 +84,47 @@ impl Leader {
         }
     }
 
+    /// Assigns the shards that did not fit before, once all owned shards are staged.
     pub(super) fn next_pass(&mut self, now: Instant) {
-        self.deal(now);
+        self.assign_open_shards(now);
         if !self.ownerships.is_empty() {
-            return self.begin_audit(now);
+            return self.begin_inventory(now);
         }
-        // Room that other attempts hold will come free. A failed disk's may not.
-        let reports = self.roster.fit().filter_map(|seat| seat.report.as_ref());
+        // Space that other attempts hold will come free, but that of a failed disk may not.
+        let reports = self.members.active().filter_map(|member| member.report.as_ref());
         if let Some(fault) = reports.filter_map(|report| report.scratch_fault.clone()).min() {
             self.end(LeaderAction::Stall(fault));
         }
     }
 
-    /// Finds owners for the shards that have none. Each deal costs a read of the inputs, so in
-    /// the middle of a pass it is all of them or none.
-    pub(super) fn deal(&mut self, now: Instant) {
-        let owned: BTreeSet<u32> = self.ownerships.iter().flat_map(|t| t.shards.clone()).collect();
+    /// Finds owners for the shards that have none. Each assignment costs a read of the inputs, so
+    /// in the middle of a pass it assigns all of them or none.
+    pub(super) fn assign_open_shards(&mut self, now: Instant) {
+        let owned: BTreeSet<u32> =
+            self.ownerships.iter().flat_map(|it| it.shards.clone()).collect();
         let is_open = |shard: &u32| !owned.contains(shard) && !self.receipts.contains_key(shard);
-        let open: Vec<u32> = (0..self.weights.len() as u32).filter(is_open).collect();
-        let seated = self.roster.fit().filter_map(|seat| {
-            Some((&seat.peer, self.roster.player(seat, self.owned_elements(seat.peer.id))?))
+        let open: Vec<u32> = (0..self.shard_sizes.len() as u32).filter(is_open).collect();
+        let eligible = self.members.active().filter_map(|member| {
+            Some((
+                &member.peer,
+                self.members.candidate(member, self.owned_elements(member.peer.id))?,
+            ))
         });
-        let (peers, players): (Vec<_>, _) = seated.unzip();
+        let (peers, candidates): (Vec<_>, _) = eligible.unzip();
         let wanted = open.len();
-        let dealt = deal(open, &self.weights, players);
-        if dealt.is_empty() || dealt.len() < wanted && !owned.is_empty() {
+        let assigned = assign_shards(open, &self.shard_sizes, candidates);
+        if assigned.is_empty() || assigned.len() < wanted && !owned.is_empty() {
             return;
         }
-        Event::ShardsAssigned { shards: dealt.len(), deferred: wanted - dealt.len() }.emit();
-        let mut hands: BTreeMap<_, Vec<u32>> = BTreeMap::new();
-        for (shard, taker) in dealt {
-            hands.entry((taker, !self.missed.contains(&shard))).or_default().push(shard);
+        Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
+        let mut by_owner: BTreeMap<_, Vec<u32>> = BTreeMap::new();
+        for (shard, owner) in assigned {
+            by_owner.entry((owner, !self.missed.contains(&shard))).or_default().push(shard);
         }
-        for (((player, backing), sieve), shards) in hands {
-            self.tenures_made += 1;
-            let number = self.term.wrapping_add(self.tenures_made);
-            let peer = peers[player];
+        for (((candidate, backing), sieve), shards) in by_owner {
+            self.ownerships_made += 1;
+            let number = self.term.wrapping_add(self.ownerships_made);
+            let peer = peers[candidate];
             Event::OwnerAssigned { owner: peer.address.to_string(), shards: shards.len() }.emit();
             self.ownerships.push(Ownership { number, owner: peer.clone(), backing, sieve, shards });
         }
@@ -122,6 +132,7 @@ impl Leader {
         self.pass = Pass { held_since, ..Pass::new(now, self.owners().len()) };
     }
 
+    /// Records the first receipt for each shard, whose ownership then ends.
     pub(super) fn take_receipts(&mut self, receipts: Vec<Receipt>) {
         if receipts.is_empty() {
             return;
@@ -132,32 +143,31 @@ impl Leader {
         self.keep_shards(|leader, _, shard| !leader.receipts.contains_key(&shard));
     }
 
-    /// Keeps only some of the owned shards, and says whether any were let go.
+    /// Keeps the owned shards for which `keep(leader, ownership's number, shard)` holds, and says
+    /// whether any were dropped.
     pub(super) fn keep_shards(&mut self, keep: impl Fn(&Self, u64, u32) -> bool) -> bool {
-        let (mut ownerships, mut let_go) = (std::mem::take(&mut self.ownerships), 0);
+        let (mut ownerships, mut dropped) = (std::mem::take(&mut self.ownerships), 0);
         for Ownership { number, shards, .. } in &mut ownerships {
-            let_go += shards.extract_if(.., |&mut shard| !keep(self, *number, shard)).count();
+            dropped += shards.extract_if(.., |&mut shard| !keep(self, *number, shard)).count();
         }
         ownerships.retain(|ownership| !ownership.shards.is_empty());
         self.ownerships = ownerships;
-        let_go > 0
+        dropped > 0
     }
 
-    /// Gives up on the last owners once they have taken several times as long as the others.
-    pub(super) fn bench_late_finishers(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
-        let Pass { began, dealt_to, half_done, .. } = &mut self.pass;
-        if 2 * owners.len() <= *dealt_to {
+    /// Excludes the last `owners` as stragglers, once they have taken several times as long as half
+    /// of the owners did.
+    pub(super) fn exclude_late_owners(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
+        let Pass { began, initial_owners, half_done, .. } = &mut self.pass;
+        if 2 * owners.len() <= *initial_owners {
             let half_done = *half_done.get_or_insert(now);
-            if now - half_done
-                > self
-                    .timeouts
-                    .peer()
-                    .max((tuning().gang.late_owner_factor - 1) * (half_done - *began))
-            {
+            let (half_took, waited) = (half_done - *began, now - half_done);
+            let max_wait = (tuning().gang.late_owner_factor - 1) * half_took;
+            if waited > self.timeouts.peer().max(max_wait) {
                 for &owner in owners {
-                    self.roster.bench_as_slow(owner);
+                    self.members.exclude_straggler(owner);
                 }
-            } else if now - half_done > self.timeouts.peer().max(half_done - *began) {
+            } else if waited > self.timeouts.peer().max(half_took) {
                 Event::LateOwnersAwaited { owners: owners.len() }.emit();
             }
         }
@@ -168,31 +178,25 @@ impl Leader {
 mod tests {
     use std::time::Duration;
 
+    use gridshift_runtime::Peer;
+    use gridshift_tuning::Timeouts;
+
     use super::*;
     use crate::health::PoisonTracker;
-    use gridshift_runtime::Peer;
 
     #[test]
     fn the_last_owner_is_given_up_only_after_three_times_as_long_as_the_others() {
-        let (began, silence) = (Instant::now(), Duration::from_secs(4));
+        let (began, peer_timeout) = (Instant::now(), Duration::from_secs(4));
         let poison = PoisonTracker::after(0);
-        let mut leader = Leader::new(
-            began,
-            NodeId(0),
-            1,
-            gridshift_tuning::Timeouts::new(silence),
-            0,
-            Vec::new(),
-            poison,
-        );
+        let mut leader =
+            Leader::new(began, NodeId(0), 1, Timeouts::new(peer_timeout), 0, Vec::new(), poison);
         let gang = [0, 1, 2, 3].map(|id| Peer { id: NodeId(id), address: "".into() });
-        leader.roster.set_gang(began, &gang);
+        leader.members.set_gang(began, &gang);
         leader.pass = Pass::new(began, gang.len());
         // The other three are done after 10 s.
-        for (elapsed_s, fit) in [(10, 4), (21, 4), (29, 4), (31, 3)] {
-            leader
-                .bench_late_finishers(began + Duration::from_secs(elapsed_s), &[NodeId(3)].into());
-            assert_eq!(leader.roster.fit().count(), fit, "after {elapsed_s} s");
+        for (elapsed_s, active) in [(10, 4), (21, 4), (29, 4), (31, 3)] {
+            leader.exclude_late_owners(began + Duration::from_secs(elapsed_s), &[NodeId(3)].into());
+            assert_eq!(leader.members.active().count(), active, "after {elapsed_s} s");
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Finding out which batches the owners lack, and handing those to readers.
+//! Finding out which batches the owners lack, and assigning those to readers.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -8,100 +8,114 @@ use tokio::time::Instant;
 use super::{Leader, LeaderAction, LeaderPhase};
 use crate::wire::{MissingBatches, ReadRequest, Report, RoutingTable};
 
-/// Owners mostly lack the same batches, so a lack's equal is sought among the last few only.
-const LACKS_COMPARED: usize = 4;
+/// Owners mostly lack the same batches, so equal groups are sought among only this many recent
+/// ones.
+const MAX_COMPARED_GROUPS: usize = 4;
 
 impl Leader {
-    pub(super) fn begin_audit(&mut self, now: Instant) {
-        self.deal(now);
-        let (routes_version, ownerships) =
-            (self.routes.routes_version + 1, self.ownerships.clone());
-        self.routes = Arc::new(RoutingTable { routes_version, ownerships });
-        let is_after_loss = std::mem::take(&mut self.stale);
-        self.repairing |= is_after_loss;
-        self.phase =
-            LeaderPhase::Auditing { in_flight: self.roster.in_flight().collect(), is_after_loss };
-        self.actions.push(LeaderAction::Ring);
+    /// Assigns any shards that have no owner, and sends out a new routing table. Every owner
+    /// responds to that with an inventory.
+    pub(super) fn begin_inventory(&mut self, now: Instant) {
+        self.assign_open_shards(now);
+        let (routes_version, ownerships) = (self.routes.version + 1, self.ownerships.clone());
+        self.routes = Arc::new(RoutingTable { version: routes_version, ownerships });
+        let is_after_loss = std::mem::take(&mut self.needs_inventory);
+        self.is_repairing |= is_after_loss;
+        self.phase = LeaderPhase::TakingInventory {
+            in_flight: self.members.in_flight().collect(),
+            is_after_loss,
+        };
+        self.actions.push(LeaderAction::NotifyMembers);
     }
 
-    /// Once every owner has answered, queues exactly what they lack.
-    pub(super) fn conclude_audit(&mut self, now: Instant) {
-        let (owners, routes_version) = (self.owners(), self.routes.routes_version);
-        let answers = self.roster.seats().iter().filter(|seat| owners.contains(&seat.peer.id));
-        let audits =
-            answers.map(|seat| seat.inventory.as_ref().filter(|(of, _)| *of == routes_version));
-        let Some(audits) = audits.collect::<Option<Vec<_>>>() else { return };
+    /// Once every owner has sent its inventory, queues exactly the batches that they lack.
+    pub(super) fn end_inventory(&mut self, now: Instant) {
+        let (owners, routes_version) = (self.owners(), self.routes.version);
+        let responders =
+            self.members.all().iter().filter(|member| owners.contains(&member.peer.id));
+        let inventories = responders
+            .map(|member| member.inventory.as_ref().filter(|(of, _)| *of == routes_version));
+        let Some(inventories) = inventories.collect::<Option<Vec<_>>>() else { return };
 
-        let holds = audits.iter().flat_map(|(_, inventory)| &inventory.holds);
+        let holds = inventories.iter().flat_map(|(_, inventory)| &inventory.holds);
         let held: BTreeSet<_> =
-            holds.flat_map(|t| t.shards.iter().map(|&s| (t.number, s))).collect();
-        let mut missing: Vec<MissingBatches> = Vec::new();
-        for lack in audits.iter().flat_map(|(_, inventory)| &inventory.missing) {
-            match missing
-                .iter_mut()
-                .rev()
-                .take(LACKS_COMPARED)
-                .find(|other| other.batches == lack.batches)
-            {
-                Some(other) => other.shards.extend(&lack.shards),
-                None => missing.push(lack.clone()),
-            }
-        }
+            holds.flat_map(|it| it.shards.iter().map(|&s| (it.number, s))).collect();
+        let missing = merge_equal(inventories.iter().flat_map(|(_, inventory)| &inventory.missing));
+        // A shard that its owner does not hold was refused or lost, and needs a new owner first.
         if self.keep_shards(|_, ownership, shard| held.contains(&(ownership, shard))) {
-            return self.begin_audit(now);
+            return self.begin_inventory(now);
         }
 
-        let LeaderPhase::Auditing { in_flight, is_after_loss } = &self.phase else { return };
-        let lacking = missing.iter().flat_map(|lack| lack.batches.iter());
-        let (mut strays, queue): (BTreeSet<u32>, _) =
+        let LeaderPhase::TakingInventory { in_flight, is_after_loss } = &self.phase else { return };
+        let lacking = missing.iter().flat_map(|group| group.batches.iter());
+        let (mut in_flight_at_loss, queue): (BTreeSet<u32>, _) =
             lacking.partition(|it| in_flight.contains(it));
-        strays.retain(|_| *is_after_loss);
-        tracing::debug!(routes_version, batches = queue.len(), "an audit has ended");
+        in_flight_at_loss.retain(|_| *is_after_loss);
+        tracing::debug!(routes_version, batches = queue.len(), "an inventory has ended");
         if !queue.is_empty() {
-            self.actions.push(LeaderAction::Ring);
-        } else if missing.is_empty() && held.len() + self.receipts.len() >= self.weights.len() {
-            self.actions.push(LeaderAction::Drained);
+            self.actions.push(LeaderAction::NotifyMembers);
+        } else if missing.is_empty() && held.len() + self.receipts.len() >= self.shard_sizes.len() {
+            self.actions.push(LeaderAction::ReadsEnded);
         }
-        self.phase = LeaderPhase::Reading { settled: missing.is_empty(), queue, missing, strays };
+        self.phase = LeaderPhase::Reading {
+            is_complete: missing.is_empty(),
+            queue,
+            missing,
+            in_flight_at_loss,
+        };
         self.advance(now);
     }
 
-    /// Whether the owner at `node` has fallen behind the others. All owners receive the same, so a
-    /// slow machine can keep up only by leaving the reading to the rest.
+    /// Whether the owner at `node` has fallen behind the others. All owners receive the same
+    /// amount, so a slow machine can keep up only by leaving the reading to the rest.
     pub(super) fn is_behind(&mut self, node: NodeId) -> bool {
         let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return false };
-        // In a repair, owners start from different places.
-        let ([lack], false) = (&missing[..], queue.is_empty()) else { return false };
+        // In a repair, owners lack different batches, so their progress cannot be compared.
+        let ([group], false) = (&missing[..], queue.is_empty()) else { return false };
         let owned = self.owned_elements(node);
-        let batches = lack.batches.len() as f64;
+        let batches = group.batches.len() as f64;
         let lag = |report: &Report| {
             batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
         };
-        owned > 0 && self.roster.is_behind(node, lag)
+        owned > 0 && self.members.is_behind(node, lag)
     }
 
-    /// The next batches for `node`. Readers ask as they finish, so slow ones take fewer.
-    pub(super) fn hand_out(&mut self, now: Instant, node: NodeId) -> Vec<ReadRequest> {
+    /// The next batches for the reader at `node`. Readers pull work as they finish, so slow ones
+    /// take less.
+    pub(super) fn assign_reads(&mut self, now: Instant, node: NodeId) -> Vec<ReadRequest> {
         let LeaderPhase::Reading { queue, missing, .. } = &mut self.phase else {
             return Vec::new();
         };
-        let fair_share = queue.len().div_ceil(self.roster.fit().count().max(1));
-        let Some(seat) = self.roster.seat(node).filter(|seat| seat.may_read()) else {
+        let fair_share = queue.len().div_ceil(self.members.active().count().max(1));
+        let Some(member) = self.members.get_mut(node).filter(|member| member.may_read()) else {
             return Vec::new();
         };
-        let wanted = seat.report.as_ref().map_or(0, |report| report.wants_reads as usize);
+        let wanted = member.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         let owned: usize =
             self.routes.ownerships.iter().map(|ownership| ownership.shards.len()).sum();
         let batches = std::iter::from_fn(|| self.poison.pick(queue));
-        let reads = batches.take(wanted.saturating_sub(seat.reading.len()).min(fair_share));
+        let reads = batches.take(wanted.saturating_sub(member.reading.len()).min(fair_share));
         let reads = reads.map(|batch| {
-            seat.reading.insert(batch, now);
-            let lacking = || missing.iter().filter(move |lack| lack.batches.contains(batch));
-            let is_partial = lacking().map(|lack| lack.shards.len()).sum::<usize>() < owned;
+            member.reading.insert(batch, now);
+            let lacking = || missing.iter().filter(move |group| group.batches.contains(batch));
+            let is_partial = lacking().map(|group| group.shards.len()).sum::<usize>() < owned;
             let shards = is_partial.then(|| lacking().flat_map(|l| l.shards.clone()).collect());
             let needs_crash_marker = self.poison.needs_crash_markers;
-            ReadRequest { batch, shards, repair: self.repairing, needs_crash_marker }
+            ReadRequest { batch, shards, repair: self.is_repairing, needs_crash_marker }
         });
         reads.collect()
     }
+}
+
+/// Joins groups of shards that lack the same batches.
+fn merge_equal<'a>(groups: impl Iterator<Item = &'a MissingBatches>) -> Vec<MissingBatches> {
+    let mut merged: Vec<MissingBatches> = Vec::new();
+    for group in groups {
+        let mut recent = merged.iter_mut().rev().take(MAX_COMPARED_GROUPS);
+        match recent.find(|other| other.batches == group.batches) {
+            Some(other) => other.shards.extend(&group.shards),
+            None => merged.push(group.clone()),
+        }
+    }
+    merged
 }
