@@ -53,3 +53,4 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [049](049-preemption.md) Long jobs yield
 - [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
 - [051](051-where-the-time-went.md) Where a job's time went
+- [054](054-a-fast-mean.md) A mean that is faster than a percentile

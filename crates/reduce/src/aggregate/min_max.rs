@@ -1,6 +1,8 @@
-//! `min` and `max`, in the total order of keys, or for 64-bit integers in their own.
+//! `min` and `max`, in the total order of sort keys, or for 64-bit integers in their own.
 
-use super::{Accumulator, AccumulatorFactory, CellBytes, Values, put, take};
+use std::ops::Range;
+
+use super::{Accumulator, AccumulatorFactory, CellBytes, Values, column};
 use crate::{Error, output::Scalar, values::key::SortKey};
 
 pub(crate) const MAX: AccumulatorFactory = reduction::<0>();
@@ -9,27 +11,30 @@ pub(crate) const INTEGER_MAX: AccumulatorFactory = integer_reduction::<0>();
 pub(crate) const INTEGER_MIN: AccumulatorFactory = integer_reduction::<-1>();
 
 const fn reduction<const FLIP: i64>() -> AccumulatorFactory {
-    AccumulatorFactory {
-        new: |cells| Box::new(Extreme::<FLIP>(vec![i64::MISSING; cells])),
-        cell_bytes: |_| CellBytes { memory: 8, encoded: 8 },
-        of_nothing: f64::NAN,
-    }
+    AccumulatorFactory { new: |_, cells| Box::new(Extreme::<FLIP>(vec![i64::MISSING; cells])) }
 }
 
-/// The greatest key of each cell. A minimum flips the keys.
+/// The greatest sort key of each cell. A minimum flips the bits of the keys.
 struct Extreme<const FLIP: i64>(Vec<i64>);
 
 impl<const FLIP: i64> Accumulator for Extreme<FLIP> {
-    fn fold(&mut self, values: &Values) {
-        values.update(&mut self.0, |best, value| Ord::max(best, i64::of(value, FLIP)));
+    fn cell_bytes(&self) -> CellBytes {
+        CellBytes::words(1)
     }
 
-    fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        put(&self.0[cell].to_ne_bytes(), record);
+    fn update(&mut self, values: &Values) {
+        values.fold_into(&mut self.0, |best, value| Ord::max(best, i64::of(value, FLIP)));
     }
 
-    fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
-        self.0[cell] = self.0[cell].max(i64::from_ne_bytes(take(record)?));
+    fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        column::put(self.0[cells].iter().map(|&key| key as u64), page);
+    }
+
+    fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        let keys = column::take(page, cells.len())?;
+        for (best, key) in self.0[cells].iter_mut().zip(keys) {
+            *best = Ord::max(*best, key as i64);
+        }
         Ok(())
     }
 
@@ -39,18 +44,18 @@ impl<const FLIP: i64> Accumulator for Extreme<FLIP> {
 }
 
 const fn integer_reduction<const FLIP: i128>() -> AccumulatorFactory {
-    AccumulatorFactory {
-        new: |cells| Box::new(IntegerExtreme::<FLIP>(vec![i128::MIN; cells])),
-        cell_bytes: |_| CellBytes { memory: 16, encoded: 16 },
-        of_nothing: f64::NAN,
-    }
+    AccumulatorFactory { new: |_, cells| Box::new(IntegerExtreme::<FLIP>(vec![i128::MIN; cells])) }
 }
 
 /// The greatest integer of each cell, signed or not. A minimum flips their bits.
 struct IntegerExtreme<const FLIP: i128>(Vec<i128>);
 
 impl<const FLIP: i128> Accumulator for IntegerExtreme<FLIP> {
-    fn fold(&mut self, values: &Values) {
+    fn cell_bytes(&self) -> CellBytes {
+        CellBytes::words(2)
+    }
+
+    fn update(&mut self, values: &Values) {
         for ((cell, rounded), &residue) in values.each().zip(values.residues) {
             if !rounded.is_nan() {
                 self.0[cell] = self.0[cell].max((rounded as i128 + residue as i128) ^ FLIP);
@@ -58,12 +63,17 @@ impl<const FLIP: i128> Accumulator for IntegerExtreme<FLIP> {
         }
     }
 
-    fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        put(&self.0[cell].to_ne_bytes(), record);
+    fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        for shift in [64, 0] {
+            column::put(self.0[cells.clone()].iter().map(|best| (best >> shift) as u64), page);
+        }
     }
 
-    fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
-        self.0[cell] = self.0[cell].max(i128::from_ne_bytes(take(record)?));
+    fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        let (highs, lows) = (column::take(page, cells.len())?, column::take(page, cells.len())?);
+        for (best, (high, low)) in self.0[cells].iter_mut().zip(highs.into_iter().zip(lows)) {
+            *best = Ord::max(*best, i128::from(high as i64) << 64 | i128::from(low));
+        }
         Ok(())
     }
 

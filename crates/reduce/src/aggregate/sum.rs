@@ -1,35 +1,52 @@
 //! `sum` and `mean`: the exact sum, rounded once.
 
-use super::{Accumulator, AccumulatorFactory, Values, superaccumulator::Superaccumulators};
+use std::ops::Range;
+
+use super::{
+    Accumulator, AccumulatorFactory, CellBytes, Values, superaccumulator::Superaccumulators,
+};
 use crate::{Error, output::Scalar};
 
-pub(crate) const SUM: AccumulatorFactory = reduction::<false>();
-pub(crate) const MEAN: AccumulatorFactory = reduction::<true>();
+pub(crate) const SUM: AccumulatorFactory = AccumulatorFactory {
+    new: |range, cells| {
+        Box::new(Sum { sums: Superaccumulators::new(range, cells), is_mean: false })
+    },
+};
+pub(crate) const MEAN: AccumulatorFactory = AccumulatorFactory {
+    new: |range, cells| Box::new(Sum { sums: Superaccumulators::new(range, cells), is_mean: true }),
+};
 
-const fn reduction<const IS_MEAN: bool>() -> AccumulatorFactory {
-    AccumulatorFactory {
-        new: |cells| Box::new(Sum::<IS_MEAN>(Superaccumulators::new(cells))),
-        cell_bytes: |range_bits| Superaccumulators::cell_bytes(range_bits, 1),
-        of_nothing: if IS_MEAN { f64::NAN } else { 0.0 },
-    }
+struct Sum {
+    sums: Superaccumulators,
+    is_mean: bool,
 }
 
-struct Sum<const IS_MEAN: bool>(Superaccumulators);
-
-impl<const IS_MEAN: bool> Accumulator for Sum<IS_MEAN> {
-    fn fold(&mut self, values: &Values) {
-        self.0.add(values);
+impl Accumulator for Sum {
+    fn cell_bytes(&self) -> CellBytes {
+        self.sums.cell_bytes()
     }
 
-    fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        self.0.encode(cell, record);
+    fn update(&mut self, values: &Values) {
+        self.sums.add(values);
     }
 
-    fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
-        self.0.merge(cell, record)
+    fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        self.sums.encode(cells, page);
+    }
+
+    fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        self.sums.merge(cells, page)
     }
 
     fn finish(&self, cell: usize, count: u64) -> Scalar {
-        Scalar::Float(self.0.total(cell).divided_by(if IS_MEAN { count } else { 1 }))
+        Scalar::Float(self.sums.total_divided_by(cell, if self.is_mean { count } else { 1 }))
+    }
+
+    fn finish_without_values(&self) -> Scalar {
+        if self.is_mean { Scalar::NONE } else { Scalar::Float(0.0) }
+    }
+
+    fn is_additive(&self) -> bool {
+        true
     }
 }

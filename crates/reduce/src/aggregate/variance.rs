@@ -2,8 +2,10 @@
 //!
 //! In floats that formula cancels ruinously. In integers it is exact.
 
+use std::ops::Range;
+
 use super::{
-    Accumulator, AccumulatorFactory, Values,
+    Accumulator, AccumulatorFactory, CellBytes, Values,
     superaccumulator::{ExactSum, Superaccumulators},
 };
 use crate::{Error, output::Scalar};
@@ -13,17 +15,12 @@ pub(crate) const STD: AccumulatorFactory = reduction::<true>();
 
 const fn reduction<const IS_STD: bool>() -> AccumulatorFactory {
     AccumulatorFactory {
-        new: |cells| {
+        new: |range, cells| {
             Box::new(Variance::<IS_STD> {
-                sums: Superaccumulators::new(cells),
-                squares: Superaccumulators::new(cells),
+                sums: Superaccumulators::new(range, cells),
+                squares: Superaccumulators::new(range.times(range), cells),
             })
         },
-        cell_bytes: |range_bits| {
-            Superaccumulators::cell_bytes(range_bits, 1)
-                + Superaccumulators::cell_bytes(range_bits, 2)
-        },
-        of_nothing: f64::NAN,
     }
 }
 
@@ -33,19 +30,23 @@ struct Variance<const IS_STD: bool> {
 }
 
 impl<const IS_STD: bool> Accumulator for Variance<IS_STD> {
-    fn fold(&mut self, values: &Values) {
+    fn cell_bytes(&self) -> CellBytes {
+        self.sums.cell_bytes() + self.squares.cell_bytes()
+    }
+
+    fn update(&mut self, values: &Values) {
         self.sums.add(values);
-        self.squares.add_squares(values);
+        self.squares.add_products(values, values);
     }
 
-    fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        self.sums.encode(cell, record);
-        self.squares.encode(cell, record);
+    fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        self.sums.encode(cells.clone(), page);
+        self.squares.encode(cells, page);
     }
 
-    fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
-        self.sums.merge(cell, record)?;
-        self.squares.merge(cell, record)
+    fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        self.sums.merge(cells.clone(), page)?;
+        self.squares.merge(cells, page)
     }
 
     fn finish(&self, cell: usize, count: u64) -> Scalar {

@@ -48,6 +48,7 @@ impl<'a> ElementRun<'a> {
 }
 
 /// Runs at equal distances: as much as a kernel can take in one loop.
+#[derive(Clone, Copy)]
 pub(crate) struct Plane<'a> {
     bytes: &'a [u8],
     /// The same sheet of the next chunk. After the last, a guess: that of the next tile.
@@ -82,6 +83,59 @@ impl<'a> Plane<'a> {
             }
         }
     }
+}
+
+/// Planes that fill the same cells alike, such as successive hours, so that a kernel can take
+/// them in one pass over those cells. Consecutive elements belong to consecutive cells.
+pub(crate) struct PlaneStack<'a, 'b> {
+    /// Each plane, from its first element on.
+    pub bytes: &'b [&'a [u8]],
+    shape: Plane<'a>,
+}
+
+impl<'a> PlaneStack<'a, '_> {
+    /// Calls `visit` with each run: its first byte in every layer, its length and its first cell.
+    #[inline]
+    pub fn for_each_run(&self, mut visit: impl FnMut(usize, usize, usize)) {
+        let Plane { width, run, rows, cell, .. } = self.shape;
+        let rows_ahead = (4 * RUNS_AHEAD).div_ceil(self.bytes.len()).min(RUNS_AHEAD);
+        for row in 0..rows.len {
+            if row + rows_ahead < rows.len && run.len <= RUN {
+                for layer in self.bytes {
+                    prefetch(layer, (row + rows_ahead) * rows.from * width, run.len * width);
+                }
+            }
+            for done in (0..run.len).step_by(RUN) {
+                let start = (row * rows.from + done) * width;
+                visit(start, RUN.min(run.len - done), cell + row * rows.to + done);
+            }
+        }
+    }
+
+    /// One of those runs, in each layer.
+    pub fn runs(
+        &self,
+        start: usize,
+        len: usize,
+        cell: usize,
+    ) -> impl Iterator<Item = ElementRun<'a>> {
+        let direction = Direction::Across;
+        let run = move |bytes: &&'a [u8]| ElementRun {
+            bytes: &bytes[start..],
+            stride: 1,
+            len,
+            cell,
+            direction,
+        };
+        self.bytes.iter().map(run)
+    }
+}
+
+/// What [`TileInputs::for_each_stack`] visits.
+pub(crate) enum Stacked<'a, 'b> {
+    Stack(PlaneStack<'a, 'b>),
+    /// A plane whose runs have gaps, or go to one cell.
+    Single(Plane<'a>),
 }
 
 /// Chunks in a row that fill the same cells alike, such as the hours of a year. Their geometry is
@@ -136,8 +190,35 @@ impl<'a> TileInputs<'a> {
         self.for_each_plane(width, |sheet| sheet.for_each_run(&mut visit));
     }
 
+    /// Visits all elements, with up to `max_layers` planes at a time where they fill the same cells.
+    pub fn for_each_stack(&self, width: usize, max_layers: usize, mut visit: impl FnMut(Stacked)) {
+        let (mut bytes, mut shape) = (SmallVec::<[&[u8]; 16]>::new(), None::<Plane>);
+        self.for_each_plane(width, |mut plane| {
+            if plane.direction == Direction::Along || plane.run.from != 1 {
+                return visit(Stacked::Single(plane));
+            }
+            // Rows that all go to the same cells are layers themselves.
+            let one = Stride { len: 1, from: 0, to: 0 };
+            let layers =
+                if plane.rows.to == 0 { std::mem::replace(&mut plane.rows, one) } else { one };
+            let key = |it: &Plane| (it.cell, it.run.len, it.rows.len, it.rows.from, it.rows.to);
+            for layer in 0..layers.len {
+                if let Some(shape) = shape.replace(plane)
+                    && (key(&shape) != key(&plane) || bytes.len() == max_layers)
+                {
+                    visit(Stacked::Stack(PlaneStack { bytes: &bytes, shape }));
+                    bytes.clear();
+                }
+                bytes.push(&plane.bytes[layer * layers.from * width..]);
+            }
+        });
+        if let Some(shape) = shape {
+            visit(Stacked::Stack(PlaneStack { bytes: &bytes, shape }));
+        }
+    }
+
     #[inline]
-    pub fn for_each_plane(&self, width: usize, mut visit: impl FnMut(Plane)) {
+    pub fn for_each_plane(&self, width: usize, mut visit: impl FnMut(Plane<'a>)) {
         for ChunkStack { piece, chunks } in &self.stacks {
             self.cells.for_each_slice(piece, |slice| {
                 let (start, walk) = self.cells.walk_chunk(slice, chunks[0].region);

@@ -29,21 +29,42 @@ macro_rules! with_type {
 }
 pub(crate) use with_type;
 
-/// The most bits between the highest bit of any finite `f32` and the lowest bit of any, and the
-/// same for `f64`.
-const F32_RANGE_BITS: usize = 128 + 149;
-const F64_RANGE_BITS: usize = 1024 + 1074;
+/// The bits that finite values of a variable can have. It decides how wide an exact sum must be.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ValueRange {
+    /// Every value is a multiple of 2 to this power.
+    pub lowest_bit: i32,
+    /// No value's magnitude exceeds 2 to this power.
+    pub highest_bit: i32,
+    /// The most significant bits that one value has.
+    pub precision_bits: usize,
+}
+
+impl ValueRange {
+    const F32: Self = ValueRange { lowest_bit: -149, highest_bit: 128, precision_bits: 24 };
+    const F64: Self = ValueRange { lowest_bit: -1074, highest_bit: 1024, precision_bits: 53 };
+
+    /// The range of the exact products of a value of this range and one of `other`.
+    pub fn times(self, other: Self) -> Self {
+        ValueRange {
+            lowest_bit: self.lowest_bit + other.lowest_bit,
+            highest_bit: self.highest_bit + other.highest_bit,
+            precision_bits: self.precision_bits + other.precision_bits,
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct ValueDecoder {
     pub isa: InstructionSet,
     /// The stored type, after CF's `_Unsigned`.
     pub dtype: Dtype,
-    decoded: Dtype,
+    /// The type that xarray decodes to, and so scales in.
+    pub decoded: Dtype,
     /// Masked elements. xarray compares them as floats, so a zero is here with both signs.
-    missing: Vec<f64>,
-    scale: Option<f64>,
-    offset: Option<f64>,
+    pub missing: Vec<f64>,
+    pub scale: Option<f64>,
+    pub offset: Option<f64>,
     /// Whether greater keys stand for smaller stored elements.
     flipped: bool,
 }
@@ -179,22 +200,38 @@ impl ValueDecoder {
         (stored.len() / self.element_bytes()) as u64 - invalid
     }
 
-    /// The width of a fixed-point number that holds any of its finite values exactly.
-    pub fn range_bits(&self) -> usize {
-        let all = if self.decoded == Dtype::F32 { F32_RANGE_BITS } else { F64_RANGE_BITS };
-        let is_scaled = self.scale.is_some() || self.offset.is_some();
+    /// The bits that the decoded values can have.
+    pub fn range(&self) -> ValueRange {
+        let decoded = if self.decoded == Dtype::F32 { ValueRange::F32 } else { ValueRange::F64 };
+        let (is_scaled, stored_bits) = (self.is_scaled(), 8 * self.element_bytes());
         match self.dtype {
-            Dtype::F16 | Dtype::F32 if !is_scaled => F32_RANGE_BITS,
-            Dtype::F16 | Dtype::F32 | Dtype::F64 => all,
-            _ if !is_scaled => 8 * self.element_bytes() + 1,
+            Dtype::F16 | Dtype::F32 if !is_scaled => ValueRange::F32,
+            Dtype::F64 if !is_scaled => ValueRange::F64,
+            Dtype::F16 | Dtype::F32 | Dtype::F64 => decoded,
+            _ if !is_scaled => ValueRange {
+                lowest_bit: 0,
+                highest_bit: stored_bits as i32,
+                precision_bits: stored_bits,
+            },
             _ => {
                 // Every value is a multiple of the last bit of the scale or of the offset.
-                let exponent = |x: f64| (x.to_bits() >> 52 & 0x7ff) as usize;
+                let exponent = |x: f64| (x.to_bits() >> 52 & 0x7ff) as i32 - 1023;
                 let scale = exponent(self.scale.unwrap_or(1.0));
                 let offset = self.offset.filter(|&offset| offset != 0.0).map_or(scale, exponent);
-                all.min(scale.abs_diff(offset) + 8 * self.element_bytes() + 56)
+                let within = |bit: i32| bit.clamp(decoded.lowest_bit, decoded.highest_bit);
+                ValueRange {
+                    lowest_bit: within(scale.min(offset) - 52),
+                    highest_bit: within(offset.max(scale + stored_bits as i32) + 3),
+                    ..decoded
+                }
             }
         }
+    }
+
+    /// Whether the variable has a `scale_factor` or an `add_offset`.
+    #[inline(always)]
+    pub fn is_scaled(&self) -> bool {
+        self.scale.is_some() || self.offset.is_some()
     }
 
     /// The keys that masked elements would have, if they were values.
@@ -210,7 +247,7 @@ impl ValueDecoder {
 
     #[inline(always)]
     fn scale(&self, values: &mut [f64]) {
-        if self.scale.is_none() && self.offset.is_none() {
+        if !self.is_scaled() {
             return;
         }
         // Adding -0.0 changes nothing, not even the sign of a zero.

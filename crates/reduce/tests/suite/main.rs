@@ -12,3 +12,4 @@ mod oracle;
 mod proofs;
 mod run;
 mod squeeze;
+mod sums;

@@ -4,6 +4,7 @@ use gridshift_formats::Source;
 use gridshift_grid::{Tile, fields};
 use gridshift_reduce::Kernel;
 use gridshift_runtime::size_class;
+use gridshift_tuning::tuning;
 
 use super::{BATCHES_IN_MEMORY, BATCHES_PER_TURN, Gang, KIB, LEAST_OWED_BYTES, MIB, Sizing};
 use crate::{
@@ -18,8 +19,6 @@ const INPUTS_WORTH_SIEVING: u64 = 12;
 /// In a gang wider than this, messages cost enough for batches to be enlarged on their account.
 const FEW_OWNERS: u64 = 8;
 const MOST_BATCH_INPUTS: u64 = 1024;
-/// Folded batches are made long enough to send this many times less, if every reader still has one.
-const FOLDING_GAIN: u64 = 25;
 
 /// What a reader spends on a tile's cut-offs besides their values.
 const SIEVE_ENTRY_BYTES: u64 = 160;
@@ -121,6 +120,14 @@ impl<'a> Sizer<'a> {
             batches_in_flight: self.gang.width * self.gang.node.batches_in_flight(),
             ramps_up: sizing.sieve,
         };
+        self.size_rounds(sizing, inputs);
+        let selected = self.task.sub_shuffle.elements() * self.task.encoding.dtype.bytes() as u64;
+        // A sieve lets about three tenths through.
+        sizing.sent_bytes = if sizing.sieve { selected * 3 / 10 } else { selected };
+    }
+
+    /// Sets the memory for reading so many `inputs` at once.
+    fn size_rounds(&self, sizing: &mut Sizing, inputs: u64) {
         sizing.read_inputs = inputs as u32;
         let memory = self.source.read_memory(inputs as usize, self.chunk_bytes);
         sizing.read_memory = memory;
@@ -131,9 +138,6 @@ impl<'a> Sizer<'a> {
         sizing.reading_bytes = size_class(sizing.decoded_bytes())
             + size_class(memory.scratch_bytes)
             + memory.heap_bytes;
-        let selected = self.task.sub_shuffle.elements() * self.task.encoding.dtype.bytes() as u64;
-        // A sieve lets about three tenths through.
-        sizing.sent_bytes = if sizing.sieve { selected * 3 / 10 } else { selected };
     }
 
     /// The same with folding at the readers, if that fits and at least halves what is sent.
@@ -141,16 +145,23 @@ impl<'a> Sizer<'a> {
         let fold_bytes = self.kernel.fold_bytes(&self.largest)?.checked_mul(self.tiles)?;
         let folded_bytes = self.kernel.folded_bytes_guess(&self.largest) * self.tiles;
         let (width, turns) = (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
+        let tuning = &tuning().reduce;
+        let (wanted, slots) = (plain.sent_bytes / tuning.gain / folded_bytes.max(1), width * turns);
+        // A last wave of batches that filled only some of the turns would leave the others idle.
         let batches =
-            (plain.sent_bytes / FOLDING_GAIN / folded_bytes.max(1)).clamp(width, 4 * width * turns);
-        let inputs = self.inputs.div_ceil(batches).max(plain.read_inputs.into()) as u32;
-        let sizing = Sizing {
-            batching: Batching { least: inputs, most: inputs, ..plain.batching },
+            if wanted > slots { (wanted / slots).min(4) * slots } else { wanted.max(width) };
+        let inputs = self.inputs.div_ceil(batches).max(plain.read_inputs.into());
+        let mut sizing = Sizing {
+            batching: Batching { least: inputs as u32, most: inputs as u32, ..plain.batching },
             fold: true,
-            reading_bytes: plain.reading_bytes + fold_bytes,
             sent_bytes: batches * folded_bytes,
             ..plain.clone()
         };
+        // Each round is a pass over all accumulators, which are several times as large as an input.
+        let affordable = memory_bytes / (8 * turns) / self.chunk_bytes;
+        let round = tuning.round_inputs.min(affordable).min(inputs);
+        self.size_rounds(&mut sizing, round.max(plain.read_inputs.into()));
+        sizing.reading_bytes += fold_bytes;
         let merged_bytes = self.kernel.merged_bound(&self.largest)?;
         let fits = fold_bytes <= memory_bytes / 3 && merged_bytes <= memory_bytes / 24;
         (fits && sizing.sent_bytes <= plain.sent_bytes / 2).then_some(sizing)

@@ -3,21 +3,37 @@
 use num_bigint::{BigInt, Sign};
 use smallvec::SmallVec;
 
-pub(in crate::aggregate) const POSITIVE_INFINITY: u8 = 1;
-pub(in crate::aggregate) const NEGATIVE_INFINITY: u8 = 2;
+pub(super) const POSITIVE_INFINITY: u8 = 1;
+pub(super) const NEGATIVE_INFINITY: u8 = 2;
 
-/// In base 2^32, lowest first.
-pub(in crate::aggregate) type Digits = SmallVec<[u32; 8]>;
+/// The digits of an integer in base 2^32, lowest first.
+pub(super) type Digits = SmallVec<[u32; 24]>;
 
 /// One exact number: `digits * 2^exponent`. The highest digit is not zero.
-pub(in crate::aggregate) struct ExactSum {
+pub(crate) struct ExactSum {
     pub is_negative: bool,
     pub digits: Digits,
     pub exponent: i32,
+    /// Flags for the infinities that were added. With any, the digits do not matter.
     pub infinities: u8,
 }
 
 impl ExactSum {
+    /// The canonical form of a number in two's complement: no zero digit at either end.
+    pub(super) fn from_twos_complement(mut digits: Digits, exponent: i32, infinities: u8) -> Self {
+        let is_negative = digits.last().is_some_and(|top| top >> 31 == 1);
+        let zeros = digits.iter().take_while(|&&digit| digit == 0).count();
+        digits.drain(..zeros);
+        if is_negative {
+            digits.iter_mut().for_each(|digit| *digit = !*digit);
+            // The lowest digit was not zero, so this does not carry.
+            digits[0] += 1;
+        }
+        digits.truncate(digits.iter().rposition(|&digit| digit != 0).map_or(0, |top| top + 1));
+        let exponent = if digits.is_empty() { 0 } else { exponent + 32 * zeros as i32 };
+        ExactSum { is_negative, digits, exponent, infinities }
+    }
+
     pub fn from_integer(integer: &BigInt, exponent: i32) -> Self {
         let digits = integer.iter_u32_digits().collect();
         ExactSum { is_negative: integer.sign() == Sign::Minus, digits, exponent, infinities: 0 }
@@ -29,7 +45,8 @@ impl ExactSum {
         (self.infinities == 0).then(|| BigInt::from_slice(sign, &self.digits))
     }
 
-    /// The nearest float for a divisor of 1, and one within an ulp for any other but 0.
+    /// The quotient, rounded once: the nearest float for a divisor of 1, and within an ulp for any
+    /// other. The divisor must not be 0.
     pub fn divided_by(&self, divisor: u64) -> f64 {
         match self.infinities {
             0 if self.digits.is_empty() => return 0.0,

@@ -1,262 +1,277 @@
-//! Sums without rounding.
+//! Superaccumulators: sums without rounding, which therefore do not depend on the order of terms.
 //!
-//! A finite float is an integer times a power of two. The powers are cut into *bins* of 32, and
-//! each cell has a 128-bit integer in each bin, so adding a value is one integer addition.
-//! A bin is allocated for all cells when the first value falls into it, and a run of values takes
-//! one vector loop for each bin that it touches. All magnitudes from 2^-12 to 2^20 share one bin,
-//! and data that spans the whole range of `f64` takes the very same path.
+//! ```text
+//!   term ► level 0 ─ rounding error ► level 1 ─ rounding error ► Kulisch accumulator
+//! ```
 //!
-//! A term has at most 85 bits, so a bin holds 2^42 terms. Encoding a sum carries from bin to
-//! bin, so a partial that is merged counts as one term.
+//! A cell's sum is a floating-point expansion (a few `f64` levels, added to with an error-free
+//! transformation) plus a wide fixed-point number for whatever the last level could not hold, as in
+//! Collange et al., <https://doi.org/10.1016/j.parco.2015.09.001>. Most `f32` data never gets past
+//! level 0, and most `f64` data never gets past level 1. A stage takes no memory until a term
+//! reaches it (journal 054).
 
 mod exact_sum;
+mod kulisch;
 
-pub(super) use self::exact_sum::ExactSum;
-use self::exact_sum::{Digits, NEGATIVE_INFINITY, POSITIVE_INFINITY};
-use super::{BAD_RECORD, CellBytes, Values, put, take};
-use crate::{Error, layout::cells::Direction, simd::vectorised, values::key::unaligned};
+use std::ops::Range;
 
-/// Bit 0 of bin 0 is worth 2^-BIAS: less than the square of the least subnormal.
-const BIAS: i32 = 2176;
-/// Enough for 2^64 squares of the greatest float.
-const BINS: usize = (BIAS as usize + 2048 + 64) / 32 + 1;
+pub(crate) use self::exact_sum::ExactSum;
+use self::kulisch::{DigitRange, KulischAccumulators};
+use super::{
+    BAD_STATE, CellBytes, Values,
+    column::{self, PAGE_CELLS},
+};
+use crate::{
+    Error,
+    layout::cells::Direction,
+    simd::{InstructionSet, vectorised},
+    values::decode::ValueRange,
+};
 
-/// A 128-bit integer for each cell, or nothing until the bin is first used. The low and the high
-/// halves are kept apart, so that vectors can add them.
-#[derive(Clone, Default)]
-struct Bin {
-    low: Vec<u64>,
-    high: Vec<i64>,
-}
-
-/// `integer * 2^(place - BIAS)`.
-#[derive(Clone, Copy)]
-struct ScaledInteger {
-    integer: i64,
-    place: i64,
-}
-
-impl ScaledInteger {
-    /// A finite value exactly, and any other as 0.
-    #[inline(always)]
-    fn of(value: f64) -> Self {
-        let bits = value.to_bits() as i64;
-        let (magnitude, sign) = (bits & i64::MAX, bits >> 63);
-        // A subnormal has the exponent of the least normal number, and no hidden bit.
-        let steps = (magnitude >> 52).max(1) - 1;
-        let mantissa = if value.is_finite() { magnitude - (steps << 52) } else { 0 };
-        ScaledInteger { integer: (mantissa ^ sign) - sign, place: steps - 1074 + i64::from(BIAS) }
-    }
-
-    /// Two terms of at most 27 bits, whose products fit in an integer.
-    #[inline(always)]
-    fn halves(self) -> [ScaledInteger; 2] {
-        let low = ScaledInteger { integer: self.integer & ((1 << 27) - 1), ..self };
-        [low, ScaledInteger { integer: self.integer >> 27, place: self.place + 27 }]
-    }
-
-    #[inline(always)]
-    fn times(self, other: ScaledInteger) -> Self {
-        let integer = i64::from(self.integer as i32) * i64::from(other.integer as i32);
-        ScaledInteger { integer, place: self.place + other.place - i64::from(BIAS) }
-    }
-
-    /// Its bin, or -1 if it is 0.
-    #[inline(always)]
-    fn bin(self) -> i64 {
-        if self.integer == 0 { -1 } else { self.place >> 5 }
-    }
-
-    /// Adds it to the halves of an integer of `bin`, if it belongs there.
-    #[inline(always)]
-    fn add_to(self, bin: i64, low: &mut u64, high: &mut i64) {
-        let (integer, shift) =
-            (if self.place >> 5 == bin { self.integer } else { 0 }, self.place & 31);
-        let addend = (integer << shift) as u64;
-        *low = low.wrapping_add(addend);
-        *high =
-            high.wrapping_add(integer >> 1 >> (63 - shift)).wrapping_add(i64::from(*low < addend));
-    }
-}
+/// Terms go through the levels in groups of at most 2 to this power.
+const GROUP_BITS: u64 = 7;
+const GROUP_LEN: usize = 1 << GROUP_BITS;
+/// An encoded page starts with its number of levels, or with this if it lists each cell's digits.
+const PAGE_OF_DIGITS: u8 = u8::MAX;
 
 /// An exact sum for each of some cells.
-pub(in crate::aggregate) struct Superaccumulators {
-    bins: Vec<Bin>,
-    lowest_bin: usize,
-    highest_bin: usize,
-    /// For each cell, flags for the infinities that were added to it.
-    infinities: Vec<u8>,
+pub(crate) struct Superaccumulators {
+    cells: usize,
+    /// The levels in use, each with a finite float for every cell.
+    levels: Vec<Vec<f64>>,
+    max_levels: usize,
+    overflow: KulischAccumulators,
+    usual_encoded_bytes: usize,
 }
 
 impl Superaccumulators {
-    pub fn new(cells: usize) -> Self {
-        let bins = vec![Bin::default(); BINS];
-        Superaccumulators { bins, lowest_bin: BINS, highest_bin: 0, infinities: vec![0; cells] }
+    /// Sums of terms that lie in `range`, all zero. For sums of products, give the range of those.
+    pub fn new(range: ValueRange, cells: usize) -> Self {
+        // A usual sum is 16 bits longer than its terms, and a level's sign and exponent take 3 bytes.
+        let sum_bits = range.precision_bits + 16;
+        let usual_levels = sum_bits.div_ceil(f64::MANTISSA_DIGITS as usize);
+        Superaccumulators {
+            cells,
+            levels: Vec::new(),
+            max_levels: 2 * usual_levels,
+            overflow: KulischAccumulators::new(DigitRange::of(range), cells),
+            usual_encoded_bytes: sum_bits / 8 + 3 * (usual_levels - 1),
+        }
     }
 
-    /// The most bytes of memory, and of encoding, for a sum of products of `factors` values.
-    pub fn cell_bytes(range_bits: usize, factors: usize) -> CellBytes {
-        let digits = (factors * range_bits + 64).div_ceil(32) + 1;
-        let bins = digits + (factors * f64::MANTISSA_DIGITS as usize).div_ceil(32);
-        CellBytes { memory: 16 * bins + 1, encoded: 4 * digits + 6 }
+    pub fn cell_bytes(&self) -> CellBytes {
+        let (levels, digits) = (self.max_levels, self.overflow.range);
+        CellBytes {
+            memory: 8 * levels + digits.memory_bytes(),
+            encoded: 1 + digits.max_encoded_bytes().max(column::MAX_CELL_BYTES * levels),
+            usual_encoded: self.usual_encoded_bytes,
+        }
     }
 
     /// Adds the values that are not NaN.
     pub fn add(&mut self, values: &Values) {
-        self.add_terms(values, ScaledInteger::of);
-        let is_any_infinite = vectorised!(values.isa, |_simd| {
-            values.rounded.iter().fold(false, |is_any, value| is_any | value.is_infinite())
-        });
-        if is_any_infinite {
-            for (cell, value) in values.each().filter(|(_, value)| value.is_infinite()) {
-                self.infinities[cell] |=
-                    if value > 0.0 { POSITIVE_INFINITY } else { NEGATIVE_INFINITY };
-            }
-        }
-        for ((cell, _), &residue) in values.each().zip(values.residues) {
-            self.deposit(cell, ScaledInteger::of(residue));
-        }
-    }
-
-    /// Adds the squares of the values that are finite. A square does not fit in a term, so it is
-    /// added as h² + l² + 2hl, of the value's halves.
-    pub fn add_squares(&mut self, values: &Values) {
-        let half = |value: f64, which: usize| ScaledInteger::of(value).halves()[which];
-        self.add_terms(values, |value| half(value, 1).times(half(value, 1)));
-        self.add_terms(values, |value| half(value, 0).times(half(value, 0)));
-        self.add_terms(values, |value| {
-            let product = half(value, 0).times(half(value, 1));
-            ScaledInteger { place: product.place + 1, ..product }
-        });
-        for ((cell, value), &residue) in values.each().zip(values.residues) {
-            for factor in
-                [2.0 * value, residue].into_iter().flat_map(|x| ScaledInteger::of(x).halves())
-            {
-                for other in ScaledInteger::of(residue).halves() {
-                    self.deposit(cell, factor.times(other));
-                }
-            }
-        }
-    }
-
-    /// Adds a term for each value, bin by bin from the highest.
-    #[inline(always)]
-    fn add_terms(&mut self, values: &Values, term: impl Fn(f64) -> ScaledInteger) {
+        let mut terms = [0.0; GROUP_LEN];
         vectorised!(values.isa, |_simd| {
-            let mut bin = -1;
-            for &value in values.rounded {
-                bin = bin.max(term(value).bin());
-            }
-            while bin >= 0 {
-                let (Bin { low, high }, mut next) = (self.open(bin as usize), -1);
-                let (low, high) = (&mut low[values.cell..], &mut high[values.cell..]);
-                let lower = |term: ScaledInteger| if term.bin() < bin { term.bin() } else { -1 };
-                match values.direction {
-                    Direction::Across => {
-                        for ((low, high), &value) in low.iter_mut().zip(high).zip(values.rounded) {
-                            term(value).add_to(bin, low, high);
-                            next = next.max(lower(term(value)));
-                        }
+            for part in [values.rounded, values.residues] {
+                for (index, group) in part.chunks(GROUP_LEN).enumerate() {
+                    for (term, &value) in terms.iter_mut().zip(group) {
+                        *term = if value.is_nan() { 0.0 } else { value };
                     }
-                    Direction::Along => {
-                        // Three columns of 32 bits need no carry until the end of a run.
-                        let mut sums = [0; 3];
-                        for &value in values.rounded {
-                            let (mut low, mut high) = (0, 0);
-                            term(value).add_to(bin, &mut low, &mut high);
-                            sums = [
-                                sums[0] + i64::from(low as u32),
-                                sums[1] + (low >> 32) as i64,
-                                sums[2] + high,
-                            ];
-                            next = next.max(lower(term(value)));
-                        }
-                        let sum = join(low[0], high[0].wrapping_add(sums[2]));
-                        let sum =
-                            sum.wrapping_add(i128::from(sums[0]) + (i128::from(sums[1]) << 32));
-                        (low[0], high[0]) = (sum as u64, (sum >> 64) as i64);
-                    }
+                    let cell = values.direction.advance(values.cell, index * GROUP_LEN);
+                    self.add_group(cell, values.direction, &mut terms[..group.len()]);
                 }
-                bin = next;
             }
         });
     }
 
-    fn deposit(&mut self, cell: usize, term: ScaledInteger) {
-        if term.integer != 0 {
-            let Bin { low, high } = self.open(term.bin() as usize);
-            term.add_to(term.bin(), &mut low[cell], &mut high[cell]);
+    /// Adds the exact product of each pair of values of which both are finite.
+    pub fn add_products(&mut self, x: &Values, y: &Values) {
+        for x_part in [x.rounded, x.residues] {
+            for y_part in [y.rounded, y.residues] {
+                let groups = x_part.chunks(GROUP_LEN).zip(y_part.chunks(GROUP_LEN));
+                for (index, pair) in groups.enumerate() {
+                    let cell = x.direction.advance(x.cell, index * GROUP_LEN);
+                    self.add_group_of_products(x.isa, cell, x.direction, pair);
+                }
+            }
         }
     }
 
-    #[inline]
-    fn open(&mut self, bin: usize) -> &mut Bin {
-        if self.bins[bin].low.is_empty() {
-            let cells = self.infinities.len();
-            self.lowest_bin = self.lowest_bin.min(bin);
-            self.highest_bin = self.highest_bin.max(bin);
-            self.bins[bin] = Bin { low: vec![0; cells], high: vec![0; cells] };
+    /// Dekker's product: the four products of the halves of two floats are all exact.
+    fn add_group_of_products(
+        &mut self,
+        isa: InstructionSet,
+        cell: usize,
+        direction: Direction,
+        (xs, ys): (&[f64], &[f64]),
+    ) {
+        let pairs = || xs.iter().copied().zip(ys.iter().copied());
+        let is_extreme = |(x, y): (f64, f64)| {
+            x.is_finite() & y.is_finite() & !(can_multiply(x) & can_multiply(y))
+        };
+        let mut terms = [0.0; GROUP_LEN];
+        let has_extremes = vectorised!(isa, |_simd| {
+            let (mut all_bits, mut has_extremes) = (0, false);
+            for (x, y) in pairs() {
+                all_bits |= x.to_bits() | y.to_bits();
+                has_extremes |= is_extreme((x, y));
+            }
+            // Values that were stored as `f32` have no low halves.
+            let combinations = if all_bits & LOW_HALF_MASK == 0 { 1 } else { 4 };
+            for combination in 0..combinations {
+                for (term, (x, y)) in terms.iter_mut().zip(pairs()) {
+                    let product = half(x, combination & 1 != 0) * half(y, combination & 2 != 0);
+                    *term = if can_multiply(x) & can_multiply(y) { product } else { 0.0 };
+                }
+                self.add_group(cell, direction, &mut terms[..xs.len()]);
+            }
+            has_extremes
+        });
+        if has_extremes {
+            for (index, (x, y)) in pairs().enumerate().filter(|(_, pair)| is_extreme(*pair)) {
+                self.overflow.add_product(direction.advance(cell, index), x, y);
+            }
         }
-        &mut self.bins[bin]
+    }
+
+    /// Adds at most [`GROUP_LEN`] terms, none of them NaN. It overwrites them.
+    #[inline(always)]
+    fn add_group(&mut self, cell: usize, direction: Direction, terms: &mut [f64]) {
+        match direction {
+            Direction::Across => self.add_across(cell, terms),
+            Direction::Along => self.add_along(cell, terms),
+        }
+    }
+
+    /// Adds one term to each cell from `first_cell` on, a level at a time.
+    #[inline(always)]
+    fn add_across(&mut self, first_cell: usize, terms: &mut [f64]) {
+        for level in 0..self.max_levels {
+            let mut is_exact = true;
+            for (sum, term) in self.level_mut(level)[first_cell..].iter_mut().zip(&mut *terms) {
+                (*sum, *term) = two_sum(*sum, *term);
+                is_exact &= *term == 0.0;
+            }
+            if is_exact {
+                return;
+            }
+        }
+        for (cell, &term) in (first_cell..).zip(&*terms).filter(|(_, term)| **term != 0.0) {
+            self.overflow.add(cell, term);
+        }
+    }
+
+    /// Adds all terms to one cell. Each pass splits off their leading bits at a common place, so that
+    /// those add up exactly in any order: `ExtractVector` of Rump, Ogita and Oishi,
+    /// <https://doi.org/10.1137/050645671>.
+    #[inline(always)]
+    fn add_along(&mut self, cell: usize, terms: &mut [f64]) {
+        let mut greatest = terms.iter().fold(0, |bits, term| term.abs().to_bits().max(bits));
+        // Near the ends of the range of floats, the splitter or its last bit would not be a float.
+        while let exponent @ 64..2000 = greatest >> 52 {
+            let exponent = exponent + 1 + GROUP_BITS;
+            let splitter = f64::from_bits(exponent << 52 | 1 << 51);
+            let mut units = 0;
+            greatest = 0;
+            for term in &mut *terms {
+                let shifted = *term + splitter;
+                units += (shifted.to_bits() as i64).wrapping_sub(splitter.to_bits() as i64);
+                *term -= shifted - splitter;
+                greatest = term.abs().to_bits().max(greatest);
+            }
+            self.add_one(cell, units as f64 * f64::from_bits((exponent - 52) << 52));
+        }
+        if greatest != 0 {
+            terms.iter().for_each(|&term| self.add_one(cell, term));
+        }
+    }
+
+    fn add_one(&mut self, cell: usize, mut term: f64) {
+        for level in 0..self.max_levels {
+            let sum = &mut self.level_mut(level)[cell];
+            (*sum, term) = two_sum(*sum, term);
+            if term == 0.0 {
+                return;
+            }
+        }
+        self.overflow.add(cell, term);
+    }
+
+    /// Allocates `level` if it is the first that is not in use.
+    #[inline(always)]
+    fn level_mut(&mut self, level: usize) -> &mut [f64] {
+        if level == self.levels.len() {
+            self.levels.push(vec![0.0; self.cells]);
+        }
+        &mut self.levels[level]
     }
 
     pub fn total(&self, cell: usize) -> ExactSum {
-        let (is_negative, mut digits) = match self.carry(cell, 1) {
-            Some(digits) => (false, digits),
-            None => (true, self.carry(cell, -1).unwrap_or_default()),
-        };
-        digits.truncate(digits.iter().rposition(|&digit| digit != 0).map_or(0, |top| top + 1));
-        let zeros = digits.iter().take_while(|&&digit| digit == 0).count();
-        digits.drain(..zeros);
-        let exponent =
-            if digits.is_empty() { 0 } else { 32 * (self.lowest_bin + zeros) as i32 - BIAS };
-        ExactSum { is_negative, digits, exponent, infinities: self.infinities[cell] }
+        self.overflow.total(cell, self.levels.iter().map(|level| level[cell]))
     }
 
-    /// The digits of `sign` times the sum, unless that is negative.
-    fn carry(&self, cell: usize, sign: i128) -> Option<Digits> {
-        let (mut digits, mut carry, mut bin) = (Digits::new(), 0, self.lowest_bin);
-        while bin <= self.highest_bin || carry > 0 {
-            if let Some(Bin { low, high }) = self.bins.get(bin).filter(|bin| !bin.low.is_empty()) {
-                carry += sign * join(low[cell], high[cell]);
+    /// The same as [`ExactSum::divided_by`] of the [`total`](Self::total), and usually faster.
+    pub fn total_divided_by(&self, cell: usize, divisor: u64) -> f64 {
+        match &self.levels[..] {
+            // IEEE 754 division of two exact operands is rounded once too.
+            [sums] if self.overflow.is_zero(cell) && divisor >> f64::MANTISSA_DIGITS == 0 => {
+                sums[cell] / divisor as f64
             }
-            digits.push(carry as u32);
-            carry >>= 32;
-            bin += 1;
+            _ => self.total(cell).divided_by(divisor),
         }
-        (carry == 0).then_some(digits)
     }
 
-    pub fn encode(&self, cell: usize, record: &mut Vec<u8>) {
-        let ExactSum { is_negative, digits, exponent, infinities } = self.total(cell);
-        let flags = infinities << 1 | u8::from(is_negative);
-        put(&(flags, (exponent / 32) as i8, digits.len() as u8), record);
-        record.extend_from_slice(bytemuck::cast_slice(&digits));
+    /// Appends the sums of one page of cells: a column for each level, if those hold everything.
+    pub fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        if !cells.clone().all(|cell| self.overflow.is_zero(cell)) {
+            page.push(PAGE_OF_DIGITS);
+            return cells.for_each(|cell| self.overflow.encode(&self.total(cell), page));
+        }
+        page.push(self.levels.len() as u8);
+        for level in &self.levels {
+            column::put(level[cells.clone()].iter().map(|sum| sum.to_bits()), page);
+        }
     }
 
-    /// Adds the sum that [`Self::encode`] wrote at the start of `record`.
-    pub fn merge(&mut self, cell: usize, record: &mut &[u8]) -> Result<(), Error> {
-        let (flags, first, len): (u8, i8, u8) = take(record)?;
-        let digits = record.split_off(..4 * usize::from(len)).ok_or(BAD_RECORD)?;
-        let first = i32::from(first);
-        if 32 * first < -BIAS || first + i32::from(len) + BIAS / 32 > BINS as i32 {
-            return Err(BAD_RECORD);
+    /// Adds the sums that [`encode`](Self::encode) wrote at the start of `page`.
+    pub fn merge(&mut self, mut cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        let [levels] = column::take_bytes(page)?;
+        if levels == PAGE_OF_DIGITS {
+            return cells.try_for_each(|cell| self.overflow.merge(cell, page));
         }
-        self.infinities[cell] |= flags >> 1;
-        let sign = if flags & 1 == 1 { -1 } else { 1 };
-        for (place, digit) in (first..).zip(unaligned::<u32>(digits)) {
-            self.deposit(
-                cell,
-                ScaledInteger {
-                    integer: sign * i64::from(digit),
-                    place: (32 * place + BIAS).into(),
-                },
-            );
+        for _ in 0..levels {
+            let mut terms: [f64; PAGE_CELLS] = bytemuck::cast(column::take(page, cells.len())?);
+            if !terms.iter().fold(true, |all, &term| all & self.overflow.range.holds(term)) {
+                return Err(BAD_STATE);
+            }
+            self.add_across(cells.start, &mut terms[..cells.len()]);
         }
         Ok(())
     }
 }
 
-fn join(low: u64, high: i64) -> i128 {
-    i128::from(high) << 64 | i128::from(low)
+/// A finite sum and an error that add up to exactly `sum + term`, by Knuth's 2Sum. If `term` is
+/// infinite or the addition overflows, the error is all of `term`.
+#[inline(always)]
+fn two_sum(sum: f64, term: f64) -> (f64, f64) {
+    let rounded = sum + term;
+    let added = rounded - sum;
+    let error = (sum - (rounded - added)) + (term - added);
+    if error.abs() < f64::INFINITY { (rounded, error) } else { (sum, term) }
+}
+
+/// The bits of a mantissa that [`half`] rounds away from the high half.
+const LOW_HALF_MASK: u64 = (1 << 27) - 1;
+
+/// One of two floats of at most 26 significant bits that add up to `value`.
+#[inline(always)]
+fn half(value: f64, is_low: bool) -> f64 {
+    let high = f64::from_bits(value.to_bits().wrapping_add(1 << 26) & !LOW_HALF_MASK);
+    if is_low { value - high } else { high }
+}
+
+/// Whether products of the halves of two such values neither overflow nor underflow.
+#[inline(always)]
+fn can_multiply(value: f64) -> bool {
+    (value == 0.0) | (1e-120 < value.abs()) & (value.abs() < 1e120)
 }

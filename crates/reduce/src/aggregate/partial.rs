@@ -1,0 +1,151 @@
+//! Partial aggregation at a reader, which Spark calls a map-side combine.
+
+use super::{
+    Accumulators, Aggregates, Values,
+    presum::{MAX_LAYERS, Presummer, Presums},
+    state::DecodeBuffer,
+};
+use crate::{
+    Chunk, WrittenBlock,
+    block::{BlockBuilder, Kind, RUN, batch_set::word_of, coverage::Coverage},
+    layout::{
+        cells::{Cells, Direction},
+        inputs::{ElementRun, Stacked, TileInputs},
+    },
+    simd::{InstructionSet, vectorised},
+    values::decode::ValueDecoder,
+};
+
+/// A tile's accumulators at a reader, which need not keep the input chunks that it has added.
+pub struct PartialAggregate {
+    decoder: ValueDecoder,
+    /// `None` unless the encoding and all reductions allow several values to be summed first.
+    presummer: Option<Presummer>,
+    cells: Cells,
+    accumulators: Accumulators,
+    coverage: Coverage,
+}
+
+impl PartialAggregate {
+    pub(crate) fn new(aggregates: &Aggregates, decoder: ValueDecoder, cells: Cells) -> Self {
+        let accumulators = Accumulators::new(aggregates, &decoder, 0..cells.count);
+        let is_additive = accumulators.each.iter().all(|each| each.is_additive());
+        let presummer = Presummer::new(&decoder).filter(|_| is_additive);
+        PartialAggregate { decoder, presummer, cells, accumulators, coverage: Coverage::default() }
+    }
+
+    /// Adds the elements of `chunks` that lie in the tile.
+    pub fn add(&mut self, chunks: &[Chunk]) {
+        let PartialAggregate { decoder, presummer, cells, accumulators, coverage } = self;
+        let inputs = TileInputs::new(cells, chunks);
+        inputs.add_to(coverage);
+        let mut runs = RunBuffer::new(decoder);
+        match presummer {
+            Some(presummer) => add_presummed(&inputs, presummer, accumulators, &mut runs),
+            None => {
+                inputs.for_each_run(decoder.element_bytes(), |run| runs.push(&run, accumulators))
+            }
+        }
+        runs.flush(accumulators);
+    }
+
+    /// Writes a block that covers `batch`. `out` must be as long as the tile's longest merged block.
+    pub fn pack(self, batch: u32, out: &mut [u8]) -> WrittenBlock {
+        let len = self.write(batch, out).expect("the output has room for a merged block");
+        let valid = self.accumulators.counts.iter().sum();
+        WrittenBlock { len, elements: self.coverage.elements, valid }
+    }
+
+    fn write(&self, batch: u32, out: &mut [u8]) -> Option<usize> {
+        let mut builder = BlockBuilder::new(out, [word_of(batch)].into_iter())?;
+        // The two sections of top-k values stay empty.
+        builder.skip_sections(2);
+        let len = self.accumulators.encode(builder.rest())?;
+        builder.close_section(len)?;
+        Some(builder.seal(Kind::Partial, self.coverage))
+    }
+}
+
+/// Joins runs that continue each other, so that they are added in longer vector loops.
+struct RunBuffer<'a> {
+    decoder: &'a ValueDecoder,
+    stored: [u8; 8 * RUN],
+    decoded: DecodeBuffer,
+    cell: usize,
+    direction: Direction,
+    len: usize,
+}
+
+impl<'a> RunBuffer<'a> {
+    #[inline(always)]
+    fn new(decoder: &'a ValueDecoder) -> Self {
+        let direction = Direction::Across;
+        RunBuffer { decoder, stored: [0; _], decoded: [[0.0; _]; _], cell: 0, direction, len: 0 }
+    }
+
+    #[inline]
+    fn push(&mut self, run: &ElementRun, accumulators: &mut Accumulators) {
+        let next = (self.direction.advance(self.cell, self.len), self.direction);
+        if (run.cell, run.direction) != next || self.len + run.len > RUN {
+            self.flush(accumulators);
+            (self.cell, self.direction) = (run.cell, run.direction);
+        }
+        let width = self.decoder.element_bytes();
+        run.copy(width, &mut self.stored[self.len * width..][..run.len * width]);
+        self.len += run.len;
+    }
+
+    fn flush(&mut self, accumulators: &mut Accumulators) {
+        let stored = &self.stored[..std::mem::take(&mut self.len) * self.decoder.element_bytes()];
+        if !stored.is_empty() {
+            let start = (self.cell, self.direction);
+            accumulators.add_run(self.decoder, stored, start, &mut self.decoded);
+        }
+    }
+}
+
+/// Sums stacked planes of `inputs` where that is exact, and gives all other runs to `rest`.
+fn add_presummed(
+    inputs: &TileInputs,
+    presummer: &Presummer,
+    accumulators: &mut Accumulators,
+    rest: &mut RunBuffer,
+) {
+    let (isa, width) = (rest.decoder.isa, rest.decoder.element_bytes());
+    // `sums` holds the sums of `len` cells from `first` on, which have not been added yet.
+    let (mut sums, mut first, mut len) = (Presums::ZERO, 0, 0);
+    inputs.for_each_stack(width, MAX_LAYERS, |stacked| match stacked {
+        Stacked::Single(plane) => plane.for_each_run(|run| rest.push(&run, accumulators)),
+        Stacked::Stack(stack) => stack.for_each_run(|start, run_len, cell| {
+            if cell != first + len || len + run_len > RUN {
+                add_presums(isa, presummer, &sums, (first, len), accumulators);
+                (first, len) = (cell, 0);
+            }
+            if presummer.sum(stack.bytes, start, run_len, &mut sums, len) {
+                len += run_len;
+            } else {
+                stack.runs(start, run_len, cell).for_each(|run| rest.push(&run, accumulators));
+            }
+        }),
+    });
+    add_presums(isa, presummer, &sums, (first, len), accumulators);
+}
+
+/// Adds the first `len` of `sums` to the cells from `cell` on.
+fn add_presums(
+    isa: InstructionSet,
+    presummer: &Presummer,
+    sums: &Presums,
+    (cell, len): (usize, usize),
+    accumulators: &mut Accumulators,
+) {
+    vectorised!(isa, |_simd| {
+        for (count, &more) in accumulators.counts[cell..].iter_mut().zip(&sums.counts[..len]) {
+            *count += u64::from(more);
+        }
+    });
+    let rounded = &sums.rounded[..len];
+    let residues = if presummer.has_residues() { &sums.residues[..len] } else { &[] };
+    let values = Values { isa, cell, direction: Direction::Across, rounded, residues };
+    accumulators.each.iter_mut().for_each(|accumulator| accumulator.update(&values));
+}

@@ -1,0 +1,203 @@
+//! Summing up to 16 time steps of a cell in registers, straight from the input chunks.
+//!
+//! So few values seldom need rounding in `f64`, and that is cheap to prove. The accumulators then
+//! see one term in place of 16. If the proof fails, the values are added one by
+//! one, with the same result (journal 054).
+
+use bytemuck::{Pod, pod_read_unaligned};
+use gridshift_grid::Dtype;
+
+use crate::{
+    block::RUN,
+    simd::{InstructionSet, LANES, Lanes, vectorised},
+    values::decode::ValueDecoder,
+};
+
+/// The most values that are summed at once. Their sum is at most 4 bits longer than they are.
+pub(super) const MAX_LAYERS: usize = 16;
+/// An `f64` holds the sum of 16 `f32` whose exponents differ by this much: 53 - 24 - 4.
+const MAX_EXPONENT_SPREAD: i32 = 25;
+
+/// The sums and counts of one stack of planes for consecutive cells, with room for a last whole vector.
+pub(super) struct Presums {
+    pub rounded: [f64; RUN + LANES],
+    /// What must be added to each to make it exact, if [`Presummer::has_residues`].
+    pub residues: [f64; RUN + LANES],
+    pub counts: [u32; RUN + LANES],
+}
+
+impl Presums {
+    pub const ZERO: Self = Presums {
+        rounded: [0.0; RUN + LANES],
+        residues: [0.0; RUN + LANES],
+        counts: [0; RUN + LANES],
+    };
+}
+
+/// How the stored elements of a variable are summed before they reach the accumulators.
+#[derive(Clone, Copy)]
+pub(super) struct Presummer {
+    isa: InstructionSet,
+    /// The bits of the masked elements. Unused places hold bits that no valid element has.
+    masked: [u32; 2],
+    /// `None` for `f32`.
+    packing: Option<Packing>,
+}
+
+/// 16-bit integers with a scale and an offset. The range of their values is known beforehand.
+#[derive(Clone, Copy)]
+struct Packing {
+    /// Flipping this bit and subtracting it extends the sign. 0 for unsigned integers.
+    sign_bit: u32,
+    scale: f64,
+    offset: f64,
+    is_scaled_in_f32: bool,
+    /// Adding and subtracting this splits a value into two parts, each of which sums exactly.
+    splitter: f64,
+}
+
+impl Packing {
+    fn of(decoder: &ValueDecoder) -> Option<Self> {
+        let (scale, offset) = (decoder.scale.unwrap_or(1.0), decoder.offset.unwrap_or(0.0));
+        let power_below = |x: f64| f64::from_bits(x.to_bits() & f64::INFINITY.to_bits());
+        // Every value is less than `bound`, and a multiple of `unit`.
+        let bound = 4.0 * power_below(65536.0 * scale.abs() + offset.abs());
+        let least = if offset == 0.0 { scale } else { scale.abs().min(offset.abs()) };
+        let unit = power_below(least) * f64::EPSILON;
+        // High parts are multiples of 2^-47 bounds, so 16 low parts are at most 2^-44 bounds.
+        ((1e-30..1e30).contains(&bound) && bound <= unit * 2f64.powi(96)).then_some(Packing {
+            sign_bit: if decoder.dtype == Dtype::I16 { 0x8000 } else { 0 },
+            scale,
+            offset,
+            is_scaled_in_f32: decoder.decoded == Dtype::F32,
+            splitter: 48.0 * bound,
+        })
+    }
+}
+
+impl Presummer {
+    /// `None` for encodings other than unscaled `f32` and 16-bit integers.
+    pub fn new(decoder: &ValueDecoder) -> Option<Self> {
+        let packing = match decoder.dtype {
+            Dtype::F32 if !decoder.is_scaled() => None,
+            Dtype::I16 | Dtype::U16 => Some(Packing::of(decoder)?),
+            _ => return None,
+        };
+        let mut masked = [u32::MAX; 2];
+        for (index, &missing) in decoder.missing.iter().enumerate() {
+            *masked.get_mut(index)? = match packing {
+                None => (missing as f32).to_bits(),
+                Some(_) => missing as i32 as u32 & 0xffff,
+            };
+        }
+        Some(Presummer { isa: decoder.isa, masked, packing })
+    }
+
+    pub fn has_residues(&self) -> bool {
+        self.packing.is_some()
+    }
+
+    /// Sums `len` elements from byte `start` on across `layers`, into `out` from place `at` on.
+    /// Returns false if a sum may be inexact, or a layer ends before the last whole vector does.
+    pub fn sum(
+        &self,
+        layers: &[&[u8]],
+        start: usize,
+        len: usize,
+        out: &mut Presums,
+        at: usize,
+    ) -> bool {
+        let width = if self.packing.is_some() { 2 } else { 4 };
+        let end = start + len.next_multiple_of(LANES) * width;
+        if layers.len() > MAX_LAYERS || layers.iter().any(|layer| layer.len() < end) {
+            return false;
+        }
+        vectorised!(self.isa, |_simd| {
+            let mut is_exact = true;
+            for done in (0..len).step_by(LANES) {
+                let (start, at) = (start + done * width, at + done);
+                match self.packing {
+                    None => is_exact &= self.sum_floats(layers, start, out, at),
+                    Some(it) if it.is_scaled_in_f32 => {
+                        self.sum_packed::<true>(it, layers, start, out, at);
+                    }
+                    Some(it) => self.sum_packed::<false>(it, layers, start, out, at),
+                }
+            }
+            is_exact
+        })
+    }
+
+    /// Sums one vector of cells, and says whether that was exact.
+    #[inline(always)]
+    fn sum_floats(&self, layers: &[&[u8]], start: usize, out: &mut Presums, at: usize) -> bool {
+        const MAGNITUDE: u32 = u32::MAX >> 1;
+        const INFINITY: u32 = f32::INFINITY.to_bits();
+        let (mut sums, mut counts) = ([0.0; LANES], [0; LANES]);
+        // Subtracting 1 from each magnitude keeps zeros out of the least.
+        let (mut greatest, mut least) = ([0; LANES], [u32::MAX; LANES]);
+        for layer in layers {
+            let elements: Lanes<u32> = load(layer, start);
+            for lane in 0..LANES {
+                let bits = elements[lane];
+                let is_valid = (bits & MAGNITUDE <= INFINITY) & self.is_unmasked(bits);
+                let bits = if is_valid { bits } else { 0 };
+                counts[lane] += u32::from(is_valid);
+                greatest[lane] = greatest[lane].max(bits & MAGNITUDE);
+                least[lane] = least[lane].min((bits & MAGNITUDE).wrapping_sub(1));
+                sums[lane] += f64::from(f32::from_bits(bits));
+            }
+        }
+        out.rounded[at..at + LANES].copy_from_slice(&sums);
+        out.counts[at..at + LANES].copy_from_slice(&counts);
+        let mut is_exact = true;
+        for lane in 0..LANES {
+            let spread = (greatest[lane] >> 23) as i32 - (least[lane] >> 23) as i32;
+            is_exact &= (spread <= MAX_EXPONENT_SPREAD) & (greatest[lane] < INFINITY);
+        }
+        is_exact
+    }
+
+    /// Sums one vector of cells, each value scaled and rounded as [`ValueDecoder::values`] does it.
+    #[inline(always)]
+    fn sum_packed<const IS_SCALED_IN_F32: bool>(
+        &self,
+        Packing { sign_bit, scale, offset, splitter, .. }: Packing,
+        layers: &[&[u8]],
+        start: usize,
+        out: &mut Presums,
+        at: usize,
+    ) {
+        let (mut highs, mut lows, mut counts) = ([0.0; LANES], [0.0; LANES], [0; LANES]);
+        for layer in layers {
+            let elements: Lanes<u16> = load(layer, start);
+            for lane in 0..LANES {
+                let bits = u32::from(elements[lane]);
+                let integer = (bits ^ sign_bit).wrapping_sub(sign_bit) as i32;
+                let value = if IS_SCALED_IN_F32 {
+                    f64::from(integer as f32 * scale as f32 + offset as f32)
+                } else {
+                    f64::from(integer) * scale + offset
+                };
+                let value = if self.is_unmasked(bits) { value } else { 0.0 };
+                let high = (value + splitter) - splitter;
+                counts[lane] += u32::from(self.is_unmasked(bits));
+                highs[lane] += high;
+                lows[lane] += value - high;
+            }
+        }
+        out.rounded[at..at + LANES].copy_from_slice(&highs);
+        out.residues[at..at + LANES].copy_from_slice(&lows);
+        out.counts[at..at + LANES].copy_from_slice(&counts);
+    }
+
+    #[inline(always)]
+    fn is_unmasked(&self, bits: u32) -> bool {
+        (bits != self.masked[0]) & (bits != self.masked[1])
+    }
+}
+
+#[inline(always)]
+fn load<T: Pod>(layer: &[u8], start: usize) -> Lanes<T> {
+    pod_read_unaligned(&layer[start..start + size_of::<Lanes<T>>()])
+}
