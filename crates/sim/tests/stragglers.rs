@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridshift_events::Event::{MemberExcluded, OwnerAssigned};
+use gridshift_events::Event::OwnerAssigned;
 use gridshift_sim::{
     Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario,
     SimEvent::{Engine, FaultInjected},
@@ -14,11 +14,8 @@ const NODES: usize = 4;
 const EVEN_SHARE: u32 = 6;
 const SUB_SHUFFLES: u32 = 4;
 
-/// How many runs each test judges.
-const RUNS: usize = 6;
-
-/// For so many `seeds`, rechunks of so many `hours` one after the other, each with all the nodes.
-fn runs(seeds: usize, hours: u64, faults: &[Fault]) -> Vec<RunReport> {
+/// For six seeds, consecutive rechunks of `hours` hours, each of which uses all the nodes.
+fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
     let script = |n| UserScript {
         start: (1 + 20 * n) * Duration::from_secs(1),
         workload: 0,
@@ -32,7 +29,7 @@ fn runs(seeds: usize, hours: u64, faults: &[Fault]) -> Vec<RunReport> {
         ..Scenario::calm(0, Workload { hours, ..Workload::of(None) })
     };
     let run = |seed| run(&Scenario { seed, ..scenario.clone() });
-    let reports: Vec<_> = (0..seeds as u64).into_par_iter().map(run).collect();
+    let reports: Vec<_> = (0..6).into_par_iter().map(run).collect();
     for report in &reports {
         assert_eq!(report.violation, None);
     }
@@ -67,14 +64,8 @@ fn a_slow_member_is_dealt_fewer_shards() {
         kind: FaultKind::Slow,
         duration: Duration::from_secs(100),
     };
-    // Now and then the leader gives the member up, and it is dealt nothing more. That must be the
-    // exception: in all other runs it is in every deal.
-    let mut reports = runs(RUNS + 3, 2600, &[slow]);
-    reports.retain(|report| {
-        !report.events.iter().any(|(_, event)| matches!(event, Engine(MemberExcluded { .. })))
-    });
-    assert!(reports.len() >= RUNS, "{}", reports.len());
-    for report in reports {
+    // Each sub-shuffle ends before the leader would exclude the member, so it is in every assignment.
+    for report in runs(2600, &[slow]) {
         let shares = shares(&report, faulty_pid(&report));
         let [first, _, _, last] = shares[..] else { panic!("{shares:?}\n{}", report.log) };
         assert!(first == EVEN_SHARE && last < EVEN_SHARE, "{shares:?}");
@@ -84,7 +75,7 @@ fn a_slow_member_is_dealt_fewer_shards() {
 /// Nearly all of these few batches are handed out before any is read.
 #[test]
 fn a_small_sub_shuffle_gives_nobody_a_bad_name() {
-    for report in runs(RUNS, 2000, &[]) {
+    for report in runs(2000, &[]) {
         for pid in 1..=NODES {
             assert_eq!(shares(&report, pid as u32), [EVEN_SHARE; SUB_SHUFFLES as usize]);
         }
