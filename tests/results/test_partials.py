@@ -77,6 +77,23 @@ def test_partial_sums_that_cancel_are_exact_however_they_are_merged(tmp_path):
     request.check(source, dest)
 
 
+def test_raw_values_that_cancel_are_summed_exactly_by_their_owner(tmp_path):
+    days = weather(steps=365, grid=(4, 6)).astype("f8")
+    random = np.random.default_rng(1)
+    huge = random.normal(size=(150, 4, 6)) * 10.0 ** random.integers(0, 140, (150, 4, 6))
+    tiny = random.choice([5e-324, -0.0, 0.0, 1e-300, 0.1, np.nan], (65, 4, 6))
+    days["t2m"].values = random.permuted(np.concatenate([huge, -huge, tiny]), axis=0)
+    # The median makes readers send their values, and not partial sums.
+    request = Request(reduce=("sum", "mean", "var", "min", "median"), by="year")
+    hashes = []
+    for nodes, steps in [(1, 365), (3, 7), (8, 1)]:
+        source, dest = write(days, tmp_path / f"in{nodes}", {"time": steps}), tmp_path / f"{nodes}"
+        gridshift("run", source, dest, *request, f"--nodes={nodes}", "--threads=2")
+        request.check(source, dest)
+        hashes.append(chunk_hashes(dest))
+    assert hashes[0] == hashes[1] == hashes[2]
+
+
 @pytest.mark.parametrize(("side", "share"), [(20, 0.3), (600, 1.0)])
 def test_a_plan_counts_on_cutoffs_only_if_they_fit_a_frame(tmp_path, side, share):
     zarr.open_group(tmp_path / "in", mode="w").create_array(

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -18,6 +19,8 @@ pub(crate) struct User {
     script: UserScript,
     pub client: Client,
     pub dest: String,
+    /// When the user last sent a submission.
+    submitted: Mutex<Duration>,
 }
 
 impl User {
@@ -25,7 +28,7 @@ impl User {
         let process = SimProcess::client(fleet);
         let dest = format!("dest{}", process.pid);
         let client = Client::on(process, &locations::cluster()).expect("the store always opens");
-        Self { fleet: fleet.clone(), script, client, dest }
+        Self { fleet: fleet.clone(), script, client, dest, submitted: Mutex::default() }
     }
 
     pub async fn run(&self) {
@@ -61,6 +64,7 @@ impl User {
         let submission =
             self.fleet.world.scenario.workloads[workload].submission(workload, &self.dest);
         loop {
+            *self.submitted.lock() = self.fleet.world.now();
             match self.client.submit(submission.clone()).await {
                 Ok(Submitted { job, .. }) => {
                     tracing::info!(%job, self.dest, workload, "a job is acknowledged");
@@ -132,16 +136,17 @@ impl User {
         let chunk_fault = world.scenario.workloads[workload].chunk_fault;
         let is_poison =
             world.scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
+        let mut excuses = world.excuses.lock()[workload].clone();
+        let (submitted, now) = (*self.submitted.lock(), world.now());
         let is_excused = says(&["changed"])
             && chunk_fault.is_some_and(|chunk_fault| chunk_fault != ChunkFault::Poison)
             || says(&["node after node died", "after another was lost"]) && is_poison
             || says(&[PANIC_MESSAGE]) && chunk_fault == Some(ChunkFault::Panics)
             || says(&["was removed", "lost since"]) && self.wipes()
-            || says(&["be reached", "not reach", "after another was lost"]) && world.was_stranded()
-            || says(&["no node that is left"])
-                && world.shortages.lock().excuse_failure(world.now())
-            || says(&["no plan fits"]) && world.shortages.lock().excuse_refusal(world.now())
-            || says(&["scratch"]) && world.was_stranded() && world.has_had_a_bad_disk();
+            || says(&["be reached", "not reach", "after another was lost"]) && excuses.was_stranded
+            || says(&["no node that is left"]) && excuses.allow_failure(submitted, now)
+            || says(&["no plan fits"]) && excuses.allow_refusal(submitted, now)
+            || says(&["scratch"]) && excuses.was_stranded && world.has_had_a_bad_disk();
         if !is_excused {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }

@@ -1,5 +1,6 @@
 //! The checkers of the promises: some watch DEST during a run, and others judge a finished run.
 
 pub(crate) mod auditor;
+pub(crate) mod excuses;
 pub(crate) mod false_alarms;
 pub(crate) mod oracle;

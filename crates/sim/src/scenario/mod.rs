@@ -7,7 +7,7 @@ pub(crate) mod workload;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use gridshift_cluster::{NodeOptions, Submission, estimate};
+use gridshift_cluster::{Error, Estimate, NodeOptions, Submission, estimate};
 use gridshift_runtime::Capacity;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -155,9 +155,23 @@ impl Scenario {
         self.other_sizes.iter().copied().chain(std::iter::repeat(self.capacity)).take(self.nodes)
     }
 
-    /// Whether a node of this `size` is sure to fit every workload.
-    pub(crate) fn is_sufficient(size: Capacity) -> bool {
+    /// Whether the engine can run the workload with this `index` on nodes of this `size`.
+    pub(crate) fn fits(&self, index: usize, size: Capacity) -> bool {
         size.memory_bytes >= MIN_SUFFICIENT_BYTES
+            || self.estimates(index, size).iter().all(Result::is_ok)
+    }
+
+    /// The engine's estimates of a workload on nodes of this `size`: for one, and for all.
+    fn estimates(&self, index: usize, size: Capacity) -> [Result<Estimate, Error>; 2] {
+        let Capacity { memory_bytes, scratch_bytes, threads } = size;
+        let options = NodeOptions {
+            memory_bytes,
+            scratch_bytes,
+            threads: threads as usize,
+            ..NodeOptions::defaults(1)
+        };
+        let Submission { source, request, .. } = self.workloads[index].submission(index, "dest");
+        [1, self.nodes].map(|nodes| block_on(estimate(&source, &request, Some((nodes, &options)))))
     }
 
     /// Gives each node so much more memory than the least that the engine asks for.
@@ -169,20 +183,10 @@ impl Scenario {
 
     /// The memory that every workload fits in, with the threads and scratch of `size`.
     fn least_memory_bytes(&self, size: Capacity) -> u64 {
-        let Capacity { scratch_bytes, threads, .. } = size;
-        let roomy = NodeOptions {
-            memory_bytes: 1 << 30,
-            scratch_bytes,
-            threads: threads as usize,
-            ..NodeOptions::defaults(1)
-        };
-        let least = self.workloads.iter().enumerate().flat_map(|(index, workload)| {
-            let Submission { source, request, .. } = workload.submission(index, "dest");
-            [1, self.nodes].map(|nodes| {
-                let estimate = block_on(estimate(&source, &request, Some((nodes, &roomy))));
-                estimate.expect("every workload can be planned").least_memory_bytes
-            })
-        });
+        let ample = Capacity { memory_bytes: 1 << 30, ..size };
+        let estimates = (0..self.workloads.len()).flat_map(|index| self.estimates(index, ample));
+        let least =
+            estimates.map(|it| it.expect("every workload can be planned").least_memory_bytes);
         least.max().unwrap_or(0)
     }
 }

@@ -5,16 +5,13 @@ pub(crate) mod events;
 pub(crate) mod executor;
 pub(crate) mod inject;
 pub(crate) mod log;
-pub(crate) mod shortages;
+
 pub(crate) mod triggers;
 
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, OnceLock},
     task::{Context, Poll},
     time::Duration,
 };
@@ -33,9 +30,9 @@ use tokio::{
 
 use crate::{
     Promise, Scenario, Violation,
+    checks::excuses::Excuses,
     world::condition::{Condition, Pid},
     world::executor::Executor,
-    world::shortages::Shortages,
     world::triggers::Triggers,
 };
 
@@ -48,16 +45,16 @@ pub(crate) struct World {
     pub triggers: Triggers,
     /// Every node that there ever was.
     nodes: Mutex<Vec<Pid>>,
-    /// Those of them that may be too small for a job.
-    small_nodes: Mutex<Vec<Pid>>,
-    /// The times when no node was to be had that is sure to fit every job.
-    pub shortages: Mutex<Shortages>,
+    /// For each workload, the nodes that are too small for it.
+    small_nodes: Mutex<Vec<Vec<Pid>>>,
+    /// For each workload, the failures that the faults so far justify.
+    pub excuses: Mutex<Vec<Excuses>>,
     began: Instant,
     rng: Mutex<Xoshiro256PlusPlus>,
     /// How many faults uphold each. Those that are over stay, with none.
     conditions: Mutex<BTreeMap<Condition, u32>>,
     mended: Notify,
-    stranded: AtomicBool,
+
     verdict: OnceLock<Option<Violation>>,
 }
 
@@ -69,11 +66,11 @@ impl World {
             executor: Executor::default(),
             triggers: Triggers::default(),
             nodes: Mutex::default(),
-            small_nodes: Mutex::default(),
-            shortages: Mutex::default(),
+            small_nodes: Mutex::new(vec![Vec::new(); scenario.workloads.len()]),
+            excuses: Mutex::new(vec![Excuses::default(); scenario.workloads.len()]),
             conditions: Mutex::default(),
             mended: Notify::new(),
-            stranded: AtomicBool::default(),
+
             verdict: OnceLock::new(),
             scenario,
         })
@@ -137,15 +134,14 @@ impl World {
 
     /// Notes what may excuse a failed job, now that a node or a condition has come or gone.
     fn update_excuses(&self) {
-        self.stranded.fetch_or(self.is_stranded(), Relaxed);
-        let is_short = !self.small_nodes.lock().is_empty()
-            && self.sufficient_nodes().into_iter().all(|node| self.is_out_of_touch(node));
-        self.shortages.lock().note(self.now(), is_short);
-    }
-
-    /// The live nodes that are sure to fit every job.
-    fn sufficient_nodes(&self) -> Vec<Pid> {
-        self.nodes().into_iter().filter(|pid| !self.small_nodes.lock().contains(pid)).collect()
+        let small_nodes = self.small_nodes.lock();
+        for (excuses, small) in self.excuses.lock().iter_mut().zip(&*small_nodes) {
+            let mut fitting = self.nodes();
+            fitting.retain(|node| !small.contains(node));
+            excuses.was_stranded |= self.is_stranded(&fitting);
+            let is_short = !small.is_empty() && fitting.iter().all(|&it| self.is_out_of_touch(it));
+            excuses.set_shortage(self.now(), is_short);
+        }
     }
 
     /// Whether the coordinator may be unable to hear from `node`.
@@ -161,20 +157,16 @@ impl World {
         })
     }
 
-    /// Whether there has been a time when nodes ran, and none of them could have finished a job.
-    pub fn was_stranded(&self) -> bool {
-        self.stranded.load(Relaxed)
-    }
-
     pub fn has_had_a_bad_disk(&self) -> bool {
         use Condition::{CorruptDisk, FailedDisk, FullDisk};
         let conditions = self.conditions.lock();
         conditions.keys().any(|it| matches!(it, FailedDisk(_) | FullDisk(_) | CorruptDisk(_)))
     }
 
-    fn is_stranded(&self) -> bool {
+    /// Whether a store is gone, or some of `nodes` are running and none of those can finish a job.
+    fn is_stranded(&self, nodes: &[Pid]) -> bool {
         use Condition as C;
-        let is_crippled = |pid| {
+        let is_impaired = |pid| {
             let cuts = [
                 C::DropOutgoing(pid),
                 C::DropIncoming(pid),
@@ -186,11 +178,11 @@ impl World {
             cuts.into_iter().any(|cut| self.has(cut))
                 || disks.iter().any(|disk| self.conditions.lock().contains_key(disk))
         };
-        let mut running = self.sufficient_nodes();
+        let mut running = nodes.to_vec();
         running.retain(|&node| !self.has(C::Paused(node)));
         self.has(C::StoreGone)
             || self.has(C::DestGone)
-            || !running.is_empty() && running.into_iter().all(is_crippled)
+            || !running.is_empty() && running.into_iter().all(is_impaired)
     }
 
     /// Ends the `conditions` of one fault. Nodes that wake may find that they are stranded.
@@ -219,8 +211,10 @@ impl World {
 
     pub fn add_node(&self, pid: Pid, size: Capacity) {
         self.nodes.lock().push(pid);
-        if !Scenario::is_sufficient(size) {
-            self.small_nodes.lock().push(pid);
+        for (workload, small) in self.small_nodes.lock().iter_mut().enumerate() {
+            if !self.scenario.fits(workload, size) {
+                small.push(pid);
+            }
         }
         self.update_excuses();
     }

@@ -7,6 +7,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use gridshift_storage::Location;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult,
@@ -44,13 +45,16 @@ pub struct Faulty {
     store: Arc<dyn ObjectStore>,
     /// Otherwise a rename is a copy and a delete, and a fault can fall between them.
     renames_at_once: bool,
+    /// Only a user's confined DEST may be listed recursively, which bounds the listing's memory.
+    is_confined: bool,
     fault: Fault,
     tally: watch::Sender<Tally>,
 }
 
 impl Faulty {
-    pub fn new(store: Arc<dyn ObjectStore>, renames_at_once: bool, fault: Fault) -> Self {
-        Self { store, renames_at_once, fault, tally: watch::Sender::default() }
+    pub fn new(store: Arc<dyn ObjectStore>, location: &Location, fault: Fault) -> Self {
+        let (renames_at_once, is_confined) = (location.as_path().is_some(), location.is_confined());
+        Self { store, renames_at_once, is_confined, fault, tally: watch::Sender::default() }
     }
 
     pub fn tally(&self) -> Tally {
@@ -145,6 +149,7 @@ impl ObjectStore for Faulty {
     }
 
     fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        assert!(self.is_confined, "only a confined DEST may be listed recursively");
         let (this, listing) = (self.clone(), self.store.list(folder));
         let listed = async move { this.step(listing.try_collect::<Vec<_>>()).await };
         stream::once(listed).map_ok(|all| stream::iter(all).map(Ok)).try_flatten().boxed()

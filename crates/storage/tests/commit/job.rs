@@ -21,9 +21,10 @@ pub const LIMITS: ManifestLimits = ManifestLimits {
     max_key_bytes: 20,
 };
 
-/// The metadata of an array, with an attribute that changes nothing about its values.
-pub fn document(note: impl std::fmt::Display) -> String {
-    format!(r#"{{"zarr_format":3,"node_type":"array","attributes":{{"note":"{note}"}}}}"#)
+/// The metadata at `key`, with a `note` that changes nothing about its meaning. Documents at
+/// different keys differ in meaning, so one that is published at the wrong key is noticed.
+pub fn document(key: &str, note: impl std::fmt::Display) -> String {
+    format!(r#"{{"describes":"{key}","attributes":{{"note":"{note}"}}}}"#)
 }
 
 /// A format in which a [`document`] means the same whatever its note.
@@ -42,7 +43,7 @@ impl MetadataFormat for Documents {
 }
 
 pub fn outline(request: u128) -> ResultMetadata {
-    let object = |key: &str| (key.to_owned(), document(request).into());
+    let object = |key: &str| (key.to_owned(), document(key, request).into());
     ResultMetadata {
         objects: vec![object("t2m/zarr.json"), object("zarr.json")],
         labels: (0..SUB_SHUFFLES).map(label).collect(),

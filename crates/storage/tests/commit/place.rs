@@ -90,7 +90,7 @@ impl Place {
     /// The same place, as a process sees it whose requests suffer `fault`.
     pub fn with(&self, fault: Fault) -> (Destination, Faulty) {
         let location = self.dest.location().clone();
-        let store = Faulty::new(Arc::clone(&self.store), location.as_path().is_some(), fault);
+        let store = Faulty::new(Arc::clone(&self.store), &location, fault);
         (Destination::new(Arc::new(store.clone()), location), store)
     }
 

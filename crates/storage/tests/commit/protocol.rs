@@ -62,12 +62,18 @@ pub async fn a_resume_reuses_what_is_committed(ground: &Ground) {
     job::lead(place.dest.clone(), first, 0, 10).await.unwrap();
     place.dest.close(first).await.unwrap();
     place.delete("t2m/zarr.json").await;
-    place.put("zarr.json", job::document("edited")).await;
+    place.put("zarr.json", job::document("zarr.json", "edited")).await;
 
     assert_eq!(job::run(place.dest.clone(), REQUEST, 2, 20).await.unwrap(), [10, 20]);
-    assert_eq!(place.assert_complete().await.objects["zarr.json"], job::document("edited"));
+    assert_eq!(
+        place.assert_complete().await.objects["zarr.json"],
+        job::document("zarr.json", "edited")
+    );
     assert_eq!(job::claim(&place.dest, 1).await, first);
-    assert_eq!(job::claim(&place.dest, 2).await, Claim { generation: 1, ..first });
+    assert_eq!(
+        job::claim(&place.dest, 2).await,
+        Claim { id: 1, generation: 1, limits: job::LIMITS }
+    );
 }
 
 pub async fn other_data_and_other_requests_are_refused(ground: &Ground) {
@@ -96,7 +102,7 @@ pub async fn racing_requests_have_one_winner(ground: &Ground) {
         assert!(lost.into_iter().all(|outcome| outcome.unwrap_err().is_refusal()));
         let [Ok(writers)] = &won[..] else { panic!("{won:?}") };
         let root = &place.assert_complete().await.objects["zarr.json"];
-        assert_eq!(*root, job::document(writers[0]));
+        assert_eq!(*root, job::document("zarr.json", writers[0]));
     }
 }
 
