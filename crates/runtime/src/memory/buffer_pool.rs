@@ -286,6 +286,14 @@ mod tests {
     }
 
     #[test]
+    fn an_empty_buffer_evicts_free_ones_for_what_its_holder_allocates() {
+        let (memory, pool) = (MemoryPool::new(4 << 20), Arc::new(BufferPool::new(4 << 20)));
+        drop(pool.buffer(memory.try_reserve(2 << 20, 0).unwrap(), 2 << 20));
+        let _for_a_library = pool.buffer(memory.try_reserve(3 << 20, 0).unwrap(), 0);
+        assert_eq!(pool.resident_bytes(), 3 << 20);
+    }
+
+    #[test]
     fn a_size_class_is_its_own_size_class_and_wastes_little() {
         for len in (0..34).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1]) {
             let bytes = size_class(len);

@@ -149,3 +149,6 @@ impl Sandbox {
         unconfirmed.ok_or(SandboxError::NoFreeMemory)
     }
 }
+
+#[cfg(test)]
+mod tests;

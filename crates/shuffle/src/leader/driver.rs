@@ -158,7 +158,7 @@ impl LeaderDriver {
         let sub_shuffle = &attempt.task.sub_shuffle;
         let source =
             self.worker.sources.source(&attempt.task.source, attempt.task.absent_chunks)?;
-        let inputs = Inputs { source, sub_shuffle, memory: &self.worker.budgets.memory };
+        let inputs = Inputs { source, sub_shuffle, budgets: &self.worker.budgets };
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {

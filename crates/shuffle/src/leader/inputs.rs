@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
-use gridshift_runtime::{MemoryPool, Reservation};
+use gridshift_runtime::{Budgets, Buffer};
 use gridshift_storage::{Version, VersionDigest};
 use gridshift_tuning::tuning;
 
@@ -12,14 +12,12 @@ use super::Outcome;
 
 /// The memory that a bulk listing takes for each input, with its share of the listing's pages.
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
-/// A bulk listing takes at most the memory pool's size divided by this.
-const LISTING_POOL_DIVISOR: u64 = 4;
 
 /// The input chunks of one sub-shuffle.
 pub(super) struct Inputs<'a> {
     pub source: Arc<dyn Source>,
     pub sub_shuffle: &'a SubShuffle,
-    pub memory: &'a MemoryPool,
+    pub budgets: &'a Budgets,
 }
 
 impl Inputs<'_> {
@@ -32,10 +30,8 @@ impl Inputs<'_> {
     pub async fn versions(&self) -> gridshift_formats::Result<Vec<Version>> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
         let reservation = self.reserve_for_listing();
-        let at_once =
-            reservation.as_ref().map_or(0, |reservation| reservation.bytes() / LISTED_INPUT_BYTES)
-                as usize
-                + tuning().gang.unreserved_version_lookups as usize;
+        let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
+        let at_once = reserved as usize + tuning().gang.unreserved_version_lookups as usize;
         for first in (0..count).step_by(at_once) {
             let some = (first..count).take(at_once);
             let some: Vec<_> = some.map(|input| self.sub_shuffle.input(input)).collect();
@@ -46,13 +42,17 @@ impl Inputs<'_> {
 
     /// Borrows memory to look up more inputs at once than need no reservation, if the store lists
     /// them in bulk.
-    fn reserve_for_listing(&self) -> Option<Reservation> {
+    fn reserve_for_listing(&self) -> Option<Buffer> {
         let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
         let more = listed
             .checked_sub(tuning().gang.unreserved_version_lookups)
             .filter(|_| self.source.lists_versions())?;
-        let max_bytes = self.memory.capacity() / LISTING_POOL_DIVISOR;
-        self.memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)
+        let Budgets { memory, buffer_pool, .. } = self.budgets;
+        let max_bytes = memory.capacity() / tuning().gang.listing_memory_divisor;
+        let reservation =
+            memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)?;
+        // The store allocates the memory. The empty buffer has free buffers evicted for it.
+        Some(buffer_pool.buffer(reservation, 0))
     }
 
     /// Fails unless all inputs still have the `versions` that a manifest recorded. If only one has

@@ -10,7 +10,7 @@ section! {
         /// many leaders before it. Then the gang is more likely at fault. A guess.
         max_leader_resignations: u32 = 2, 0..=10;
         /// An owner is a suspected straggler if a node's readers are blocked on it for this share
-        /// of the time. Without it they would be up to four times as fast (journal 033).
+        /// of the time. Without it they would be up to four times as fast (journal 022).
         straggler_blocked_share: f64 = 0.75, 0.0..=1.0;
         /// A straggler is cleared only below this share, for hysteresis. Readers must also wait for
         /// nobody but suspects for this share of the time (journal 033).
@@ -19,7 +19,7 @@ section! {
         /// sub-shuffles clears nobody, but a long rest does. A guess.
         straggler_idle_divisor: u32 = 32, 1..=10_000;
         /// A straggler must be reported for the age of its pass divided by this before its shards
-        /// move, because it may only be spilling (journal 023).
+        /// move, because it may only be spilling (journal 022).
         straggler_patience_divisor: u32 = 4, 1..=1000;
         /// A straggler's shards move only until this share of the sub-shuffle is done, because
         /// their inputs must be read again (journal 033).
@@ -28,13 +28,13 @@ section! {
         /// of the owners did. Healthy owners differ by up to two (journal 033).
         late_owner_factor: u32 = 3, 2..=1000;
         /// Other readers repeat a read that has taken this many times as long as usual, once no
-        /// other reads are left: speculative execution (journal 040).
+        /// other reads are left: speculative execution. A guess.
         late_read_factor: u32 = 5, 1..=1000;
         /// A member's throughput is estimated only from a pass with this many batches for each
-        /// core. With fewer, who read how much is mostly chance (journal 039).
+        /// core. With fewer, who read how much is mostly chance (journal 039). A guess.
         min_estimate_batches_per_core: u64 = 6, 0..=1_000_000;
         /// An estimate also needs this many batches for each member, because the first ones are
-        /// assigned regardless of speed (journal 039).
+        /// assigned regardless of speed (journal 039). A guess.
         min_estimate_batches_per_member: u64 = 2, 0..=1_000_000;
         /// How long a node's throughput estimate is used. A guess.
         estimate_lifetime: Duration = secs(600), secs(0)..=secs(86_400);
@@ -54,6 +54,8 @@ section! {
         unreserved_version_lookups: u32 = 1024, 1..=16_384;
         /// How many it looks up at once if the store lists them in bulk and memory is free. A guess.
         max_version_lookups: u32 = 16_384, 1..=1_000_000;
+        /// Such a listing takes at most the memory pool's size divided by this. A guess.
+        listing_memory_divisor: u64 = 4, 2..=1024;
         /// How long a member must wait for something before the job's status shows it. A guess.
         min_shown_wait: Duration = millis(100), secs(0)..=secs(60);
         /// How long a leader or a coordinator keeps a long poll open. A guess.

@@ -249,7 +249,7 @@ impl Leader {
                 self.members.speculate_on_late_reads(now);
             }
             LeaderPhase::Reading { is_complete: true, .. } => {
-                self.exclude_late_owners(now, &owners)
+                self.exclude_late_owners(now, &owners);
             }
             _ => {}
         }
