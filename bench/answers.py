@@ -34,7 +34,7 @@ def answer_band(source: Path, hours: range, rows: range, width: int, jobs) -> di
             chunk.seek(rows.start * width * 4)
             chunk.readinto(into)
     cells = np.ascontiguousarray(band.transpose(1, 2, 0), "f8")
-    warnings.simplefilter("ignore")  # Of cells with no value at all.
+    warnings.simplefilter("ignore")  # NumPy warns of cells with no value.
     quantile = np.nanquantile if np.isnan(cells).any() else np.quantile
 
     def answer(job: str) -> np.ndarray:
@@ -64,7 +64,7 @@ def expected(source: Path, jobs) -> dict[str, np.ndarray]:
     return {job: np.vstack([band.result()[job] for band in bands]).reshape(shape) for job in jobs}
 
 
-def remembered(folder: Path, jobs) -> dict[str, np.ndarray]:
+def cached(folder: Path, jobs) -> dict[str, np.ndarray]:
     """The answers for the uncompressed store in `folder`, which are computed only once."""
     if missing := [job for job in jobs if not (folder / f"{job}.npy").exists()]:
         for job, answer in expected(folder / "none", missing).items():

@@ -1,4 +1,4 @@
-"""The peer: the same jobs on Dask's P2P rechunk, as fast as we could make it.
+"""The baseline: the same jobs on Dask's P2P rechunk, tuned to be as fast as we could make it.
 
 One single-threaded worker a core, 120 hours to a read task, and a kernel built on NumPy's sort,
 which beats both `np.nanquantile` and numbagg. `one_machine.py` times it from "ready" to "done".

@@ -79,7 +79,7 @@ def run(options, home: Path, source, request, env) -> dict:
 
 
 def compare(options, data: Path, work: Path, s3: S3Server, bucket: str) -> dict[str, list[dict]]:
-    expected = {"zstd": answers.remembered(data, ["p90"])["p90"]}
+    expected = {"zstd": answers.cached(data, ["p90"])["p90"]}
     if any(store.startswith("large") for store in options.stores):
         expected["large"] = write_large_objects(data)
     for name in expected:

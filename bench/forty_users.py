@@ -59,16 +59,16 @@ class Answer:
 
 
 class SharedCluster:
-    """Asks a cluster as its users would, and has every answer checked as it comes."""
+    """Submits requests to a cluster as its users would, and checks every answer as it comes."""
 
     def __init__(self, cluster: str, results: str):
         self.cluster, self.results = cluster, results
-        # Another seed is another variable. No earlier run has left these in the cache.
+        # Each seed acts as another variable, which no earlier run has left in the cache.
         self.first_seed = random.randrange(2**40)
         self.spare_variables, self.numbers = itertools.count(10**6), itertools.count()
         self.columns = 2 * TILE
         self.checkers = ProcessPoolExecutor(
-            CHECKERS, multiprocessing.get_context("forkserver"), step_aside
+            CHECKERS, multiprocessing.get_context("forkserver"), lower_priority
         )
         self.checks: list[Future] = []
 
@@ -119,7 +119,7 @@ def check(answer: Answer, seed: int):
         check_cells(found, hours, seed, grid, request.kind.quantile, one_in_each_tile)
 
 
-def step_aside():
+def lower_priority():
     """Lowers this process's priority, and moves it to any cores that the benchmark leaves."""
     os.setsid()  # Linux may share the cores between sessions before it looks at priorities.
     os.nice(19)
@@ -171,11 +171,14 @@ def beside_a_long_job(shared: SharedCluster, unit_s: float) -> dict:
     }
 
 
-def a_day(shared: SharedCluster, requests: list[Request], alone_s: dict, kill) -> dict:
+def simulate_day(shared: SharedCluster, requests: list[Request], alone_s: dict, kill) -> dict:
     unit_s, start, before = alone_s[KINDS[0].name], time.time(), shared.status()
     nodes = len(before["nodes"])
     peak, end = (start + at * unit_s for at in (workload.peak(requests), requests[-1].at))
-    start, peak = start + math.ceil(peak) - peak, math.ceil(peak)  # A second that `date` can name.
+    start, peak = (
+        start + math.ceil(peak) - peak,
+        math.ceil(peak),
+    )  # A whole second, so that `date` can name it.
     say(f"{len(requests)} requests on {nodes} nodes until {end:.0f}; the peak is at {peak:.0f}")
     with ThreadPoolExecutor(len(requests) + 1) as users:
         killing = users.submit(lambda: (sleep_until(peak), kill()))
@@ -185,14 +188,14 @@ def a_day(shared: SharedCluster, requests: list[Request], alone_s: dict, kill) -
             asked.append(users.submit(shared.ask, request, unit_s))
     killing.result()
     answers, after = [answer.result() for answer in asked], shared.status()
-    return sum_up(answers, alone_s, peak) | {
+    return summarise(answers, alone_s, peak) | {
         "nodes lost": nodes - len(after["nodes"]),
         "coordinators lost": int(before["coordinator"] != after["coordinator"]),
     }
 
 
-def sum_up(answers: list[Answer], alone_s: dict, peak: float) -> dict:
-    """Sorts the answers by what had been asked and answered before, not by the engine's word."""
+def summarise(answers: list[Answer], alone_s: dict, peak: float) -> dict:
+    """Classifies the answers by what had been computed before, without trusting the engine."""
     requests = [answer.request for answer in answers]
     ideal_ends, work = workload.ideal_ends(requests), workload.work(requests)
     cold, ideal, overlapping, repeats, long = [], [], [], [], []
@@ -250,7 +253,7 @@ def measure(shared: SharedCluster, options, kill) -> dict:
         show({"not yet checked": figures})
     if "day" in options.parts:
         requests = workload.draw(options.seed, options.cold, options.burst)
-        figures |= a_day(shared, requests, alone_s, kill)
+        figures |= simulate_day(shared, requests, alone_s, kill)
         show({"not yet checked": figures})
     with shared.checkers:
         checked = [check.result() for check in shared.checks]

@@ -1,4 +1,4 @@
-"""The least p95 that any order could give, even one that knew the whole day beforehand.
+"""A lower bound on the p95 slowdown of any scheduling order, even an offline one.
 
 A request is its time of arrival and its time alone. It is late if it waits more than `limit` times
 that. One that is given up as late costs the others nothing, so this errs on the low side.
@@ -9,21 +9,23 @@ import functools
 Requests = tuple[tuple[float, float], ...]
 
 
-def rushes(requests: Requests) -> list[Requests]:
-    """The stretches in which the cluster is never idle. None bears on another."""
+def busy_periods(requests: Requests) -> list[Requests]:
+    """The busy periods, in which the cluster is never idle. They are independent of each other."""
     found, free_at = [], 0
     for at, size in requests:
         if at >= free_at:
             found.append([])
         found[-1].append((at, size))
         free_at = max(free_at, at) + size
-    return [tuple(rush) for rush in found]
+    return [tuple(period) for period in found]
 
 
-def crowds(rush: Requests, limit: float):
-    """Sets of requests that cannot all be on time. If there is none, an order by deadline works."""
-    for first, (now, _) in enumerate(rush):
-        by_deadline = sorted(rush[first:], key=lambda it: it[0] + limit * it[1])
+def overloaded_sets(period: Requests, limit: float):
+    """Sets of requests that cannot all be on time. If there is none, earliest deadline first
+    works.
+    """
+    for first, (now, _) in enumerate(period):
+        by_deadline = sorted(period[first:], key=lambda it: it[0] + limit * it[1])
         for count, (at, size) in enumerate(by_deadline, 1):
             if (now := now + size) > at + limit * size:
                 yield by_deadline[:count]
@@ -31,19 +33,19 @@ def crowds(rush: Requests, limit: float):
 
 
 @functools.cache
-def fewest_late(rush: Requests, limit: float, most: int) -> int:
-    """Counts no further than one more than `most`."""
-    crowd = min(crowds(rush, limit), key=len, default=None)
-    if crowd is None or most == 0:
-        return int(crowd is not None)
-    rests = (tuple(it for it in rush if it != late) for late in crowd)
+def fewest_late(period: Requests, limit: float, most: int) -> int:
+    """The fewest requests that must be late, counted only up to `most` + 1."""
+    overloaded = min(overloaded_sets(period, limit), key=len, default=None)
+    if overloaded is None or most == 0:
+        return int(overloaded is not None)
+    rests = (tuple(it for it in period if it != late) for late in overloaded)
     return 1 + min(late_in_all(rest, limit, most - 1) for rest in rests)
 
 
 def late_in_all(requests: Requests, limit: float, most: int) -> int:
     late = 0
-    for rush in rushes(requests):
-        if (late := late + fewest_late(rush, limit, most - late)) > most:
+    for period in busy_periods(requests):
+        if (late := late + fewest_late(period, limit, most - late)) > most:
             break
     return late
 

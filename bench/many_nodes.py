@@ -31,18 +31,18 @@ def synth(years: str, grid: str) -> str:
     return f"synth://?years={years}&grid={grid}&seed=7"
 
 
-def footprint(pid: int) -> tuple[int, int, int]:
+def resource_use(pid: int) -> tuple[int, int, int]:
     """Peak resident bytes, threads and open files, sockets included."""
     return resident_bytes(pid, "VmHWM"), *(
         len(os.listdir(f"/proc/{pid}/{what}")) for what in ("task", "fd")
     )
 
 
-class Crowd(Cluster):
+class LargeCluster(Cluster):
     """A cluster that one `up` starts."""
 
     def up(self, nodes: int, *options):
-        began, self.struck = time.monotonic(), set()
+        began, self.faulty = time.monotonic(), set()
         options += ("--threads=1", "--cache=0", f"--scratch={self.scratch}")
         gridshift("up", self.location, f"--nodes={nodes}", *options, env=self.env | LOGS)
         print(f"{nodes} nodes are ready in {time.monotonic() - began:.1f} s")
@@ -60,7 +60,7 @@ class Crowd(Cluster):
         yield
         share = (cpu_s(coordinator) - before_s) / (time.monotonic() - began)
         figures = "{:.0f} MB, {} threads, {} files".format
-        own, rest = footprint(coordinator), list(zip(*map(footprint, others), strict=True))
+        own, rest = resource_use(coordinator), list(zip(*map(resource_use, others), strict=True))
         print(f"  {what}: coordinator {share:.0%} of a core, {figures(own[0] / MB, *own[1:])}")
         for name, pick in (("median", statistics.median_low), ("most", max)):
             memory, *counts = map(pick, rest)
@@ -79,7 +79,7 @@ class Crowd(Cluster):
             if status["state"] not in ("queued", "running"):
                 break
             if faults and status["bytes_done"] * parts >= faults[0][0] * status["bytes_planned"]:
-                self.strike(*faults.pop(0)[1])
+                self.inject_fault(*faults.pop(0)[1])
             time.sleep(0.5 if first_read_s else 0.05)
         ending = self.wait(job)
         shown = " ".join(f"{at:.0f}" for at in commits_s[::4])
@@ -90,7 +90,7 @@ class Crowd(Cluster):
     def find(self, role: str) -> int:
         """The coordinator, the newest leader, or the busiest member."""
         coordinator, others = self.pids()
-        others = set(others) - self.struck
+        others = set(others) - self.faulty
         if role == "leader":
             logs = {pid: Path(f"/proc/{pid}/fd/2") for pid in others}
             leaders = [pid for pid in others if read_events(logs[pid], "leader_started")]
@@ -101,9 +101,9 @@ class Crowd(Cluster):
             return max(others, key=lambda pid: cpu_s(pid) - before_s[pid])
         return coordinator
 
-    def strike(self, role: str, pause: bool):
+    def inject_fault(self, role: str, pause: bool):
         pid = self.find(role)
-        self.struck.add(pid)
+        self.faulty.add(pid)
         os.kill(pid, signal.SIGSTOP if pause else signal.SIGKILL)
         if pause:
             subprocess.Popen(["sh", "-c", f"sleep {PAUSE_S}; kill -CONT {pid}"])
@@ -138,22 +138,24 @@ def main():
 
         short, long = synth("2019..2020", options.grid), synth("1980..2024", options.long_grid)
         for nodes in options.nodes:
-            with Crowd(home / f"nodes{nodes}", f"{root}/cluster{nodes}", s3 and s3.env) as crowd:
-                crowd.up(nodes, *budgets)
+            with LargeCluster(
+                home / f"nodes{nodes}", f"{root}/cluster{nodes}", s3 and s3.env
+            ) as cluster:
+                cluster.up(nodes, *budgets)
                 time.sleep(SETTLING_S)
-                with crowd.measured("idle"):
+                with cluster.measured("idle"):
                     time.sleep(IDLE_S)
-                crowd.watch(short, f"{root}/on{nodes}")
+                cluster.watch(short, f"{root}/on{nodes}")
                 if nodes != options.nodes[-1] or options.long_grid == "none":
                     continue
-                with crowd.measured("45 years"):
-                    calm_s = crowd.watch(long, f"{root}/calm")
+                with cluster.measured("45 years"):
+                    calm_s = cluster.watch(long, f"{root}/calm")
                 victims = ("member", "leader", "coordinator", "member", "leader")
                 faults = [(role, pause) for pause in (False, True) for role in victims]
-                faulty_s = crowd.watch(long, f"{root}/faulty", faults)
+                faulty_s = cluster.watch(long, f"{root}/faulty", faults)
                 print(f"  ten faults cost {faulty_s / calm_s:.2f}x")
-                wait_until(lambda nodes=nodes: len(crowd.pids()[1]) >= nodes - 6, "the paused")
-                print(*crowd.status()["faults"], sep="\n")
+                wait_until(lambda nodes=nodes: len(cluster.pids()[1]) >= nodes - 6, "the paused")
+                print(*cluster.status()["faults"], sep="\n")
                 check(long, ["calm", "faulty"])
         check(short, [f"on{nodes}" for nodes in options.nodes])
 

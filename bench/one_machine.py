@@ -175,7 +175,7 @@ def cases(options) -> list[tuple[str, str, str, Path]]:
 
 
 def benchmark(options, data: Path, home: Path) -> list[dict]:
-    expected, runs = answers.remembered(data, options.jobs), []
+    expected, runs = answers.cached(data, options.jobs), []
     for _, (job, form, engine, build) in itertools.product(range(options.repeats), cases(options)):
         binary.BINARY = build
         (home / "scratch").mkdir(parents=True)

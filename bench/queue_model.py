@@ -1,7 +1,7 @@
-"""The forty users' day on a cluster that loses no time and no node, under several orders.
+"""A queueing model of the forty users' day, without overheads or faults, under several orders.
 
-It serves one sub-shuffle at a time, and may change its mind at any moment. What it shows is the
-cost of the order alone. The rules are those of `priority.rs`, with bytes counted in whole years.
+It serves one sub-shuffle at a time, with preemption, so it shows the cost of the order alone. The
+rules are those of the coordinator's fair queue, with bytes counted in whole years.
 """
 
 import argparse
@@ -47,8 +47,9 @@ def least(cost, **settings):
 
 
 def most_on_time(jobs: list[Job], limit: float) -> Job:
-    """Moore and Hodgson's rule: by deadline, and whenever one would be late, the longest so far
-    steps aside. Long jobs have no deadline."""
+    """The Moore-Hodgson algorithm: earliest deadline first, and whenever a job would be late, the
+    longest so far is deferred. Long jobs have no deadline.
+    """
     on_time = []
     short = (job for job in jobs if not job.request.is_long)
     for job in sorted(short, key=lambda job: limit * job.size - job.waited):

@@ -1,4 +1,4 @@
-"""Compares builds on nodes that take each other for separate machines. Needs root.
+"""Compares builds on nodes that see each other as separate machines. Needs root.
 
 Each node has one core and a network namespace. By default its link is more than it can fill.
 The builds run alternately, and must write the same bytes.

@@ -1,4 +1,4 @@
-"""Quantiles of awkward data, with cut-offs and without. A bad guess may cost at most 2x.
+"""Quantiles of awkward data, with and without quantile bounds. Bad bounds may cost at most 2x.
 
 Every run is printed. All runs of a shape must give the same bytes, and NumPy's answer in one row.
 """
@@ -93,7 +93,7 @@ def measure(cluster: Cluster, source: Path, dest: Path, q: float, *flags) -> dic
 
 def check(dests: list[Path], first_row: np.ndarray, q: float):
     require_same_bytes(dests)
-    warnings.simplefilter("ignore")  # Of cells with no value at all.
+    warnings.simplefilter("ignore")  # NumPy warns of cells with no value.
     found = xr.open_zarr(dests[0], consolidated=False).t2m.isel(lat=0).squeeze()
     np.testing.assert_array_equal(found, np.nanquantile(first_row, q, axis=0))
 

@@ -1,4 +1,4 @@
-"""What forty users ask for, and when. Times count in two-year requests run alone."""
+"""The forty users' requests and their times. The unit of time is one two-year request run alone."""
 
 import itertools
 import random
@@ -44,7 +44,7 @@ class Request:
 
 
 def skewed(chance: random.Random, choices, exponent=1.5):
-    """The first of the choices are by far the likeliest."""
+    """A random choice in which the first items are by far the likeliest."""
     weights = [rank**-exponent for rank in range(1, len(choices) + 1)]
     return chance.choices(choices, weights)[0]
 

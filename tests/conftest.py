@@ -42,7 +42,7 @@ def pytest_make_collect_report():
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
-    """Each worker starts on an equal run of the list. A long test heads each, so none is last."""
+    """Gives each xdist worker one long test first, so that no long test starts last."""
     workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     long = [item for item in items if item.get_closest_marker("long")][:workers]
     count = len(items)
@@ -69,7 +69,7 @@ def new_cluster(tmp_path):
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
-    """Three nodes, shared by the tests that do them no harm."""
+    """Three nodes, shared by the tests that inject no fault."""
     with Cluster(tmp_path_factory.mktemp("shared")) as cluster:
         cluster.add(3)
         yield cluster

@@ -1,7 +1,7 @@
-"""Shows that the simulation can fail.
+"""Mutation testing: shows that the simulation can fail.
 
-Takes one safeguard at a time out of a copy of the engine, and runs the seeds of `make test` on it.
-Says which checkers caught it, and fails if none did.
+Removes one safeguard at a time from a copy of the engine, and runs the seeds of `make test` on it.
+Prints which checkers caught each mutant, and fails if none did.
 
 That takes a build and 1,200 seeds for each. With --check, which `make test` runs, it only
 makes sure that each mutant still applies to the source, so that none goes out of date unseen.
@@ -17,10 +17,10 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SEEDS = "0..1200"
-# Not the usual one, where Cargo would take a mutant's build for the engine's.
+# A separate target folder, so that Cargo never takes a mutant's build for the engine's.
 TARGET = ROOT / "target/mutants"
 
-# For each: a file under crates/, some text that it holds exactly once, and what takes its place.
+# Each mutant's edits: a file under crates/, text that it holds exactly once, and its replacement.
 MUTANTS = {
     "duplicates-kept": [
         (
@@ -81,7 +81,7 @@ def mutated(edits: list[tuple[str, str, str]]) -> dict[str, str]:
 
 
 def catches(copy: Path, edits: list[tuple[str, str, str]]) -> collections.Counter[str]:
-    """How many seeds broke each promise."""
+    """Runs a mutant, and returns how many seeds broke each promise."""
     copy_workspace(copy)
     for name, text in mutated(edits).items():
         (copy / "crates" / name).write_text(text)

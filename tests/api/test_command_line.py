@@ -1,4 +1,4 @@
-"""The command itself: its signals, its local nodes, and what it tells a person."""
+"""The command line: signals, local nodes, and the text that it prints."""
 
 import json
 import os
@@ -95,7 +95,7 @@ def test_a_run_that_loses_all_nodes_says_what_is_committed(halfway, temporary):
 
 def test_a_client_that_gives_up_says_what_is_committed(years, new_cluster):
     cluster = new_cluster(2)
-    with years.standing_still(cluster.location) as job:
+    with years.blocked_in_2020(cluster.location) as job:
         command = [BINARY, "wait", cluster.location, job, "--patience=3s", "--progress=json"]
         with subprocess.Popen(command, stderr=PIPE, text=True) as wait:
             wait.stderr.readline()
@@ -148,7 +148,7 @@ def test_a_node_logs_json_and_leaves_on_sigterm(new_cluster):
     assert not list(cluster.scratch.iterdir())
 
 
-def test_a_user_needs_a_token_and_leave_to_read_and_write(years, new_cluster, tmp_path):
+def test_a_user_needs_a_token_and_permission_to_read_and_write(years, new_cluster, tmp_path):
     folder, token_file = new_cluster(1).location, tmp_path / "token"
     token_file.write_text(plain("token", "create", folder, "astrid"))
     as_astrid = f"--token-file={token_file}"

@@ -1,4 +1,4 @@
-"""The pages for new users stay true.
+"""The examples in the documentation run, and print what the pages say.
 
 Their `sh` and `python` blocks are run in order, as one session. A `text` block is what the block
 before it prints, with `...` for whatever is left out. Other blocks are not run.

@@ -1,4 +1,4 @@
-"""The Python client in a real Jupyter kernel, spoken to as a notebook speaks to it."""
+"""The Python client in a real Jupyter kernel, driven through the notebook protocol."""
 
 from collections.abc import Iterator
 
@@ -21,7 +21,7 @@ class Notebook:
         self.client.wait_for_ready(PATIENCE_S)
 
     def run(self, cell: str) -> Iterator[dict]:
-        """What the cell shows, as it shows it."""
+        """Runs a cell, and yields its outputs as they arrive."""
         request = self.client.execute(cell, stop_on_error=False)
         while True:
             message = self.client.get_iopub_msg(timeout=PATIENCE_S)

@@ -1,4 +1,4 @@
-"""The Python client: the same words give what xarray gives, and jobs end when they should."""
+"""The Python client: an expression gives what it gives in xarray, and jobs end when they should."""
 
 import datetime
 import os
@@ -49,7 +49,7 @@ def assert_like_xarray(ours: xr.DataArray, theirs: xr.DataArray):
         assert attrs.items() <= ours[name].attrs.items()
 
 
-SAME_WORDS = {
+XARRAY_EXPRESSIONS = {
     **{op: lambda a, op=op: getattr(a.resample(time="YS"), op)() for op in OPS},
     "main job": lambda a: a.sel(time=slice("2019", "2020")).resample(time="YS").quantile(0.9),
     "several q": lambda a: a.resample(time="MS").quantile([0.9, 0.1], method="median_unbiased"),
@@ -86,9 +86,9 @@ SAME_WORDS = {
 
 
 @pytest.mark.parametrize("variables", ["t2m", ["t2m", "rain"]], ids=["DataArray", "Dataset"])
-@pytest.mark.parametrize("words", SAME_WORDS.values(), ids=SAME_WORDS)
+@pytest.mark.parametrize("words", XARRAY_EXPRESSIONS.values(), ids=XARRAY_EXPRESSIONS)
 @pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore:Slicing with a datetime.date")
-def test_the_same_words_give_what_xarray_gives(cluster, archive, dest, words, variables):
+def test_an_expression_gives_what_it_gives_in_xarray(cluster, archive, dest, words, variables):
     ours = words(gridshift.source(archive)[variables]).to_zarr(dest, cluster=cluster.location)
     with xr.set_options(use_flox=False, use_numbagg=False, use_bottleneck=False):
         theirs = words(xr.open_zarr(archive, chunks=None)[variables].astype("f8"))
@@ -262,7 +262,7 @@ def test_cancel(new_cluster, dest, shared):
 
 
 def start_endless_job(dest, options: str) -> subprocess.Popen:
-    """Another Python, which is waiting for its job by the time that this returns."""
+    """Starts a Python process, and returns once it is waiting for its job."""
     script = f"""
 import gridshift, signal, sys
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -92,7 +92,7 @@ def test_a_lost_node_holds_up_neither_the_job_nor_the_trace(new_cluster, tmp_pat
     assert "store" in Trace(tmp_path / "trace.json").names()
 
 
-def test_it_says_when_events_were_dropped(new_cluster, tmp_path):
+def test_a_trace_says_when_events_were_dropped(new_cluster, tmp_path):
     """While its client is stopped, a node makes more events than it keeps."""
     cluster = new_cluster(1)
     shard = weather(500, grid=(40, 40)).drop_vars("time")

@@ -1,4 +1,4 @@
-"""Nothing passes for a result unless it is one: not a benchmark's, and not a damaged one."""
+"""`verify` accepts only a real result: not a benchmark's, and not a damaged one."""
 
 import json
 import shutil

@@ -166,7 +166,7 @@ def test_workers_come_and_go_during_a_job(client, years, tmp_path):
     first = node_pids(up(client, folder))
     retired, killed = worker_pids(client).items()
 
-    with years.standing_still(folder) as job:
+    with years.blocked_in_2020(folder) as job:
         client.cluster.scale(3)
         wait_until(lambda: len(node_pids(gridshift("status", folder))) == 3, "a third node")
         os.kill(killed[1], signal.SIGKILL)

@@ -1,4 +1,4 @@
-"""Hundreds of nodes: enough for them to rest between heartbeats, and to spare their coordinator."""
+"""Hundreds of nodes: enough that heartbeats slow down and the coordinator joins no gang."""
 
 import os
 import signal

@@ -47,7 +47,7 @@ def others(status) -> list[dict]:
     return [node for node in status["nodes"] if node["id"] != status["coordinator"]]
 
 
-def test_it_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
+def test_the_page_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
     cluster = new_cluster(3)
     status = cluster.status()
     tab.goto(status["page"])
@@ -75,7 +75,7 @@ def test_it_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
     expect(tab.locator("#summary")).to_contain_text("2 nodes")
 
 
-def test_any_node_leads_to_it_even_after_the_coordinator_is_lost(new_cluster, tab):
+def test_any_node_redirects_to_the_page_even_after_the_coordinator_is_lost(new_cluster, tab):
     cluster = new_cluster(3)
     status = cluster.status()
     page = urlsplit(status["page"])
@@ -91,13 +91,13 @@ def test_any_node_leads_to_it_even_after_the_coordinator_is_lost(new_cluster, ta
     expect(tab.locator("#summary")).to_contain_text("2 nodes")
 
 
-def test_without_its_key_it_shows_nothing(cluster, tab):
+def test_the_page_shows_nothing_without_its_key(cluster, tab):
     tab.goto(cluster.status()["page"].split("#")[0] + "#" + "0" * 32)
     expect(tab.locator("#notice")).to_contain_text("no valid key")
     expect(tab.locator("main")).to_be_hidden()
 
 
-def test_what_users_name_is_only_ever_text(new_cluster, tab, tmp_path):
+def test_names_from_users_are_never_rendered_as_html(new_cluster, tab, tmp_path):
     markup = "<img src=x onerror=alert(1)>"
     cluster = new_cluster(1)
     source = write(weather().rename(t2m=markup), tmp_path / "era.zarr", {"time": 100})
@@ -198,7 +198,7 @@ def test_a_period_that_is_not_committed_has_no_map(new_cluster, tmp_path):
     assert ask(status["page"], f"/maps/{status['jobs'][0]['id']}") == []
 
 
-def test_up_run_and_status_print_its_address(tmp_path):
+def test_up_run_and_status_print_the_pages_address(tmp_path):
     def says(*command) -> str:
         done = subprocess.run([BINARY, *command], capture_output=True, text=True, check=True)
         return done.stdout + done.stderr
@@ -242,7 +242,7 @@ def test_metrics_count_what_was_done_in_a_fixed_set_of_series(new_cluster, tmp_p
     assert other["gridshift_node_memory_budget_bytes"] == 512 * 2**20
 
 
-def test_logs_tell_a_jobs_story_in_a_few_lines_of_json(new_cluster, tmp_path):
+def test_a_job_is_logged_in_a_few_lines_of_json(new_cluster, tmp_path):
     cluster = new_cluster(3, env={"GRIDSHIFT_LOG_FORMAT": "json"})
     dest = tmp_path / "p90.zarr"
     job = cluster.run(synthetic("1980..2024", "6x8"), dest, *MAIN_JOB, "--user=ada")["job"]

@@ -67,7 +67,7 @@ def test_up_run_down(slurm, folder, years, tmp_path):
 
 
 def test_a_cluster_on_s3(slurm, years, tmp_path, monkeypatch):
-    with S3Server(tmp_path) as s3:  # Its own, on Slurm's network.
+    with S3Server(tmp_path) as s3:  # A server of its own, on Slurm's network.
         for name, value in (s3.env | {"XDG_STATE_HOME": str(tmp_path / "state")}).items():
             monkeypatch.setenv(name, value)
         folder = f"{s3.bucket()}/cluster"
@@ -125,7 +125,7 @@ def test_a_batch_script_runs_a_job_on_its_own_machines(slurm, folder, years):
 def test_one_killed_node_does_not_end_the_others(slurm, folder, years):
     victim, *others = node_pids(up(folder, "--nodes=3"))
 
-    with years.standing_still(folder) as job:
+    with years.blocked_in_2020(folder) as job:
         psutil.Process(victim).kill()
 
     gridshift("wait", folder, job)
@@ -137,8 +137,8 @@ def test_a_job_resumes_in_the_allocation_after_the_time_limit(slurm, folder, yea
     first = node_pids(up(folder, "--nodes=2", "--time=10"))
     (allocation,) = slurm.jobs()
 
-    with years.standing_still(folder) as job:
-        # Slurm looks at the clock twice a minute, by when the held file may have been let go.
+    with years.blocked_in_2020(folder) as job:
+        # Slurm checks time limits twice a minute, and by then the file lease may have expired.
         for pid in first:
             psutil.Process(pid).suspend()
         slurm.ask("scontrol", "update", f"JobId={allocation}", "EndTime=now+1")

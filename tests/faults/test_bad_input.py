@@ -14,7 +14,7 @@ from support.data.oracle import Request, open_zarr
 from support.faults import BadDisk, Held
 
 MEDIAN = Request(chunks={"time": "year", "lat": 4, "lon": 5}, reduce=("median",), by="year")
-BAD = 100  # Of five days each, so in 2020.
+BAD = 100  # Chunks have five days each, so this one is in 2020.
 BAD_KEY = f"t2m/c/{BAD}/0/0 (2020-05-15 00:00)"
 
 
@@ -200,7 +200,9 @@ MALFORMED = {
 def test_malformed_metadata(tmp_path, cluster, fault):
     metadata = two_years(tmp_path / "in") / "t2m/zarr.json"
     metadata.write_text(MALFORMED[fault](json.loads(metadata.read_text())))
-    status = 2 if fault.startswith("unknown") else 1  # What may be sound is refused, not failed.
+    status = (
+        2 if fault.startswith("unknown") else 1
+    )  # Metadata that may be valid is refused, and does not fail a job.
 
     assert "t2m" in cluster.run(tmp_path / "in", tmp_path / "out", *MEDIAN, status=status)["error"]
     assert not (tmp_path / "out").exists()
@@ -234,6 +236,6 @@ def test_a_failed_publish_still_says_what_is_committed(tmp_path, cluster):
 
     assert "2019, 2020 are committed" in outcome["error"]
     assert outcome["sub_shuffles_committed"] == 2
-    obstacle.unlink()  # Its folder stays, and must give way.
+    obstacle.unlink()  # Its folder stays, and must be replaced.
     assert cluster.run(source, dest, *MEDIAN)["bytes_read"] == 0
     MEDIAN.check(source, dest)

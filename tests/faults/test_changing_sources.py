@@ -55,7 +55,7 @@ def test_a_label_that_changes_far_from_the_first(tmp_path, cluster, stored):
     assert not chunk_hashes(dest)
 
 
-def test_a_job_does_not_answer_for_the_labels_of_other_years(tmp_path, cluster):
+def test_a_change_to_the_labels_of_other_years_fails_no_job(tmp_path, cluster):
     source = archive(tmp_path / "in", chunks=(DAYS,))
     with stuck_in_2028(cluster, source, tmp_path / "out", YEAR_2028) as job:
         relabel(source, 10)
@@ -107,7 +107,7 @@ def test_another_coordinate_that_the_result_holds_changes(tmp_path, cluster, nam
     assert not chunk_hashes(dest)
 
 
-def test_a_job_does_not_answer_for_coordinates_that_it_leaves_out(tmp_path, cluster):
+def test_a_change_to_coordinates_that_it_leaves_out_fails_no_job(tmp_path, cluster):
     source = write_cf_archive(tmp_path / "in")
     with Held(chunk_path(source, 0)):
         job = cluster.submit(source, tmp_path / "out", "--isel=lon=0:3", *MEDIAN)
@@ -145,7 +145,7 @@ def test_a_resume_notices_new_values_and_new_units(tmp_path, cluster, name):
 @pytest.mark.parametrize(
     ("lengths", "status"), [([[73, 6]], 0), ([[73, 5], 40, 33], 0), ([[73, 3], 72, 74, 73], 1)]
 )
-def test_a_rectilinear_grid_may_grow_but_not_be_cut_anew(tmp_path, cluster, lengths, status):
+def test_a_rectilinear_grid_may_grow_but_not_be_rechunked(tmp_path, cluster, lengths, status):
     source = archive(tmp_path / "in", weather(438, (2, 3)))
 
     def describe(days, lengths):

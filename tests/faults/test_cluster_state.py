@@ -1,4 +1,4 @@
-"""Whatever CLUSTER holds, and however full it is, the cluster goes on or says why not."""
+"""With damaged, outdated or full storage in CLUSTER, the cluster goes on or says why it cannot."""
 
 import contextlib
 import json
@@ -51,7 +51,7 @@ def newest_lease(cluster):
 
 def is_reported(cluster, key) -> bool:
     kept = (cluster.location / "damaged" / key.replace("/", "-")).exists()
-    return kept and any(f"{key} was set aside" in it for it in cluster.status()["faults"])
+    return kept and any(f"{key} was set aside" in shared for shared in cluster.status()["faults"])
 
 
 @contextlib.contextmanager
@@ -86,7 +86,7 @@ def test_a_damaged_job_record_fails_only_its_job(stranded):
     assert is_reported(cluster, f"jobs/{job}")
 
 
-def test_a_damaged_ending_of_an_open_job_is_set_aside(stranded):
+def test_a_damaged_final_status_of_an_open_job_is_ignored(stranded):
     cluster, job = stranded
     (cluster.location / "ended" / job).write_bytes(b"{")
     cluster.add(1, QUICK)
@@ -116,14 +116,16 @@ def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(strand
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
 def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
     cluster, job = stranded
-    edit(newest_lease(cluster), lambda it: it.get("record", it) | {"state": "shut_down"})
+    edit(
+        newest_lease(cluster), lambda shared: shared.get("record", shared) | {"state": "shut_down"}
+    )
     arguments = {
         "run": (TINY[0], cluster.home / "tiny", "--cluster", cluster.location),
         "wait": (cluster.location, job),
         "cancel": (cluster.location, job),
     }.get(command, (cluster.location,))
     with Held(cluster.location / "jobs" / job) as record:
-        cluster.launch("--silence=30s")  # It waits for a record for two silences.
+        cluster.launch("--silence=30s")  # It waits twice `--silence` for a record.
         record.wait_for_reader()
         outcome = gridshift(command, *arguments, "--patience=1s", status=1, timeout_s=40)
     assert "still reading" in outcome["error"]
@@ -139,7 +141,7 @@ def test_a_damaged_lease_is_succeeded_by_one_coordinator(new_cluster):
     assert is_reported(cluster, f"lease/{damaged.name}")
 
 
-def test_a_damaged_lease_does_not_depose_a_coordinator_that_lives(new_cluster):
+def test_a_damaged_lease_does_not_replace_a_live_coordinator(new_cluster):
     cluster = new_cluster(1)
     lease = newest_lease(cluster)
     lease.write_bytes(b"")
@@ -148,15 +150,15 @@ def test_a_damaged_lease_does_not_depose_a_coordinator_that_lives(new_cluster):
 
 
 def test_a_damaged_policy_stops_users_and_not_the_operator(new_cluster, tmp_path):
-    it = MultiUserCluster(new_cluster(1), tmp_path)
-    (it.folder / "policy.json").write_bytes(b"{")
-    assert "policy.json" in it.run("ada", it.era, it.ada / "out", status=1)["error"]
-    run_tiny_job(it.cluster)
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    (shared.folder / "policy.json").write_bytes(b"{")
+    assert "policy.json" in shared.run("ada", shared.era, shared.ada / "out", status=1)["error"]
+    run_tiny_job(shared.cluster)
 
 
 def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
     cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda it: it["record"] | {"blueprint": "ff"})
+    edit(cluster.location / "jobs" / job, lambda shared: shared["record"] | {"blueprint": "ff"})
     edit(newest_lease(cluster), lambda lease: lease["record"] | {"protocol": 1})
     cluster.add(1, QUICK)
     assert cluster.wait(job)["state"] == "committed"
@@ -173,7 +175,7 @@ def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
 )
 def test_a_job_that_cannot_outlive_an_upgrade_says_why(stranded, change, reason):
     cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda it: change(it["record"]))
+    edit(cluster.location / "jobs" / job, lambda shared: change(shared["record"]))
     cluster.add(1, QUICK)
     ending = cluster.wait(job, status=1)
     assert reason in ending["error"]
@@ -204,8 +206,8 @@ def test_a_node_answers_only_its_own_version_of_the_protocol(cluster):
 
 
 def test_a_request_that_is_too_large_is_refused_as_such(new_cluster, tmp_path):
-    it = MultiUserCluster(new_cluster(1), tmp_path)
-    refusal = it.run("ada", it.era, it.ada / "out", f"--var={'x' * 40_000}", status=2)
+    shared = MultiUserCluster(new_cluster(1), tmp_path)
+    refusal = shared.run("ada", shared.era, shared.ada / "out", f"--var={'x' * 40_000}", status=2)
     assert "32.0 KiB" in refusal["error"]
 
 

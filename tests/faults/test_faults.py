@@ -1,4 +1,4 @@
-"""One fault at a time, while an input that cannot yet be opened keeps the job from finishing."""
+"""One fault at a time, in the reading phase: a blocked input chunk keeps the job from finishing."""
 
 import contextlib
 import os
@@ -40,7 +40,7 @@ def network():
 
 
 class Trial:
-    """A job that is struck in its second year, and must end as if nothing had happened."""
+    """A job that suffers a fault in its second year, and must still give the same bytes."""
 
     def __init__(self, archive: Path, home: Path, cluster, job: str):
         self.dest = home / "result.zarr"
@@ -65,7 +65,9 @@ class Trial:
         return report
 
     def resumes_on_new_nodes(self):
-        with self.watching_2019():  # From before they start, since they take up the job unasked.
+        with (
+            self.watching_2019()
+        ):  # Watch from before the nodes start, because they resume the job by themselves.
             self._cluster.add(2, *SMALL)
             self._cluster.run(self._archive, self.dest, *self._request)
         self.is_right()
@@ -106,7 +108,9 @@ def add_machines(cluster, network, count: int, mbit_s: int) -> dict:
     return machines
 
 
-def test_a_successor_with_a_wrong_clock_knows_the_age_of_a_job(tmp_path, new_cluster, new_trial):
+def test_failover_to_a_node_with_a_wrong_clock_keeps_the_age_of_a_job(
+    tmp_path, new_cluster, new_trial
+):
     cluster, began = new_cluster(1, *SMALL), time.monotonic()
     trial = new_trial(cluster, "mean")
     with trial.midway():
@@ -117,7 +121,7 @@ def test_a_successor_with_a_wrong_clock_knows_the_age_of_a_job(tmp_path, new_clu
 
 
 @pytest.mark.parametrize("job", ["quantile", "rechunk", "mean"])
-def test_a_third_of_the_nodes_killed_at_once(new_cluster, new_trial, job):
+def test_a_third_of_the_nodes_killed_while_reading(new_cluster, new_trial, job):
     cluster = new_cluster(6, *SMALL)
     trial = new_trial(cluster, job)
     with contextlib.ExitStack() as stack:
@@ -129,7 +133,7 @@ def test_a_third_of_the_nodes_killed_at_once(new_cluster, new_trial, job):
     trial.is_right()
 
 
-def test_coordinator_killed(new_cluster, new_trial):
+def test_coordinator_killed_while_reading(new_cluster, new_trial):
     cluster = new_cluster(3, *SMALL)
     trial = new_trial(cluster, "quantile")
     with trial.midway():
@@ -188,7 +192,7 @@ def test_a_job_is_accepted_while_the_only_large_node_restarts(new_cluster, tmp_p
     assert cluster.wait(job)["state"] == "committed"
 
 
-def test_a_node_that_missed_a_takeover_still_leaves_a_cluster_that_was_shut_down(new_cluster):
+def test_a_node_that_missed_a_failover_still_leaves_a_cluster_that_was_shut_down(new_cluster):
     cluster = new_cluster(3, *SMALL)
     first = coordinator(cluster)
     sleeper, successor = (node for node in cluster.nodes if node is not first)
@@ -201,7 +205,7 @@ def test_a_node_that_missed_a_takeover_still_leaves_a_cluster_that_was_shut_down
     assert sleeper.wait(timeout=120) == 0
 
 
-def test_coordinator_paused_is_replaced_and_joins_again(new_cluster, new_trial):
+def test_coordinator_paused_while_reading_is_replaced_and_joins_again(new_cluster, new_trial):
     cluster = new_cluster(3, *SMALL)
     trial = new_trial(cluster, "rechunk")
     with trial.midway():
@@ -216,7 +220,9 @@ def test_coordinator_paused_is_replaced_and_joins_again(new_cluster, new_trial):
 @needs_network
 @pytest.mark.parametrize("victim", ["coordinator", "member"])
 @pytest.mark.parametrize("fault", ["cut off", "deaf", "mute"])
-def test_node_reaches_the_store_but_not_the_nodes(network, new_cluster, new_trial, victim, fault):
+def test_node_cut_off_from_the_other_nodes_while_reading(
+    network, new_cluster, new_trial, victim, fault
+):
     cluster = new_cluster(0, client_wrapper=network.hub.wrapper)
     machines = add_machines(cluster, network, 4, mbit_s=1000)
     trial = new_trial(cluster, {"cut off": "mean", "deaf": "rechunk", "mute": "quantile"}[fault])
@@ -235,7 +241,7 @@ def test_node_reaches_the_store_but_not_the_nodes(network, new_cluster, new_tria
 
 
 @needs_network
-def test_two_members_cannot_reach_each_other(network, new_cluster, new_trial):
+def test_link_between_two_members_cut_while_reading(network, new_cluster, new_trial):
     cluster = new_cluster(0, client_wrapper=network.hub.wrapper)
     machines = add_machines(cluster, network, 4, mbit_s=1000)
     trial = new_trial(cluster, "rechunk")
@@ -247,7 +253,7 @@ def test_two_members_cannot_reach_each_other(network, new_cluster, new_trial):
 
 
 @needs_network
-def test_node_ten_times_slower_has_its_work_moved(network, new_cluster, tmp_path):
+def test_node_slowed_tenfold_while_reading_has_its_work_moved(network, new_cluster, tmp_path):
     cluster = new_cluster(0, client_wrapper=network.hub.wrapper)
     *others, slow = add_machines(cluster, network, 4, mbit_s=60).values()
     request = (synthetic("2011..2020", "30x40"), tmp_path / "result.zarr", *JOBS["median"])
@@ -259,7 +265,7 @@ def test_node_ten_times_slower_has_its_work_moved(network, new_cluster, tmp_path
     assert network.received_bytes(slow) < min(map(network.received_bytes, others)) / 2
 
 
-def test_all_nodes_lost_and_the_client_reconnects(new_cluster, new_trial):
+def test_all_nodes_killed_while_reading_and_the_client_reconnects(new_cluster, new_trial):
     cluster = new_cluster(3, *SMALL)
     trial = new_trial(cluster, "median")
     with trial.midway():
@@ -336,7 +342,7 @@ def flip_bits(path: Path) -> int:
     return flipped
 
 
-def test_scratch_disk_that_fills_harms_no_job(new_cluster, new_trial, tmp_path):
+def test_scratch_disk_full_while_spilling_fails_no_job(new_cluster, new_trial, tmp_path):
     cluster = new_cluster(1, *SMALL)
     disk = BadDisk(tmp_path, cluster.scratch, "full")
     cluster.add(1, *SMALL, env=disk.env)

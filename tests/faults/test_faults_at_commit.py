@@ -1,4 +1,4 @@
-"""Faults at exact steps of a commit, which are told by the requests that nodes send to S3."""
+"""Faults at exact steps of a commit, which are recognised by the nodes' requests to S3."""
 
 import re
 import signal
@@ -38,9 +38,9 @@ class Commit:
 
     def add_nodes(self, count: int):
         for _ in range(count):
-            self.cluster.add(1, "--threads=1", env=self.gate.door())
+            self.cluster.add(1, "--threads=1", env=self.gate.node_env())
 
-    def strike(self, how: signal.Signals):
+    def inject(self, how: signal.Signals):
         self.node.send_signal(how)
         self.gate.admit_the_others()
 
@@ -49,7 +49,7 @@ class Commit:
         return gridshift(*cancel)["state"]
 
     def wake(self):
-        """The paused node's requests arrive, and it carries on until it has joined afresh."""
+        """Delivers the paused node's requests, resumes it, and waits until it has joined again."""
         self.gate.deliver()
         self.node.send_signal(signal.SIGCONT)
         wait_until(self._has_joined_and_is_idle, "the woken node to join again")
@@ -88,7 +88,7 @@ def held_at(new_cluster, s3, request):
 @pytest.mark.parametrize("step", STEPS)
 def test_node_killed_while(held_at, step):
     commit = held_at(step)
-    commit.strike(signal.SIGKILL)
+    commit.inject(signal.SIGKILL)
     commit.gate.lose()
     commit.cluster.wait(commit.job)
     commit.holds_the_result_of(P90)
@@ -97,7 +97,7 @@ def test_node_killed_while(held_at, step):
 @pytest.mark.parametrize("step", STEPS)
 def test_zombie_changes_no_committed_byte(held_at, step):
     commit = held_at(step)
-    commit.strike(signal.SIGSTOP)
+    commit.inject(signal.SIGSTOP)
     commit.cluster.wait(commit.job)
     commit.wake()
     commit.holds_the_result_of(P90)
@@ -118,7 +118,7 @@ def test_zombie_commits_nothing_after_a_cancel(held_at, s3, step):
 @pytest.mark.parametrize("step", STEPS)
 def test_zombie_leaves_a_new_job_in_the_same_dest_alone(held_at, step):
     commit = held_at(step)
-    commit.strike(signal.SIGSTOP)
+    commit.inject(signal.SIGSTOP)
     assert commit.cancel() in ("cancelled", "committed")
     commit.wipe()
     commit.cluster.run(SOURCE, commit.url, *MEAN)
@@ -166,10 +166,12 @@ def test_store_gone_is_reported_and_resumes(new_cluster, tmp_path, holds):
         bucket = s3.bucket()
         location = f"{bucket}/cluster" if "CLUSTER" in holds else None
         cluster = new_cluster(0, location=location, env=s3.env)
-        cluster.add(2, "--threads=1", env=gate.door())
+        cluster.add(2, "--threads=1", env=gate.node_env())
         client = cluster.follow(cluster.submit(SOURCE, f"{bucket}/result.zarr", *P90))
         gate.wait_for_sender()
-        s3.process.send_signal(signal.SIGSTOP)  # Silence is harder to notice than a refusal.
+        s3.process.send_signal(
+            signal.SIGSTOP
+        )  # A store that hangs is harder to notice than one that refuses.
         gate.lose()
         _, said = client.communicate(timeout=180)
         assert client.returncode == 1, said[-1000:]

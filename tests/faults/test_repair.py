@@ -1,4 +1,4 @@
-"""A lost owner costs its own part of the input, where the store can serve that part alone."""
+"""After an owner is lost, only its part of the input is read again, if the store allows that."""
 
 import pytest
 from zarr.codecs import ZstdCodec

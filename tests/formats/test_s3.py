@@ -54,7 +54,7 @@ def test_transient_errors_are_retried_and_only_wanted_chunks_fetched(tmp_path, s
     assert any(line.startswith(b"PUT") for line in refused)
 
 
-def test_a_repeat_asks_after_its_inputs_in_bulk_and_sees_one_change(tmp_path, s3, new_cluster):
+def test_a_repeat_checks_its_inputs_in_bulk_and_sees_one_change(tmp_path, s3, new_cluster):
     source, bucket = write(weather(), tmp_path / "in", {"time": 1}), s3.bucket()
     s3.upload(source, f"{bucket}/in")
     asked = []
@@ -120,7 +120,7 @@ def test_a_missing_object_is_named(tmp_path, s3):
     assert "t2m/c/9/0/0" in outcome["error"]
 
 
-def test_a_coordinator_that_the_store_denies_gives_way(tmp_path, s3, new_cluster):
+def test_a_coordinator_that_the_store_denies_steps_down(tmp_path, s3, new_cluster):
     source, bucket = write(weather(), tmp_path / "in", {"time": 1}), s3.bucket()
     s3.upload(source, f"{bucket}/in")
     wrong, patient = {"AWS_SECRET_ACCESS_KEY": "wrong"}, "--silence=40s"
@@ -136,7 +136,7 @@ def test_a_coordinator_that_the_store_denies_gives_way(tmp_path, s3, new_cluster
         assert cluster.status()["coordinator"] != first
 
 
-def test_nodes_that_the_store_denies_are_done_without(tmp_path, s3, new_cluster):
+def test_a_job_goes_on_without_nodes_that_the_store_denies(tmp_path, s3, new_cluster):
     source, bucket = write(weather(), tmp_path / "in", {"time": 1}), s3.bucket()
     s3.upload(source, f"{bucket}/in")
     mixed = new_cluster(2, env=s3.env)

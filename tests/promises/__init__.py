@@ -1,4 +1,4 @@
-"""The promises of Gridshift, checked from outside by someone who has not read the engine.
+"""A black-box check of the promises in docs/guarantees.md, in the manner of Jepsen (journal 016).
 
     faults ──► nodes ◄── clients ──► DEST ◄── reader        sampler, on each machine
       │                     │                   │              │
@@ -15,7 +15,7 @@ With `tests` on PYTHONPATH:
     python -m promises.driver CLUSTER FOLDER RECORD            clients and reader, until SIGTERM
     python -m promises.checker RECORD...                       afterwards, anywhere
 
-With `--crowd`, `local` and `driver` play forty users and not four.
-`checks/` lists the promises. Faults at exact moments are in `test_faults*.py`,
-and `power.py` is for a machine that loses power.
+With `--crowd`, `local` and `driver` simulate forty users instead of four. `checks/` has one check
+for each promise. Faults at exact moments are in tests/faults, and `power.py` is for a machine that
+loses power.
 """

@@ -1,6 +1,6 @@
-"""Checks a record against each promise. It sees nothing but the record.
+"""Checks a recorded history against each promise, using nothing but the record.
 
-A promise that finds nothing to examine has not been shown, and fails.
+A check that finds no case to examine fails, because it has shown nothing.
 """
 
 import argparse
@@ -12,7 +12,7 @@ from promises.record import Record
 
 
 def check(record: Record) -> dict[str, tuple[int, list[str]]]:
-    """For each promise, how many cases there were, and those in which it was broken."""
+    """For each promise, the number of cases, and the cases in which it was broken."""
     verdicts = {}
     for name, cases_of in PROMISES.items():
         cases = list(cases_of(record))

@@ -1,9 +1,9 @@
 """Keeps a cluster busy with several clients, and watches their results, until SIGTERM.
 
-It judges nothing, and harms nothing but the cache. Every story is played at least once, and to its
-end. Four users never rest. A crowd of forty comes in bursts, and mostly wants the same few years.
-Beside them a few editors change the sources of running jobs, and a few users try the
-small print.
+It checks nothing, and its only fault is damage to the cache. Every user story runs to its end at
+least once. By default four users submit without pause. With `--crowd`, forty users come in bursts,
+and mostly want the same few years. A few more users change the sources of running jobs, and a few
+try edge cases.
 """
 
 import argparse
@@ -15,25 +15,26 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from promises.observers.monitor import poll_metrics, poll_status, recall_endings
-from promises.observers.reader_pool import PROCESSES, Readers
+from promises.observers.monitor import poll_metrics, poll_status, query_final_statuses
+from promises.observers.reader_pool import PROCESSES, ReaderPool
 from promises.record import Recorder
-from promises.users.admin import Admin, harm_the_cache
+from promises.users.admin import Admin, damage_the_cache
 from promises.users.client import MISSED, STORIES, Client
-from promises.users.command import heed_ctrl_c
+from promises.users.command import enable_ctrl_c
 from promises.users.edge_cases import EDGE_CASE_STORIES, EdgeCaseUser
 from promises.users.source_editor import SOURCE_EDITOR_STORIES, SourceEditor
 from promises.users.workload import Workload, record_reference
 
-# How long woken nodes get to do harm, and all nodes to drop their spill, before the last look.
+# The wait before the last look at DEST, in which resumed nodes could do damage and all nodes delete
+# their spill.
 SETTLE_S = 10
 FEW, CROWD = 4, 40
-SPECIALISTS, SPECIALISTS_IN_A_CROWD = 2, 6
+SPECIAL_USERS, SPECIAL_USERS_IN_A_CROWD = 2, 6
 BURST_EVERY_S = 15
 
 
 @dataclass
-class Part:
+class UserRole:
     client: Client
     first_stories: tuple
     later_stories: tuple
@@ -41,8 +42,9 @@ class Part:
 
 
 @dataclass
-class Cues:
-    """Some stories must catch a job before it ends, and an undisturbed cluster is too quick.
+class Signals:
+    """Signals between the driver and the fault injector. Some stories must catch a job before it
+    ends, which needs a busy cluster. So users and faults go on until all have been `played`.
 
     So the other users, and whoever deals the faults, go on until all stories have been `played`.
     """
@@ -51,7 +53,7 @@ class Cues:
     stop: threading.Event = field(default_factory=threading.Event)
 
 
-def play(part: Part, crowd: bool, cues: Cues):
+def play(part: UserRole, crowd: bool, signals: Signals):
     client = part.client
     try:
         for story in part.first_stories:
@@ -62,7 +64,10 @@ def play(part: Part, crowd: bool, cues: Cues):
     while True:
         # Three in four wait for the next burst, and the others keep the nodes busy until then.
         rests = crowd and client.random.random() < 0.75
-        if cues.stop.wait(-time.time() % BURST_EVERY_S if rests else 0) and cues.played.is_set():
+        if (
+            signals.stop.wait(-time.time() % BURST_EVERY_S if rests else 0)
+            and signals.played.is_set()
+        ):
             return
         client.random.choice(part.later_stories)(client)
 
@@ -74,7 +79,7 @@ def announce(played: threading.Event, duties: list[threading.Event]):
 
 
 def poll_results(clients: list[Client], done: threading.Event):
-    """Each round looks at every client's current DEST, and at one of its earlier ones."""
+    """Looks repeatedly at every client's current DEST, and at one of its earlier ones."""
     for turn in itertools.count():
         for dests in filter(None, (client.dests for client in clients)):
             dests[-1].reader.look()
@@ -83,60 +88,64 @@ def poll_results(clients: list[Client], done: threading.Event):
             return
 
 
-def look_a_last_time(clients: list[Client], readers: Readers):
-    """With new readers, which remember nothing. Of a wiped DEST only the later use is left."""
+def look_a_last_time(clients: list[Client], readers: ReaderPool):
+    """Looks at every DEST with a new reader. Of a wiped DEST only the later result is left."""
     left = {dest.url: dest.name for client in clients for dest in client.dests}
     with ThreadPoolExecutor(2 * PROCESSES) as pool:
         list(pool.map(lambda url: readers.new(url, left[url]).look("last"), left))
 
 
-def cast(seed: int, crowd: bool, *world) -> list[Part]:
+def create_users(seed: int, crowd: bool, *world) -> list[UserRole]:
     count = CROWD if crowd else FEW
     users = [Client(f"user{n}", seed, *world) for n in range(count)]
     for n, user in enumerate(users):
         user.colleague = users[n - 1]
     stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
-    parts = [Part(user, STORIES[n::count], stories) for n, user in enumerate(users)]
-    count = SPECIALISTS_IN_A_CROWD if crowd else SPECIALISTS
+    parts = [UserRole(user, STORIES[n::count], stories) for n, user in enumerate(users)]
+    count = SPECIAL_USERS_IN_A_CROWD if crowd else SPECIAL_USERS
     for kind, theirs in ((SourceEditor, SOURCE_EDITOR_STORIES), (EdgeCaseUser, EDGE_CASE_STORIES)):
         for n in range(count):
             specialist = kind(f"{kind.__name__.lower()}{n}", seed, *world)
-            parts.append(Part(specialist, theirs[n::count], theirs))
+            parts.append(UserRole(specialist, theirs[n::count], theirs))
     return parts
 
 
-def perform(parts: list[Part], cluster: str, record: Recorder, cues: Cues, seed: int, crowd: bool):
+def run_user(
+    parts: list[UserRole], cluster: str, record: Recorder, signals: Signals, seed: int, crowd: bool
+):
     done, cache_harmed = threading.Event(), threading.Event()
     duties = [cache_harmed, *(part.played_first for part in parts)]
     with ThreadPoolExecutor(len(parts) + 5) as pool:
         watchers = [
-            pool.submit(announce, cues.played, duties),
+            pool.submit(announce, signals.played, duties),
             pool.submit(poll_results, [part.client for part in parts], done),
             pool.submit(poll_status, cluster, record, done),
             pool.submit(poll_metrics, cluster, record, done),
-            pool.submit(harm_the_cache, cluster, record, seed, done, cache_harmed),
+            pool.submit(damage_the_cache, cluster, record, seed, done, cache_harmed),
         ]
         watchers[-1].add_done_callback(lambda _: cache_harmed.set())
         try:
-            list(pool.map(lambda part: play(part, crowd, cues), parts))
+            list(pool.map(lambda part: play(part, crowd, signals), parts))
             time.sleep(SETTLE_S)
         finally:
-            cues.stop.set()
+            signals.stop.set()
             done.set()
     for watcher in watchers:
         watcher.result()
 
 
-def drive(cluster: str, folder: str, record: Recorder, cues: Cues, seed: int, crowd: bool, scale=1):
+def drive(
+    cluster: str, folder: str, record: Recorder, signals: Signals, seed: int, crowd: bool, scale=1
+):
     workload = Workload(f"{folder}/data", scale, crowd)
     with ThreadPoolExecutor(3) as pool:
         references = pool.map(record_reference, workload, itertools.repeat(record))
-        with Readers(record) as readers:
+        with ReaderPool(record) as readers:
             list(references)
-            parts = cast(seed, crowd, Admin(cluster, folder), workload, readers, record)
-            perform(parts, cluster, record, cues, seed, crowd)
+            parts = create_users(seed, crowd, Admin(cluster, folder), workload, readers, record)
+            run_user(parts, cluster, record, signals, seed, crowd)
             look_a_last_time([part.client for part in parts], readers)
-    recall_endings(cluster, record)
+    query_final_statuses(cluster, record)
     record("finished", seed=seed)
 
 
@@ -149,8 +158,8 @@ if __name__ == "__main__":
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     parser.add_argument("--scale", type=int, default=1, help="how many times wider the grids are")
     given = parser.parse_args()
-    heed_ctrl_c()
-    cued = Cues()
+    enable_ctrl_c()
+    cued = Signals()
     signal.signal(signal.SIGTERM, lambda *_: cued.stop.set())
     recorder = Recorder(given.record, "driver")
     drive(given.cluster, given.folder, recorder, cued, given.seed, given.crowd, given.scale)

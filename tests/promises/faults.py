@@ -1,4 +1,4 @@
-"""Faults for a cluster on one machine. Each strikes, yields while it lasts, and is undone."""
+"""Fault injection on one machine. Each fault is a context manager that undoes it on exit."""
 
 import contextlib
 import itertools
@@ -18,7 +18,7 @@ from support.faults.network import Machine, Network
 
 NODE_OPTIONS = ("--threads=1", "--memory=96MiB", "--scratch-budget=32MiB")
 LINK_MBIT_S = 300
-# From well short of the silence after which a node is replaced, to well beyond it.
+# How long a fault lasts: from well below the failure detector's timeout to well above it.
 LASTS_S = (2, 8)
 
 
@@ -29,8 +29,8 @@ class Host:
     node: subprocess.Popen | None = None
 
 
-class Lab(contextlib.AbstractContextManager):
-    """One node to a machine, each with a disk of its own."""
+class FaultyCluster(contextlib.AbstractContextManager):
+    """A cluster with one node on each simulated machine, each with a disk of its own."""
 
     def __init__(self, home: Path, cluster: str, network: Network):
         self.cluster = cluster
@@ -74,25 +74,25 @@ def machines(hosts) -> list[Machine]:
     return [host.machine for host in hosts]
 
 
-def killed(lab: Lab, victims, how=signal.SIGKILL):
+def killed(lab: FaultyCluster, victims, how=signal.SIGKILL):
     lab.stop(victims, how)
     yield
     for host in victims:
         lab.boot(host)
 
 
-def terminated(lab: Lab, victims):
+def terminated(lab: FaultyCluster, victims):
     yield from killed(lab, victims, signal.SIGTERM)
 
 
-def killed_with_its_disk(lab: Lab, victims):
+def killed_with_its_disk(lab: FaultyCluster, victims):
     for _ in killed(lab, victims):
         for host in victims:
             shutil.rmtree(host.scratch)
         yield
 
 
-def paused(lab: Lab, victims):
+def paused(lab: FaultyCluster, victims):
     for host in victims:
         host.node.send_signal(signal.SIGSTOP)
     yield
@@ -100,31 +100,31 @@ def paused(lab: Lab, victims):
         host.node.send_signal(signal.SIGCONT)
 
 
-def cut_from_the_nodes(lab: Lab, victims):
+def cut_from_the_nodes(lab: FaultyCluster, victims):
     lab.network.cut(machines(victims), lab.others(victims))
     yield
     lab.network.heal()
 
 
-def cut_from_everything(lab: Lab, victims):
+def cut_from_everything(lab: FaultyCluster, victims):
     lab.network.cut(machines(victims), [*lab.others(victims), lab.network.hub])
     yield
     lab.network.heal()
 
 
-def mute(lab: Lab, victims):
+def mute(lab: FaultyCluster, victims):
     lab.network.drop(machines(victims), lab.others(victims))
     yield
     lab.network.heal()
 
 
-def deaf(lab: Lab, victims):
+def deaf(lab: FaultyCluster, victims):
     lab.network.drop(lab.others(victims), machines(victims))
     yield
     lab.network.heal()
 
 
-def slowed(lab: Lab, victims):
+def slowed(lab: FaultyCluster, victims):
     for host in victims:
         lab.network.limit(host.machine, LINK_MBIT_S // 30)
     yield
@@ -132,13 +132,13 @@ def slowed(lab: Lab, victims):
         lab.network.limit(host.machine, LINK_MBIT_S)
 
 
-def joined_by_another(lab: Lab, _):
+def joined_by_another(lab: FaultyCluster, _):
     lab.add()
     yield
 
 
 ANYONE = ("the coordinator", "a node", "a third")
-DECK = (
+ALL_FAULTS = (
     (killed, ["the coordinator"]),
     (killed, ["a third"]),
     (killed, ["all"]),
@@ -163,27 +163,30 @@ def busy_status(cluster: str) -> dict | None:
     return status if status["jobs"] else None
 
 
-def choose(lab: Lab, whom: str, status: dict, dice: random.Random) -> list[Host]:
-    hosts = dice.sample(lab.hosts, len(lab.hosts))
+def choose(lab: FaultyCluster, whom: str, status: dict, rng: random.Random) -> list[Host]:
+    hosts = rng.sample(lab.hosts, len(lab.hosts))
     if whom == "the coordinator":
         pids = [node["pid"] for node in status["nodes"] if node["id"] == status["coordinator"]]
         hosts.sort(key=lambda host: host.node.pid not in pids)
     return hosts[: {"all": len(hosts), "a third": len(hosts) // 3}.get(whom, 1)]
 
 
-def inflict(lab: Lab, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]):
-    """Deals the whole deck in each round, and then more faults until it is enough.
+def inject_faults(
+    lab: FaultyCluster, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]
+):
+    """Injects every fault once in each round, and then more faults until `is_enough`. Each is
+    injected as soon as a job is seen running.
 
     Every fault comes as soon as a job is seen under way.
     """
-    dice = random.Random(seed)
-    decks = (dice.sample(DECK, len(DECK)) for _ in itertools.count())
-    for dealt, (fault, targets) in enumerate(itertools.chain.from_iterable(decks)):
-        if dealt >= rounds * len(DECK) and is_enough():
+    rng = random.Random(seed)
+    decks = (rng.sample(ALL_FAULTS, len(ALL_FAULTS)) for _ in itertools.count())
+    for injected, (fault, targets) in enumerate(itertools.chain.from_iterable(decks)):
+        if injected >= rounds * len(ALL_FAULTS) and is_enough():
             return
-        whom, lasts_s = dice.choice(targets), dice.uniform(*LASTS_S)
+        whom, lasts_s = rng.choice(targets), rng.uniform(*LASTS_S)
         status = wait_until(lambda: busy_status(lab.cluster), "a job to be under way", 300)
-        victims = choose(lab, whom, status, dice)
+        victims = choose(lab, whom, status, rng)
         for _ in fault(lab, victims):
             addresses = [host.machine.address for host in victims]
             record("fault", fault=fault.__name__, whom=whom, victims=addresses, lasts_s=lasts_s)

@@ -1,4 +1,4 @@
-"""Makes a record on one machine: nodes in network namespaces, clients, a sampler and faults."""
+"""Records a run on one machine: nodes in network namespaces, clients, a sampler and faults."""
 
 import argparse
 import contextlib
@@ -7,11 +7,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from promises.driver import Cues, drive
-from promises.faults import Lab, inflict
+from promises.driver import Signals, drive
+from promises.faults import FaultyCluster, inject_faults
 from promises.observers.sampler import sample
 from promises.record import Recorder
-from promises.users.command import heed_ctrl_c
+from promises.users.command import enable_ctrl_c
 from support import S3Server, wait_until
 from support.faults.network import HUB_ADDRESS, Network
 
@@ -20,7 +20,7 @@ NODES = 6
 
 def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
     record = Recorder(home / "record", "local")
-    cues, clients_over = Cues(), threading.Event()
+    signals, clients_over = Signals(), threading.Event()
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(Network())
         network.hub.enter()
@@ -29,19 +29,21 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
             server = stack.enter_context(S3Server(home / "s3", HUB_ADDRESS))
             os.environ.update(server.env)
             store = server.bucket()
-        lab = stack.enter_context(Lab(home, f"{store}/cluster", network))
+        lab = stack.enter_context(FaultyCluster(home, f"{store}/cluster", network))
         for _ in range(NODES):
             lab.add()
         pool = stack.enter_context(ThreadPoolExecutor())
         sampler = pool.submit(sample, lab.cluster, record, clients_over)
         results = f"{store}/results"
-        driver = pool.submit(drive, lab.cluster, results, record, cues, seed, crowd)
+        driver = pool.submit(drive, lab.cluster, results, record, signals, seed, crowd)
         driver.add_done_callback(lambda _: clients_over.set())
         try:
-            inflict(lab, record, seed, rounds, lambda: cues.played.is_set() or driver.done())
+            inject_faults(
+                lab, record, seed, rounds, lambda: signals.played.is_set() or driver.done()
+            )
             wait_until(lab.is_whole, "every node to join again")
         finally:
-            cues.stop.set()
+            signals.stop.set()
             driver.result()
         sampler.result()
 
@@ -54,5 +56,5 @@ if __name__ == "__main__":
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     given = parser.parse_args()
-    heed_ctrl_c()
+    enable_ctrl_c()
     make_record(given.home.absolute(), given.seed, given.rounds, given.s3, given.crowd)

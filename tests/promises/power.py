@@ -1,4 +1,4 @@
-"""Promises 5 and 9 through a power loss, which takes a machine whose power can be cut.
+"""Checks promises 5 and 9 across a power loss. It needs a machine whose power can be cut.
 
 Run `before`, with DISK on the file system under test and RECORD on one that keeps everything. Cut
 the power while it runs, or as soon as it ends. Then run `after`.

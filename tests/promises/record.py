@@ -1,4 +1,4 @@
-"""The record: what each observer saw, one JSON line an event, in a file of its own."""
+"""The recorded history: one file for each observer, with one line of JSON for each event."""
 
 import collections
 import json
@@ -45,7 +45,7 @@ class Record:
         return [event for event in events if all(event[name] == facts[name] for name in facts)]
 
     def histories(self) -> list[list[dict]]:
-        """For each job, the calls that told of it."""
+        """For each job, the commands that reported its status."""
         calls = collections.defaultdict(list)
         for call in self.all("call"):
             if "id" in call["report"]:

@@ -21,7 +21,7 @@ from support.faults.network import NEEDS, can_make_networks
 @pytest.mark.parametrize(("seed", "store"), [(1, ()), (2, ("--s3",))], ids=["files", "s3"])
 def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
     seed = os.environ.get("PROMISES_SEED", seed)
-    # In a process of its own, since it moves into another network namespace.
+    # Run it in a process of its own, because it moves into another network namespace.
     command = [sys.executable, "-m", "promises.local", tmp_path, f"--seed={seed}", *store]
     subprocess.run(command, cwd=ROOT / "tests", check=True)
     record = Record.load(tmp_path / "record")

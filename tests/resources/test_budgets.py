@@ -24,7 +24,7 @@ def test_a_fast_source_and_a_slow_network(
             proxies.enter_context(Proxy(("127.0.0.2", port), ("127.0.0.1", port), link))
             nodes.add(f"--listen=127.0.0.1:{port}", "--advertise=127.0.0.2")
             links.append(link)
-        with nodes.held():
+        with nodes.enforced():
             outcome = nodes.cluster.run(source, dest, *job, "--progress=json")
 
     assert sum(link.bytes_carried for link in links) > share * outcome["bytes_read"]
@@ -38,7 +38,7 @@ def test_one_slow_disk(tmp_path, budgeted, assert_as_without_pressure):
     disk = BadDisk(tmp_path, nodes.disk(2), "slow")
     nodes.add(env=disk.env)
 
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(source, dest, *MEDIAN)
 
     assert disk.struck()
@@ -50,7 +50,7 @@ def test_input_chunks_of_a_gigabyte(tmp_path, budgeted):
     nodes = budgeted(2, memory_mib=3072, scratch_mib=4096)
     request = ("--var=t2m", "--isel=time=0:6", "--chunks=time=all,lat=750,lon=750", "--sink")
 
-    with nodes.held():
+    with nodes.enforced():
         outcome = nodes.cluster.run(
             synthetic("2019..2019", "11250x22500"), tmp_path / "o", *request
         )
@@ -68,7 +68,7 @@ def test_several_jobs_share_one_budget(tmp_path, budgeted, assert_as_without_pre
     dests = [tmp_path / f"out{number}" for number in range(len(requests))]
     nodes = budgeted(2, memory_mib=96, scratch_mib=200)
 
-    with nodes.held():
+    with nodes.enforced():
         pairs = list(zip(dests, requests, strict=True))
         for job in [nodes.cluster.submit(source, dest, *request) for dest, request in pairs]:
             nodes.cluster.wait(job)
@@ -91,7 +91,7 @@ def test_a_year_larger_than_the_cluster_takes_passes(
     source, dest = synthetic("2019..2019", "100x200"), tmp_path / "out"  # 701 MB
     nodes = budgeted(2, memory_mib=64, scratch_mib=64)
 
-    with nodes.held():
+    with nodes.enforced():
         outcome = nodes.cluster.run(source, dest, *job)
 
     plan = gridshift("plan", source, *job, "--nodes=2", "--memory=64MiB", "--scratch-budget=64MiB")
@@ -105,7 +105,7 @@ def test_chunks_of_one_cell(tmp_path, budgeted, assert_as_without_pressure):
     request = ("--var=t2m", "--chunks=time=year,lat=1,lon=1")
     nodes = budgeted(2, memory_mib=64, scratch_mib=16)
 
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(source, dest, *request)
 
     assert_as_without_pressure(source, dest, request)
@@ -119,7 +119,7 @@ def test_a_rechunk_tile_larger_than_memory_names_the_budget_that_holds_it(tmp_pa
     assert "--chunks" in error
 
     nodes = budgeted(1, int(re.search(r"--memory (\d+)MiB", error)[1]), scratch_mib=256)
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(*run)
 
 
@@ -128,7 +128,7 @@ def test_a_tile_larger_than_memory(tmp_path, budgeted, assert_as_without_pressur
     request = ("--var=t2m", "--chunks=lat=all,lon=all", "--by=year", "--reduce=median")
     nodes = budgeted(2, memory_mib=64, scratch_mib=512)
 
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(source, dest, *request)
 
     assert_as_without_pressure(source, dest, request)
@@ -139,7 +139,7 @@ def test_a_leader_of_a_million_inputs(tmp_path, budgeted):
     least_bytes = gridshift("plan", *job, "--nodes=1", "--threads=2")["least_memory_bytes"]
     nodes = budgeted(1, memory_mib=least_bytes // MIB, scratch_mib=64)
 
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(job[0], tmp_path / "out", job[1])
 
 
@@ -147,17 +147,17 @@ def test_a_rechunk_needs_memory_for_one_chunk(tmp_path, budgeted, assert_as_with
     source, dest = synthetic("2019..2019", "75x150"), tmp_path / "out"  # Two chunks of 188 MiB.
     nodes = budgeted(2, memory_mib=256, scratch_mib=512)
 
-    with nodes.held():
+    with nodes.enforced():
         nodes.cluster.run(source, dest, *MAIN_JOB[:2])
 
     assert_as_without_pressure(source, dest, MAIN_JOB[:2])
 
 
-def test_only_the_tail_of_a_quantile_needs_room(tmp_path, budgeted, assert_as_without_pressure):
+def test_only_the_top_k_of_a_quantile_needs_memory(tmp_path, budgeted, assert_as_without_pressure):
     source, dest = synthetic("2019..2019", "75x150"), tmp_path / "out"  # Two tiles of 197 MB.
     nodes = budgeted(2, memory_mib=128, scratch_mib=64)
 
-    with nodes.held():
+    with nodes.enforced():
         outcome = nodes.cluster.run(source, dest, *MAIN_JOB)
 
     assert outcome["input_chunks"] == 8760

@@ -14,7 +14,7 @@ from support.data.archives import chunk_path, synthetic, weather, write
 from support.faults import Held, Proxy
 
 
-def test_forty_users_and_a_takeover_under_the_least_budget(tmp_path, budgeted):
+def test_forty_users_and_a_failover_under_the_minimum_budget(tmp_path, budgeted):
     nodes = budgeted(0, memory_mib=40, scratch_mib=32)
     cluster, source = nodes.cluster, synthetic("1980..2024", "20x40")
 
@@ -25,7 +25,7 @@ def test_forty_users_and_a_takeover_under_the_least_budget(tmp_path, budgeted):
 
     for _ in range(3):
         nodes.add()
-    with ThreadPoolExecutor(40) as users, nodes.held():
+    with ThreadPoolExecutor(40) as users, nodes.enforced():
         jobs = list(users.map(submit, range(1980, 2020)))
         cluster.nodes[0].send_signal(signal.SIGSTOP)
         list(users.map(cluster.wait, jobs))
@@ -33,7 +33,9 @@ def test_forty_users_and_a_takeover_under_the_least_budget(tmp_path, budgeted):
 
 
 def source_whose_plan_fills_the_quota(path):
-    hours = weather(steps=200_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
+    hours = weather(steps=200_000, grid=(1, 2), freq="h").drop_isel(
+        time=5
+    )  # This makes `status` list all jobs.
     return write(hours, path, {"time": 200_000})
 
 
@@ -50,7 +52,7 @@ def test_a_job_waits_outside_until_the_coordinator_has_memory_for_its_plan(tmp_p
     cluster.run(source, tmp_path / "second", *request)
 
 
-def test_a_job_counts_against_the_quota_while_it_is_being_taken_in(tmp_path, s3, new_cluster):
+def test_a_job_counts_against_the_quota_while_it_is_being_accepted(tmp_path, s3, new_cluster):
     source, request = (
         source_whose_plan_fills_the_quota(tmp_path / "in"),
         ("--var=t2m", "--reduce=max"),
@@ -75,7 +77,7 @@ def test_a_job_counts_against_the_quota_while_it_is_being_taken_in(tmp_path, s3,
     assert "again later" in second["error"]
 
 
-def test_planning_outwaits_a_fault_that_holds_up_its_memory(tmp_path, new_cluster):
+def test_planning_waits_out_a_fault_that_delays_its_memory(tmp_path, new_cluster):
     source = write(weather(steps=2000, grid=(60, 80), freq="h"), tmp_path / "in", {"time": 50})
     cluster, centuries = (
         new_cluster(1, "--memory=96MiB", "--threads=1"),

@@ -1,4 +1,4 @@
-"""A job says what limited it. Each limit here is overwhelming, whatever the machine's load."""
+"""A job reports its bottleneck. Each one here dominates, whatever the machine's load."""
 
 import contextlib
 import subprocess
@@ -23,7 +23,7 @@ def assert_limited_by(activity: str, job: dict):
 
 @contextlib.contextmanager
 def distant(s3, request: bytes, delay_s: float):
-    """The environment of a node whose requests take longer, if they begin like this one."""
+    """The environment of a node whose matching S3 requests are delayed."""
 
     def delay(data: bytes):
         if data.startswith(request):
@@ -71,7 +71,7 @@ def test_a_slow_network(new_cluster, tmp_path):
 
 
 def test_one_slow_disk_among_fast_ones(new_cluster, tmp_path):
-    """Its peers wait for their frames to be taken, which is not the network's fault."""
+    """The other nodes wait for their frames to be accepted, which is not the network's fault."""
     cluster, scratch = new_cluster(1, "--memory=64MiB"), tmp_path / "slow"
     scratch.mkdir()
     disk = BadDisk(tmp_path, scratch, "slow", bytes_per_s=3e6)

@@ -32,7 +32,7 @@ def test_45_years_take_no_more_scratch_than_10(tmp_path, budgeted):
     peaks = []
     for years in ("1980..1989", "1980..2024"):
         nodes = budgeted(1, memory_mib=48, scratch_mib=16 * 1024)
-        with nodes.held():
+        with nodes.enforced():
             nodes.cluster.run(synthetic(years, "40x60"), tmp_path / years, *MEDIAN)  # 84 MB a year
         peaks.append(nodes.peak_scratch_bytes)
     year_bytes = 8784 * 40 * 60 * 4

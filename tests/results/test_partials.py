@@ -1,4 +1,4 @@
-"""Partials save bytes, lose no bits, and account for every element."""
+"""Partial aggregates save bytes, lose no bits, and account for every element."""
 
 import json
 
@@ -25,7 +25,9 @@ def test_a_yearly_mean_on_16_nodes_sends_under_a_tenth_of_its_input(tmp_path):
     assert 0 < outcome["bytes_sent"] < 0.1 * outcome["bytes_read"]
 
 
-def test_owners_short_of_room_keep_only_the_tail_of_a_high_quantile(tmp_path, cluster, new_cluster):
+def test_owners_short_of_memory_keep_only_the_top_k_of_a_high_quantile(
+    tmp_path, cluster, new_cluster
+):
     source = synthetic("2019..2019", "150x150")  # 788 MB, on nodes that hold 272 MiB.
     request = ("--var=t2m", "--chunks=lat=25,lon=25", "--by=year", "--reduce=quantile:0.98")
     small = new_cluster(2, "--memory=128MiB", "--scratch-budget=8MiB")
@@ -38,15 +40,15 @@ def test_owners_short_of_room_keep_only_the_tail_of_a_high_quantile(tmp_path, cl
 
 
 @pytest.mark.parametrize("q", [0.9, 0.1])
-def test_tails_with_ceilings_under_the_least_memory_and_a_lost_node(tmp_path, new_cluster, q):
+def test_top_k_with_upper_bounds_under_the_minimum_memory_and_a_lost_node(tmp_path, new_cluster, q):
     hours = weather(steps=4000, grid=(60, 80), freq="h")
-    # In half the cells the answer ties with most values, which no cut-off holds back.
+    # In half the cells the answer ties with most values, so no quantile bound filters them out.
     tied = hours["t2m"][:, :, ::2]
     tied.values[abs(tied.values - 280) < 18] = 280
     source = write(hours, tmp_path / "in", {"time": 1})
     request = Request(reduce=(f"quantile:{q}",), by="year", chunks={"lat": 15, "lon": 20})
     cluster = new_cluster(0, env={"GRIDSHIFT_LOG": log_filter("tile_compacted")})
-    for machine in (2, 3, 4):  # Nodes at one address would do without ceilings.
+    for machine in (2, 3, 4):  # Nodes on one machine would use no upper bounds.
         cluster.add(1, "--threads=1", "--memory=48MiB", f"--listen=127.0.0.{machine}:0")
 
     with Held(chunk_path(source, 2000)):
@@ -95,7 +97,7 @@ def test_raw_values_that_cancel_are_summed_exactly_by_their_owner(tmp_path):
 
 
 @pytest.mark.parametrize(("side", "share"), [(20, 0.3), (600, 1.0)])
-def test_a_plan_counts_on_cutoffs_only_if_they_fit_a_frame(tmp_path, side, share):
+def test_a_plan_counts_on_quantile_bounds_only_if_they_fit_a_frame(tmp_path, side, share):
     zarr.open_group(tmp_path / "in", mode="w").create_array(
         "t2m",
         shape=(8760, 600, 600),

@@ -134,18 +134,22 @@ def selections(labels: st.SearchStrategy, nearest: st.SearchStrategy) -> st.Sear
     return exact | nearest.map(lambda at: {"time": at, "method": "nearest"})
 
 
-def compare(cluster, stored: xr.Dataset, words: Callable, may_refuse=False):
-    """The same `words` must give what xarray gives, or be refused where xarray has nothing."""
+def compare(cluster, stored: xr.Dataset, expression: Callable, may_refuse=False):
+    """The same `expression` must give what xarray gives, or be refused where xarray has no
+    answer.
+    """
     note(f"{stored['time'].attrs} {stored['time'].values!r}")
     try:
         with xr.set_options(use_flox=False):
-            expected = words(decoded(stored)["x"])
+            expected = expression(decoded(stored)["x"])
     except XARRAY_REFUSES:
         expected = assume(False)
     with tempfile.TemporaryDirectory() as home:
         source = gridshift.source(write(stored, Path(home, "in"), {"time": 16}))
         try:
-            result = words(source["x"]).to_zarr(Path(home, "out"), cluster=cluster.location).load()
+            result = (
+                expression(source["x"]).to_zarr(Path(home, "out"), cluster=cluster.location).load()
+            )
         except gridshift.RequestRefused:
             event("refused")
             has_gaps = expected.size > 1 and (np.diff(expected) != 1).any()
@@ -159,7 +163,7 @@ def compare(cluster, stored: xr.Dataset, words: Callable, may_refuse=False):
 
 
 def shown(labels: xr.DataArray) -> list[str]:
-    """Dates alike, whether xarray has made them NumPy's or cftime's."""
+    """Normalises dates, whether xarray has made them NumPy's or cftime's."""
     values = pd.Index(labels.values.ravel())
     return [label.isoformat() if hasattr(label, "isoformat") else repr(label) for label in values]
 

@@ -22,7 +22,7 @@ DTYPES = ("f4", "f8", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8")
 
 @dataclass
 class Store:
-    """Few enough numbers to shrink well and to print: the values come from `seed`."""
+    """A compact description, so that Hypothesis shrinks it well. The values come from `seed`."""
 
     sizes: dict[str, int]
     chunks: dict[str, int]

@@ -1,4 +1,4 @@
-"""A sub-shuffle is computed once, whoever asks, and the cache can cost nothing but time."""
+"""A sub-shuffle is computed once for all users, and a damaged cache costs only time."""
 
 import contextlib
 import shutil
@@ -223,7 +223,7 @@ def test_resuming_a_tampered_dest_puts_nothing_in_the_cache(cluster, source, tmp
     assert_is_p90(tmp_path / "b", source, 2019, 2022)
 
 
-def test_a_full_cache_drops_what_was_used_longest_ago(new_cluster, tmp_path):
+def test_a_full_cache_evicts_the_least_recently_used_result(new_cluster, tmp_path):
     limit_bytes, source = 200_000, archives.synthetic("1980..2024", "40x40")
     cluster = new_cluster(2, f"--cache={limit_bytes}")
 
@@ -238,7 +238,7 @@ def test_a_full_cache_drops_what_was_used_longest_ago(new_cluster, tmp_path):
     assert not is_reused(1981, "old")
 
 
-def test_large_results_and_benchmarks_pass_the_cache_by(cluster, tmp_path):
+def test_large_results_and_benchmarks_bypass_the_cache(cluster, tmp_path):
     source = archives.synthetic("2019", "40x40")
     cluster.run(source, tmp_path / "rechunk", "--var=t2m", "--chunks=time=year,lat=20,lon=20")
     cluster.run(source, tmp_path / "sink", *MAIN_JOB, "--sink")
@@ -281,7 +281,7 @@ def test_a_hosted_node_stops_adding_to_its_hosts_log(new_cluster, source, tmp_pa
     cluster.add(1, f"--launch={launch.name}", "--log=trace")
 
     def own_log():
-        cluster.status()  # Which gives it something to log.
+        cluster.status()  # This gives the node something to log.
         return next((log for log in files(cluster.location / "logs") if log.stat().st_size), None)
 
     wait_until(own_log, "the node to begin a log of its own")
@@ -291,8 +291,8 @@ def test_a_hosted_node_stops_adding_to_its_hosts_log(new_cluster, source, tmp_pa
     assert f"goes on in {own_log()}" in before
 
 
-def test_only_the_last_thousand_endings_are_kept(new_cluster, source, tmp_path):
-    cluster = new_cluster(1, "--silence=400ms")  # It tidies up every 15 silences.
+def test_only_the_last_thousand_final_statuses_are_kept(new_cluster, source, tmp_path):
+    cluster = new_cluster(1, "--silence=400ms")  # Cleanup runs every 15 times `--silence`.
     ended = cluster.location / "ended"
     ending = (ended / cluster.run(source, tmp_path / "a", *P90)["job"]).read_bytes()
     for job in range(2500):

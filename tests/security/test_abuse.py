@@ -1,4 +1,6 @@
-"""Strangers and users who try to bring the cluster down, while it goes on giving right answers."""
+"""Denial-of-service attacks, with and without a token. The cluster must still give right
+answers.
+"""
 
 import contextlib
 import copy
@@ -22,21 +24,21 @@ from support.faults import Held, pause
 from support.multi_user import MEAN, MultiUserCluster
 from support.watch import resident_bytes
 
-# Should a defence fail, it is a node that dies, and not the machine.
+# Limits each node's memory, so that a failed defence kills a node and not the machine.
 CAPPED = ("prlimit", f"--data={4 << 30}")
 
 
 @pytest.fixture
-def it(new_cluster, tmp_path) -> MultiUserCluster:
+def shared(new_cluster, tmp_path) -> MultiUserCluster:
     cluster = new_cluster(0)
     cluster.add(2, wrapper=CAPPED)
     return MultiUserCluster(cluster, tmp_path)
 
 
-def assert_unharmed(it: MultiUserCluster):
-    assert [node.poll() for node in it.cluster.nodes] == [None, None]
-    assert it.cluster.status()["faults"] == []
-    it.run("bo", it.era, it.bo / "afterwards")
+def assert_still_works(shared: MultiUserCluster):
+    assert [node.poll() for node in shared.cluster.nodes] == [None, None]
+    assert shared.cluster.status()["faults"] == []
+    shared.run("bo", shared.era, shared.bo / "afterwards")
 
 
 def send_garbage(address: str, token: str, draw: random.Random):
@@ -71,61 +73,63 @@ def stall(address: str) -> list:
     return links + [w.connect_tls(address) for _ in range(20)]
 
 
-def test_garbage_oversized_and_stalled_requests_on_every_port_while_a_job_runs(it):
+def test_garbage_oversized_and_stalled_requests_on_every_port_while_a_job_runs(shared):
     source, draw = synthetic("1990..2019", "75x150"), random.Random(7)
-    addresses = [node["address"] for node in it.cluster.status()["nodes"]]
+    addresses = [node["address"] for node in shared.cluster.status()["nodes"]]
     stalled = [link for address in addresses for link in stall(address)]
-    users_calls = [w.Channel(address, it.tokens["ada"]) for address in addresses]
+    users_calls = [w.Channel(address, shared.tokens["ada"]) for address in addresses]
     for channel in users_calls * 60:
         channel.begin()
 
-    def besiege():
+    def attack():
         for address in addresses:
-            send_garbage(address, it.tokens["ada"], draw)
-            send_too_much(address, it.tokens["ada"])
+            send_garbage(address, shared.tokens["ada"], draw)
+            send_too_much(address, shared.tokens["ada"])
 
-    besiege()
+    attack()
     with ThreadPoolExecutor() as pool:
-        client = pool.submit(it.run, "bo", source, it.bo / "besieged", *MAIN_JOB)
+        client = pool.submit(shared.run, "bo", source, shared.bo / "besieged", *MAIN_JOB)
         while not client.done():
-            besiege()
+            attack()
     assert client.result()["state"] == "committed"
     assert all(map(w.is_hung_up, stalled))
-    assert_unharmed(it)
-    assert len(it.cluster.logs().splitlines()) < 30, "strangers cannot fill a log"
+    assert_still_works(shared)
+    assert len(shared.cluster.logs().splitlines()) < 30, "strangers cannot fill a log"
 
-    gridshift("run", source, it.home / "calm", *MAIN_JOB, "--memory=1GiB", "--threads=4")
-    assert chunk_hashes(it.bo / "besieged") == chunk_hashes(it.home / "calm") != {}
+    gridshift("run", source, shared.home / "calm", *MAIN_JOB, "--memory=1GiB", "--threads=4")
+    assert chunk_hashes(shared.bo / "besieged") == chunk_hashes(shared.home / "calm") != {}
 
 
-def test_a_flood_of_submissions_shuts_out_nobody_else(it):
-    with it.channel("ada") as channel:
+def test_a_flood_of_submissions_shuts_out_nobody_else(shared):
+    with shared.channel("ada") as channel:
         for _ in range(2100):  # More than the coordinator takes in all.
-            channel.call(w.submission(it.secret, it.ada / "out"))
-    assert_unharmed(it)
+            channel.call(w.submission(shared.secret, shared.ada / "out"))
+    assert_still_works(shared)
 
 
-def test_floods_from_many_users_shut_out_nobody_else(it):
+def test_floods_from_many_users_shut_out_nobody_else(shared):
     def flood(user):
-        token = gridshift("token", "create", it.folder, user)["token"]
-        with w.Channel(it.coordinator()["address"], token) as channel:
-            return {channel.submit(w.submission(it.secret, it.ada / "out")) for _ in range(250)}
+        token = gridshift("token", "create", shared.folder, user)["token"]
+        with w.Channel(shared.coordinator()["address"], token) as channel:
+            return {
+                channel.submit(w.submission(shared.secret, shared.ada / "out")) for _ in range(250)
+            }
 
     with ThreadPoolExecutor(10) as pool:
         replies = set().union(*pool.map(flood, [f"user{number}" for number in range(10)]))
     assert not [reply for reply in replies if b"again later" in reply], "each is looked at"
-    it.cluster.run(it.era, it.home / "operator", *MEAN)
-    assert_unharmed(it)
+    shared.cluster.run(shared.era, shared.home / "operator", *MEAN)
+    assert_still_works(shared)
 
 
-def test_a_burst_of_jobs_displaces_no_other_users_ending(new_cluster, tmp_path):
-    it = MultiUserCluster(
+def test_a_burst_of_jobs_displaces_no_other_users_final_status(new_cluster, tmp_path):
+    shared = MultiUserCluster(
         new_cluster(1, "--silence=400ms"), tmp_path
-    )  # It tidies up every 15 silences.
-    ended, bos = it.folder / "ended", it.run("bo", it.era, it.bo / "out")["job"]
+    )  # Cleanup runs every 15 times `--silence`.
+    ended, bos = shared.folder / "ended", shared.run("bo", shared.era, shared.bo / "out")["job"]
     for _ in range(51):  # More than `status` shows.
-        adas = it.run("ada", it.era, it.ada / "out")["job"]
-    assert bos in [job["id"] for job in it.cluster.status()["jobs"]]
+        adas = shared.run("ada", shared.era, shared.ada / "out")["job"]
+    assert bos in [job["id"] for job in shared.cluster.status()["jobs"]]
 
     ending = (ended / adas).read_bytes()
     for job in range(1100):
@@ -135,53 +139,57 @@ def test_a_burst_of_jobs_displaces_no_other_users_ending(new_cluster, tmp_path):
 
 
 def test_large_plans_shut_out_nobody_else(new_cluster, tmp_path):
-    it = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
-    hours = weather(steps=40_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
-    source, bos = (write(hours, home / "in", {"time": 40_000}) for home in (it.ada, it.bo))
+    shared = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
+    hours = weather(steps=40_000, grid=(1, 2), freq="h").drop_isel(
+        time=5
+    )  # This makes `status` list all jobs.
+    source, bos = (write(hours, home / "in", {"time": 40_000}) for home in (shared.ada, shared.bo))
 
-    with Held(chunk_path(source, 0)), it.channel("ada") as channel:
-        verdicts = [channel.submit(w.submission(source, it.ada / f"{n}")) for n in range(12)]
+    with Held(chunk_path(source, 0)), shared.channel("ada") as channel:
+        verdicts = [channel.submit(w.submission(source, shared.ada / f"{n}")) for n in range(12)]
         assert verdicts[0].startswith(w.ACCEPTED)
         assert b"again later" in verdicts[-1]
-        it.run("bo", bos, it.bo / "out", *MEAN, "--detach")
+        shared.run("bo", bos, shared.bo / "out", *MEAN, "--detach")
 
 
 def test_the_plans_of_several_users_leave_the_others_their_part(new_cluster, tmp_path):
-    it = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
-    hours = weather(steps=10_000, grid=(1, 2), freq="h").drop_isel(time=5)  # So all are listed.
-    source = write(hours, it.data / "in", {"time": 10_000})
+    shared = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
+    hours = weather(steps=10_000, grid=(1, 2), freq="h").drop_isel(
+        time=5
+    )  # This makes `status` list all jobs.
+    source = write(hours, shared.data / "in", {"time": 10_000})
     for user in ("cy", "di"):
-        it.tokens[user] = gridshift("token", "create", it.folder, user)["token"]
-        gridshift("allow", it.folder, f"--user={user}", f"--write={tmp_path / user}")
+        shared.tokens[user] = gridshift("token", "create", shared.folder, user)["token"]
+        gridshift("allow", shared.folder, f"--user={user}", f"--write={tmp_path / user}")
 
     with Held(chunk_path(source, 0)):
         for user in ("ada", "cy", "di"):
             dests = (tmp_path / user / f"{number}" for number in range(200))
-            with it.channel(user) as channel:
+            with shared.channel(user) as channel:
                 assert any(b"again later" in channel.submit(w.submission(source, d)) for d in dests)
-        it.run("bo", source, it.bo / "out", *MEAN, "--detach")
+        shared.run("bo", source, shared.bo / "out", *MEAN, "--detach")
 
 
-def test_submissions_that_the_command_line_would_not_make(it):
-    out, wide = it.ada / "out", synthetic("2019", "1048576x1048576")
+def test_submissions_that_the_command_line_would_not_make(shared):
+    out, wide = shared.ada / "out", synthetic("2019", "1048576x1048576")
     submissions = [
-        w.submission(it.era, out, chunks=[("lat", 0)]),
-        w.submission(it.era, out, reduce=[w.quantile()]),
-        w.submission(it.era, out, reduce=[w.quantile(float("nan"))]),
-        w.submission(it.era, out, reduce=[w.quantile(*[1e-300] * 100_000)]),
-        w.submission(it.era, f"{out}/{'deep/' * 100_000}"),
-        w.submission(it.era, f"{out}\0"),
-        w.submission(it.era, f"{out}\x1b[2J"),
-        w.submission(it.era, synthetic("2019", "2x2")),
+        w.submission(shared.era, out, chunks=[("lat", 0)]),
+        w.submission(shared.era, out, reduce=[w.quantile()]),
+        w.submission(shared.era, out, reduce=[w.quantile(float("nan"))]),
+        w.submission(shared.era, out, reduce=[w.quantile(*[1e-300] * 100_000)]),
+        w.submission(shared.era, f"{out}/{'deep/' * 100_000}"),
+        w.submission(shared.era, f"{out}\0"),
+        w.submission(shared.era, f"{out}\x1b[2J"),
+        w.submission(shared.era, synthetic("2019", "2x2")),
         w.submission(wide, out, reduce=[], chunks=[("lat", 1), ("lon", 1)]),
         w.submission(synthetic("1678..2261", "2x2"), out, reduce=[], chunks=[("time", 2)]),
     ]
-    pid = it.coordinator()["pid"]
-    with it.channel("ada") as channel:
+    pid = shared.coordinator()["pid"]
+    with shared.channel("ada") as channel:
         for place, submission in enumerate(submissions):
             assert not channel.submit(submission).startswith(w.ACCEPTED), place
             assert resident_bytes(pid, "VmHWM") < 512 << 20, place
-    assert_unharmed(it)
+    assert_still_works(shared)
 
 
 def edit(path: Path, **changes):
@@ -256,26 +264,26 @@ def thousands_of_dimensions(source: Path):
         thousands_of_dimensions,
     ],
 )
-def test_metadata_that_is_made_to_exhaust_the_coordinator(it, spoil):
-    source, pid = shutil.copytree(it.era, it.ada / "era.zarr"), it.coordinator()["pid"]
+def test_metadata_that_is_made_to_exhaust_the_coordinator(shared, spoil):
+    source, pid = shutil.copytree(shared.era, shared.ada / "era.zarr"), shared.coordinator()["pid"]
     spoil(source)
-    with it.channel("ada") as channel:
-        assert channel.submit(w.submission(source, it.ada / "out")), it.cluster.logs()
+    with shared.channel("ada") as channel:
+        assert channel.submit(w.submission(source, shared.ada / "out")), shared.cluster.logs()
     assert resident_bytes(pid, "VmHWM") < 512 << 20
-    assert_unharmed(it)
+    assert_still_works(shared)
 
 
-def test_metadata_that_is_spoilt_after_its_job_was_accepted_kills_no_successor(it):
-    it.cluster.add(1, wrapper=CAPPED)
-    source = write(weather(5000, (2, 2)), it.ada / "long.zarr", {"time": 1})
-    pid = it.coordinator()["pid"]
-    with Held(chunk_path(source, 4999)), it.channel("ada") as channel:
-        job = channel.submit(w.submission(source, it.ada / "out", reduce=[]))[3:].decode()
+def test_metadata_made_hostile_after_its_job_was_accepted_kills_no_new_coordinator(shared):
+    shared.cluster.add(1, wrapper=CAPPED)
+    source = write(weather(5000, (2, 2)), shared.ada / "long.zarr", {"time": 1})
+    pid = shared.coordinator()["pid"]
+    with Held(chunk_path(source, 4999)), shared.channel("ada") as channel:
+        job = channel.submit(w.submission(source, shared.ada / "out", reduce=[]))[3:].decode()
         pause(pid)
         endless_rectilinear_grid(source)
         os.kill(pid, signal.SIGKILL)
-    assert "the metadata or the labels" in it.cluster.wait(job, status=1)["error"]
-    assert [node.pid for node in it.cluster.nodes if node.poll() is not None] == [pid]
+    assert "the metadata or the labels" in shared.cluster.wait(job, status=1)["error"]
+    assert [node.pid for node in shared.cluster.nodes if node.poll() is not None] == [pid]
 
 
 @pytest.mark.parametrize(
@@ -290,15 +298,24 @@ def test_metadata_that_is_spoilt_after_its_job_was_accepted_kills_no_successor(i
         ([2**20, 2**20, 2], [2**20, 1, 2], "--chunks=time=1,lat=all"),
     ],
 )
-def test_a_vast_job_over_an_array_that_stores_nothing(it, shape, chunk, request_):
-    source = shutil.copytree(it.era / "t2m", it.ada / "t2m", ignore=shutil.ignore_patterns("c"))
+def test_a_vast_job_over_an_array_that_stores_nothing(shared, shape, chunk, request_):
+    source = shutil.copytree(
+        shared.era / "t2m", shared.ada / "t2m", ignore=shutil.ignore_patterns("c")
+    )
     edit(source / "zarr.json", shape=shape, chunk_grid=grid(*chunk))
-    command = ("run", source, it.ada / "out", "--cluster", it.folder, "--absent-chunks=fill")
-    client = start(*command, *request_.split(), env={"GRIDSHIFT_TOKEN": it.tokens["ada"]})
+    command = (
+        "run",
+        source,
+        shared.ada / "out",
+        "--cluster",
+        shared.folder,
+        "--absent-chunks=fill",
+    )
+    client = start(*command, *request_.split(), env={"GRIDSHIFT_TOKEN": shared.tokens["ada"]})
     with client, contextlib.suppress(subprocess.TimeoutExpired):
         client.wait(10)  # Long enough for every node to have taken its part.
-    assert_unharmed(it)
-    assert all(resident_bytes(node.pid, "VmHWM") < 768 << 20 for node in it.cluster.nodes)
+    assert_still_works(shared)
+    assert all(resident_bytes(node.pid, "VmHWM") < 768 << 20 for node in shared.cluster.nodes)
 
 
 def manifest_of_no_sub_shuffle(claim: Path):
@@ -323,12 +340,12 @@ def claim_that_is_a_sparse_file(claim: Path):
     "spoil",
     [manifest_of_no_sub_shuffle, records_that_are_sparse_files, claim_that_is_a_sparse_file],
 )
-def test_records_that_a_user_has_forged_in_their_dest(it, spoil):
-    it.run("ada", it.era, it.ada / "out")
-    spoil(next((it.ada / "out/__gridshift").glob("*/slots")).parent)
-    it.run("ada", it.era, it.ada / "out", status=1)
-    assert resident_bytes(it.coordinator()["pid"], "VmHWM") < 512 << 20
-    assert_unharmed(it)
+def test_records_that_a_user_has_forged_in_their_dest(shared, spoil):
+    shared.run("ada", shared.era, shared.ada / "out")
+    spoil(next((shared.ada / "out/__gridshift").glob("*/slots")).parent)
+    shared.run("ada", shared.era, shared.ada / "out", status=1)
+    assert resident_bytes(shared.coordinator()["pid"], "VmHWM") < 512 << 20
+    assert_still_works(shared)
 
 
 def mutate(document, draw: random.Random):
@@ -341,24 +358,24 @@ def mutate(document, draw: random.Random):
         document[key] = copy.deepcopy(draw.choice(awkward))
 
 
-def test_metadata_with_awkward_values(it):
+def test_metadata_with_awkward_values(shared):
     draw, accepted = random.Random(7), 0
-    with it.channel("ada") as channel:
+    with shared.channel("ada") as channel:
         for number in range(400):
-            source = shutil.copytree(it.era, it.ada / f"{number}.zarr")
+            source = shutil.copytree(shared.era, shared.ada / f"{number}.zarr")
             path = source / draw.choice(["t2m", "t2m", "time", "lat"]) / "zarr.json"
             document = json.loads(path.read_text())
             for _ in range(draw.choice([1, 1, 2])):
                 mutate(document, draw)
             path.write_text(json.dumps(document))
-            verdict = channel.submit(w.submission(source, it.ada / f"{number}.out"))
-            assert verdict, f"{document}\n{it.cluster.logs()}"
+            verdict = channel.submit(w.submission(source, shared.ada / f"{number}.out"))
+            assert verdict, f"{document}\n{shared.cluster.logs()}"
             if verdict.startswith(w.ACCEPTED):
                 accepted += 1
                 job = verdict[3:].decode()
                 for _ in range(4):  # Most end at once, but some are vast.
-                    if it.cluster.status(job)["state"] in ("committed", "failed"):
+                    if shared.cluster.status(job)["state"] in ("committed", "failed"):
                         break
-                it.command("ada", "cancel", it.folder, job)
+                shared.command("ada", "cancel", shared.folder, job)
     assert 0 < accepted < 400
-    assert_unharmed(it)
+    assert_still_works(shared)

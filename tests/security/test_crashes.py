@@ -1,4 +1,4 @@
-"""One user's data may fail that user's job. It ends no node, and writes on nobody's terminal."""
+"""One user's data may fail that user's job. It never crashes a node or injects terminal escapes."""
 
 import json
 import os
@@ -24,13 +24,13 @@ HOSTILE_NAME = "t\x1b[2J\x9b2J\u202e"
 
 
 @pytest.fixture
-def it(new_cluster, tmp_path) -> MultiUserCluster:
+def shared(new_cluster, tmp_path) -> MultiUserCluster:
     return MultiUserCluster(new_cluster(2), tmp_path)
 
 
-def assert_unharmed(it: MultiUserCluster):
-    assert [node.poll() for node in it.cluster.nodes] == [None, None]
-    it.run("bo", it.era, it.bo / "afterwards")
+def assert_still_works(shared: MultiUserCluster):
+    assert [node.poll() for node in shared.cluster.nodes] == [None, None]
+    shared.run("bo", shared.era, shared.bo / "afterwards")
 
 
 def write_v2(folder: Path, **changes) -> Path:
@@ -44,21 +44,24 @@ def write_v2(folder: Path, **changes) -> Path:
     return folder
 
 
-def test_a_shuffle_filter_without_an_element_size_is_refused(it):
-    source = write_v2(it.ada / "v", filters=[{"id": "shuffle", "elementsize": 0}])
-    assert "elementsize" in it.run("ada", source, it.ada / "out", "--reduce=max", status=2)["error"]
-    assert_unharmed(it)
+def test_a_shuffle_filter_without_an_element_size_is_refused(shared):
+    source = write_v2(shared.ada / "v", filters=[{"id": "shuffle", "elementsize": 0}])
+    assert (
+        "elementsize"
+        in shared.run("ada", source, shared.ada / "out", "--reduce=max", status=2)["error"]
+    )
+    assert_still_works(shared)
 
 
-def test_a_panic_in_a_library_fails_only_the_job(it):
+def test_a_panic_in_a_library_fails_only_the_job(shared):
     """The date library panics on a file's time beyond the year 262,143, which tmpfs can hold."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as home:
-        gridshift("allow", it.folder, "--user=ada", f"--write={home}")
-        it.run("ada", it.era, f"{home}/out")
+        gridshift("allow", shared.folder, "--user=ada", f"--write={home}")
+        shared.run("ada", shared.era, f"{home}/out")
         os.utime(next(Path(home).glob("out/__gridshift/*/slots/0.0")), (2**60, 2**60))
-        assert "internal error" in it.run("ada", it.era, f"{home}/out", status=1)["error"]
-    assert it.cluster.events("panic_caught")
-    assert_unharmed(it)
+        assert "internal error" in shared.run("ada", shared.era, f"{home}/out", status=1)["error"]
+    assert shared.cluster.events("panic_caught")
+    assert_still_works(shared)
 
 
 def children_of(pid: int) -> list[int]:
@@ -67,11 +70,11 @@ def children_of(pid: int) -> list[int]:
 
 
 @pytest.mark.parametrize("crash", [signal.SIGSEGV, signal.SIGABRT, signal.SIGKILL])
-def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(it, crash):
-    pid = it.coordinator()["pid"]
+def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(shared, crash):
+    pid = shared.coordinator()["pid"]
     with ThreadPoolExecutor() as pool:
-        with Held(it.era / "t2m/zarr.json") as held:
-            job = pool.submit(it.cluster.run, it.era, it.home / "out", *MEAN, status=1)
+        with Held(shared.era / "t2m/zarr.json") as held:
+            job = pool.submit(shared.cluster.run, shared.era, shared.home / "out", *MEAN, status=1)
             held.wait_for_reader()
             (planner,) = children_of(pid)
             os.kill(planner, crash)
@@ -83,7 +86,9 @@ def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(it, cras
 
 @pytest.mark.parametrize("labels", [900_000, 1_400_000])
 def test_a_planner_that_runs_out_of_memory_gets_more(tmp_path, cluster, labels):
-    """With the fewer labels it is Blosc that gets no memory, and follows the null pointer."""
+    """With fewer labels the failed allocation is Blosc's, which then dereferences a null
+    pointer.
+    """
     data = xr.Dataset({"v": (("time", "x"), np.zeros((1, labels), "f4"))}, {"x": range(labels)})
     blosc = BloscCodec(cname="lz4", blocksize=8 * labels)
     encoding = {"x": {"chunks": labels, "compressors": [blosc]}}
@@ -100,18 +105,18 @@ def assert_is_escaped(text: str):
     assert not set(text) & set("\x1b\x9b\u202e")
 
 
-def test_a_users_control_characters_reach_no_terminal_and_no_log(it):
-    source = write(hostile_weather(), it.ada / "in", {"time": 100})
-    refused = it.run("ada", source, it.ada / "out", "--chunks=nowhere=1", status=2)
+def test_a_users_control_characters_reach_no_terminal_and_no_log(shared):
+    source = write(hostile_weather(), shared.ada / "in", {"time": 100})
+    refused = shared.run("ada", source, shared.ada / "out", "--chunks=nowhere=1", status=2)
     assert_is_escaped(refused.stderr)
 
-    source = write_v2(it.ada / "v").rename(it.ada / "v\x9b2J\u202e")
-    failed = it.run("ada", source, it.ada / "out", "--reduce=max", status=1)
+    source = write_v2(shared.ada / "v").rename(shared.ada / "v\x9b2J\u202e")
+    failed = shared.run("ada", source, shared.ada / "out", "--reduce=max", status=1)
     assert "\x9b2J\u202e" in failed["error"]  # JSON keeps its meaning.
     for form in ([], ["--json"]):
-        command = [BINARY, "status", it.folder, failed["job"], *form]
+        command = [BINARY, "status", shared.folder, failed["job"], *form]
         assert_is_escaped(subprocess.check_output(command, stderr=subprocess.STDOUT, text=True))
-    assert not set(it.cluster.logs()) & set("\x1b\x9b\u202e")
+    assert not set(shared.cluster.logs()) & set("\x1b\x9b\u202e")
 
 
 def test_a_sources_control_characters_reach_no_exception_or_warning(tmp_path):

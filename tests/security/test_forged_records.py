@@ -12,16 +12,16 @@ from support.multi_user import MultiUserCluster
 from support.watch import resident_bytes
 
 MIB = 1 << 20
-MANY_NAMES = 120_000  # Listed all at once, they took over 40 MiB.
+MANY_NAMES = 120_000  # Listing this many names at once used to take over 40 MiB.
 
 
 @pytest.fixture
-def it(new_cluster, tmp_path) -> MultiUserCluster:
+def shared(new_cluster, tmp_path) -> MultiUserCluster:
     return MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
 
 
 def forge(path: Path, **fields):
-    """Changes fields of a record, and gives it a sound checksum."""
+    """Changes fields of a record, and gives it a valid checksum."""
     stored = json.loads(path.read_text())
     record = stored["record"] | fields
     checksum = xxhash.xxh3_64_intdigest(json.dumps(record).encode())
@@ -31,7 +31,7 @@ def forge(path: Path, **fields):
 def link_many(folder: Path, names, content=b"x"):
     folder.mkdir(parents=True, exist_ok=True)
     for number, name in enumerate(names):
-        if number % 50_000 == 0:  # A file can have only so many names.
+        if number % 50_000 == 0:  # A file can have only a limited number of hard links.
             (original := folder / name).write_bytes(content)
         else:
             os.link(original, folder / name)
@@ -100,18 +100,18 @@ def many_other_files(claim: Path):
         (many_other_files, False),
     ],
 )
-def test_a_resume_over_forged_records_takes_little_memory(it, spoil, is_damage):
-    (node,), dest = it.cluster.nodes, it.ada / "out"
-    it.run("ada", it.era, dest)
+def test_a_resume_over_forged_records_takes_little_memory(shared, spoil, is_damage):
+    (node,), dest = shared.cluster.nodes, shared.ada / "out"
+    shared.run("ada", shared.era, dest)
     before = resident_bytes(node.pid, "VmHWM")
     spoil(next(dest.glob("__gridshift/*/slots")).parent)
 
-    outcome = it.run("ada", it.era, dest, status=int(is_damage))
+    outcome = shared.run("ada", shared.era, dest, status=int(is_damage))
 
     assert resident_bytes(node.pid, "VmHWM") - before < 16 * MIB
     assert ("is damaged" in (outcome["error"] or "")) == is_damage
     assert not list(dest.glob("__gridshift/*/staging/*/*"))
-    it.run("bo", it.era, it.bo / "afterwards")
+    shared.run("bo", shared.era, shared.bo / "afterwards")
 
 
 def sparse_array(path: Path, shape, chunks) -> Path:
@@ -120,21 +120,21 @@ def sparse_array(path: Path, shape, chunks) -> Path:
     return path
 
 
-def test_a_manifest_does_not_grow_with_its_inputs(it):
+def test_a_manifest_does_not_grow_with_its_inputs(shared):
     def manifest_bytes(inputs: int) -> int:
-        source = sparse_array(it.ada / f"{inputs}/t2m.zarr", (inputs, 1), (1, 1))
-        dest = it.ada / f"{inputs}/out"
-        it.run("ada", source, dest, "--reduce=max", "--absent-chunks=fill")
+        source = sparse_array(shared.ada / f"{inputs}/t2m.zarr", (inputs, 1), (1, 1))
+        dest = shared.ada / f"{inputs}/out"
+        shared.run("ada", source, dest, "--reduce=max", "--absent-chunks=fill")
         (manifest,) = dest.glob("__gridshift/*/slots/*")
         return manifest.stat().st_size
 
     assert manifest_bytes(5000) < manifest_bytes(5) + 100
 
 
-def test_a_job_whose_manifests_the_coordinator_could_not_read_is_refused(it):
-    source = sparse_array(it.ada / "t2m.zarr", (2**15, 2**25), (1, 2**25))
+def test_a_job_whose_manifests_the_coordinator_could_not_read_is_refused(shared):
+    source = sparse_array(shared.ada / "t2m.zarr", (2**15, 2**25), (1, 2**25))
     request = ("--chunks=time=all,lat=256", "--absent-chunks=fill", "--detach")
 
-    error = it.run("ada", source, it.ada / "out", *request, status=2)["error"]
+    error = shared.run("ada", source, shared.ada / "out", *request, status=2)["error"]
     assert "cannot spare" in error
-    assert not (it.ada / "out").exists()
+    assert not (shared.ada / "out").exists()

@@ -1,4 +1,4 @@
-"""What tests and benchmarks share: the real binary, clusters of it, and outside instruments."""
+"""Shared by tests and benchmarks: the real binary, clusters of it, and external measurements."""
 
 from support.binary import BINARY, MAIN_JOB, ROOT, Outcome, gridshift, start
 from support.cluster import Cluster

@@ -19,7 +19,7 @@ class Outcome(dict):
 
 
 def gridshift(*args, status=0, env=None, timeout_s=500, wrapper=()) -> Outcome:
-    """Runs a command with `--json`, and insists on its exit status."""
+    """Runs a command with `--json`, and asserts its exit status."""
     command = [str(part) for part in (*wrapper, BINARY, *args, "--json")]
     done = subprocess.run(
         command,

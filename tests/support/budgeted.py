@@ -1,4 +1,4 @@
-"""Nodes that are watched from outside while they keep their budgets, and the fixtures for that."""
+"""Nodes whose memory and scratch are measured from outside, and fixtures that start them."""
 
 import contextlib
 
@@ -13,7 +13,7 @@ RECHUNK = MEDIAN[:2]
 
 
 class Budgeted:
-    """Nodes with equal budgets and a scratch disk each. `held()` fails if one passes its own."""
+    """Nodes with equal budgets and a scratch disk each. `enforced()` fails if one exceeds them."""
 
     def __init__(self, cluster: Cluster, memory_mib: int, scratch_mib: int):
         self.cluster = cluster
@@ -34,7 +34,7 @@ class Budgeted:
         return [folder_bytes(self.disk(index), [node.pid]) for index, node in nodes]
 
     @contextlib.contextmanager
-    def held(self):
+    def enforced(self):
         idle = {node.pid: resident_bytes(node.pid) for node in self.cluster.nodes}
         with Peak(lambda: max(self.scratch_in_use())) as scratch:
             yield

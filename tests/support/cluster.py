@@ -1,4 +1,4 @@
-"""A cluster of real processes, each within the test's reach."""
+"""A cluster of real node processes, which a test can signal one by one."""
 
 import contextlib
 import os
@@ -32,7 +32,7 @@ class Cluster(contextlib.AbstractContextManager):
     def launch(self, *options, env=None, wrapper=()) -> subprocess.Popen:
         given = {str(option).split("=")[0] for option in options}
         defaults = {"--memory": "512MiB", "--threads": 2, "--scratch": self.scratch}
-        defaults["--cache"] = 0  # Or the second of two equal jobs would test nothing.
+        defaults["--cache"] = 0  # With a cache, the second of two equal jobs would test nothing.
         options += tuple(f"{name}={value}" for name, value in defaults.items() if name not in given)
         with (self.home / f"node-{len(self.nodes)}.log").open("w") as log:
             node = start(
@@ -65,7 +65,7 @@ class Cluster(contextlib.AbstractContextManager):
         return gridshift("wait", self.location, job, status=status, **self._as_client)
 
     def follow(self, job) -> subprocess.Popen:
-        """Starts a `wait`, and returns once it has heard from the nodes."""
+        """Starts a `wait`, and returns once it has printed that the job is running."""
         client = subprocess.Popen(
             [*self._as_client["wrapper"], BINARY, "wait", self.location, job, "--progress=json"],
             env=os.environ | self.env,

@@ -1,4 +1,4 @@
-"""What the tests of every host share: a job that can be held halfway, and a look at processes."""
+"""Shared by the Dask and Slurm tests: a job that can be held halfway, and process checks."""
 
 import contextlib
 from pathlib import Path
@@ -35,7 +35,7 @@ class Years:
         return gridshift(*command, *options, status=status)
 
     @contextlib.contextmanager
-    def standing_still(self, cluster):
+    def blocked_in_2020(self, cluster):
         """Yields the job, once it has committed 2019 and cannot finish 2020."""
         with Held(self.last_chunk) as last_day:
             job = self.run(cluster, "--detach")["job"]

@@ -1,4 +1,4 @@
-"""A cluster with users, and data that they may not have."""
+"""A cluster with two users, an access policy, and data that neither may read."""
 
 from pathlib import Path
 

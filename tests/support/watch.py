@@ -1,4 +1,4 @@
-"""Instruments that ask the kernel, and take nothing on the engine's word."""
+"""Measurements that come from the kernel, and do not rely on what the engine reports."""
 
 import contextlib
 import hashlib
@@ -67,7 +67,7 @@ def folder_bytes(folder: Path, pids=()) -> int:
                     taken[stat.st_ino] = stat.st_blocks * 512
         return taken
 
-    # One look could count a file that then goes, and another that then grows into its room.
+    # Scan twice: one scan could count a file that is then deleted, and another that replaces it.
     first, second = look(), look()
     return sum(min(taken, second.get(inode, 0)) for inode, taken in first.items())
 
@@ -94,7 +94,7 @@ class Peak(contextlib.AbstractContextManager):
         try:
             while not self._stop.wait(interval_s):
                 self.value = max(self.value, measure())
-        except Exception as error:  # A dead sampler must not pass for a low peak.
+        except Exception as error:  # A sampler that died must not look like a low peak.
             self._error = error
 
     def __exit__(self, failure, *_):

@@ -2,8 +2,9 @@
 
 use gridshift_runtime::Rpc;
 use gridshift_schema::{
-    Encoding::{Json, Postcard},
-    Schema, occurrences,
+    SchemaSnapshot,
+    WireFormat::{Json, Postcard},
+    occurrences,
 };
 
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
     },
 };
 
-fn with_call<Q: Rpc>(schema: Schema) -> Schema {
+fn with_call<Q: Rpc>(schema: SchemaSnapshot) -> SchemaSnapshot {
     schema.with::<Q>(&format!("call {}", Q::METHOD)).with::<Q::Response>("answer")
 }
 
@@ -37,13 +38,13 @@ fn messages() {
     ];
     let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
     assert_eq!(calls.len(), declared, "list every call of this crate here");
-    let schema = calls.iter().fold(Schema::default(), |schema, add| add(schema));
+    let schema = calls.iter().fold(SchemaSnapshot::default(), |schema, add| add(schema));
     schema.check("messages", Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
 }
 
 #[test]
 fn plan() {
-    Schema::default().with::<StoredPlan>("plan").check(
+    SchemaSnapshot::default().with::<StoredPlan>("plan").check(
         "plan",
         Postcard,
         "PLAN_FORMAT",
@@ -53,28 +54,33 @@ fn plan() {
 
 #[test]
 fn job() {
-    Schema::default().with::<JobRecord>("job").check("job", Json, "JOB_FORMAT", JOB_FORMAT);
+    SchemaSnapshot::default().with::<JobRecord>("job").check("job", Json, "JOB_FORMAT", JOB_FORMAT);
 }
 
 #[test]
 fn lease() {
-    Schema::default().with::<Lease>("lease").check("lease", Json, "LEASE_FORMAT", LEASE_FORMAT);
+    SchemaSnapshot::default().with::<Lease>("lease").check(
+        "lease",
+        Json,
+        "LEASE_FORMAT",
+        LEASE_FORMAT,
+    );
 }
 
 #[test]
 fn closing() {
-    let schema = Schema::default().with::<(JobState, Option<String>)>("closing");
+    let schema = SchemaSnapshot::default().with::<(JobState, Option<String>)>("closing");
     schema.check("closing", Json, "CLOSING_FORMAT", CLOSING_FORMAT);
 }
 
 #[test]
 fn ending() {
-    let schema = Schema::default().with::<JobStatus>("ending");
+    let schema = SchemaSnapshot::default().with::<JobStatus>("ending");
     schema.check("ending", Json, "ENDING_FORMAT", ENDING_FORMAT);
 }
 
 #[test]
 fn policy() {
-    let schema = Schema::default().with::<Grants>("policy");
+    let schema = SchemaSnapshot::default().with::<Grants>("policy");
     schema.check("policy", Json, "POLICY_FORMAT", POLICY_FORMAT);
 }

@@ -1,4 +1,4 @@
-//! What every decoder is held to when it is fuzzed.
+//! The harness of the fuzz targets, and the limits that they hold every decoder to (journal 048).
 //!
 //! ```text
 //!   any bytes ──► a decoder, under an allocator that measures it ──► a value, or an error
@@ -6,8 +6,8 @@
 //!
 //! **Invariant.** No input makes a decoder panic, or allocate without a bound.
 //!
-//! The targets lie beside their decoders, in modules named `fuzz`. `cargo test` feeds each the same
-//! random bytes every time, and `make fuzz` lets coverage guide it for as long as is asked.
+//! The targets are beside their decoders, in modules named `fuzz`. `cargo test` feeds each the same
+//! random bytes every time, and `make fuzz` runs coverage-guided fuzzing with libFuzzer.
 
 use std::{env, fs, path::Path};
 
@@ -15,7 +15,7 @@ use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 const FIXED_INPUTS: usize = 200_000;
 const FIXED_MUTATIONS: usize = 5_000;
-/// The edges of the types that numbers in metadata and in records are read into.
+/// Boundary values of the numeric types that metadata and records are parsed into.
 const BOUNDARY_NUMBERS: [&str; 12] = [
     "0",
     "1",
@@ -35,7 +35,7 @@ const CORPUS_VARIABLE: &str = "GRIDSHIFT_FUZZ_CORPUS";
 
 /// Calls a target with each input: the fuzzer's if there is one, and else fixed ones.
 ///
-/// A macro, since bolero names a target after the function that it is called in.
+/// This is a macro because bolero names a target after the function that it is called in.
 #[macro_export]
 macro_rules! for_each_input {
     ($target:expr) => {
@@ -47,12 +47,13 @@ macro_rules! for_each_input {
     };
 }
 
-/// Left to itself bolero seeds from the system, and a test's verdict must depend only on the code.
+/// Calls `target` with the same random inputs every time. By itself bolero takes a seed from the
+/// system, and a test's result must depend only on the code.
 pub fn with_fixed_inputs(mut target: impl FnMut(&[u8])) {
     let mut random = StdRng::seed_from_u64(7);
     for _ in 0..FIXED_INPUTS {
-        let longest = 1 << random.random_range(3..=12);
-        let mut input = vec![0; random.random_range(0..=longest)];
+        let max_len = 1 << random.random_range(3..=12);
+        let mut input = vec![0; random.random_range(0..=max_len)];
         random.fill_bytes(&mut input);
         target(&input);
     }
@@ -93,7 +94,7 @@ pub fn with_fixed_mutations(seeds: &[Vec<u8>], mut target: impl FnMut(&[u8])) {
     let (mut random, mut script) = (StdRng::seed_from_u64(7), [0; 9]);
     for seed in seeds.iter().cycle().take(FIXED_MUTATIONS) {
         random.fill_bytes(&mut script);
-        target(&damage(seed, &script));
+        target(&mutate(seed, &script));
         target(&with_boundary_number(seed, &mut random));
     }
 }
@@ -108,7 +109,7 @@ fn with_boundary_number(seed: &[u8], random: &mut StdRng) -> Vec<u8> {
     runs.concat()
 }
 
-/// Returns what `work` returns.
+/// Runs `work` under a limit on its allocations, and returns its result.
 ///
 /// # Panics
 ///
@@ -120,26 +121,26 @@ pub fn within<T>(max_bytes: u64, work: impl FnOnce() -> T) -> T {
     value.expect("the work has run")
 }
 
-/// What a decoder may allocate for each byte that it is given.
-const GROWTH: u64 = 128;
+/// The bytes that a decoder may allocate for each byte of its input.
+const MAX_ALLOCATED_PER_INPUT_BYTE: u64 = 128;
 
-/// Has `decode` read `input`, and then `sound` with the damage that `input` describes. Random
-/// bytes alone would seldom get past a header.
+/// Runs `decode` on `input`, and then on the `valid` bytes with the mutations that `input` encodes.
+/// Random bytes alone would seldom get past a header.
 ///
 /// # Panics
 ///
 /// If `decode` ever holds more than `fixed_bytes` and a multiple of what it reads.
-pub fn hold(input: &[u8], sound: &[u8], fixed_bytes: u64, decode: impl Fn(&mut [u8])) {
-    for mut bytes in [input.to_vec(), damage(sound, input)] {
-        let most_bytes = fixed_bytes + GROWTH * bytes.len() as u64;
+pub fn hold(input: &[u8], valid: &[u8], fixed_bytes: u64, decode: impl Fn(&mut [u8])) {
+    for mut bytes in [input.to_vec(), mutate(valid, input)] {
+        let max_bytes = fixed_bytes + MAX_ALLOCATED_PER_INPUT_BYTE * bytes.len() as u64;
         let held_bytes = allocation_counter::measure(|| decode(&mut bytes)).bytes_max;
-        assert!(held_bytes <= most_bytes, "{held_bytes} bytes were allocated for {bytes:?}");
+        assert!(held_bytes <= max_bytes, "{held_bytes} bytes were allocated for {bytes:?}");
     }
 }
 
-/// The first byte of `script` says how many edits follow, of four bytes each.
-fn damage(sound: &[u8], script: &[u8]) -> Vec<u8> {
-    let mut bytes = sound.to_vec();
+/// Mutates a copy of `valid`. The first byte of `script` gives the number of four-byte edits.
+fn mutate(valid: &[u8], script: &[u8]) -> Vec<u8> {
+    let mut bytes = valid.to_vec();
     let Some((edits, script)) = script.split_first() else { return bytes };
     for &[kind, low, high, byte] in script.as_chunks().0.iter().take(usize::from(edits % 8) + 1) {
         // Half of the edits go to the start, where the headers are.

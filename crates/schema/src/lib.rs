@@ -7,8 +7,8 @@
 //! **Invariant.** A snapshot is rewritten only when its version has been raised. The names of types
 //! are no part of it. Nor, for postcard, are those of fields and variants, unless they change places.
 //!
-//! It sees shapes only. A new meaning, or a new layout inside a string or a byte array, is still
-//! for its author to notice.
+//! Only shapes are compared. If a field's meaning changes, or the layout inside a string or a byte
+//! array, its author must raise the version without being told.
 
 mod trace;
 
@@ -16,9 +16,9 @@ use std::{fmt::Write, fs, path::Path};
 
 use serde::de::DeserializeOwned;
 
-/// How the types of a [`Schema`] are serialised.
+/// How the types of a [`SchemaSnapshot`] are serialised.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Encoding {
+pub enum WireFormat {
     /// By position, so fields and variants may be renamed.
     Postcard,
     /// By name.
@@ -27,9 +27,9 @@ pub enum Encoding {
 
 /// The shapes of some types: a line for each field and variant, as `shape # name`.
 #[derive(Default)]
-pub struct Schema(String);
+pub struct SchemaSnapshot(String);
 
-impl Schema {
+impl SchemaSnapshot {
     /// Adds `T`, with every variant of every enum in it, under a `heading` that is part of the shape.
     #[must_use]
     pub fn with<T: DeserializeOwned>(mut self, heading: &str) -> Self {
@@ -46,7 +46,7 @@ impl Schema {
 
     /// Panics unless this matches `schemas/NAME.txt` of the crate under test. If `version`, the value of
     /// `constant`, has been raised since, rewrites that file first.
-    pub fn check(&self, name: &str, encoding: Encoding, constant: &str, version: u32) {
+    pub fn check(&self, name: &str, encoding: WireFormat, constant: &str, version: u32) {
         let file = Path::new("schemas").join(format!("{name}.txt"));
         let snapshot = fs::read_to_string(&file).unwrap_or_default();
         let (heading, old) = snapshot.split_once('\n').unwrap_or_default();
@@ -87,7 +87,7 @@ pub fn occurrences(folder: &Path, text: &str) -> usize {
 }
 
 /// The index of the first line at which the two schemas are not compatible.
-fn first_change(old: &str, new: &str, encoding: Encoding) -> Option<usize> {
+fn first_change(old: &str, new: &str, encoding: WireFormat) -> Option<usize> {
     fn split(schema: &str) -> Vec<(&str, &str)> {
         schema.lines().map(|line| line.split_once(" # ").unwrap_or((line, ""))).collect()
     }
@@ -97,7 +97,7 @@ fn first_change(old: &str, new: &str, encoding: Encoding) -> Option<usize> {
     let has_moved = |name| renames.iter().any(|(was, _)| was.1 == name);
     (0..old.len().max(new.len())).find(|&line| match (old.get(line), new.get(line)) {
         (Some(was), Some(now)) => {
-            was.0 != now.0 || was.1 != now.1 && (encoding == Encoding::Json || has_moved(now.1))
+            was.0 != now.0 || was.1 != now.1 && (encoding == WireFormat::Json || has_moved(now.1))
         }
         _ => true,
     })
@@ -113,7 +113,7 @@ mod tests {
     macro_rules! schema {
         ($root:ident: $($item:item)*) => {{
             $(#[derive(Deserialize)] $item)*
-            Schema::default().with::<$root>("").0
+            SchemaSnapshot::default().with::<$root>("").0
         }};
     }
 
@@ -121,7 +121,8 @@ mod tests {
     fn only_a_change_to_the_bytes_counts() {
         let old = schema!(A: struct A { x: Vec<B> } enum B { N(Box<B>), P, Q, R(Result<u8, u8>) });
         let changes = |new: String| {
-            [Encoding::Postcard, Encoding::Json].map(|it| first_change(&old, &new, it).is_some())
+            [WireFormat::Postcard, WireFormat::Json]
+                .map(|it| first_change(&old, &new, it).is_some())
         };
         let types =
             schema!(C: struct C { x: Vec<D> } enum D { N(Box<D>), P, Q, R(Result<u8, u8>) });

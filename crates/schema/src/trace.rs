@@ -1,4 +1,4 @@
-//! Finds a type's shape by deserialising it from a source that notes what it is asked for.
+//! Finds a type's shape by running its `Deserialize` on a deserialiser that records each call.
 //!
 //! One run sees one variant of each enum, so there is a further run for each variant that was passed
 //! over. `serde-reflection` works alike, but keys types by their bare names: it cannot tell two
@@ -11,7 +11,8 @@ use serde::de::{
     MapAccess, SeqAccess, VariantAccess, Visitor, value::Error,
 };
 
-/// Values for strings, tried in order, since some types parse theirs. The first is an id and a path.
+/// Sample values for strings, tried in order, because some types parse theirs. The first is both a
+/// valid id and a valid path.
 const SAMPLES: &[&str] = &["0000000000000001", "year"];
 
 /// The indices of the fields and variants that lead from the root to a value.
@@ -51,17 +52,17 @@ struct Tracer {
     /// The variant that this run is to enter.
     target: Path,
     path: Path,
-    /// The index in [`SAMPLES`] for each string that has turned the first down.
+    /// The index in [`SAMPLES`] to use for each string that has rejected the first sample.
     samples: BTreeMap<Path, usize>,
     last_string: Path,
     /// The named types that enclose the present value.
     types: Vec<&'static str>,
-    /// Inside a type that contains itself, nothing is noted, and values are as small as can be.
+    /// Inside a recursive type nothing is recorded, and values are as small as possible.
     is_in_recursion: bool,
 }
 
 impl Tracer {
-    /// Notes the shape of the present value, and says whether that is news.
+    /// Records the shape of the current value, and returns whether it was new.
     fn note(&mut self, shape: &str) -> bool {
         !self.is_in_recursion && self.shapes.insert(self.path.clone(), shape.into()).is_none()
     }
@@ -100,14 +101,14 @@ impl Tracer {
         visitor: V,
     ) -> Result<V::Value, Error> {
         self.note("tuple");
-        visitor.visit_seq(Children { tracer: self, indices: 0..len, names })
+        visitor.visit_seq(ChildTracer { tracer: self, indices: 0..len, names })
     }
 
     /// One element of a list, or one entry of a map, which takes `len` values.
-    fn elements(&mut self, shape: &str, len: usize) -> Children<'_> {
+    fn elements(&mut self, shape: &str, len: usize) -> ChildTracer<'_> {
         self.note(shape);
         let indices = 0..if self.is_in_recursion { 0 } else { len };
-        Children { tracer: self, indices, names: &[] }
+        ChildTracer { tracer: self, indices, names: &[] }
     }
 
     fn choose_variant(&mut self, variants: usize) -> usize {
@@ -233,7 +234,7 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     ) -> Result<V::Value, Error> {
         self.named::<V, _>(|tracer| {
             let index = tracer.choose_variant(names.len());
-            tracer.child(index, names, |tracer| visitor.visit_enum(Variant { tracer, index }))
+            tracer.child(index, names, |tracer| visitor.visit_enum(VariantTracer { tracer, index }))
         })
     }
 
@@ -242,13 +243,13 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     }
 }
 
-struct Children<'a> {
+struct ChildTracer<'a> {
     tracer: &'a mut Tracer,
     indices: std::ops::Range<usize>,
     names: Names,
 }
 
-impl<'de> SeqAccess<'de> for Children<'_> {
+impl<'de> SeqAccess<'de> for ChildTracer<'_> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(
@@ -260,7 +261,7 @@ impl<'de> SeqAccess<'de> for Children<'_> {
     }
 }
 
-impl<'de> MapAccess<'de> for Children<'_> {
+impl<'de> MapAccess<'de> for ChildTracer<'_> {
     type Error = Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(
@@ -275,12 +276,12 @@ impl<'de> MapAccess<'de> for Children<'_> {
     }
 }
 
-struct Variant<'a> {
+struct VariantTracer<'a> {
     tracer: &'a mut Tracer,
     index: usize,
 }
 
-impl<'de> EnumAccess<'de> for Variant<'_> {
+impl<'de> EnumAccess<'de> for VariantTracer<'_> {
     type Error = Error;
     type Variant = Self;
 
@@ -292,7 +293,7 @@ impl<'de> EnumAccess<'de> for Variant<'_> {
     }
 }
 
-impl<'de> VariantAccess<'de> for Variant<'_> {
+impl<'de> VariantAccess<'de> for VariantTracer<'_> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<(), Error> {

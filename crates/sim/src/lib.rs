@@ -1,4 +1,5 @@
-//! Whole clusters, their faults and their checkers, from one seed.
+//! Deterministic simulation testing, as in FoundationDB and TigerBeetle: one seed drives a whole
+//! cluster, its faults and its checkers (journal 012).
 //!
 //! ```text
 //!                      ┌─ users ── Client ─┐                      ┌─ network
@@ -7,12 +8,14 @@
 //!                                                                 └─ bucket ─► auditor ─► oracle
 //! ```
 //!
-//! Nodes and clients are the ones that run in production. They share one thread and one paused
-//! clock, and the seed decides which task runs next, how long everything takes, and what breaks.
-//! Every run is checked for each [`Promise`]. Start reading at [`run()`].
+//! Nodes and clients are the production code. They share one thread and one paused clock, and the
+//! seed decides which task runs next, how long everything takes, and what breaks. Every run is
+//! checked for each [`Promise`], and returns its typed events ([`SimEvent`]) for tests to examine.
+//! Start reading at [`run()`].
 //!
-//! A scenario is plain data. The *world* holds its chance, time and tasks, and what is broken. The
-//! network, disks, source and bucket obey the world, and the *fleet* of processes uses them.
+//! `scenario/` is plain data: the cluster, its users and its faults. `world/` holds a run's random
+//! numbers, clock, tasks and active faults. `host/` has the simulated processes and the network,
+//! disks, source and bucket that they use. `checks/` judges the run.
 //!
 //! **Invariant.** A run depends on its [`Scenario`] alone. So a failure replays:
 //! `make simulate SEEDS=17` prints what happened.
@@ -30,6 +33,6 @@ mod world;
 pub use checks::auditor::{Promise, Violation};
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
-pub use scenario::workload::{ChunkFault, Pattern, Workload};
+pub use scenario::workload::{ChunkFault, ValuePattern, Workload};
 pub use scenario::{InputStore, Interruption, Scenario, UserScript};
 pub use world::events::{EventPattern, SimEvent};

@@ -1,4 +1,4 @@
-//! One run from start to verdict, and sweeps over many seeds.
+//! Runs one scenario and checks it, or sweeps over many seeds.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     EventPattern, Promise, Scenario, SimEvent, UserScript, Violation,
     checks::false_alarms::check_false_alarms,
-    checks::{auditor::Objects, oracle::Reference},
+    checks::{auditor::DestObjects, oracle::ReferenceResult},
     host::{
         process::{SILENCE, SimCluster, SimProcess},
         source::InputData,
@@ -28,25 +28,25 @@ use crate::{
     world::{condition::SIMULATOR, log},
 };
 
-/// Faults that have not struck by then never do.
+/// Faults that have not been triggered by this time are dropped.
 const FAULT_PERIOD: Duration = Duration::from_mins(2);
-/// From the last fault's end to the last job's.
+/// Every job must end within this time after the last fault has ended.
 const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
 
-/// What came of one run.
+/// The outcome of one run.
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunReport {
     /// The first promise that was broken.
     pub violation: Option<Violation>,
-    /// What the engine, the users and the faults said. Each line starts with its time in seconds.
+    /// The log as text, for people. Each line starts with its simulated time in seconds.
     pub log: String,
     /// Every typed event, with the simulated time at which it happened.
     pub events: Vec<(Duration, SimEvent)>,
     /// A digest of every step of every task, and of every byte on a link.
     pub trace: u64,
-    /// Reads of an input chunk.
+    /// The number of times that any input chunk was read.
     pub reads: u64,
-    /// On all links.
+    /// The bytes that all links carried.
     pub carried_bytes: u64,
 }
 
@@ -68,11 +68,11 @@ impl RunReport {
     }
 }
 
-/// What is left of a world.
+/// What a finished run leaves for the checks that follow it.
 struct FinishedRun {
     report: RunReport,
     manifests: Vec<(usize, Manifest)>,
-    successes: Vec<(usize, Objects)>,
+    successes: Vec<(usize, DestObjects)>,
 }
 
 /// Runs `scenario`, and checks every promise.
@@ -80,19 +80,20 @@ pub fn run(scenario: &Scenario) -> RunReport {
     run_watching_the_end(scenario, |end| end())
 }
 
-/// The same. `watch` must call what it is given, which ends the nodes and frees all that they hold.
+/// Like [`run`]. `watch` must call its argument, which ends the nodes and frees their memory, so it
+/// can measure what they held.
 pub fn run_watching_the_end(scenario: &Scenario, watch: impl FnOnce(&dyn Fn())) -> RunReport {
     let data: Vec<_> = scenario.workloads.iter().cloned().map(InputData::new).collect();
-    let remains = live(scenario, data.clone(), watch);
+    let finished = simulate(scenario, data.clone(), watch);
     let checked = || {
-        check_false_alarms(scenario, &remains.report)
-            .and_then(|()| compare(scenario, &data, &remains))
+        check_false_alarms(scenario, &finished.report)
+            .and_then(|()| compare(scenario, &data, &finished))
     };
-    let violation = remains.report.violation.clone().or_else(|| checked().err());
-    RunReport { violation, ..remains.report }
+    let violation = finished.report.violation.clone().or_else(|| checked().err());
+    RunReport { violation, ..finished.report }
 }
 
-fn live(
+fn simulate(
     scenario: &Scenario,
     data: Vec<Arc<InputData>>,
     watch: impl FnOnce(&dyn Fn()),
@@ -101,9 +102,9 @@ fn live(
     let mut clock = tokio::runtime::Builder::new_current_thread();
     let clock = clock.enable_time().start_paused(true).build().expect("a runtime without I/O");
     let _inside = clock.enter();
-    let fleet = SimCluster::new(scenario, data);
-    let world = &fleet.world;
-    world.spawn(SIMULATOR, drive(fleet.clone()));
+    let sim = SimCluster::new(scenario, data);
+    let world = &sim.world;
+    world.spawn(SIMULATOR, drive(sim.clone()));
     let tasks = tokio::task::unconstrained(poll_fn(|cx| world.poll(cx)));
     if let Err(panic) = catch_unwind(AssertUnwindSafe(|| clock.block_on(tasks))) {
         let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -111,7 +112,7 @@ fn live(
     }
 
     let log = log::end();
-    let processes = std::mem::take(&mut *fleet.processes.lock());
+    let processes = std::mem::take(&mut *sim.processes.lock());
     processes.iter().filter(|process| !process.is_node()).for_each(|client| client.kill());
     watch(&|| {
         processes.iter().filter(|process| process.is_node()).for_each(|node| node.kill());
@@ -122,44 +123,44 @@ fn live(
         trace: log.digest.digest(),
         log: log.text,
         events: log.events,
-        reads: fleet.data.iter().map(|data| data.reads()).sum(),
-        carried_bytes: fleet.network.carried_bytes.load(Relaxed),
+        reads: sim.data.iter().map(|data| data.reads()).sum(),
+        carried_bytes: sim.network.carried_bytes.load(Relaxed),
     };
-    let mut auditor = fleet.bucket.auditor.lock();
+    let mut auditor = sim.bucket.auditor.lock();
     let manifests = std::mem::take(&mut auditor.manifests);
     FinishedRun { report, manifests, successes: std::mem::take(&mut auditor.successes) }
 }
 
-/// The course of a run: faults and errands side by side, then calm, then a look at what is left.
-async fn drive(fleet: Arc<SimCluster>) {
-    let (world, scenario) = (&fleet.world, &fleet.world.scenario);
-    scenario.sizes().for_each(|size| SimProcess::node(&fleet, size, None));
-    fleet.data.iter().for_each(|data| world.spawn(SIMULATOR, data.clone().change()));
-    let users: Vec<_> = scenario.users.iter().map(|&script| User::new(&fleet, script)).collect();
+/// Drives a run: injects the faults while the users run their jobs, and then checks the cleanup.
+async fn drive(sim: Arc<SimCluster>) {
+    let (world, scenario) = (&sim.world, &sim.world.scenario);
+    scenario.sizes().for_each(|size| SimProcess::node(&sim, size, None));
+    sim.data.iter().for_each(|data| world.spawn(SIMULATOR, data.clone().change()));
+    let users: Vec<_> = scenario.users.iter().map(|&script| User::new(&sim, script)).collect();
 
-    let (done, calm) = (CancellationToken::new(), CancellationToken::new());
-    let faults = join_all(scenario.faults.iter().map(|fault| fault.inject(fleet.clone())));
-    let series = async {
-        for fault in &scenario.series {
-            fault.inject(fleet.clone()).await;
+    let (done, faults_over) = (CancellationToken::new(), CancellationToken::new());
+    let faults = join_all(scenario.faults.iter().map(|fault| fault.inject(sim.clone())));
+    let sequential_faults = async {
+        for fault in &scenario.sequential_faults {
+            fault.inject(sim.clone()).await;
         }
     };
-    let storm = async {
+    let inject_all = async {
         let disarm = timeout(FAULT_PERIOD, done.cancelled()).map(|_| world.triggers.disarm());
-        futures::join!(faults, series, disarm);
-        calm.cancel();
+        futures::join!(faults, sequential_faults, disarm);
+        faults_over.cancel();
         sleep(MAX_RECOVERY_TIME).await;
     };
     let all_users = async {
         join_all(users.iter().map(User::run)).await;
         done.cancel();
-        calm.cancelled().await;
+        faults_over.cancelled().await;
         sleep(3 * SILENCE).await;
-        check_cleanup(&fleet, &users).await
+        check_cleanup(&sim, &users).await
     };
     let outcome = tokio::select! {
         biased;
-        () = storm => Promise::Liveness.demand(false, || "a job has not ended".into()),
+        () = inject_all => Promise::Liveness.check(false, || "a job has not ended".into()),
         outcome = all_users => outcome,
     };
     if let Err(Violation { promise, what }) = outcome {
@@ -168,49 +169,51 @@ async fn drive(fleet: Arc<SimCluster>) {
     world.end();
 }
 
-async fn check_cleanup(fleet: &SimCluster, users: &[User]) -> Result<(), Violation> {
+async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation> {
     let status = loop {
         match users[0].client.status().await {
             Ok(status) if status.jobs.iter().all(|job| job.state.has_ended()) => break status,
-            // One that was abandoned, or whose acknowledgement was lost.
+            // A job is still open: one that was abandoned, or whose acknowledgement was lost.
             _ => sleep(SILENCE).await,
         }
     };
-    let (nodes, heard) = (fleet.nodes(), status.nodes.len());
-    Promise::Liveness.demand(nodes.len() == heard, || format!("{heard} nodes are members"))?;
+    let (nodes, members) = (sim.nodes(), status.nodes.len());
+    Promise::Liveness.check(nodes.len() == members, || format!("{members} nodes are members"))?;
     let mut nodes = status.nodes.iter();
     let holder = nodes.find(|node| node.memory_used_bytes + node.scratch_used_bytes > 0);
-    Promise::Cleanup.demand(holder.is_none(), || format!("{holder:?} holds reservations"))?;
-    let spill_bytes: u64 = fleet.nodes().iter().map(|node| node.disk.used_bytes()).sum();
-    Promise::Cleanup.demand(spill_bytes == 0, || format!("{spill_bytes} bytes are spilled"))?;
+    Promise::Cleanup.check(holder.is_none(), || format!("{holder:?} holds reservations"))?;
+    let spill_bytes: u64 = sim.nodes().iter().map(|node| node.disk.used_bytes()).sum();
+    Promise::Cleanup.check(spill_bytes == 0, || format!("{spill_bytes} bytes are spilled"))?;
 
     for user in users {
-        let staging = || fleet.bucket.auditor.lock().staging(&user.dest);
+        let staging = || sim.bucket.auditor.lock().staging(&user.dest);
         if staging().iter().any(|(_, is_late)| *is_late) {
             tracing::info!("a late writer has left staging for the next job to sweep");
             let kept = staging().into_iter().find(|(_, is_late)| !is_late);
-            Promise::Cleanup.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
+            Promise::Cleanup.check(kept.is_none(), || format!("{kept:?} was not swept"))?;
             user.run_until_committed().await;
         }
         let kept = staging().pop();
-        Promise::Cleanup.demand(kept.is_none(), || format!("{kept:?} was not swept"))?;
+        Promise::Cleanup.check(kept.is_none(), || format!("{kept:?} was not swept"))?;
     }
     Ok(())
 }
 
-/// Compares all that was committed or reported with a run on one node, and that with the oracle.
+/// Compares every commit and success with a run on one node, and that run with the oracle.
 fn compare(
     scenario: &Scenario,
     data: &[Arc<InputData>],
-    remains: &FinishedRun,
+    finished: &FinishedRun,
 ) -> Result<(), Violation> {
     let (mut references, mut committed) = (BTreeMap::new(), BTreeSet::new());
-    for (workload, manifest) in &remains.manifests {
-        // It is held to the original data if it has those versions, and else to the rewritten.
+    for (workload, manifest) in &finished.manifests {
+        // Use the original input if the manifest has its versions, and otherwise the rewritten one.
         for is_rewritten in [false, true] {
             let reference = match references.entry((*workload, is_rewritten)) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => new.insert(refer(scenario, data, *workload, is_rewritten)?),
+                Entry::Vacant(new) => {
+                    new.insert(reference_run(scenario, data, *workload, is_rewritten)?)
+                }
             };
             if is_rewritten || reference.has_versions_of(manifest) {
                 reference.check_manifest(manifest)?;
@@ -219,44 +222,46 @@ fn compare(
             }
         }
     }
-    for (workload, seen) in &remains.successes {
-        let editions = committed.range((*workload, false)..=(*workload, true));
-        let checks = editions.map(|edition| references[edition].check_success(seen));
-        let unfounded = || Promise::HonestSuccess.demand(false, || "there is no manifest".into());
-        checks.reduce(Result::or).unwrap_or_else(unfounded)?;
+    for (workload, seen) in &finished.successes {
+        let versions = committed.range((*workload, false)..=(*workload, true));
+        let checks = versions.map(|version| references[version].check_success(seen));
+        let no_manifest = || Promise::HonestSuccess.check(false, || "there is no manifest".into());
+        checks.reduce(Result::or).unwrap_or_else(no_manifest)?;
     }
     Ok(())
 }
 
-fn refer(
+fn reference_run(
     scenario: &Scenario,
     data: &[Arc<InputData>],
     workload: usize,
     is_rewritten: bool,
-) -> Result<Reference, Violation> {
-    let data: Vec<_> = data.iter().map(|data| data.at_rest(is_rewritten)).collect();
-    let alone = Scenario {
+) -> Result<ReferenceResult, Violation> {
+    let data: Vec<_> = data.iter().map(|data| data.frozen(is_rewritten)).collect();
+    let one_node = Scenario {
         nodes: 1,
         capacity: Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 1 },
         work_ms: 1,
         users: vec![UserScript { start: Duration::ZERO, workload, interruption: None }],
         faults: Vec::new(),
-        series: Vec::new(),
+        sequential_faults: Vec::new(),
         other_sizes: Vec::new(),
         ..scenario.clone()
     };
-    let FinishedRun { report, manifests, mut successes } = live(&alone, data.clone(), |end| end());
+    let FinishedRun { report, manifests, mut successes } =
+        simulate(&one_node, data.clone(), |end| end());
     report.violation.map_or(Ok(()), Err)?;
     let (_, objects) = successes.pop().expect("a run ends only once its errands have succeeded");
-    let reference = Reference { objects, manifests: manifests.into_iter().map(|m| m.1).collect() };
+    let reference =
+        ReferenceResult { objects, manifests: manifests.into_iter().map(|m| m.1).collect() };
     reference.check_values(&data[workload])?;
     Ok(reference)
 }
 
-/// What came of many runs.
+/// The outcome of many runs.
 #[derive(Debug, Default)]
 pub struct Sweep {
-    /// By seed.
+    /// The first broken promise of each seed that broke one.
     pub violations: BTreeMap<u64, Violation>,
     /// For each pattern that was looked for, the number of runs in which it occurred.
     pub coverage: BTreeMap<String, u64>,
@@ -277,7 +282,7 @@ pub fn sweep(
                 u64::from(report.has(pattern));
         }
         if let Some(violation) = report.violation {
-            // At once, since a long sweep may never be seen through.
+            // Print it now, because a long sweep may be interrupted.
             eprintln!("seed {seed}: {}", violation.to_string().replace('\n', " "));
             sweep.violations.insert(seed, violation);
         }

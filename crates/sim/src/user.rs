@@ -1,4 +1,4 @@
-//! A researcher, who wants one result and runs the same command until it is there.
+//! A simulated user, who wants one result and submits the same request until it is committed.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +15,7 @@ use crate::{
 };
 
 pub(crate) struct User {
-    fleet: Arc<SimCluster>,
+    sim: Arc<SimCluster>,
     script: UserScript,
     pub client: Client,
     pub dest: String,
@@ -24,11 +24,11 @@ pub(crate) struct User {
 }
 
 impl User {
-    pub fn new(fleet: &Arc<SimCluster>, script: UserScript) -> Self {
-        let process = SimProcess::client(fleet);
+    pub fn new(sim: &Arc<SimCluster>, script: UserScript) -> Self {
+        let process = SimProcess::client(sim);
         let dest = format!("dest{}", process.pid);
         let client = Client::on(process, &locations::cluster()).expect("the store always opens");
-        Self { fleet: fleet.clone(), script, client, dest, submitted: Mutex::default() }
+        Self { sim: sim.clone(), script, client, dest, submitted: Mutex::default() }
     }
 
     pub async fn run(&self) {
@@ -37,46 +37,46 @@ impl User {
             let job = self.submit(workload).await;
             if timeout(after, self.watch(job, workload)).await.is_err() && cancel {
                 log::record(SimEvent::CancelRequested);
-                self.hear(&self.insist(|| self.client.cancel(job)).await, workload);
+                self.on_final_status(&self.retry(|| self.client.cancel(job)).await, workload);
             }
             if wipe {
-                self.fleet.bucket.wipe(&self.dest);
+                self.sim.bucket.wipe(&self.dest);
             }
         }
         self.run_until_committed().await;
     }
 
-    /// Runs the errand's workload until it is committed.
+    /// Submits the user's workload until it is committed.
     pub async fn run_until_committed(&self) {
         let workload = self.script.workload;
         loop {
             let status = self.watch(self.submit(workload).await, workload).await;
             let Some(error) = status.error else { return };
             if error.contains("was committed\n") {
-                self.fleet.bucket.wipe(&self.dest);
+                self.sim.bucket.wipe(&self.dest);
             }
-            self.fleet.data[workload].remove_poison();
+            self.sim.data[workload].remove_poison();
             sleep(Duration::from_secs(2)).await;
         }
     }
 
     async fn submit(&self, workload: usize) -> JobId {
         let submission =
-            self.fleet.world.scenario.workloads[workload].submission(workload, &self.dest);
+            self.sim.world.scenario.workloads[workload].submission(workload, &self.dest);
         loop {
-            *self.submitted.lock() = self.fleet.world.now();
+            *self.submitted.lock() = self.sim.world.now();
             match self.client.submit(submission.clone()).await {
                 Ok(Submitted { job, .. }) => {
                     tracing::info!(%job, self.dest, workload, "a job is acknowledged");
                     return job;
                 }
-                // A copy of the earlier submission was still on its way, and came after the wipe.
+                // A duplicate of the earlier submission was delayed, and arrived after the wipe.
                 Err(Error::Refused(why)) if why.contains("another request") && self.wipes() => {
-                    self.fleet.bucket.wipe(&self.dest);
+                    self.sim.bucket.wipe(&self.dest);
                 }
                 Err(Error::Refused(why)) => {
                     log::record(SimEvent::JobRefused { error: why.clone() });
-                    self.excuse(workload, &why);
+                    self.check_failure(workload, &why);
                 }
                 Err(error) => tracing::info!(%error, "a job is not acknowledged"),
             }
@@ -87,66 +87,68 @@ impl User {
     async fn watch(&self, job: JobId, workload: usize) -> JobStatus {
         let mut committed = 0;
         loop {
-            let status = self.insist(|| self.client.watch(job)).await;
+            let status = self.retry(|| self.client.watch(job)).await;
             if status.sub_shuffles_committed < committed {
                 log::record(SimEvent::ProgressRegressed);
             }
             committed = status.sub_shuffles_committed;
             if status.state.has_ended() {
-                self.hear(&status, workload);
+                self.on_final_status(&status, workload);
                 return status;
             }
         }
     }
 
-    /// Asks about an acknowledged job until there is an answer.
-    async fn insist<F>(&self, ask: impl Fn() -> F) -> JobStatus
+    /// Repeats a request about an acknowledged job until it is answered.
+    async fn retry<F>(&self, ask: impl Fn() -> F) -> JobStatus
     where
         F: Future<Output = Result<JobStatus, Error>>,
     {
         loop {
             match ask().await {
                 Ok(status) => return status,
-                Err(Error::Refused(why)) => self.fleet.world.violate(Promise::Liveness, why),
+                Err(Error::Refused(why)) => self.sim.world.violate(Promise::Liveness, why),
                 Err(error) => tracing::info!(%error, "the user has no answer"),
             }
             sleep(Duration::from_secs(1)).await;
         }
     }
 
-    fn hear(&self, status: &JobStatus, workload: usize) {
+    fn on_final_status(&self, status: &JobStatus, workload: usize) {
         log::record(SimEvent::UserTold(status.state));
         let error = status.error.as_deref().unwrap_or_default();
         match status.state {
-            JobState::Committed => self.fleet.bucket.auditor.lock().succeed(&self.dest, workload),
-            JobState::Failed => self.excuse(workload, error),
+            JobState::Committed => self.sim.bucket.auditor.lock().succeed(&self.dest, workload),
+            JobState::Failed => self.check_failure(workload, error),
             _ => {}
         }
-        self.fleet.bucket.auditor.lock().ended.insert(status.id.0);
+        self.sim.bucket.auditor.lock().ended.insert(status.id.0);
     }
 
     fn wipes(&self) -> bool {
         self.script.interruption.is_some_and(|interruption| interruption.wipe)
     }
 
-    /// A job may fail only for a reason that is true, and that keeps it from finishing.
-    fn excuse(&self, workload: usize, error: &str) {
-        let (world, says) =
-            (&self.fleet.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
+    /// Checks that the cause which `error` gives is true, and could keep the job from finishing.
+    /// Like a real user, this has only the error's text.
+    fn check_failure(&self, workload: usize, error: &str) {
+        let (world, mentions) =
+            (&self.sim.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
         let chunk_fault = world.scenario.workloads[workload].chunk_fault;
         let is_poison =
             world.scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
         let mut excuses = world.excuses.lock()[workload].clone();
         let (submitted, now) = (*self.submitted.lock(), world.now());
-        let is_excused = says(&["changed"])
+        let is_excused = mentions(&["changed"])
             && chunk_fault.is_some_and(|chunk_fault| chunk_fault != ChunkFault::Poison)
-            || says(&["node after node died", "after another was lost"]) && is_poison
-            || says(&[PANIC_MESSAGE]) && chunk_fault == Some(ChunkFault::Panics)
-            || says(&["was removed", "lost since"]) && self.wipes()
-            || says(&["be reached", "not reach", "after another was lost"]) && excuses.was_stranded
-            || says(&["no node that is left"]) && excuses.allow_failure(submitted, now)
-            || says(&["no plan fits"]) && excuses.allow_refusal(submitted, now)
-            || says(&["scratch"]) && excuses.was_stranded && world.has_had_a_bad_disk();
+            || mentions(&["node after node died", "after another was lost"]) && is_poison
+            || mentions(&[PANIC_MESSAGE]) && chunk_fault == Some(ChunkFault::Panics)
+            || mentions(&["was removed", "lost since"]) && self.wipes()
+            || mentions(&["be reached", "not reach", "after another was lost"])
+                && excuses.was_stranded
+            || mentions(&["no node that is left"]) && excuses.allow_failure(submitted, now)
+            || mentions(&["no plan fits"]) && excuses.allow_refusal(submitted, now)
+            || mentions(&["scratch"]) && excuses.was_stranded && world.has_had_a_bad_disk();
         if !is_excused {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }

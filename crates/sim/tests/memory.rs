@@ -1,4 +1,4 @@
-//! Nodes, and the coordinator among them, keep nothing for each job that they have seen.
+//! Nodes, including the coordinator, keep no memory for jobs that have ended.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use allocation_counter::measure;
 use gridshift_grid::Op;
 use gridshift_sim::{Scenario, UserScript, Workload, run_watching_the_end};
 
-/// After so many jobs of as many users: the bytes that are freed when the nodes end, and those
-/// that never are.
+/// Runs `jobs` jobs, each for another user. Returns the bytes that are freed when the nodes end,
+/// and the bytes that are never freed.
 fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
     let tiny = Workload { hours: 2, grid: (2, 4), tile: (2, 2), ..Workload::of(Some(Op::Median)) };
     let script = |job| UserScript {
@@ -20,7 +20,7 @@ fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
         work_ms: 1,
         store_ms: 1,
         users: (0..jobs).map(script).collect(),
-        ..Scenario::calm(0, tiny).with_spare_memory(48 << 20)
+        ..Scenario::fault_free(0, tiny).with_spare_memory(48 << 20)
     };
     let mut held_bytes = 0;
     let whole = measure(|| {
@@ -33,7 +33,8 @@ fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
 
 #[test]
 fn two_thousand_jobs_leave_no_more_behind_than_five_hundred() {
-    // By then the lists of the latest jobs and users are full, and every static has its value.
+    // After 500 jobs the bounded lists of recent jobs and users are full, and statics are
+    // initialised.
     let (early_bytes, _) = held_and_leaked_bytes(500);
     let (held_bytes, leaked_bytes) = held_and_leaked_bytes(2000);
     let allowed_bytes = early_bytes + 8 * 1500;

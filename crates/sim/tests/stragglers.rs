@@ -1,4 +1,4 @@
-//! What a node has shown of its speed in one sub-shuffle decides its share of the next ones.
+//! A node's measured throughput in one sub-shuffle decides its share of the next ones.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
         work_ms: 5,
         users: (0..SUB_SHUFFLES).map(script).collect(),
         faults: faults.to_vec(),
-        ..Scenario::calm(0, Workload { hours, ..Workload::of(None) })
+        ..Scenario::fault_free(0, Workload { hours, ..Workload::of(None) })
     };
     let run = |seed| run(&Scenario { seed, ..scenario.clone() });
     let reports: Vec<_> = (0..6).into_par_iter().map(run).collect();
@@ -56,10 +56,10 @@ fn faulty_pid(report: &RunReport) -> u32 {
 }
 
 #[test]
-fn a_slow_member_is_dealt_fewer_shards() {
-    let when = Trigger { phase: FaultPhase::Claiming, skip: 0, delay: Duration::ZERO };
+fn a_slow_member_is_assigned_fewer_shards() {
+    let trigger = Trigger { phase: FaultPhase::Claiming, skip: 0, delay: Duration::ZERO };
     let slow = Fault {
-        when,
+        trigger,
         target: FaultTarget::Member,
         kind: FaultKind::Slow,
         duration: Duration::from_secs(100),
@@ -72,9 +72,9 @@ fn a_slow_member_is_dealt_fewer_shards() {
     }
 }
 
-/// Nearly all of these few batches are handed out before any is read.
+/// Nearly all of these few batches are assigned before any is read, so they measure no throughput.
 #[test]
-fn a_small_sub_shuffle_gives_nobody_a_bad_name() {
+fn a_small_sub_shuffle_makes_no_member_look_slow() {
     for report in runs(2000, &[]) {
         for pid in 1..=NODES {
             assert_eq!(shares(&report, pid as u32), [EVEN_SHARE; SUB_SHUFFLES as usize]);

@@ -1,4 +1,4 @@
-//! The things that a job spends time on, and the seconds for each.
+//! The activities that a job spends time on, and the seconds spent on each.
 
 use std::ops::{AddAssign, Index, IndexMut};
 
@@ -20,7 +20,7 @@ pub enum Activity {
     Decoding,
     /// Packing values, filtering them by bounds, partial aggregation, and merging on arrival.
     Filtering,
-    /// Frames are on their way between nodes.
+    /// Waiting for frames that are in flight between nodes.
     Network,
     /// Writing to the scratch disk, and reading back.
     Spill,
@@ -31,7 +31,7 @@ pub enum Activity {
 }
 
 impl Activity {
-    /// All of them, in the order in which a job comes to them.
+    /// All activities, in the order in which a job reaches them.
     pub const ALL: [Self; 10] = [
         Self::Planning,
         Self::Queue,
@@ -45,10 +45,10 @@ impl Activity {
         Self::Committing,
     ];
 
-    /// Those that keep a core busy. The others leave it idle.
+    /// The activities that keep a core busy. The others leave it idle.
     pub const COMPUTING: [Self; 3] = [Self::Decoding, Self::Filtering, Self::Finishing];
 
-    /// Its name in JSON, in metrics and in traces.
+    /// The activity's name in JSON, in metrics and in traces.
     pub fn name(self) -> &'static str {
         match self {
             Self::Planning => "planning",

@@ -5,12 +5,13 @@ use crate::{
     Breakdown,
 };
 
-/// Each span of these keeps one core busy.
+/// Each open span of these activities keeps one core busy.
 const COMPUTING: [Activity; 3] = Activity::COMPUTING;
-/// Each span of these keeps one core from computing.
+/// Each open span of these activities blocks one core.
 const BLOCKING: [Activity; 2] = [Spill, Store];
-/// Idle cores are charged to the first of these that is going on. Backpressure runs in this order:
-/// a slow disk holds up frames, and frames hold on to the memory that the next batch needs.
+/// Idle cores are charged to the first of these activities that has an open span. Backpressure
+/// spreads in this order: a slow disk delays frames, and frames hold the memory that the next batch
+/// needs.
 const IDLE_CAUSES: [Activity; 5] = [Spill, Network, Store, Committing, Memory];
 
 /// How many spans of each activity one job has open on one node.
@@ -58,7 +59,7 @@ impl OpenSpans {
         let cause = IDLE_CAUSES.into_iter().find(|&cause| self.count(&[cause]) > 0);
         match cause.or(queued_behind.map(|_| Queue)) {
             Some(cause) => share_out(&[cause], idle),
-            // The work that is left cannot be spread over more cores.
+            // Nothing is being waited for: the remaining work cannot use more cores.
             None => share_out(&COMPUTING, idle),
         }
     }
@@ -81,12 +82,12 @@ impl Breakdown {
         let Some((its_cores, its_work, its_network_s)) = busiest else { return Self::default() };
         let mut sum = Self::default();
         for (cores, work, network_s) in nodes {
-            // The busiest node cannot have held this one up for longer than it worked more.
+            // The busiest node can have delayed this one by at most its extra work.
             let lead_s = (its_work.total() / its_cores * cores - work.total()).max(0.0);
-            let held_up_s = (network_s - its_network_s / its_cores * cores).max(0.0).min(lead_s);
+            let delayed_s = (network_s - its_network_s / its_cores * cores).max(0.0).min(lead_s);
             sum += work;
-            sum += its_work.scaled_to(held_up_s);
-            sum[Network] += network_s - held_up_s;
+            sum += its_work.scaled_to(delayed_s);
+            sum[Network] += network_s - delayed_s;
         }
         sum
     }
@@ -98,7 +99,7 @@ mod tests {
 
     use super::*;
 
-    /// What one second of eight cores is charged to.
+    /// The activities that one second of eight cores is charged to.
     fn charged(spans: &[(Activity, u32)], others: Option<u32>) -> Vec<(Activity, f64)> {
         let (mut open, mut spent) = (OpenSpans::default(), Breakdown::default());
         for &(activity, count) in spans {

@@ -1,9 +1,9 @@
-//! Where a job's time goes, and its timeline.
+//! Measures where a job's time goes, and records its timeline (journal 051).
 //!
 //! ```text
 //!   Timer::run    work on a thread ─┐                ┌─► Breakdown   what each core did, or waited for
 //!     during      a part of it ─────┼─► Recorder ────┤
-//!   Timer::wait   a future ─────────┘   one a node   └─► Event       a timeline, if the job is traced
+//!   Timer::wait   a future ─────────┘   one a node   └─► TraceEvent  a timeline, if the job is traced
 //! ```
 //!
 //! Record a span for a chunk or a frame, never for a value: each takes the node's one lock twice.
@@ -21,4 +21,4 @@ mod trace;
 pub use activity::{Activity, Breakdown};
 pub use recorder::Recorder;
 pub use timer::{Timer, Waiting, blocked, during};
-pub use trace::{Event, TracePage, Track};
+pub use trace::{TraceEvent, TracePage, Track};

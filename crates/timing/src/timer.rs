@@ -3,11 +3,11 @@
 use std::{cell::RefCell, sync::Arc};
 
 use crate::{
-    Activity, Breakdown, Event, Recorder, Track,
-    recorder::{JobState, NodeState},
+    Activity, Breakdown, Recorder, TraceEvent, Track,
+    recorder::{JobSpans, RecorderState},
 };
 
-/// Labels are repeated in every event, so they are cut to this length.
+/// Labels are repeated in every trace event, so they are truncated to this length.
 const MAX_LABEL_CHARS: usize = 48;
 
 thread_local! {
@@ -17,9 +17,9 @@ thread_local! {
 
 /// Records the spans of one sub-shuffle on one node.
 #[derive(Clone)]
-pub struct Timer(Arc<Registration>);
+pub struct Timer(Arc<TimerState>);
 
-struct Registration {
+struct TimerState {
     recorder: Recorder,
     job: u64,
     /// `None` unless the job is traced.
@@ -28,7 +28,7 @@ struct Registration {
     started_us: u64,
 }
 
-/// A wait, which ends when this is dropped.
+/// A span of waiting, which ends when this guard is dropped.
 #[must_use]
 pub struct Waiting {
     timer: Timer,
@@ -52,15 +52,15 @@ impl Timer {
             label.chars().take(MAX_LABEL_CHARS).collect::<String>().into()
         });
         drop(node);
-        Self(Arc::new(Registration { recorder, job, label, lane, started_us }))
+        Self(Arc::new(TimerState { recorder, job, label, lane, started_us }))
     }
 
     /// Does `work` on this thread as `activity`, except for the parts that it marks with [`during`].
     pub fn run<T>(&self, activity: Activity, work: impl FnOnce() -> T) -> T {
         /// Ends the span, even if the work panics.
-        struct Leave(Option<ThreadSpan>);
+        struct SpanGuard(Option<ThreadSpan>);
 
-        impl Drop for Leave {
+        impl Drop for SpanGuard {
             fn drop(&mut self) {
                 CURRENT.replace(self.0.take());
             }
@@ -71,7 +71,7 @@ impl Timer {
         let mut span = ThreadSpan { timer: self.clone(), lane, activity: None, since_us: 0 };
         span.switch(&mut node, Some(activity));
         drop(node);
-        let _leave = Leave(CURRENT.replace(Some(span)));
+        let _leave = SpanGuard(CURRENT.replace(Some(span)));
         work()
     }
 
@@ -107,7 +107,7 @@ pub fn during<T>(activity: Activity, work: impl FnOnce() -> T) -> T {
     switched(Some(activity), work)
 }
 
-/// Counts `wait` as nothing: this thread waits for another, which records the reason.
+/// Charges `wait` to no activity: this thread waits for another thread, which records the reason.
 pub fn blocked<T>(wait: impl FnOnce() -> T) -> T {
     switched(None, wait)
 }
@@ -130,24 +130,24 @@ fn switched<T>(activity: Option<Activity>, work: impl FnOnce() -> T) -> T {
     done
 }
 
-impl Registration {
-    fn state<'a>(&self, node: &'a mut NodeState) -> &'a mut JobState {
+impl TimerState {
+    fn state<'a>(&self, node: &'a mut RecorderState) -> &'a mut JobSpans {
         node.jobs.entry(self.job).or_default()
     }
 
     /// Adds a span that ends now to the timeline, if the job is traced.
-    fn trace(&self, node: &mut NodeState, track: Track, start_us: u64) {
+    fn trace(&self, node: &mut RecorderState, track: Track, start_us: u64) {
         if let Some(label) = &self.label
             && node.now_us > start_us
         {
             let (end_us, sub_shuffle) = (node.now_us, label.clone());
-            node.traces.push(self.job, Event { track, start_us, end_us, sub_shuffle });
+            node.traces.push(self.job, TraceEvent { track, start_us, end_us, sub_shuffle });
         }
     }
 }
 
 impl ThreadSpan {
-    fn switch(&mut self, node: &mut NodeState, to: Option<Activity>) {
+    fn switch(&mut self, node: &mut RecorderState, to: Option<Activity>) {
         let timer = &self.timer.0;
         if let Some(activity) = self.activity {
             timer.state(node).open.0[activity as usize] -= 1;
@@ -165,7 +165,7 @@ impl Drop for ThreadSpan {
         let recorder = self.timer.0.recorder.clone();
         let mut node = recorder.advance();
         self.switch(&mut node, None);
-        self.timer.0.state(&mut node).threads.give_back(self.lane);
+        self.timer.0.state(&mut node).threads.release(self.lane);
     }
 }
 
@@ -183,12 +183,12 @@ impl Drop for Waiting {
     }
 }
 
-impl Drop for Registration {
+impl Drop for TimerState {
     fn drop(&mut self) {
         let mut node = self.recorder.advance();
         self.trace(&mut node, Track::SubShuffle(self.lane), self.started_us);
         let timers = &mut self.state(&mut node).timers;
-        timers.give_back(self.lane);
+        timers.release(self.lane);
         if timers.are_all_free() {
             node.jobs.remove(&self.job);
         }

@@ -9,33 +9,33 @@ use serde::{Deserialize, Serialize};
 
 use crate::Activity;
 
-/// Events that a node keeps, over all its jobs: 640 KiB, and up to four times that in queues that
-/// are not full. It comes out of the slack in the node's memory budget.
+/// The most events that a node keeps over all its jobs: 640 KiB, and up to four times that in spare
+/// queue capacity. It comes out of the headroom in the node's memory budget.
 const MAX_EVENTS: usize = 1 << 14;
-/// Events in one answer.
+/// The most events in one [`TracePage`].
 const MAX_PAGE_EVENTS: usize = 1 << 12;
 /// How long a job's events are kept after it was last active on the node, or last asked for.
-const KEPT_FOR_US: u64 = 60_000_000;
+const RETENTION_US: u64 = 60_000_000;
 
 /// The row of the timeline that an event belongs in. Events in one row never overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Track {
     /// The node took part in a sub-shuffle. Those that overlap have different numbers.
     SubShuffle(u16),
-    /// The thread with this number did this.
+    /// The thread with this number was busy with this activity.
     Thread(u16, Activity),
-    /// At least one wait for this was going on.
+    /// At least one wait for this activity was in progress.
     Wait(Activity),
 }
 
 /// A span that has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Event {
-    /// What happened.
+pub struct TraceEvent {
+    /// The row of the timeline, which also says what happened.
     pub track: Track,
-    /// By the node's monotonic clock, which starts with the node.
+    /// The span's start, on a monotonic clock that starts with the node.
     pub start_us: u64,
-    /// By the same clock.
+    /// The span's end, on the same clock as `start_us`.
     pub end_us: u64,
     /// The label of the sub-shuffle that it was for.
     pub sub_shuffle: Arc<str>,
@@ -48,8 +48,8 @@ pub struct TracePage {
     pub now_us: u64,
     /// The number of the first event. If it is above the one asked for, those between were dropped.
     pub first: u64,
-    /// In the order in which they ended.
-    pub events: Vec<Event>,
+    /// The events, in the order in which they ended.
+    pub events: Vec<TraceEvent>,
     /// Whether more events are ready to be fetched.
     pub has_more: bool,
     /// Whether the node still works for the job, and so will have more.
@@ -68,7 +68,7 @@ impl Lanes {
         lane as u16
     }
 
-    pub fn give_back(&mut self, lane: u16) {
+    pub fn release(&mut self, lane: u16) {
         self.0[usize::from(lane)] = false;
     }
 
@@ -80,7 +80,7 @@ impl Lanes {
 #[derive(Default)]
 pub(crate) struct TraceBuffers {
     jobs: BTreeMap<u64, TraceBuffer>,
-    /// In all buffers together.
+    /// The number of events in all buffers together.
     events: usize,
 }
 
@@ -88,7 +88,7 @@ struct TraceBuffer {
     user: String,
     /// The number of the oldest event that is kept.
     first: u64,
-    events: VecDeque<Event>,
+    events: VecDeque<TraceEvent>,
     used_us: u64,
 }
 
@@ -110,9 +110,9 @@ impl TraceBuffers {
         self.jobs.entry(job).or_insert(TraceBuffer { user, first: 0, events, used_us: now_us });
     }
 
-    /// If the node has too many events, the job with the most loses its oldest. So a client that
-    /// fetches nothing cannot spoil another's trace.
-    pub fn push(&mut self, job: u64, event: Event) {
+    /// Adds an event. If the node has too many, the job with the most loses its oldest, so a client
+    /// that fetches nothing cannot displace another client's trace.
+    pub fn push(&mut self, job: u64, event: TraceEvent) {
         if self.events >= MAX_EVENTS
             && let Some(fullest) = self.jobs.values_mut().max_by_key(|it| it.events.len())
         {
@@ -144,7 +144,7 @@ impl TraceBuffers {
     }
 
     pub fn trim(&mut self, now_us: u64, is_running: impl Fn(u64) -> bool) {
-        self.jobs.retain(|&job, it| is_running(job) || now_us - it.used_us < KEPT_FOR_US);
+        self.jobs.retain(|&job, it| is_running(job) || now_us - it.used_us < RETENTION_US);
         self.events = self.jobs.values().map(|it| it.events.len()).sum();
     }
 }
@@ -156,7 +156,7 @@ mod tests {
     fn with_events(counts: &[(u64, &str, usize)]) -> TraceBuffers {
         let mut buffers = TraceBuffers::default();
         let track = Track::SubShuffle(0);
-        let event = Event { track, start_us: 0, end_us: 1, sub_shuffle: "".into() };
+        let event = TraceEvent { track, start_us: 0, end_us: 1, sub_shuffle: "".into() };
         for &(job, user, count) in counts {
             buffers.open(job, user, 0);
             (0..count).for_each(|_| buffers.push(job, event.clone()));
@@ -179,7 +179,7 @@ mod tests {
         let mut buffers = with_events(&[(1, "ada", 10)]);
         let mut fetch = |from| buffers.page(1, from, 0, false, |_| true).events.len();
         assert_eq!([fetch(0), fetch(0), fetch(7)], [10, 10, 3]);
-        buffers.trim(2 * KEPT_FOR_US, |_| false);
+        buffers.trim(2 * RETENTION_US, |_| false);
         assert_eq!(buffers.events, 0);
     }
 

@@ -1,6 +1,6 @@
 """The promises, by subject. Their numbers are those of docs/guarantees.md.
 
-A promise yields one case for each thing that it examined: whether it held, and where.
+A check yields one case for each thing that it examined: whether the promise held, and where.
 """
 
 from promises.checks import access, chunks, cluster, costs, inputs, jobs

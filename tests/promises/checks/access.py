@@ -1,4 +1,4 @@
-"""What one user may do to, and learn of, another."""
+"""Checks of what one user may do to another, and learn about another."""
 
 import itertools
 
@@ -8,7 +8,9 @@ from promises.record import Record
 
 @promise
 def users_do_only_what_they_may(record: Record) -> Cases:
-    """13. A job is its token's. No other cancels it, or reads or writes where it is not allowed."""
+    """13. A job belongs to its token's user. No other user cancels it, and no user reads or writes
+    where the policy forbids it.
+    """
     for dest in record.all("dest"):
         for call in record.all("call", dest=dest["dest"]):
             if "id" in call["report"]:
@@ -18,13 +20,13 @@ def users_do_only_what_they_may(record: Record) -> Cases:
         yield any(call["status"] == 2 for call in calls), f"no {attempt} was ever refused"
         for call in calls:
             allowed = {"refused"} | ({"failed"} if met_an_outage(record, call) else set())
-            allowed |= {"committed"} if attempt == "cancel" else set()  # It came too late.
+            allowed |= {"committed"} if attempt == "cancel" else set()  # The request came too late.
             yield state(call) in allowed, told(call)
 
 
 @promise
-def users_see_only_their_own_places(record: Record) -> Cases:
-    """13. One who has no job is shown no source and no DEST, in jobs, errors or faults."""
+def users_see_only_their_own_locations(record: Record) -> Cases:
+    """13. A user without jobs is shown no source and no DEST, in jobs, errors or faults."""
     for peek in record.all("peek"):
         shown = f"{peek['report']} {peek['stderr']}"
         yield not any(secret in shown for secret in peek["secrets"]), told(peek)
@@ -32,7 +34,7 @@ def users_see_only_their_own_places(record: Record) -> Cases:
 
 @promise
 def metrics_name_nobody(record: Record) -> Cases:
-    """13. Anyone may read them, so their series name no user, place or job."""
+    """13. Anyone may read the metrics, so they name no user, location or job."""
     secrets = {dest["user"] for dest in record.all("dest")} | {"/"}
     secrets |= {calls[0]["report"]["id"] for calls in record.histories()}
     pages = (page for scrape in record.all("metrics") for page in scrape["pages"].values())

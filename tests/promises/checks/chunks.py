@@ -1,4 +1,4 @@
-"""What a reader finds in DEST."""
+"""Checks of what a Zarr reader finds in DEST."""
 
 import collections
 import itertools
@@ -39,8 +39,10 @@ def no_chunk_before_its_manifest(record: Record) -> Cases:
 
 
 @promise
-def the_frame_is_whole_before_any_chunk(record: Record) -> Cases:
-    """1, 2. Metadata and coordinates are the lone node's, as soon as any chunk is there."""
+def metadata_is_complete_before_any_chunk(record: Record) -> Cases:
+    """1, 2. Once any chunk is visible, metadata and coordinates equal those of the reference
+    run.
+    """
     for reference, _, looks in results(record):
         for look in looks:
             if look["chunks"]:
@@ -50,7 +52,7 @@ def the_frame_is_whole_before_any_chunk(record: Record) -> Cases:
 
 @promise
 def the_same_bytes_whatever_happens(record: Record) -> Cases:
-    """2, 10. Every chunk is the one that a lone node writes undisturbed, in a wiped DEST too."""
+    """2, 10. Every chunk equals that of a fault-free run on one node, in a wiped DEST too."""
     for reference, _, looks in results(record):
         for look in looks:
             for key, chunk in look["chunks"].items():
@@ -88,7 +90,7 @@ def success_means_complete(record: Record) -> Cases:
 
 @promise
 def what_is_committed_stays(record: Record) -> Cases:
-    """5. No manifest or chunk goes or changes, and no job that has ended ends otherwise."""
+    """5. No manifest or chunk disappears or changes, and no job's final state changes."""
     for _, calls, looks in results(record):
         for before, after in itertools.pairwise(looks):
             for part in ("chunks", "manifests"):
@@ -113,7 +115,9 @@ def abandoned_staging_is_removed(record: Record) -> Cases:
 
 @promise
 def verify_tells_what_is_there(record: Record) -> Cases:
-    """3, 11. It finds a stopped job's manifests and no flaw, and each element read and received."""
+    """3, 11. `verify` finds a stopped job's manifests intact, with each element read and
+    received.
+    """
     for reference, calls, _ in results(record):
         for verify in record.all("verify", dest=calls[0]["dest"]):
             call = next(call for call in reversed(calls) if call["at"] <= verify["began"])
@@ -132,7 +136,7 @@ def verify_tells_what_is_there(record: Record) -> Cases:
 
 @promise
 def a_dest_holds_one_request(record: Record) -> Cases:
-    """Another request is refused, even one sent at the same moment. The same one joins in."""
+    """A different request is refused, even at the same moment. The same request joins the job."""
     for call in record.all("trespass", attempt="overwrite"):
         yield state(call) == "refused" or failed_in_an_outage(record, call), told(call)
     for dest in record.all("contested"):

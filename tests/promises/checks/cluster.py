@@ -1,4 +1,4 @@
-"""What the operator sees of the cluster, and whether the record shows enough."""
+"""Checks of what the operator sees, and of whether the record is complete."""
 
 import itertools
 import math
@@ -10,7 +10,7 @@ from promises.users.command import ENDS
 
 
 def spans(record: Record) -> Iterator[tuple[dict, bool, float]]:
-    """From a call on, whether its user knows the job to have been open or ended, and until when."""
+    """The intervals in which a user knows that a job is open, or that it has ended."""
     runs = record.all("call", verb="run")
     for calls in record.histories():
         submitted = [run["began"] for run in runs if calls[0]["report"]["dest"] in run["words"]]
@@ -25,7 +25,7 @@ def spans(record: Record) -> Iterator[tuple[dict, bool, float]]:
 
 @promise
 def status_shows_just_the_open_jobs(record: Record) -> Cases:
-    """9, 10. No coordinator overlooks an acknowledged job, or brings an ended one back."""
+    """9, 10. No coordinator omits an acknowledged job, or shows an ended one as open."""
     statuses = [status for status in record.all("status") if status["coordinator"]]
     for call, is_open, until in spans(record):
         if shown := [it for it in statuses if call["at"] < it["began"] and it["at"] < until]:
@@ -34,8 +34,8 @@ def status_shows_just_the_open_jobs(record: Record) -> Cases:
 
 
 @promise
-def an_ending_is_kept(record: Record) -> Cases:
-    """5, 9. After all the takeovers, `status` tells of a job what its user was last told."""
+def a_final_status_is_kept(record: Record) -> Cases:
+    """5, 9. After all failovers, `status` gives the final state that the job's user was told."""
     for *_, last in record.histories():
         if state(last) in ENDS and not failed_in_an_outage(record, last):
             for recalled in record.all("recalled", job=last["report"]["id"]):
@@ -46,7 +46,7 @@ def an_ending_is_kept(record: Record) -> Cases:
 
 @promise
 def the_cluster_heals(record: Record) -> Cases:
-    """8, 9. In the end it has just the nodes that live, and by their metrics one coordinates."""
+    """8, 9. In the end the members are exactly the live nodes, and one is the coordinator."""
     sampled = {sample["node"] for sample in record.all("node", last=True)}
     living = sorted(int(node.rpartition("/")[2]) for node in sampled)
     for last_call in record.all("call")[-1:]:
@@ -65,7 +65,7 @@ def the_cluster_heals(record: Record) -> Cases:
 
 @promise
 def the_record_is_whole(record: Record) -> Cases:
-    """The driver finished, every node was apart and sampled, and each fault struck something."""
+    """The driver finished, each node was sampled on its own machine, and each fault hit a job."""
     yield bool(record.all("finished")), "the driver did not finish"
     for harm in ("damaged", "deleted"):
         yield (

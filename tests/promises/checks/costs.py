@@ -1,4 +1,4 @@
-"""What a job may read, and a node may hold."""
+"""Checks of how much a job reads, and of each node's memory and scratch."""
 
 from promises.checks.evidence import Cases, promise, results, state, told
 from promises.record import Record
@@ -15,7 +15,7 @@ def peaks(record: Record, measure: str) -> list[dict]:
 
 @promise
 def a_slice_costs_a_slice(record: Record) -> Cases:
-    """6. Only selected chunks are read. The stored source has no others, so under faults too."""
+    """6. Only selected chunks are read. The source stores no others, so this holds under faults."""
     for reference in record.all("reference"):
         read = reference["report"]["input_chunks"]
         yield read == reference["input_chunks"], f"{reference['work']} read {read} chunks"
@@ -36,7 +36,7 @@ def nothing_committed_is_redone(record: Record) -> Cases:
 
 @promise
 def the_plan_depends_on_the_request_alone(record: Record) -> Cases:
-    """It is what `plan` said, whatever nodes there are, and progress is shown within it."""
+    """A job's size is what `plan` said, on any nodes, and its progress never exceeds that."""
     for reference, calls, _ in results(record):
         plan = reference["plan"]
         for call in calls:
@@ -49,14 +49,14 @@ def the_plan_depends_on_the_request_alone(record: Record) -> Cases:
 
 @promise
 def memory_stays_within_its_budget(record: Record) -> Cases:
-    """7. By the kernel's high-water mark, above an idle node's."""
+    """7. Measured by the kernel's high-water mark, minus that of an idle node."""
     for node in peaks(record, "peak_memory_bytes"):
         yield node["peak_memory_bytes"] <= node["memory_budget_bytes"] + IDLE_NODE_BYTES, str(node)
 
 
 @promise
 def children_count_against_the_budget(record: Record) -> Cases:
-    """7. By samples of a node and its children together. A small node may be over by one child."""
+    """7. Measured by sampling a node with its children. A small node may exceed it by one child."""
     for node in peaks(record, "peak_with_children_bytes"):
         budget = node["memory_budget_bytes"]
         allowed = budget + IDLE_NODE_BYTES + (CHILD_BYTES if budget < ROOM_FOR_A_CHILD_BYTES else 0)
@@ -65,14 +65,14 @@ def children_count_against_the_budget(record: Record) -> Cases:
 
 @promise
 def no_planner_outlives_the_jobs(record: Record) -> Cases:
-    """7. No child is left when the jobs are over."""
+    """7. No child process is left when the jobs are over."""
     for node in record.all("node", last=True):
         yield not node["children"], str(node)
 
 
 @promise
 def scratch_stays_within_its_budget(record: Record) -> Cases:
-    """7. With files that are unlinked but open, and what an earlier node left on the disk."""
+    """7. This counts files that are unlinked but open, and those that an earlier node left."""
     for node in peaks(record, "peak_scratch_bytes"):
         if node["peak_scratch_bytes"]:
             yield node["peak_scratch_bytes"] <= node["scratch_budget_bytes"], str(node)
@@ -80,6 +80,6 @@ def scratch_stays_within_its_budget(record: Record) -> Cases:
 
 @promise
 def spill_is_freed(record: Record) -> Cases:
-    """7. None is left when the jobs are over, not even a killed node's."""
+    """7. No spill is left when the jobs are over, not even a killed node's."""
     for node in record.all("node", last=True):
         yield node["scratch_bytes"] == 0, str(node)

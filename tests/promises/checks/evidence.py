@@ -1,4 +1,4 @@
-"""What a check is, and the ways of reading a record that checks share."""
+"""The `promise` decorator, and the queries on a record that several checks use."""
 
 import math
 from collections.abc import Callable, Iterator
@@ -50,7 +50,7 @@ def looks_after(call: dict, looks: list[dict], until=math.inf) -> list[dict]:
 
 
 def met_an_outage(record: Record, call: dict) -> bool:
-    """Whoever cuts the store off records an `outage`, with when it will be over."""
+    """Whether a store outage was in progress. The fault injector records each, with its end."""
     outages = record.all("outage")
     return any(outage["at"] < call["at"] and call["began"] < outage["until"] for outage in outages)
 
@@ -60,7 +60,7 @@ def failed_in_an_outage(record: Record, call: dict) -> bool:
 
 
 def blames_a_bad_chunk(record: Record, call: dict) -> bool:
-    """It failed, and named a chunk that its user had spoiled and not yet mended."""
+    """Whether the job failed, and named a chunk that its user had damaged and not yet restored."""
     spoiled, mended = (record.all(kind, dest=call["dest"]) for kind in ("spoiled", "mended"))
     return (
         state(call) == "failed"
@@ -70,7 +70,7 @@ def blames_a_bad_chunk(record: Record, call: dict) -> bool:
 
 
 def stops(record: Record) -> Iterator[tuple[dict, list[dict]]]:
-    """Each report that a job was cancelled or failed, and the looks until it was resumed."""
+    """Each report of a cancelled or failed job, with the views of DEST until it was resumed."""
     for _, calls, looks in results(record):
         for call in calls:
             if state(call) in STOPS and not failed_in_an_outage(record, call):

@@ -1,4 +1,4 @@
-"""What a run amounted to. These are told and not judged, since they depend on the machine."""
+"""Statistics of a run. They are printed and not checked, since they depend on the machine."""
 
 import collections
 import itertools
@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from promises.record import Record
 
 
-def setbacks(statuses: list[dict]) -> Iterator[float]:
-    """For how long, so far, a job has been shown with less committed than it once was."""
+def progress_regressions(statuses: list[dict]) -> Iterator[float]:
+    """How long a job's reported progress has stayed below its earlier maximum."""
     most, since = collections.Counter(), {}
     for status in statuses:
         for job, committed in status["jobs"].items():
@@ -36,7 +36,7 @@ def figures(record: Record) -> dict:
     reports = (call["report"] for call in record.all("call"))
     jobs = {report["id"]: report for report in reports if "id" in report}.values()
     nodes = record.all("node")
-    behind = list(setbacks(statuses))
+    behind = list(progress_regressions(statuses))
     return {
         "seconds": round(statuses[-1]["at"] - statuses[0]["at"]),
         "jobs": dict(collections.Counter(job["state"] for job in jobs)),

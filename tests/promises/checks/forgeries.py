@@ -1,4 +1,4 @@
-"""Ways to doctor a true record, one or more for each promise, to show that the checker can fail."""
+"""Mutations of a true record, one or more for each promise, to show that the checker can fail."""
 
 from promises.checks import access, chunks, cluster, costs, evidence, inputs, jobs
 from promises.record import Record
@@ -172,7 +172,7 @@ def cancel_claims_too_much(record):
     call["report"]["sub_shuffles_committed"] += 1
 
 
-@breaks(jobs.the_exit_status_tells_the_ending)
+@breaks(jobs.the_exit_status_gives_the_final_state)
 def cancel_passes_for_a_refusal(record):
     call, _ = next(evidence.stops(record))
     call["status"] = 2
@@ -238,7 +238,7 @@ def stranger_cancels_a_job(record):
 
 
 @breaks(access.users_do_only_what_they_may)
-def revoked_token_works_after_a_takeover(record):
+def revoked_token_works_after_a_failover(record):
     record.all("trespass", attempt="revoked")[-1].update(status=0, report={"state": "committed"})
 
 
@@ -247,17 +247,17 @@ def job_becomes_the_operators(record):
     a_success(record)["report"]["user"] = "operator"
 
 
-@breaks(access.users_see_only_their_own_places)
+@breaks(access.users_see_only_their_own_locations)
 def fault_names_a_dest(record):
     record.all("peek")[0]["report"]["faults"] = [record.all("dest")[0]["url"]]
 
 
-@breaks(chunks.the_frame_is_whole_before_any_chunk)
+@breaks(chunks.metadata_is_complete_before_any_chunk)
 def successor_writes_other_labels(record):
     a_whole_result(record)["frame"]["time/c.0"] = "another digest"
 
 
-@breaks(chunks.the_frame_is_whole_before_any_chunk)
+@breaks(chunks.metadata_is_complete_before_any_chunk)
 def chunks_before_the_groups_metadata(record):
     del a_whole_result(record)["frame"]["zarr.json"]
 
@@ -285,14 +285,14 @@ def both_rivals_commit(record):
         entry["report"]["state"] = "committed"
 
 
-@breaks(inputs.a_bad_chunk_fails_the_job_until_it_is_mended)
+@breaks(inputs.a_bad_chunk_fails_the_job_until_it_is_restored)
 def missing_chunk_read_as_nan(record):
     dest = record.all("spoiled", flaw="missing")[0]["dest"]
     record.all("call", dest=dest)[0]["report"]["state"] = "committed"
 
 
 @breaks(jobs.faults_cost_only_time)
-def mended_chunk_still_blamed(record):
+def restored_chunk_still_blamed(record):
     before, after = record.all("call", dest=record.all("spoiled")[0]["dest"])
     after["report"] = before["report"]
 
@@ -308,7 +308,7 @@ def fewer_nodes_plan_to_read_more(record):
     a_success(record)["report"]["bytes_planned"] *= 2
 
 
-@breaks(cluster.an_ending_is_kept)
+@breaks(cluster.a_final_status_is_kept)
 def cancel_forgotten_by_a_successor(record):
     for recalled in record.all("recalled"):
         if evidence.state(recalled) == "cancelled":
@@ -323,7 +323,9 @@ def coordinator_answers_before_reading_the_jobs(record):
 
 @breaks(cluster.status_shows_just_the_open_jobs)
 def ended_job_comes_back(record):
-    """The last to commit, since one whose request is sent again is watched only until then."""
+    """Uses the job that committed last, since a job is watched only until its request is
+    repeated.
+    """
     *_, success = (call for call in record.all("call") if evidence.state(call) == "committed")
     *_, last = (status for status in record.all("status") if status["coordinator"])
     last["jobs"][success["report"]["id"]] = 0

@@ -1,4 +1,4 @@
-"""Results that are reused, and sources that change or are damaged."""
+"""Checks of cached results, and of sources that change or are damaged."""
 
 from promises.checks.evidence import (
     Cases,
@@ -17,7 +17,7 @@ from promises.record import Record
 
 @promise
 def a_copy_has_the_same_bytes(record: Record) -> Cases:
-    """12. A result that was reused is the lone node's, though the cache is damaged and deleted."""
+    """12. A cached result equals the reference run's, although the cache is damaged and deleted."""
     for end, right in first_jobs(record, record.all("dest")):
         if is_a_copy(end):
             yield right, told(end)
@@ -41,7 +41,7 @@ def a_cancel_harms_no_other_job(record: Record) -> Cases:
 
 @promise
 def an_append_changes_no_job(record: Record) -> Cases:
-    """A source that changes. The job commits, and without what was appended."""
+    """A job whose source is appended to commits, without the appended data."""
     yield bool(record.all("appended", in_time=True)), "no job was still running after an append"
     for end, right in first_jobs(record, record.all("appended")):
         yield right, told(end)
@@ -49,7 +49,7 @@ def an_append_changes_no_job(record: Record) -> Cases:
 
 @promise
 def a_new_meaning_fails_the_job(record: Record) -> Cases:
-    """A source that changes. Nothing read after the change commits, and the error says why."""
+    """When a source's metadata changes, nothing read afterwards commits, and the error says why."""
     for end, right in first_jobs(record, record.all("redefined")):
         (old,) = record.all("reference", work="living")
         chunks = record.all("look", dest=end["dest"])[-1]["chunks"]
@@ -59,7 +59,9 @@ def a_new_meaning_fails_the_job(record: Record) -> Cases:
 
 @promise
 def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
-    """A source that changes. A result is all the old one or all the new, and whole if committed."""
+    """When a chunk is replaced, the result uses one version throughout, and is whole if
+    committed.
+    """
     for dest in record.all("replaced"):
         answers = [record.all("reference", work=it)[0]["chunks"] for it in ("living", "relived")]
         yield answers[0] != answers[1], "the new chunk makes no difference"
@@ -72,7 +74,7 @@ def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
 
 
 @promise
-def a_bad_chunk_fails_the_job_until_it_is_mended(record: Record) -> Cases:
+def a_bad_chunk_fails_the_job_until_it_is_restored(record: Record) -> Cases:
     """11. The error names a chunk that is missing or cut short, and the same command resumes."""
     for spoiled in record.all("spoiled"):
         before, after = record.all("call", dest=spoiled["dest"])

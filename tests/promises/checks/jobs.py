@@ -1,4 +1,4 @@
-"""How a job goes and ends, as its user is told."""
+"""Checks of the progress and the final state that a job's user is told."""
 
 import itertools
 
@@ -52,7 +52,7 @@ def progress_is_never_overstated(record: Record) -> Cases:
 
 @promise
 def a_job_stays_what_it_was(record: Record) -> Cases:
-    """9. Whichever node coordinates, it has the same places and as many sub-shuffles."""
+    """9. A job keeps its source, DEST and number of sub-shuffles through every failover."""
     for first, *calls in record.histories():
         for call, field in itertools.product(calls, ("source", "dest", "sub_shuffles")):
             was = first["report"][field]
@@ -78,7 +78,9 @@ def a_late_cancel_is_too_late(record: Record) -> Cases:
 
 @promise
 def nothing_commits_after_the_end(record: Record) -> Cases:
-    """10. After a cancel, Ctrl-C or failure, DEST stands still until the request is sent again."""
+    """10. After a cancel, Ctrl-C or failure, DEST does not change until the request is sent
+    again.
+    """
     for _, looks in stops(record):
         for look in looks[1:]:
             for part in ("chunks", "manifests"):
@@ -88,7 +90,7 @@ def nothing_commits_after_the_end(record: Record) -> Cases:
 
 @promise
 def a_stopped_job_says_what_is_committed(record: Record) -> Cases:
-    """10, 11. It counts just the manifests that are there, and their chunks can be read."""
+    """10, 11. A stopped job counts exactly the manifests in DEST, and their chunks can be read."""
     for call, looks in stops(record):
         manifests = looks[0]["manifests"]
         counted = call["report"].get("sub_shuffles_committed") == len(manifests)
@@ -98,8 +100,8 @@ def a_stopped_job_says_what_is_committed(record: Record) -> Cases:
 
 
 @promise
-def the_exit_status_tells_the_ending(record: Record) -> Cases:
-    """11. It is 1 for a job that was followed until it stopped, and 2 for a refusal alone."""
+def the_exit_status_gives_the_final_state(record: Record) -> Cases:
+    """11. The exit status is 1 for a job that failed or was cancelled, and 2 only for a refusal."""
     for call in record.all("call"):
         yield (call["status"] == 2) == (state(call) == "refused"), told(call)
         if call["verb"] in ("run", "wait") and state(call) in STOPS:

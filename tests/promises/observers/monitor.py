@@ -1,4 +1,4 @@
-"""The operator's view: the cluster's status, its nodes' metrics, and the endings that it keeps."""
+"""Records what the operator sees: the cluster's status, metrics, and jobs' final statuses."""
 
 import contextlib
 import http.client
@@ -9,8 +9,8 @@ from threading import Event
 from promises.record import Record, Recorder
 from promises.users.command import ENDS, PATIENCE, command
 
-# Of the 1,000 that are kept. The rest is room for jobs that are not in this record.
-ENDINGS_RECALLED = 800
+# The cluster keeps 1,000 final statuses. The rest is room for jobs that are not in this record.
+FINAL_STATUSES_QUERIED = 800
 NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -36,7 +36,7 @@ def poll_status(cluster: str, record: Recorder, done: Event):
 
 
 def poll_metrics(cluster: str, record: Recorder, done: Event):
-    """Keeps the series of the nodes that answer, without the comments."""
+    """Records the metrics of each node that answers, without comment lines."""
     while not done.wait(1):
         nodes = status_of(cluster)["report"].get("nodes", ())
         pages = {}
@@ -51,10 +51,12 @@ def poll_metrics(cluster: str, record: Recorder, done: Event):
         record("metrics", pages=pages, whole=len(pages) == len(nodes) > 0)
 
 
-def recall_endings(cluster: str, record: Recorder):
+def query_final_statuses(cluster: str, record: Recorder):
     def recall(job: str):
         record("recalled", job=job, **command("status", cluster, job, PATIENCE))
 
     histories = sorted(Record.load(record.folder).histories(), key=lambda calls: calls[-1]["at"])
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(recall, (it[-1]["report"]["id"] for it in histories[-ENDINGS_RECALLED:])))
+        list(
+            pool.map(recall, (it[-1]["report"]["id"] for it in histories[-FINAL_STATUSES_QUERIED:]))
+        )

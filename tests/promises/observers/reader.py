@@ -1,4 +1,4 @@
-"""What somebody sees who reads DEST with plain zarr-python, at any moment."""
+"""Records what plain zarr-python reads from DEST at any moment."""
 
 import hashlib
 import json
@@ -13,7 +13,7 @@ import zarr
 from promises.record import Recorder
 
 CHUNK = re.compile(r"(?P<array>(.*/)?t2m\w*)/c/(?P<place>[\d/]+)")
-# The one thing known here that no Zarr reader knows: where manifests and staged files are kept.
+# Where manifests and staged files are kept. A plain Zarr reader would not know this.
 SLOT = re.compile(r"__gridshift/\w+/slots/[\d.]+")
 STAGED = re.compile(r"__gridshift/\w+/staging/.*")
 FRAME = re.compile(r"(?!__gridshift/)(.*/)?(zarr\.json|(time|lat|lon|quantile)/c[\d.]*)")
@@ -60,7 +60,8 @@ class Reader:
         listing = self._list()
         chunks = self._contents(listing, CHUNK, self._chunk)
         gaps = self._read_a_gap(listing)
-        # Listed afresh, since a manifest must be there once its chunks have been, and no sooner.
+        # List again after reading the chunks: a manifest must exist by the time that they are
+        # visible.
         listing = self._list()
         slots = self._contents(listing, SLOT, self._manifest)
         return {
@@ -123,7 +124,7 @@ class Reader:
                 map(int, match["place"].split("/")), array.shards or array.chunks, strict=True
             )
             values = array[tuple(slice(at * size, (at + 1) * size) for at, size in place)]
-        except Exception as error:  # Whatever a user's read would raise belongs in the record.
+        except Exception as error:  # Record any error that a user's read would raise.
             return f"unreadable: {error!r}"
         blank = np.isnan(values) if values.dtype.kind == "f" else values == -1
         return ABSENT if blank.all() else digest(values.tobytes())

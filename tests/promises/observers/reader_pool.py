@@ -30,7 +30,7 @@ def new_reader(url: str, name: str, folder: Path) -> Reader:
     return Reader(url, name, recorder(folder))
 
 
-def settle_in():
+def init_process():
     def end_with_the_parent():
         multiprocessing.parent_process().join()
         os._exit(1)
@@ -47,13 +47,13 @@ class Process(BaseManager):
 Process.register("new_reader", new_reader)
 
 
-class Readers(contextlib.ExitStack):
+class ReaderPool(contextlib.ExitStack):
     def __init__(self, record: Recorder):
         super().__init__()
         self._folder = record.folder
         processes = [Process(ctx=multiprocessing.get_context("spawn")) for _ in range(PROCESSES)]
         for process in processes:
-            process.start(settle_in)
+            process.start(init_process)
             self.callback(process.shutdown)
         self._processes = itertools.cycle(processes)
 

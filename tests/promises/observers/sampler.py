@@ -38,14 +38,14 @@ class Node:
         }
 
     def sample(self):
-        with contextlib.suppress(OSError):  # It has just died, and its last sample stands.
+        with contextlib.suppress(OSError):  # The node has just died, so its last sample stays.
             taken = folder_bytes(self._scratch, [self._pid])
             self.facts["scratch_bytes"] = taken
             self._raise("peak_scratch_bytes", taken)
             self.facts["peak_memory_bytes"] = resident_bytes(self._pid, "VmHWM")
 
     def sample_children(self):
-        """Only what two looks both find, since one could count memory that changes hands twice."""
+        """Uses the smaller of two samples: one could count memory twice as it moves to a child."""
         with contextlib.suppress(OSError):
             first, second = self._family(), self._family()
             taken = {pid: min(size, second.get(pid, 0)) for pid, size in first.items()}
@@ -53,10 +53,10 @@ class Node:
             self._raise("peak_of_children_bytes", sum(taken.values()) - taken[self._pid])
 
     def _family(self) -> dict[int, int]:
-        """A child shares the binary's pages with the node, and until its `exec` all others too."""
+        """The memory of a node and of each child, without the file pages that they share."""
         sizes = {self._pid: resident_bytes(self._pid)}
         for thread in Path(f"/proc/{self._pid}/task").iterdir():
-            with contextlib.suppress(OSError):  # It has just ended.
+            with contextlib.suppress(OSError):  # The process has just ended.
                 for child in map(int, (thread / "children").read_text().split()):
                     if command_line(child)[1:2] != ["node"]:
                         sizes[child] = resident_bytes(child, "RssAnon")
@@ -77,7 +77,7 @@ def size_bytes(text: str) -> int:
 def count_children() -> collections.Counter[int]:
     parents = collections.Counter()
     for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError, IndexError):  # It has just ended.
+        with contextlib.suppress(OSError, IndexError):  # The process has just ended.
             after_its_name = (process / "stat").read_bytes().rpartition(b")")[2]
             parents[int(after_its_name.split()[1])] += 1
     return parents

@@ -1,4 +1,4 @@
-"""The operator, who lets people in, shuts them out, and is careless with the cache."""
+"""The operator, who grants and revokes access, and also damages the cache."""
 
 import contextlib
 import itertools
@@ -15,7 +15,7 @@ from promises.users.command import DEADLINE_S, PATIENCE, command
 from support import wait_until
 
 CACHE_LASTS_S = (5, 15)
-HARMS = ("damaged", "deleted")
+DAMAGE_KINDS = ("damaged", "deleted")
 
 
 class Admin:
@@ -43,9 +43,11 @@ class Admin:
         self._do("allow", self.cluster, f"--user={user}", f"--write={place}", *options)
 
     def strangers_status(self, *job: str) -> list[dict]:
-        """All that a stranger is told until a coordinator answers, errors too.
+        """Everything that `status` shows a user without jobs until a coordinator answers, errors
+        too.
 
-        Asked of a copy of what users may read in CLUSTER, since we could read it all.
+        It runs on a copy of the part of CLUSTER that users may read, since this process can read
+        all.
         """
         store, root = fsspec.url_to_fs(self.cluster, use_listings_cache=False)
         told = []
@@ -66,35 +68,35 @@ class Admin:
         with self._one_at_a_time:
             outcome = command(*words, token=token)
         if outcome["status"]:
-            raise RuntimeError(f"the operator was let down: {outcome}")
+            raise RuntimeError(f"an operator's command failed: {outcome}")
         return outcome["report"]
 
 
-def flip_a_bit(store, path: str, dice: random.Random):
+def flip_a_bit(store, path: str, rng: random.Random):
     if content := bytearray(store.cat_file(path)):
-        content[dice.randrange(len(content))] ^= 1
+        content[rng.randrange(len(content))] ^= 1
         store.pipe_file(path, bytes(content))
 
 
-def harm_the_cache(cluster: str, record: Recorder, seed: int, done: Event, harmed: Event):
-    """By turns flips a bit in a tenth of its files, and deletes it, whatever is using it.
+def damage_the_cache(cluster: str, record: Recorder, seed: int, done: Event, damaged: Event):
+    """Alternately flips a bit in a tenth of the cache's files, and deletes the whole cache.
 
-    Sets `harmed` once each of the two has found some file to strike.
+    Sets `damaged` once each of the two has affected some file.
     """
     store, cache = fsspec.url_to_fs(f"{cluster}/cache", use_listings_cache=False)
-    dice, struck = random.Random(seed), set()
-    for harm in itertools.cycle(HARMS):
-        if done.wait(dice.uniform(*CACHE_LASTS_S)):
+    rng, struck = random.Random(seed), set()
+    for harm in itertools.cycle(DAMAGE_KINDS):
+        if done.wait(rng.uniform(*CACHE_LASTS_S)):
             return
-        with contextlib.suppress(OSError):  # The nodes change it meanwhile.
+        with contextlib.suppress(OSError):  # The nodes change the cache meanwhile.
             paths = [path for path in store.find(cache) if not path.endswith("/")]
             if harm == "deleted":
                 store.rm(cache, recursive=True)
             else:
-                paths = dice.sample(paths, math.ceil(len(paths) / 10))
+                paths = rng.sample(paths, math.ceil(len(paths) / 10))
                 for path in paths:
-                    flip_a_bit(store, path, dice)
+                    flip_a_bit(store, path, rng)
             record("cache", harm=harm, files=len(paths))
             struck |= {harm} if paths else set()
-        if len(struck) == len(HARMS):
-            harmed.set()
+        if len(struck) == len(DAMAGE_KINDS):
+            damaged.set()

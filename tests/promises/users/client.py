@@ -1,4 +1,4 @@
-"""One researcher at a command line, and the things that such a person does.
+"""A user of the command line, and the user stories that the driver runs.
 
 A story that depends on catching a job at some moment returns MISSED if it did not.
 """
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from promises.observers.reader import Reader
-from promises.observers.reader_pool import Readers
+from promises.observers.reader_pool import ReaderPool
 from promises.record import Recorder
 from promises.users.admin import Admin
 from promises.users.command import DEADLINE_S, ENDS, PATIENCE, command, has_reached
@@ -36,7 +36,7 @@ class Client:
         seed: int,
         admin: Admin,
         workload: Workload,
-        readers: Readers,
+        readers: ReaderPool,
         record: Recorder,
     ):
         self.dests: list[Dest] = []
@@ -114,20 +114,20 @@ class Client:
                 return None
         return MISSED
 
-    def is_meddled_with(self):
+    def is_attacked_by_another_user(self):
         dest, admin = self._new_dest(), self._admin
         if not (job := self._run(dest, "--detach").get("id")):
             return MISSED
         stranger = admin.strangers_token
-        cancel = self._trespass("cancel", stranger, "cancel", admin.cluster, job, PATIENCE)
+        cancel = self._try_forbidden("cancel", stranger, "cancel", admin.cluster, job, PATIENCE)
         for seen in (*admin.strangers_status(job), *admin.strangers_status()):
             self._record("peek", secrets=[admin.folder, dest.work.source], **seen)
-        self._trespass("write", stranger, *self._request(dest.work, dest.url))
+        self._try_forbidden("write", stranger, *self._request(dest.work, dest.url))
         self._ask(dest, "wait", job)
         loot = self._request(replace(dest.work, archive=dest.url), self._url("stranger"))
-        self._trespass("read", stranger, *loot)
+        self._try_forbidden("read", stranger, *loot)
         revoked = admin.revoked_token
-        self._trespass("revoked", revoked, *self._request(dest.work, self._url("leaver")))
+        self._try_forbidden("revoked", revoked, *self._request(dest.work, self._url("leaver")))
         return MISSED if cancel["report"].get("state") == "committed" else None
 
     def loses_a_grant(self):
@@ -135,7 +135,7 @@ class Client:
         self._admin.allow(self._name, lent)
         self._run(self._new_dest(work, f"{lent}/in-time"))
         self._admin.allow(self._name, lent, "--withdraw")
-        self._trespass("withdrawn", self._token, *self._request(work, f"{lent}/late"))
+        self._try_forbidden("withdrawn", self._token, *self._request(work, f"{lent}/late"))
 
     def _url(self, folder: str) -> str:
         return f"{self._admin.folder}/{folder}/{self._name}-{next(self._numbers)}.zarr"
@@ -191,7 +191,7 @@ class Client:
     def _ask(self, dest: Dest, verb: str, job: str) -> dict:
         return self._call(dest, verb, self._admin.cluster, job, PATIENCE)
 
-    def _trespass(self, attempt: str, token: str, *words) -> dict:
+    def _try_forbidden(self, attempt: str, token: str, *words) -> dict:
         outcome = command(*words, token=token)
         self._record("trespass", attempt=attempt, **outcome)
         return outcome
@@ -223,6 +223,6 @@ STORIES = (
     Client.cancels_wipes_and_asks_for_another,
     Client.shares_a_job_that_is_cancelled,
     Client.revises_the_input,
-    Client.is_meddled_with,
+    Client.is_attacked_by_another_user,
     Client.loses_a_grant,
 )

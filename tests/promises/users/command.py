@@ -1,4 +1,4 @@
-"""One command, and all that its user sees of it."""
+"""Runs one command, and captures everything that its user sees."""
 
 import contextlib
 import json
@@ -12,7 +12,7 @@ import time
 from support import BINARY
 
 ENDS = ("committed", "failed", "cancelled")
-# Both only turn a hang into an event, on a machine that may be very busy.
+# These deadlines only turn a hang into a recorded event. They allow for a very busy machine.
 PATIENCE = "--patience=120s"
 DEADLINE_S = 300
 
@@ -54,8 +54,8 @@ def command(*words, token: str | None = None, interrupt_at: float | None = None)
         }
 
 
-def heed_ctrl_c():
-    """What a script starts in the background ignores it, and so would each command from here."""
+def enable_ctrl_c():
+    """Restores Ctrl-C, which a background process ignores and would pass on to its children."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
 
 

@@ -1,4 +1,4 @@
-"""A user who has read the small print, and holds the cluster to it."""
+"""A user who tries the edge cases of docs/guarantees.md."""
 
 import functools
 from concurrent.futures import ThreadPoolExecutor
@@ -10,9 +10,9 @@ from promises.users.client import MISSED, Client
 from promises.users.command import ENDS, PATIENCE, command
 from promises.users.source_editor import copy
 
-# Of the last year, so that the years before it can commit.
-SPOILED_CHUNK = "t2m/c/60/0/0"
-# A fraction that even a job in the queue has passed.
+# A chunk of the last year, so that the years before it can commit.
+DAMAGED_CHUNK = "t2m/c/60/0/0"
+# A progress fraction that even a queued job has passed.
 AT_ONCE = -1
 
 
@@ -21,14 +21,14 @@ class EdgeCaseUser(Client):
         self._run(self._new_dest(self._workload.rare[number]), "--no-reuse")
 
     def asks_for_another_in_the_same_dest(self):
-        """While the first job is open or has only just ended, and again afterwards."""
+        """Asks while the first job is open or has only just ended, and again afterwards."""
         dest = self._new_dest()
         if not (job := self._run(dest, "--detach").get("id")):
             return MISSED
         another = self._request(self._workload.popular[0], dest.url)
-        self._trespass("overwrite", self._token, *another)
+        self._try_forbidden("overwrite", self._token, *another)
         self._ask(dest, "wait", job)
-        self._trespass("overwrite", self._token, *another)
+        self._try_forbidden("overwrite", self._token, *another)
         return None
 
     def races_for_a_dest(self, rivals: tuple[int, int]):
@@ -67,16 +67,16 @@ class EdgeCaseUser(Client):
         original = self._workload.living[0]
         work = replace(original, archive=self._url(self._name))
         copy(original, work)
-        store, path = fsspec.url_to_fs(f"{work.archive}/{SPOILED_CHUNK}", use_listings_cache=False)
-        sound = store.cat_file(path)
+        store, path = fsspec.url_to_fs(f"{work.archive}/{DAMAGED_CHUNK}", use_listings_cache=False)
+        intact = store.cat_file(path)
         if flaw == "missing":
             store.rm_file(path)
         else:
-            store.pipe_file(path, sound[: len(sound) // 2])
+            store.pipe_file(path, intact[: len(intact) // 2])
         dest = self._new_dest(work)
-        self._record("spoiled", dest=dest.name, key=SPOILED_CHUNK, flaw=flaw)
+        self._record("spoiled", dest=dest.name, key=DAMAGED_CHUNK, flaw=flaw)
         self._run(dest)
-        store.pipe_file(path, sound)
+        store.pipe_file(path, intact)
         self._record("mended", dest=dest.name)
         self._run(dest)
 

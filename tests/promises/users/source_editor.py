@@ -1,7 +1,8 @@
 """A user who changes a source while a job of theirs is reading it.
 
-No verdict rests on when a change came. One that must fail the job is followed by new values in a
-chunk, so a job that went on regardless shows them, and one that was too far on to notice does not.
+No check depends on when a change came. A change that must fail the job is followed by new values in
+a chunk. A job that ignored the change shows those values, and one that had already read everything
+does not.
 """
 
 import functools
@@ -30,7 +31,7 @@ def copy(original: Work, work: Work):
 
 
 def append(work: Work):
-    """Within the request's selection. As xarray does, it grows each array and then fills it."""
+    """Appends within the selection. As xarray does, it grows each array and then fills it."""
     times, values = array(work, "time"), array(work, "t2m")
     times.append(times[-1] + np.arange(1, APPENDED_HOURS + 1))
     values.append(np.full((APPENDED_HOURS, *work.grid), 400, "f4"))
@@ -59,8 +60,9 @@ FATAL_CHANGES = (new_unit, new_packing, new_calendar, new_label)
 class SourceEditor(Client):
     def __init__(self, *args):
         super().__init__(*args)
-        # In this process Zarr is so busy with readers that a job would outrun the change.
-        self._hands = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+        # Edit in another process: in this one readers keep Zarr so busy that the job would end
+        # first.
+        self._editor_process = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
 
     def appends(self):
         dest, job = self._start()
@@ -82,7 +84,7 @@ class SourceEditor(Client):
         return None if self._ask(dest, "wait", job).get("state") == "failed" else MISSED
 
     def replaces_a_chunk(self):
-        """Its DEST has two right answers, so it is not recorded as the others are."""
+        """This DEST has two right answers, so it is recorded as a kind of its own."""
         dest, job = self._start(kind="replaced")
         if not job:
             return MISSED
@@ -92,7 +94,9 @@ class SourceEditor(Client):
         return None
 
     def _start(self, kind="dest") -> tuple[Dest, str | None]:
-        """Submits a job on a new copy of the archive, and by chance lets it get some way."""
+        """Submits a job on a new copy of the archive, and half of the time waits for some
+        progress.
+        """
         original = self._workload.living[0]
         work = replace(original, archive=self._url(self._name))
         self._do(copy, original, work)
@@ -103,7 +107,7 @@ class SourceEditor(Client):
         return dest, report.get("id")
 
     def _do(self, edit, *works: Work):
-        self._hands.submit(edit, *works).result()
+        self._editor_process.submit(edit, *works).result()
 
     def _revised(self, dest: Dest) -> Work:
         return replace(self._workload.living[1], archive=dest.work.archive)

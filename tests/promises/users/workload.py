@@ -71,7 +71,7 @@ class Work:
     def values(self, hours, lat, lon) -> np.ndarray:
         cell = (0, 0) if self.living else (lat, lon)
         values = synthetic_reference.values(SEED, self.grid, hours, *cell)
-        new = np.float32(0 if self.living else 400)  # Only a lower one moves that median.
+        new = np.float32(0 if self.living else 400)  # Only a lower value moves that median.
         return np.where(self.revised & (hours == REVISED_HOUR), new, values)
 
 
@@ -132,7 +132,7 @@ def revise(work: Work):
 
 
 def record_reference(work: Work, record: Recorder):
-    """Runs the request on one node with no fault, and has NumPy work out some of its cells."""
+    """Records the reference run: one node and no fault, with some cells checked against NumPy."""
     if work.archive:
         write_archive(work)
     with tempfile.TemporaryDirectory() as home:

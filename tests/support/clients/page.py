@@ -1,4 +1,4 @@
-"""The status page, as a script and as a browser see it."""
+"""Fetches the status page over HTTP, or opens it in a real browser."""
 
 import contextlib
 import http.client
@@ -17,7 +17,7 @@ def get(address: str, path: str, key=None, method="GET") -> tuple[int, str]:
 
 
 def ask(page: str, path: str):
-    """What the script of the page at this address is given, or None if it is turned away."""
+    """The data that the page at this address fetches, or None if access is denied."""
     parts = urlsplit(page)
     status, body = get(parts.netloc, path, parts.fragment)
     return json.loads(body) if status == 200 else None

@@ -1,4 +1,4 @@
-"""A client that speaks to a node's port by itself, and so can say what the binary never would."""
+"""A client of a node's wire protocol, which can send messages that the binary never would."""
 
 import contextlib
 import re
@@ -54,7 +54,7 @@ def is_hung_up(link: socket.socket) -> bool:
 
 @dataclass
 class Answer:
-    status: int | None  # gRPC's. None if the node hung up or reset the call.
+    status: int | None  # The gRPC status. None if the node closed the connection or reset the call.
     message: bytes = b""
 
 
@@ -99,7 +99,7 @@ class Channel(contextlib.AbstractContextManager):
         return Answer(None)
 
     def submit(self, message: bytes) -> bytes:
-        """The verdict on a submission, or nothing if the node gives none."""
+        """The node's answer to a submission, or nothing if it gives none."""
         while (reply := self.call(message).message) == PENDING:
             pass
         return reply

@@ -31,7 +31,7 @@ def write(dataset: xr.Dataset, path: Path, chunks: dict, zarr_format=3, **encodi
         if array.ndim
     }
     with warnings.catch_warnings():
-        warnings.simplefilter("ignore")  # Of codecs and types that the specification lacks.
+        warnings.simplefilter("ignore")  # Zarr warns of codecs and types outside its specification.
         dataset.to_zarr(
             path,
             encoding=encodings,
@@ -43,7 +43,7 @@ def write(dataset: xr.Dataset, path: Path, chunks: dict, zarr_format=3, **encodi
 
 
 def repeat(archive: Path, times: int) -> Path:
-    """Lengthens a `t2m` of one file and no time labels, by giving that file more names."""
+    """Lengthens a `t2m` that has one chunk file and no time labels, by linking to that file."""
     metadata = json.loads((archive / "t2m/zarr.json").read_text())
     metadata["shape"][0] *= times
     (archive / "t2m/zarr.json").write_text(json.dumps(metadata))

@@ -1,4 +1,4 @@
-"""A small archive with one of everything that real ones carry."""
+"""A small archive with each feature of the CF conventions that real archives use."""
 
 import warnings
 from pathlib import Path
@@ -40,6 +40,6 @@ def cf_dataset(**dates) -> xr.Dataset:
 
 
 def write_cf_archive(path: Path, zarr_format=3, **dates) -> Path:
-    with warnings.catch_warnings(action="ignore"):  # Of types that the specification lacks.
+    with warnings.catch_warnings(action="ignore"):  # Zarr warns of types outside its specification.
         cf_dataset(**dates).to_zarr(path, zarr_format=zarr_format)
     return path

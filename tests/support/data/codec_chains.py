@@ -24,7 +24,7 @@ PATTERNS = ("smooth", "noise", "rounded", "constant", "repeats", "patches")
 
 @dataclass
 class StoredArray:
-    """Few enough numbers to shrink well and to print: the values come from `seed`."""
+    """A compact description, so that Hypothesis shrinks it well. The values come from `seed`."""
 
     shape: tuple[int, ...]
     dtype: str

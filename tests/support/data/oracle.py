@@ -1,4 +1,4 @@
-"""What a result must hold, from xarray's reading of the source, NumPy and exact arithmetic."""
+"""The test oracle: expected results, from xarray's reading of the source and exact arithmetic."""
 
 import math
 import warnings
@@ -86,7 +86,7 @@ class Request:
 
     def check(self, source, dest):
         with warnings.catch_warnings():
-            warnings.simplefilter("ignore")  # Of odd encodings, which the tests make on purpose.
+            warnings.simplefilter("ignore")  # xarray warns of the tests' unusual encodings.
             for name in self.vars:
                 if self.reduce:
                     self._check_reduction(self.select(open_zarr(source))[name], open_zarr(dest))

@@ -1,4 +1,4 @@
-"""Ways to make the world outside the engine slow, stuck or broken."""
+"""Fault injection: makes files, disks, links and S3 requests slow, blocked or broken."""
 
 import contextlib
 import ctypes
@@ -22,14 +22,14 @@ AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
 def exchange(one: Path, other: Path):
-    """Swaps what two names stand for, with no moment in which either is missing."""
+    """Swaps two paths atomically, so that neither is ever missing."""
     libc = ctypes.CDLL(None, use_errno=True)
     if libc.renameat2(AT_FDCWD, bytes(one), AT_FDCWD, bytes(other), RENAME_EXCHANGE):
         raise OSError(ctypes.get_errno(), f"cannot exchange {one} and {other}")
 
 
 def pause(pid: int):
-    """Returns once every thread has stopped. Until one has seen the signal, the others run on."""
+    """Sends SIGSTOP, and waits until every thread has stopped, which takes a moment."""
 
     def has_stopped() -> bool:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
@@ -41,7 +41,7 @@ def pause(pid: int):
 
 
 class Held(contextlib.AbstractContextManager):
-    """Blocks whoever opens a file, by a lease, so that a job stands still at a known point."""
+    """Blocks any process that opens a file, with a file lease, to stop a job at a known point."""
 
     def __init__(self, path: Path):
         self._descriptor = os.open(path, os.O_RDONLY)
@@ -99,7 +99,7 @@ class Throttle:
 
 
 class Proxy(socketserver.ThreadingTCPServer):
-    """Relays TCP. `inspect` sees what clients send, and may wait, or return a last reply."""
+    """A TCP proxy. `inspect` sees what clients send, and may delay it or return a final reply."""
 
     daemon_threads = True
     block_on_close = False
@@ -137,7 +137,7 @@ def relay(source: socket.socket, sink: socket.socket, inspect=lambda _: None):
 
 
 class Gate(contextlib.AbstractContextManager):
-    """Stands between nodes and an S3 server, and holds up a kind of request, after the first few.
+    """A proxy for S3 that holds back one kind of request, after letting the first few through.
 
     The node whose request was held first is the *sender*, and can be held for longer than the rest.
     """
@@ -149,41 +149,41 @@ class Gate(contextlib.AbstractContextManager):
         self._senders: list[int] = []
         self._proxies = contextlib.ExitStack()
         self._arrivals = itertools.count()
-        self._doors = itertools.count()
+        self._node_indices = itertools.count()
         self._decided = threading.Event()
         self._others_admitted = threading.Event()
         self._reply = None
 
-    def door(self) -> dict[str, str]:
-        """The environment of the next node. Each has its own, which tells who is held."""
-        inspect = functools.partial(self._inspect, next(self._doors))
+    def node_env(self) -> dict[str, str]:
+        """The environment of the next node. Each has a proxy of its own, which identifies it."""
+        inspect = functools.partial(self._inspect, next(self._node_indices))
         proxy = Proxy(("127.0.0.1", 0), (self._server.host, self._server.port), inspect)
         port = self._proxies.enter_context(proxy).server_address[1]
         return self._server.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}"}
 
-    def _inspect(self, door: int, data: bytes) -> bytes | None:
+    def _inspect(self, node_index: int, data: bytes) -> bytes | None:
         if self._decided.is_set() or not self._request.match(data):
             return None
         if next(self._arrivals) < self._letting:
             return None
-        self._senders.append(door)
-        (self._decided if door == self._senders[0] else self._others_admitted).wait()
+        self._senders.append(node_index)
+        (self._decided if node_index == self._senders[0] else self._others_admitted).wait()
         return self._reply
 
     def wait_for_sender(self) -> int:
-        """Which door the held node has, counting from 0."""
+        """Waits for a request to be held, and returns the index of its sender, counting from 0."""
         return wait_until(lambda: self._senders, "the request")[0]
 
     def admit_the_others(self):
         self._others_admitted.set()
 
     def deliver(self):
-        """What was held reaches the store, however late, and the gate stays open."""
+        """Delivers the held requests to the store, and holds no further ones."""
         self._decided.set()
         self.admit_the_others()
 
     def lose(self):
-        """What was held never arrives, and the gate stays open."""
+        """Drops the held requests, and holds no further ones."""
         self._reply = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n"
         self.deliver()
 

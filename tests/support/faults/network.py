@@ -1,7 +1,7 @@
-"""Machines on a network that can be cut and slowed, made of namespaces and leaving no trace.
+"""Simulated machines, made of network namespaces, whose links can be cut and slowed.
 
-Every packet crosses the hub, which drops it in silence if a rule says so. Clients and the store
-live on the hub itself. Nothing is added to the real machine's network.
+Every packet crosses a hub, which drops it silently if a rule says so. Clients and the store run on
+the hub itself. Nothing is added to the real machine's network.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ def can_make_networks() -> bool:
 
 
 class Machine:
-    """A namespace that lasts as long as the pipe to its holder, so not beyond this process."""
+    """A network namespace. It ends when its holder's pipe closes, so it cannot outlive the test."""
 
     def __init__(self, address: str, link: str):
         self.address = address
@@ -35,7 +35,9 @@ class Machine:
         return subprocess.check_output([*self.wrapper, "sh", "-ec", script], text=True)
 
     def enter(self):
-        """Moves the calling thread here for good, with all that it starts from now on."""
+        """Moves the calling thread into this namespace permanently, with all that it starts
+        later.
+        """
         with open(self._namespace) as namespace:
             if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), CLONE_NEWNET):
                 raise OSError(ctypes.get_errno(), "setns")
@@ -70,7 +72,7 @@ class Network(contextlib.AbstractContextManager):
         return int(machine.run("grep wire: /proc/net/dev").split(":")[1].split()[0])
 
     def drop(self, senders, receivers):
-        """Loses all that `senders` send to `receivers`. One that cannot hear the hub is deaf."""
+        """Drops every packet that `senders` send to `receivers`."""
         rules = [f"from {a.address} to {b.address} blackhole" for a in senders for b in receivers]
         self.hub.run(";".join(f"ip rule add {rule}" for rule in rules))
         self._rules += rules

@@ -14,7 +14,7 @@ KEY, SECRET = "gridshift", "gridshift-test-secret"
 
 
 def free_port() -> int:
-    """Left in TIME_WAIT, so that for a minute only who asks for it by number can get it."""
+    """A free port, left in TIME_WAIT so that for a minute the kernel gives it to nobody else."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         with socket.create_connection(probe.getsockname()):
             probe.accept()[0].close()
@@ -40,7 +40,7 @@ class S3Server(contextlib.AbstractContextManager):
             [ROOT / ".tools/bin/versitygw", *listen, "posix", self.folder],
             env=os.environ | {"ROOT_ACCESS_KEY": KEY, "ROOT_SECRET_KEY": SECRET},
             stdout=subprocess.DEVNULL,
-            process_group=0,  # Or the kernel, to tidy up our group, may wake it from a SIGSTOP.
+            process_group=0,  # Otherwise the kernel may resume it from a SIGSTOP.
         )
         wait_until(self._listens, "the S3 server to listen")
 
@@ -49,7 +49,7 @@ class S3Server(contextlib.AbstractContextManager):
             return probe.connect_ex((self.host, self.port)) == 0
 
     def client(self):
-        import boto3  # Slow to import, and most users of the rig never need it.
+        import boto3  # Slow to import, and seldom needed.
 
         return boto3.client(
             "s3",

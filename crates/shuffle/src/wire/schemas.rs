@@ -1,7 +1,7 @@
 //! Fails if a message has changed and the protocol's version has not.
 
 use gridshift_runtime::{PROTOCOL_VERSION, Probe, ProcessLimits, Rpc};
-use gridshift_schema::{Encoding, Schema, occurrences};
+use gridshift_schema::{SchemaSnapshot, WireFormat, occurrences};
 
 use crate::{
     SourceCheck,
@@ -12,7 +12,7 @@ use crate::{
     },
 };
 
-fn with_call<Q: Rpc>(schema: Schema) -> Schema {
+fn with_call<Q: Rpc>(schema: SchemaSnapshot) -> SchemaSnapshot {
     schema.with::<Q>(&format!("call {}", Q::METHOD)).with::<Q::Response>("answer")
 }
 
@@ -28,10 +28,10 @@ fn messages() {
     // `Probe` is declared in the runtime.
     let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
     assert_eq!(calls.len(), declared + 1, "list every call of this crate here");
-    (calls.iter().fold(Schema::default(), |schema, add| add(schema)))
+    (calls.iter().fold(SchemaSnapshot::default(), |schema, add| add(schema)))
         .with::<Vec<Feedback>>("answer to a frame")
         .with::<ProcessLimits>("limits of a child process")
         .with_fact(&format!("a frame's header has {} bytes", size_of::<FrameHeader>()))
         .with_fact(&format!("a label has {} bytes", size_of::<BlockHeader>()))
-        .check("messages", Encoding::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
+        .check("messages", WireFormat::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
 }

@@ -8,7 +8,7 @@ use crate::{ChunkFault, FaultKind, Promise, RunReport, Scenario, SimEvent, Viola
 pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
     let has_poison = scenario.workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
     let is_fault_free = !has_poison && !report.has(&pattern!(SimEvent::FaultInjected { .. }));
-    let mut faults = scenario.faults.iter().chain(&scenario.series);
+    let mut faults = scenario.faults.iter().chain(&scenario.sequential_faults);
     let is_graceful =
         !has_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
     let is_false_alarm = |event: &Event| {
@@ -18,7 +18,7 @@ pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Res
     };
     let mut events = report.events.iter();
     let alarm = events.find(|(_, it)| matches!(it, SimEvent::Engine(it) if is_false_alarm(it)));
-    Promise::NoFalseAlarm.demand(alarm.is_none(), || format!("{alarm:?}"))
+    Promise::NoFalseAlarm.check(alarm.is_none(), || format!("{alarm:?}"))
 }
 
 /// An owner's last check found what checksums and deduplication should have stopped earlier.

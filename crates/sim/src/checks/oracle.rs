@@ -1,62 +1,63 @@
-//! What a workload's result must be, and the checkers that compare a run with it.
+//! The test oracle: the result that a workload must have, and checks of a run against it.
 
 use gridshift_grid::Op;
 use gridshift_plan::Codec;
 use gridshift_storage::Manifest;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Promise, Violation, checks::auditor::Objects, host::source::InputData};
+use crate::{Promise, Violation, checks::auditor::DestObjects, host::source::InputData};
 
-/// What one node makes of a workload without faults.
-pub(crate) struct Reference {
-    pub objects: Objects,
+/// A workload's result from a fault-free run on one node.
+pub(crate) struct ReferenceResult {
+    pub objects: DestObjects,
     pub manifests: Vec<Manifest>,
 }
 
-impl Reference {
+impl ReferenceResult {
     /// Whether `manifest` was made from inputs in the same versions as this result.
     pub fn has_versions_of(&self, manifest: &Manifest) -> bool {
         let identity = |it: &Manifest| (it.sub_shuffle, it.versions);
-        self.manifests.iter().any(|ours| identity(ours) == identity(manifest))
+        self.manifests.iter().any(|expected| identity(expected) == identity(manifest))
     }
 
     pub fn check_manifest(&self, manifest: &Manifest) -> Result<(), Violation> {
         let Manifest { label, counts, files, versions, .. } = manifest;
-        let ours = self.manifests.iter().find(|ours| ours.sub_shuffle == manifest.sub_shuffle);
-        let is_same = ours.is_some_and(|ours| {
-            (&ours.counts, &ours.versions, ours.files.len()) == (counts, versions, files.len())
+        let expected =
+            self.manifests.iter().find(|expected| expected.sub_shuffle == manifest.sub_shuffle);
+        let is_same = expected.is_some_and(|expected| {
+            (&expected.counts, &expected.versions, expected.files.len())
+                == (counts, versions, files.len())
         });
-        Promise::ExactlyOnce
-            .demand(is_same, || format!("{label} was committed with {counts:?}"))?;
+        Promise::ExactlyOnce.check(is_same, || format!("{label} was committed with {counts:?}"))?;
         files.iter().try_for_each(|file| {
             let is_same = self.objects.get(&file.key).map(|b| xxh3_64(b)) == Some(file.checksum);
-            Promise::SameBytes.demand(is_same, || {
+            Promise::SameBytes.check(is_same, || {
                 format!("{} of {label} is not what the inputs in its manifest give", file.key)
             })
         })
     }
 
-    pub fn check_success(&self, seen: &Objects) -> Result<(), Violation> {
+    pub fn check_success(&self, seen: &DestObjects) -> Result<(), Violation> {
         let missing = self.objects.keys().find(|key| !seen.contains_key(*key));
-        Promise::HonestSuccess.demand(missing.is_none(), || format!("{missing:?} is missing"))?;
+        Promise::HonestSuccess.check(missing.is_none(), || format!("{missing:?} is missing"))?;
         let other = seen.iter().find(|&(key, bytes)| self.objects.get(key) != Some(bytes));
         let other = other.map(|(key, _)| key);
-        Promise::SameBytes.demand(other.is_none(), || format!("{other:?} has other bytes"))
+        Promise::SameBytes.check(other.is_none(), || format!("{other:?} has other bytes"))
     }
 
-    /// Compares its values with those that sorting and adding give.
+    /// Compares this result's values with those from a naive sort or sum of the input.
     pub fn check_values(&self, data: &InputData) -> Result<(), Violation> {
         let workload = &data.workload;
         let hours: Vec<Vec<f32>> = (0..workload.hours).map(|h| data.hour(h).collect()).collect();
         let valid = hours.iter().flatten().filter(|value| !value.is_nan()).count() as u64;
         let counted: u64 = self.manifests.iter().map(|manifest| manifest.counts.valid).sum();
         Promise::ExactlyOnce
-            .demand(counted == valid, || format!("{counted} of {valid} are valid"))?;
+            .check(counted == valid, || format!("{counted} of {valid} are valid"))?;
 
         let Some(op) = &workload.reduce else {
             let stored = self.array("t2m", workload.codec).into_iter().map(u32::from_le_bytes);
             let is_same = stored.eq(hours.iter().flatten().map(|value| value.to_bits()));
-            return Promise::SameBytes.demand(is_same, || "the rechunk changed a value".into());
+            return Promise::SameBytes.check(is_same, || "the rechunk changed a value".into());
         };
         let (mut expected, mut rest) = (Vec::new(), &hours[..]);
         for length in workload.periods() {
@@ -73,7 +74,7 @@ impl Reference {
         let ulps = u64::from(*op == Op::Mean);
         let is_same = |(a, b): (&(u64, u64), &(u64, u64))| a.0.abs_diff(b.0) <= ulps && a.1 == b.1;
         let is_same = stored.len() == expected.len() && stored.iter().zip(&expected).all(is_same);
-        Promise::SameBytes.demand(is_same, || format!("the {op} is not the oracle's"))
+        Promise::SameBytes.check(is_same, || format!("the {op} is not the oracle's"))
     }
 
     /// The elements of a result array, in C order.

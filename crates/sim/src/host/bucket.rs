@@ -1,4 +1,4 @@
-//! The one store of a run, as each process reaches it. The auditor sees every change.
+//! The simulated object store, which all processes share. The auditor sees every change to it.
 //!
 //! A request that has left its process takes effect even if that process dies or stops waiting.
 
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use crate::{
     FaultPhase, Scenario, SimEvent,
-    checks::auditor::{Auditor, Key},
+    checks::auditor::{Auditor, DestKey},
     host::locations::{BUCKET, CLUSTER},
     world::{
         World,
@@ -34,7 +34,7 @@ pub(crate) struct Bucket {
     pub auditor: Mutex<Auditor>,
 }
 
-fn at_once<T>(request: impl Future<Output = T>) -> T {
+fn resolve_now<T>(request: impl Future<Output = T>) -> T {
     request.now_or_never().expect("memory answers at once")
 }
 
@@ -48,7 +48,7 @@ impl Bucket {
         Arc::new(Self { objects: InMemory::new(), auditor: Mutex::new(Auditor::new(scenario)) })
     }
 
-    /// The store at `location`, for the process `pid`.
+    /// Opens the store at `location` for the process `pid`.
     pub fn open(
         self: Arc<Self>,
         world: Arc<World>,
@@ -56,53 +56,55 @@ impl Bucket {
         location: &Location,
     ) -> Arc<dyn ObjectStore> {
         let folder = location.to_string().replace(BUCKET, "");
-        Arc::new(PrefixStore::new(Connection { bucket: self, world, pid }, folder))
+        Arc::new(PrefixStore::new(SimStore { bucket: self, world, pid }, folder))
     }
 
-    /// Removes all of `dest` in one instant, as its user may.
+    /// Deletes everything in `dest` in one instant, as its user might.
     pub fn wipe(&self, dest: &str) {
         log::record(SimEvent::DestWiped { dest: dest.to_owned() });
         for key in self.auditor.lock().wipe(dest) {
-            at_once(self.objects.delete(&format!("{dest}/{key}").into())).ok();
+            resolve_now(self.objects.delete(&format!("{dest}/{key}").into())).ok();
         }
     }
 }
 
 #[derive(Clone)]
-struct Connection {
+struct SimStore {
     bucket: Arc<Bucket>,
     world: Arc<World>,
     pid: Pid,
 }
 
-impl Connection {
+impl SimStore {
     async fn request<T: Send + 'static>(
         &self,
         key: &Path,
         effect: impl FnOnce(&Self, &Path) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        // A fault that strikes now finds the request not yet sent.
-        self.world.lag(1).await;
+        // A fault that this request triggers without a delay begins before the request is sent.
+        self.world.random_delay(1).await;
         let (this, key) = (self.clone(), key.clone());
         let served = async move {
             let Self { world, pid, .. } = &this;
-            this.travel(&key).await?;
+            this.transmit(&key).await?;
             log::digest(key.as_ref().as_bytes());
             let outcome = effect(&this, &key);
-            this.travel(&key)
+            this.transmit(&key)
                 .await
                 .inspect_err(|_| log::record(SimEvent::ReplyLost { key: key.to_string() }))?;
             world.wait_until_cleared(&[Condition::NoStore(*pid)]).await;
             outcome
         };
         self.world.wait_until_cleared(&[Condition::NoStore(self.pid)]).await;
-        self.world.detach(SIMULATOR, served).await.expect("nature does not die")
+        self.world.detach(SIMULATOR, served).await.expect("no fault kills the simulator")
     }
 
-    async fn travel(&self, key: &Path) -> Result<()> {
+    async fn transmit(&self, key: &Path) -> Result<()> {
         let world = &self.world;
         let is_flaky = world.has(Condition::FlakyStore(self.pid));
-        world.lag(if is_flaky && world.one_in(20) { 3000 } else { world.scenario.store_ms }).await;
+        world
+            .random_delay(if is_flaky && world.one_in(20) { 3000 } else { world.scenario.store_ms })
+            .await;
         let is_gone = world.has(Condition::StoreGone)
             || world.has(Condition::DestGone) && !key.as_ref().starts_with(CLUSTER);
         if is_gone || is_flaky && world.one_in(8) {
@@ -111,23 +113,23 @@ impl Connection {
         Ok(())
     }
 
-    fn announce(&self, key: &Path, len: usize) {
+    fn fire_triggers(&self, key: &Path, len: usize) {
         let (folder, name) = key.as_ref().split_once('/').unwrap_or_default();
-        let phase = match Key::of(name) {
+        let phase = match DestKey::of(name) {
             _ if folder == CLUSTER && name.starts_with("lease/") => FaultPhase::Leasing,
             _ if folder == CLUSTER => FaultPhase::Recording,
-            Key::Claim | Key::Outline => FaultPhase::Claiming,
-            Key::Intent => FaultPhase::Opening,
-            Key::Staged(_) => FaultPhase::Staging,
-            Key::Slot(_) if len > 0 => FaultPhase::Committing,
-            Key::Slot(_) | Key::Closed => FaultPhase::Closing,
-            Key::Chunk => FaultPhase::Publishing,
+            DestKey::Claim | DestKey::Metadata => FaultPhase::Claiming,
+            DestKey::Intent => FaultPhase::Opening,
+            DestKey::Staged(_) => FaultPhase::Staging,
+            DestKey::Slot(_) if len > 0 => FaultPhase::Committing,
+            DestKey::Slot(_) | DestKey::Closed => FaultPhase::Closing,
+            DestKey::Chunk => FaultPhase::Publishing,
         };
         self.world.triggers.fire(phase, self.pid);
     }
 
     fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
-        let put = at_once(self.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
+        let put = resolve_now(self.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
         if key.as_ref().starts_with("cluster/lease/") {
             self.world.triggers.record_lease(self.pid, key.as_ref());
         }
@@ -150,36 +152,36 @@ impl Connection {
 
     fn remove(&self, key: &Path) -> Result<Path> {
         self.audit(key, Auditor::delete);
-        at_once(self.bucket.objects.delete(key)).map(|()| key.clone())
+        resolve_now(self.bucket.objects.delete(key)).map(|()| key.clone())
     }
 }
 
 #[async_trait]
-impl ObjectStore for Connection {
+impl ObjectStore for SimStore {
     async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        // A copy, since the caller's bytes hold a reservation of its memory.
+        // Copy the bytes, because the caller's buffer holds a reservation of the node's memory.
         let bytes = Bytes::copy_from_slice(&Bytes::from(data));
-        self.announce(key, bytes.len());
+        self.fire_triggers(key, bytes.len());
         self.request(key, |this, key| this.write(key, bytes, how)).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
-        self.announce(to, 0);
+        self.fire_triggers(to, 0);
         let from = from.clone();
         let copy = move |this: &Self, to: &Path| {
-            let bytes = at_once(at_once(this.bucket.objects.get(&from))?.bytes())?;
+            let bytes = resolve_now(resolve_now(this.bucket.objects.get(&from))?.bytes())?;
             this.write(to, bytes, PutOptions::default()).map(drop)
         };
         self.request(to, copy).await
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
-        self.request(key, |this, key| at_once(this.bucket.objects.get_opts(key, how))).await
+        self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
     }
 
     async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
         let list = |this: &Self, folder: &Path| {
-            at_once(this.bucket.objects.list_with_delimiter(Some(folder)))
+            resolve_now(this.bucket.objects.list_with_delimiter(Some(folder)))
         };
         self.request(&folder.cloned().unwrap_or_default(), list).await
     }
@@ -189,7 +191,7 @@ impl ObjectStore for Connection {
         keys: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let this = self.clone();
-        // One request for all, as on S3, which may then delete only some.
+        // One request deletes all the keys, as on S3, and it may fail for some of them.
         let deleted = async move {
             let keys: Vec<Path> = keys.try_collect().await?;
             let first = keys.first().cloned().unwrap_or_default();
@@ -221,13 +223,13 @@ impl ObjectStore for Connection {
     }
 }
 
-impl fmt::Display for Connection {
+impl fmt::Display for SimStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "the store of p{}", self.pid)
     }
 }
 
-impl fmt::Debug for Connection {
+impl fmt::Debug for SimStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }

@@ -1,4 +1,4 @@
-//! A node's scratch disk, which may rot, fill or fail, and which checks the node's budget.
+//! A node's simulated scratch disk. It can corrupt data, fill or fail, and it checks the budget.
 
 use std::{
     io::{self, ErrorKind},
@@ -22,11 +22,11 @@ pub(crate) struct SimDisk {
     world: Arc<World>,
     pid: Pid,
     budget_bytes: u64,
-    /// The lengths of its files, holes included.
+    /// The total length of its files, including holes.
     used_bytes: AtomicU64,
 }
 
-struct File {
+struct SimSpillFile {
     disk: Arc<SimDisk>,
     bytes: Mutex<Vec<u8>>,
 }
@@ -43,7 +43,7 @@ impl SimDisk {
     pub fn create(self: &Arc<Self>) -> io::Result<Box<dyn SpillFile>> {
         self.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
         log::record(SimEvent::SpillFileCreated);
-        Ok(Box::new(File { disk: self.clone(), bytes: Mutex::default() }))
+        Ok(Box::new(SimSpillFile { disk: self.clone(), bytes: Mutex::default() }))
     }
 
     fn fail_if(&self, condition: fn(Pid) -> Condition, kind: ErrorKind) -> io::Result<()> {
@@ -59,7 +59,7 @@ impl SimDisk {
     }
 }
 
-impl SpillFile for File {
+impl SpillFile for SimSpillFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (disk, mut file) = (&self.disk, self.bytes.lock());
         disk.world.triggers.fire(FaultPhase::Spilling, disk.pid);
@@ -86,7 +86,7 @@ impl SpillFile for File {
     }
 }
 
-impl Drop for File {
+impl Drop for SimSpillFile {
     fn drop(&mut self) {
         self.disk.used_bytes.fetch_sub(self.bytes.lock().len() as u64, Relaxed);
     }

@@ -1,4 +1,4 @@
-//! The folders of the one bucket.
+//! The locations of CLUSTER and of each DEST in the simulated bucket.
 
 use gridshift_storage::Location;
 

@@ -1,4 +1,4 @@
-//! Calls and links between processes, as TCP makes them behave.
+//! The simulated network: calls and links between processes, which behave as over TCP.
 //!
 //! What is sent across a partition is not lost. It arrives when the partition heals, which may be
 //! long after its sender has given up.
@@ -29,9 +29,9 @@ const SOCKET_BYTES: usize = 64 << 10;
 
 pub(crate) struct SimNetwork {
     world: Arc<World>,
-    /// Who had each address last, and the node while it lives.
+    /// For each address, the process that last listened there, and its node while it is alive.
     ports: Mutex<BTreeMap<Arc<str>, Port>>,
-    /// On all links.
+    /// The bytes that all links have carried.
     pub carried_bytes: AtomicU64,
 }
 
@@ -55,20 +55,24 @@ impl SimNetwork {
         self.port(address).1.is_none()
     }
 
-    /// The wire to `address`, and the node that listens there once a first packet has crossed it.
-    async fn reach(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<(Wire, Arc<Node>)> {
-        let wire = |to| Wire { network: self.clone(), from, to, listener: to };
-        wire(self.port(address).0).cross().await?;
+    /// Sends a first packet to `address`. Returns the connection, and the node that listens there.
+    async fn reach(
+        self: &Arc<Self>,
+        from: Pid,
+        address: &str,
+    ) -> io::Result<(SimConnection, Arc<Node>)> {
+        let wire = |to| SimConnection { network: self.clone(), from, to, listener: to };
+        wire(self.port(address).0).deliver().await?;
         let (to, node) = self.port(address);
         if let Some(node) = node {
             return Ok((wire(to), node));
         }
-        wire(to).back().cross().await?;
+        wire(to).reversed().deliver().await?;
         Err(ErrorKind::ConnectionRefused.into())
     }
 
     pub async fn tcp_probe(self: &Arc<Self>, from: Pid, address: &str) -> io::Result<()> {
-        self.reach(from, address).await?.0.back().cross().await
+        self.reach(from, address).await?.0.reversed().deliver().await
     }
 
     pub async fn call(
@@ -82,7 +86,7 @@ impl SimNetwork {
             let (wire, node) = network.reach(from, &address).await?;
             let answer = async move { node.answer(Caller::Operator, request).await };
             let answer = network.world.detach(wire.to, answer).await;
-            wire.back().cross().await?;
+            wire.reversed().deliver().await?;
             answer.map_err(|_| ErrorKind::ConnectionReset.into())
         };
         self.world.detach(SIMULATOR, exchange).await.map_err(io::Error::other)?
@@ -94,14 +98,14 @@ impl SimNetwork {
         address: &str,
     ) -> io::Result<Box<dyn Stream>> {
         let (wire, node) = self.reach(from, address).await?;
-        wire.back().cross().await?;
+        wire.reversed().deliver().await?;
         let ((dialled, near), (far, accepted)) = (duplex(SOCKET_BYTES), duplex(SOCKET_BYTES));
         self.world.spawn(wire.to, async move { node.serve_frames(Box::new(accepted)).await });
         self.world.spawn(SIMULATOR, async move {
             let ((from_near, to_near), (from_far, to_far)) = (split(near), split(far));
             tokio::select! {
                 biased;
-                _ = wire.back().carry(from_far, to_near) => {}
+                _ = wire.reversed().carry(from_far, to_near) => {}
                 _ = wire.clone().carry(from_near, to_far) => {}
             }
         });
@@ -115,15 +119,15 @@ impl SimNetwork {
 
 /// One direction of a connection.
 #[derive(Clone)]
-struct Wire {
+struct SimConnection {
     network: Arc<SimNetwork>,
     from: Pid,
     to: Pid,
     listener: Pid,
 }
 
-impl Wire {
-    fn back(&self) -> Self {
+impl SimConnection {
+    fn reversed(&self) -> Self {
         Self { from: self.to, to: self.from, ..self.clone() }
     }
 
@@ -132,13 +136,19 @@ impl Wire {
         world.has(condition(self.from)) || world.has(condition(self.to))
     }
 
-    /// Waits until what is sent now has arrived.
-    async fn cross(&self) -> io::Result<()> {
+    /// Waits until a packet that is sent now has arrived.
+    async fn deliver(&self) -> io::Result<()> {
         use Condition::{Cut, DropIncoming, DropOutgoing, FlakyNetwork, InboundBlocked};
         let Self { network, from, to, listener } = self;
         let world = &network.world;
         let is_flaky = self.has(FlakyNetwork);
-        world.lag(if is_flaky && world.one_in(20) { 1500 } else { world.scenario.wire_ms }).await;
+        world
+            .random_delay(if is_flaky && world.one_in(20) {
+                1500
+            } else {
+                world.scenario.network_ms
+            })
+            .await;
         world
             .wait_until_cleared(&[
                 DropOutgoing(*from),
@@ -160,7 +170,7 @@ impl Wire {
         loop {
             bytes.clear();
             let len = from.read_buf(&mut bytes).await?;
-            self.cross().await?;
+            self.deliver().await?;
             if len == 0 {
                 return Ok(());
             }

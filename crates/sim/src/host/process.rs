@@ -29,7 +29,7 @@ use crate::{
         disk::SimDisk,
         locations::cluster,
         network::SimNetwork,
-        source::{InputData, Reading},
+        source::{InputData, SimSource},
     },
     world::log,
     world::{
@@ -38,17 +38,17 @@ use crate::{
     },
 };
 
-/// The default of a real node.
+/// The default failure-detector timeout of a real node.
 pub(crate) const SILENCE: Duration = Duration::from_secs(4);
 
-/// The processes of one run, and all that they can reach.
+/// The processes of one run, and the network, bucket and input that they share.
 pub(crate) struct SimCluster {
     pub world: Arc<World>,
     pub network: Arc<SimNetwork>,
     pub bucket: Arc<Bucket>,
-    /// For each of the scenario's workloads.
+    /// The input of each of the scenario's workloads.
     pub data: Vec<Arc<InputData>>,
-    /// Every process that there ever was, but for nature.
+    /// Every process that has started, dead ones included, except the simulator's own.
     pub processes: Mutex<Vec<Arc<SimProcess>>>,
 }
 
@@ -68,32 +68,32 @@ impl SimCluster {
 
 #[derive(Clone)]
 pub(crate) struct SimProcess {
-    pub fleet: Arc<SimCluster>,
+    pub sim: Arc<SimCluster>,
     pub world: Arc<World>,
     pub pid: Pid,
-    /// Its budgets and threads. A client makes no use of them.
+    /// The node's budgets and threads. A client does not use them.
     pub size: Capacity,
     pub disk: Arc<SimDisk>,
-    /// Stands for SIGTERM.
+    /// Cancelling this simulates SIGTERM.
     pub leave: CancellationToken,
-    /// A client listens nowhere.
+    /// The address that the node listens on. A client has none.
     address: Option<Arc<str>>,
-    /// Pieces of blocking work that share its cores just now.
+    /// The number of blocking tasks that now share the node's cores.
     working: Arc<AtomicU32>,
 }
 
 impl SimProcess {
-    pub fn client(fleet: &Arc<SimCluster>) -> Arc<Self> {
-        Self::new(fleet, fleet.world.scenario.capacity, |_| None)
+    pub fn client(sim: &Arc<SimCluster>) -> Arc<Self> {
+        Self::new(sim, sim.world.scenario.capacity, |_| None)
     }
 
     /// Starts a node, at a new address unless one is given.
-    pub fn node(fleet: &Arc<SimCluster>, size: Capacity, address: Option<Arc<str>>) {
-        let process = Self::new(fleet, size, |pid| address.or(Some(format!("p{pid}").into())));
-        let world = &fleet.world;
+    pub fn node(sim: &Arc<SimCluster>, size: Capacity, address: Option<Arc<str>>) {
+        let process = Self::new(sim, size, |pid| address.or(Some(format!("p{pid}").into())));
+        let world = &sim.world;
         let (pid, address) = (process.pid, process.address.clone().unwrap_or_default());
         world.add_node(pid, size);
-        // The high digits say which process it is, and the low ones make the order arbitrary.
+        // The high bits make the order of ids arbitrary, and the low bits name the process.
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
@@ -102,7 +102,7 @@ impl SimProcess {
         let node =
             Node::new(process.clone(), &cluster(), nameplate, size, SILENCE, Sharing::default());
         let node = node.expect("the simulated store always opens");
-        fleet.network.listen(address, pid, node.clone());
+        sim.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
             node.run(&process.leave).await.expect("all simulated nodes have one version");
             process.kill();
@@ -110,16 +110,16 @@ impl SimProcess {
     }
 
     fn new(
-        fleet: &Arc<SimCluster>,
+        sim: &Arc<SimCluster>,
         size: Capacity,
         address: impl FnOnce(Pid) -> Option<Arc<str>>,
     ) -> Arc<Self> {
-        let mut processes = fleet.processes.lock();
+        let mut processes = sim.processes.lock();
         let pid = processes.len() as Pid + 1;
         let (leave, working) = Default::default();
-        let (fleet, world, address) = (fleet.clone(), fleet.world.clone(), address(pid));
+        let (sim, world, address) = (sim.clone(), sim.world.clone(), address(pid));
         let disk = SimDisk::new(world.clone(), pid, size.scratch_bytes);
-        let process = Arc::new(Self { fleet, world, pid, size, disk, leave, address, working });
+        let process = Arc::new(Self { sim, world, pid, size, disk, leave, address, working });
         processes.push(process.clone());
         process
     }
@@ -129,30 +129,27 @@ impl SimProcess {
     }
 
     pub fn kill(&self) {
-        self.world.impose(Condition::Dead(self.pid));
-        self.fleet.network.close(self.pid);
+        self.world.add_condition(Condition::Dead(self.pid));
+        self.sim.network.close(self.pid);
         self.world.executor.wake_all(self.pid);
     }
 
-    /// Starts another node in the stead of this one, on its port if that has come free.
+    /// Starts a replacement node after `delay`. Half of the time it reuses the address, if that is
+    /// free.
     pub fn replace_after(&self, delay: Duration) {
-        let Self { fleet, world, size, address, .. } = self.clone();
+        let Self { sim, world, size, address, .. } = self.clone();
         self.world.spawn(SIMULATOR, async move {
             sleep(delay).await;
-            Self::node(
-                &fleet,
-                size,
-                address.filter(|at| fleet.network.is_free(at) && world.one_in(2)),
-            );
+            Self::node(&sim, size, address.filter(|at| sim.network.is_free(at) && world.one_in(2)));
         });
     }
 
-    /// Lets the time pass that half a piece of blocking work takes.
+    /// Sleeps for half the time that one blocking task takes.
     async fn compute_delay(&self) {
         let scenario = &self.world.scenario;
         let sharers = self.working.load(Relaxed).div_ceil(self.size.threads);
         let slowness = if self.world.has(Condition::Slow(self.pid)) { 10 } else { 1 };
-        self.world.lag(scenario.work_ms * u64::from(sharers * slowness)).await;
+        self.world.random_delay(scenario.work_ms * u64::from(sharers * slowness)).await;
     }
 }
 
@@ -163,7 +160,7 @@ impl Host for SimProcess {
     }
 
     async fn run_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        // A task of its own: like a thread, it goes on when its caller gives up.
+        // A task of its own, so that like a thread it goes on when its caller is dropped.
         let (process, (done, finished)) = (self.clone(), oneshot::channel::<()>());
         self.world.spawn(self.pid, async move {
             process.working.fetch_add(1, Relaxed);
@@ -181,15 +178,15 @@ impl Host for SimProcess {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        self.fleet.network.connect(self.pid, address).await
+        self.sim.network.connect(self.pid, address).await
     }
 
     async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
-        self.fleet.network.call(self.pid, address, request).await
+        self.sim.network.call(self.pid, address, request).await
     }
 
     async fn tcp_probe(&self, address: &str) -> io::Result<()> {
-        self.fleet.network.tcp_probe(self.pid, address).await
+        self.sim.network.tcp_probe(self.pid, address).await
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
@@ -197,7 +194,7 @@ impl Host for SimProcess {
     }
 
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
-        Ok(self.fleet.bucket.clone().open(self.world.clone(), self.pid, location))
+        Ok(self.sim.bucket.clone().open(self.world.clone(), self.pid, location))
     }
 }
 
@@ -208,12 +205,12 @@ impl SourceOpener for SimProcess {
         _: AbsentChunks,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let workload = Synthetic::at(array.location())?.expect("sources are synthetic").seed;
-        let data = self.fleet.data[workload as usize].clone();
+        let data = self.sim.data[workload as usize].clone();
         let reader = self.clone();
         let crash = Box::new(move || {
             reader.kill();
             reader.replace_after(Duration::from_secs(1));
         });
-        Ok(Arc::new(Reading { data, world: self.world.clone(), pid: self.pid, crash }))
+        Ok(Arc::new(SimSource { data, world: self.world.clone(), pid: self.pid, crash }))
     }
 }

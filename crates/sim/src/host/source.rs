@@ -1,4 +1,4 @@
-//! Input data that is as awkward as it can be, under the synthetic source's metadata.
+//! The simulated source: adversarial values and faulty chunks, under synthetic metadata.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,7 +11,7 @@ use gridshift_storage::{FetchLimits, Version};
 use parking_lot::Mutex;
 
 use crate::{
-    ChunkFault, FaultPhase, InputStore, Pattern, SimEvent, Workload,
+    ChunkFault, FaultPhase, InputStore, SimEvent, ValuePattern, Workload,
     world::log,
     world::{
         World,
@@ -25,13 +25,13 @@ pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
 /// The input of one workload.
 pub(crate) struct InputData {
     pub workload: Workload,
-    state: Mutex<State>,
+    state: Mutex<InputState>,
 }
 
 #[derive(Clone, Default)]
-struct State {
-    /// For each hour that has been read, how many others were read before it.
-    ranks: BTreeMap<u64, u64>,
+struct InputState {
+    /// For each hour that has been read, the number of hours that were first read before it.
+    read_order: BTreeMap<u64, u64>,
     reads: u64,
     is_rewritten: bool,
     is_poison: bool,
@@ -41,18 +41,18 @@ impl InputData {
     pub fn new(workload: Workload) -> Arc<Self> {
         let is_poison =
             matches!(workload.chunk_fault, Some(ChunkFault::Poison | ChunkFault::Panics));
-        let state = State { is_poison, ..State::default() };
+        let state = InputState { is_poison, ..InputState::default() };
         Arc::new(Self { workload, state: Mutex::new(state) })
     }
 
-    /// The same values at rest, with the quirky chunk as it was before or after its change.
-    pub fn at_rest(&self, is_rewritten: bool) -> Arc<Self> {
-        let state = State { is_rewritten, is_poison: false, ..self.state.lock().clone() };
+    /// A copy that never changes, with the faulty chunk as it was before or after it was rewritten.
+    pub fn frozen(&self, is_rewritten: bool) -> Arc<Self> {
+        let state = InputState { is_rewritten, is_poison: false, ..self.state.lock().clone() };
         let workload = Workload { chunk_fault: None, ..self.workload.clone() };
         Arc::new(Self { workload, state: Mutex::new(state) })
     }
 
-    /// Changes the quirky chunk when it is time.
+    /// Rewrites and restores the faulty chunk at the times that the workload gives.
     pub async fn change(self: Arc<Self>) {
         let times = match self.workload.chunk_fault {
             Some(ChunkFault::Rewritten(after)) => vec![after],
@@ -78,7 +78,7 @@ impl InputData {
         self.workload.hours / 2
     }
 
-    /// Tells the rewritten chunk from all others.
+    /// The version of the rewritten chunk, which no other chunk has.
     pub const REWRITTEN: Version = Version(u64::MAX);
 
     fn version(&self, hour: u64) -> Version {
@@ -86,7 +86,7 @@ impl InputData {
         if is_rewritten { Self::REWRITTEN } else { Version(hour + 1) }
     }
 
-    /// The cells of one hour. All are small multiples of 1/64, so that their sums are exact.
+    /// The values of one hour. All are small multiples of 1/64, so that their sums are exact.
     pub fn hour(&self, hour: u64) -> impl Iterator<Item = f32> + use<> {
         self.hour_in(hour, self.version(hour))
     }
@@ -94,36 +94,36 @@ impl InputData {
     fn hour_in(&self, hour: u64, version: Version) -> impl Iterator<Item = f32> + use<> {
         let (pattern, (rows, columns)) = (self.workload.pattern, self.workload.grid);
         let is_rewritten = version == Self::REWRITTEN;
-        let ranks = &mut self.state.lock().ranks;
-        let read_before = ranks.len() as u64;
-        let rank = *ranks.entry(hour).or_insert(read_before);
+        let read_order = &mut self.state.lock().read_order;
+        let read_before = read_order.len() as u64;
+        let read_position = *read_order.entry(hour).or_insert(read_before);
         (0..rows * columns).map(move |cell| {
             let mixed = (hour << 20 | cell).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let mixed = (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9);
             let (noise, percent) = ((mixed >> 52) as f32 / 64.0, (mixed >> 32) % 100);
             match pattern {
                 _ if is_rewritten => 9000.0,
-                Pattern::Noise if percent == 0 => f32::NAN,
-                Pattern::Sparse if percent < 95 || cell % 7 == 0 => f32::NAN,
-                Pattern::Noise | Pattern::Sparse => noise - 20.0,
-                Pattern::Trend => noise + hour as f32,
-                Pattern::Rain => percent.saturating_sub(88).div_ceil(4) as f32,
-                Pattern::Adversarial => noise - rank as f32,
+                ValuePattern::Noise if percent == 0 => f32::NAN,
+                ValuePattern::Sparse if percent < 95 || cell % 7 == 0 => f32::NAN,
+                ValuePattern::Noise | ValuePattern::Sparse => noise - 20.0,
+                ValuePattern::Trend => noise + hour as f32,
+                ValuePattern::Rain => percent.saturating_sub(88).div_ceil(4) as f32,
+                ValuePattern::Adversarial => noise - read_position as f32,
             }
         })
     }
 }
 
-/// The data, as one process reaches it.
-pub(crate) struct Reading {
+/// One process's access to a workload's input.
+pub(crate) struct SimSource {
     pub data: Arc<InputData>,
     pub world: Arc<World>,
     pub pid: Pid,
-    /// What a deadly chunk does to it.
+    /// Kills the process, when it reads a poison chunk.
     pub crash: Box<dyn Fn() + Send + Sync>,
 }
 
-impl Reading {
+impl SimSource {
     fn reach(&self) -> Result<()> {
         let Self { world, pid, .. } = self;
         if world.has(Condition::StoreGone) || world.has(Condition::NoStore(*pid)) {
@@ -142,7 +142,7 @@ impl Reading {
 }
 
 #[async_trait]
-impl Source for Reading {
+impl Source for SimSource {
     async fn fetch(
         &self,
         inputs: &[Input],
@@ -151,7 +151,7 @@ impl Source for Reading {
         _: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
         let Self { data, world, .. } = self;
-        world.lag(4 * world.scenario.store_ms).await;
+        world.random_delay(4 * world.scenario.store_ms).await;
         self.reach()?;
         data.state.lock().reads += inputs.len() as u64;
         let fetch = |(input, into): (&Input, &mut [u8])| {
@@ -201,7 +201,7 @@ impl Source for Reading {
         Ok(inputs.iter().zip(into.chunks_mut(stride)).enumerate().map(read).collect())
     }
 
-    /// To rows, as in an uncompressed archive.
+    /// Narrows a read to the wanted rows, as an uncompressed archive can.
     fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
         input.region.0[1] = wanted.0[1].clone();
         input
@@ -219,7 +219,7 @@ impl Source for Reading {
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
         let world = &self.world;
-        world.lag(4 * world.scenario.store_ms).await;
+        world.random_delay(4 * world.scenario.store_ms).await;
         self.reach()?;
         Ok(inputs.iter().map(|input| self.data.version(input.index[0])).collect())
     }

@@ -1,4 +1,4 @@
-//! What breaks: when, on whom, and for how long.
+//! The description of a fault: its trigger, its target, its kind and its duration.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use rand::{Rng, RngExt};
 
 use crate::scenario::random::pick;
 
-/// Something that a node is about to do.
+/// A step of a node's work that can trigger a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the names say it")]
 pub enum FaultPhase {
@@ -22,18 +22,18 @@ pub enum FaultPhase {
     Closing,
 }
 
-/// When a fault strikes.
+/// The moment at which a fault begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trigger {
-    /// It waits for this.
+    /// The fault waits for some node to enter this phase.
     pub phase: FaultPhase,
-    /// It lets so many of those pass.
+    /// The number of entries into that phase that it ignores first.
     pub skip: u32,
-    /// With none, it strikes before the request is sent.
+    /// The time from the trigger to the fault. With zero, a store request has not yet been sent.
     pub delay: Duration,
 }
 
-/// Whom it strikes.
+/// The nodes that a fault affects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultTarget {
     /// The node that entered the phase.
@@ -42,9 +42,9 @@ pub enum FaultTarget {
     Leader,
     /// The node that holds the newest lease.
     Coordinator,
-    /// One that is neither of those two, if there is one.
+    /// One node that is neither the leader nor the coordinator, if there is one.
     Member,
-    /// The one with the most memory.
+    /// The node with the most memory.
     Largest,
     /// A third of the nodes.
     Third,
@@ -52,55 +52,55 @@ pub enum FaultTarget {
     All,
 }
 
-/// What it does to them.
+/// What a fault does to the nodes that it affects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
-    /// SIGKILL. Their ports refuse, and others start when the fault ends.
+    /// SIGKILL. The nodes' ports refuse connections, and new nodes start when the fault ends.
     Kill,
-    /// The same, but their machines fall silent for good.
+    /// Like `Kill`, but the machines never answer again, not even to refuse a connection.
     Destroy,
-    /// SIGTERM. Others start when the fault ends.
+    /// SIGTERM. New nodes start when the fault ends.
     Terminate,
-    /// They are unharmed, and as many nodes join.
+    /// The nodes are not affected, and the same number of new nodes join.
     Join,
     /// SIGSTOP.
     Pause,
-    /// They compute ten times slower.
+    /// The nodes compute ten times slower.
     Slow,
-    /// They reach the store, but no other process.
+    /// The nodes reach the store, but no other process.
     Isolate,
-    /// They hear others, and are not heard.
+    /// The nodes receive, but nothing that they send arrives.
     DropOutgoing,
-    /// They are heard, and hear nothing.
+    /// The nodes send, but they receive nothing.
     DropIncoming,
-    /// They can call, and cannot be called.
+    /// The nodes can open connections, and others cannot connect to them.
     BlockInbound,
-    /// They and the other nodes cannot reach each other. Clients reach all.
+    /// A network partition between these nodes and the others. Clients still reach all nodes.
     Partition,
-    /// What each sends to one other node does not arrive.
+    /// Each node's traffic to one other node is lost.
     CutLink,
-    /// Their connections lag and are reset.
+    /// The nodes' connections are delayed and reset at random.
     FlakyNetwork,
-    /// Bits flip on their links.
+    /// Bits flip on the nodes' links.
     CorruptLinks,
-    /// Their requests to the store lag, fail, and lose their replies.
+    /// The nodes' store requests fail, are delayed or lose their replies, at random.
     FlakyStore,
-    /// They reach the other nodes, but not the store.
+    /// The nodes reach each other, but not the store.
     NoStore,
     /// Nobody reaches the store.
     StoreGone,
     /// Nobody reaches DEST.
     DestGone,
-    /// Bits flip in their spill.
+    /// Bits flip in what the nodes read back from their scratch disks.
     CorruptDisk,
-    /// Their disks take no more.
+    /// The nodes' scratch disks are full.
     FillDisk,
-    /// Their disks do nothing any more.
+    /// Every operation on the nodes' scratch disks fails.
     FailDisk,
 }
 
 impl FaultKind {
-    /// Every one.
+    /// Every kind of fault.
     pub const ALL: [Self; 21] = [
         Self::Kill,
         Self::Destroy,
@@ -126,28 +126,32 @@ impl FaultKind {
     ];
 }
 
-/// One thing that goes wrong.
+/// One fault in a scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fault {
-    /// If that never comes, nothing happens.
-    pub when: Trigger,
-    /// Chosen as it strikes.
+    /// When the fault begins. If that moment never comes, there is no fault.
+    pub trigger: Trigger,
+    /// The nodes that it affects, which are chosen when it begins.
     pub target: FaultTarget,
-    /// What happens.
+    /// What it does to those nodes.
     pub kind: FaultKind,
-    /// Until it is mended.
+    /// How long it lasts.
     pub duration: Duration,
 }
 
 impl Fault {
-    /// Graceful restarts in the middle of reads: more of them than a retry budget allows crashes.
+    /// Draws graceful restarts during reads: more of them than a retry budget allows crashes.
     pub(crate) fn draw_rolling_restart(rng: &mut impl Rng) -> Vec<Self> {
         use FaultTarget as W;
         let target = pick(rng, [W::Actor, W::Leader, W::Coordinator, W::Largest, W::Third, W::All]);
         let restarts = (0..rng.random_range(14..24)).map(|_| {
             let delay = Duration::from_millis(rng.random_range(0..20));
             Self {
-                when: Trigger { phase: FaultPhase::Reading, skip: rng.random_range(0..3), delay },
+                trigger: Trigger {
+                    phase: FaultPhase::Reading,
+                    skip: rng.random_range(0..3),
+                    delay,
+                },
                 target,
                 kind: FaultKind::Terminate,
                 duration: Duration::from_millis(rng.random_range(10..2000)),
@@ -159,7 +163,7 @@ impl Fault {
     pub(crate) fn draw(rng: &mut impl Rng) -> Self {
         use FaultPhase as P;
         use FaultTarget as W;
-        let (phase, most_skipped) = pick(
+        let (phase, max_skipped) = pick(
             rng,
             [
                 (P::Leasing, 20),
@@ -175,18 +179,18 @@ impl Fault {
                 (P::Closing, 1),
             ],
         );
-        let most_delay_ms = pick(rng, [0, 10, 500]);
-        let delay = Duration::from_millis(rng.random_range(0..=most_delay_ms));
-        let (any, longest_ms) =
+        let max_delay_ms = pick(rng, [0, 10, 500]);
+        let delay = Duration::from_millis(rng.random_range(0..=max_delay_ms));
+        let (any, max_duration_ms) =
             (pick(rng, FaultKind::ALL), pick(rng, [2_000, 10_000, 30_000, 90_000]));
         Self {
-            when: Trigger { phase, skip: rng.random_range(0..=most_skipped), delay },
+            trigger: Trigger { phase, skip: rng.random_range(0..=max_skipped), delay },
             target: pick(
                 rng,
                 [W::Actor, W::Actor, W::Leader, W::Coordinator, W::Member, W::Third, W::All],
             ),
             kind: pick(rng, [FaultKind::Kill, FaultKind::Pause, any, any, any, any, any]),
-            duration: Duration::from_millis(rng.random_range(longest_ms / 4..longest_ms)),
+            duration: Duration::from_millis(rng.random_range(max_duration_ms / 4..max_duration_ms)),
         }
     }
 }

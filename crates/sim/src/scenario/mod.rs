@@ -1,4 +1,4 @@
-//! Everything that is decided before a run begins.
+//! A scenario: everything about a run that is decided before it begins.
 
 pub(crate) mod faults;
 pub(crate) mod random;
@@ -16,39 +16,39 @@ use crate::{Fault, Workload, scenario::random::pick};
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-/// The engine never asks for less memory than this, so a node with less may fit no job.
+/// The engine never asks for less memory than this, so a node with this much fits every job.
 const MIN_SUFFICIENT_BYTES: u64 = 16 * MIB;
 
-/// A cluster, its users, and what goes wrong.
+/// A cluster, its users, and the faults that it suffers.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
-    /// Decides all that is left to chance.
+    /// The seed of every random choice during the run.
     pub seed: u64,
-    /// At the start.
+    /// The number of nodes at the start.
     pub nodes: usize,
-    /// Of each node, but for those in `other_sizes`. Every workload fits it.
+    /// The size of each node, except those in `other_sizes`. Every workload fits it.
     pub capacity: Capacity,
-    /// The sizes of the nodes that are unlike the rest. There are fewer of them than `nodes`.
+    /// The sizes of the nodes that differ from the rest. There are fewer of them than `nodes`.
     pub other_sizes: Vec<Capacity>,
-    /// The mean time that a piece of blocking work takes on a core of its own.
+    /// The mean time that one blocking task takes on a core of its own.
     pub work_ms: u64,
     /// The longest that a packet takes, without a fault.
-    pub wire_ms: u64,
+    pub network_ms: u64,
     /// The longest that a request takes to reach the store, without a fault.
     pub store_ms: u64,
     /// How readers get the input's bytes.
     pub input_store: InputStore,
-    /// What errands may ask for.
+    /// The requests that users may submit.
     pub workloads: Vec<Workload>,
-    /// One for each user.
+    /// What each user does.
     pub users: Vec<UserScript>,
-    /// In no order.
+    /// Faults that are triggered independently of each other.
     pub faults: Vec<Fault>,
-    /// Faults that strike one after the other, each once the last is mended: a rolling restart.
-    pub series: Vec<Fault>,
+    /// Faults of which each is armed when the one before has ended, as in a rolling restart.
+    pub sequential_faults: Vec<Fault>,
 }
 
-/// Where the input lies, which decides whether readers fetch it ahead.
+/// Where the input is stored, which decides whether readers prefetch it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InputStore {
     /// Each chunk is read by the thread that decodes it.
@@ -62,37 +62,37 @@ pub enum InputStore {
 /// What one user does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct UserScript {
-    /// When it begins.
+    /// When the user submits the first job.
     pub start: Duration,
-    /// Which of the scenario's workloads it must see committed.
+    /// The index of the workload that the user runs until it is committed.
     pub workload: usize,
-    /// What it does first, in the same DEST.
+    /// A job that the user starts first in the same DEST, and does not wait for.
     pub interruption: Option<Interruption>,
 }
 
-/// A job that its user does not see through.
+/// A job that its user cancels or abandons.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interruption {
-    /// Unless this is the errand's own, DEST must be wiped.
+    /// The index of its workload. If that differs from the user's own, `wipe` must be set.
     pub workload: usize,
-    /// How long it is left to run.
+    /// How long the user lets the job run.
     pub after: Duration,
-    /// Whether it is cancelled then, or only abandoned.
+    /// Whether the user then cancels the job, or only stops watching it.
     pub cancel: bool,
-    /// Whether DEST is wiped then.
+    /// Whether the user then deletes everything in DEST.
     pub wipe: bool,
 }
 
 impl Scenario {
-    /// One user runs `workload` on six nodes that must spill, and nothing goes wrong.
-    pub fn calm(seed: u64, workload: Workload) -> Self {
+    /// A scenario without faults, in which one user runs `workload` on six nodes that must spill.
+    pub fn fault_free(seed: u64, workload: Workload) -> Self {
         Self {
             seed,
             nodes: 6,
             capacity: Capacity { memory_bytes: 0, scratch_bytes: 64 * MIB, threads: 1 },
             other_sizes: Vec::new(),
             work_ms: 20,
-            wire_ms: 1,
+            network_ms: 1,
             store_ms: 5,
             input_store: InputStore::Files,
             workloads: vec![workload],
@@ -102,12 +102,12 @@ impl Scenario {
                 interruption: None,
             }],
             faults: Vec::new(),
-            series: Vec::new(),
+            sequential_faults: Vec::new(),
         }
         .with_spare_memory(0)
     }
 
-    /// The scenario of a seed.
+    /// Generates the random scenario of `seed`.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let (mut workloads, user_count) = (Vec::new(), pick(rng, [1, 1, 1, 2, 3]));
@@ -119,13 +119,13 @@ impl Scenario {
             capacity: draw_size(rng),
             other_sizes: Vec::new(),
             work_ms: pick(rng, [1, 5, 20, 80, 200]),
-            wire_ms: pick(rng, [1, 1, 5, 20]),
+            network_ms: pick(rng, [1, 1, 5, 20]),
             store_ms: pick(rng, [1, 10, 40]),
             input_store: InputStore::Files,
             workloads,
             users,
             faults: (0..faults).map(|_| Fault::draw(rng)).collect(),
-            series: Vec::new(),
+            sequential_faults: Vec::new(),
         }
         .with_spare_memory(draw_spare_bytes(rng));
         if rng.random_ratio(1, 3) {
@@ -133,13 +133,13 @@ impl Scenario {
             scenario.other_sizes = (0..others).map(|_| scenario.draw_other_size(rng)).collect();
         }
         if rng.random_ratio(1, 6) {
-            scenario.series = Fault::draw_rolling_restart(rng);
+            scenario.sequential_faults = Fault::draw_rolling_restart(rng);
             scenario.faults.truncate(pick(rng, [0, 1, 9]));
         }
         scenario
     }
 
-    /// A node with other threads and scratch, and half of the time too little memory for some jobs.
+    /// Draws the size of an unusual node. Half of them have too little memory for some jobs.
     fn draw_other_size(&self, rng: &mut impl Rng) -> Capacity {
         let size = draw_size(rng);
         let memory_bytes = if rng.random() {
@@ -174,14 +174,14 @@ impl Scenario {
         [1, self.nodes].map(|nodes| block_on(estimate(&source, &request, Some((nodes, &options)))))
     }
 
-    /// Gives each node so much more memory than the least that the engine asks for.
+    /// Gives each node `spare_bytes` more memory than the minimum that the engine asks for.
     #[must_use]
     pub fn with_spare_memory(mut self, spare_bytes: u64) -> Self {
         self.capacity.memory_bytes = self.least_memory_bytes(self.capacity) + spare_bytes;
         self
     }
 
-    /// The memory that every workload fits in, with the threads and scratch of `size`.
+    /// The minimum memory in which every workload fits, with the threads and scratch of `size`.
     fn least_memory_bytes(&self, size: Capacity) -> u64 {
         let ample = Capacity { memory_bytes: 1 << 30, ..size };
         let estimates = (0..self.workloads.len()).flat_map(|index| self.estimates(index, ample));
@@ -191,7 +191,7 @@ impl Scenario {
     }
 }
 
-/// A node's scratch and threads. Its memory is left to be decided.
+/// Draws a node's scratch and threads. The caller sets its memory.
 fn draw_size(rng: &mut impl Rng) -> Capacity {
     Capacity {
         memory_bytes: 0,
@@ -210,13 +210,13 @@ fn draw_user(rng: &mut impl Rng, workloads: &mut Vec<Workload>) -> UserScript {
     }
     let workload = workloads.len() - 1;
     let interruption = rng.random_ratio(1, 3).then(|| {
-        let (is_another, longest_ms) = (rng.random_ratio(1, 3), pick(rng, [500, 3000, 15_000]));
+        let (is_another, max_after_ms) = (rng.random_ratio(1, 3), pick(rng, [500, 3000, 15_000]));
         if is_another {
             workloads.push(Workload::draw(rng));
         }
         Interruption {
             workload: workloads.len() - 1,
-            after: Duration::from_millis(rng.random_range(0..longest_ms)),
+            after: Duration::from_millis(rng.random_range(0..max_after_ms)),
             cancel: rng.random_ratio(4, 5),
             wipe: is_another || rng.random_ratio(1, 4),
         }

@@ -1,4 +1,4 @@
-//! A request and the data that it runs on: megabytes, cut so fine that they behave like terabytes.
+//! A request and its input: a few megabytes, in chunks so small that they behave like terabytes.
 
 use std::time::Duration;
 
@@ -12,57 +12,58 @@ use crate::{host::locations, scenario::random::pick};
 /// One request on one source.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Workload {
-    /// From the start of 2019.
+    /// The number of hours of input, from the start of 2019.
     pub hours: u64,
-    /// Rows and columns.
+    /// The rows and columns of the input.
     pub grid: (u64, u64),
     /// Rows and columns of a tile.
     pub tile: (u64, u64),
-    /// `None` for a rechunk.
+    /// The reduction, or `None` for a rechunk.
     pub reduce: Option<Op>,
     /// The periods of a reduction. A rechunk's chunks are as long as the first of them.
     pub by: Option<Period>,
-    /// Of the result.
+    /// The result's codec.
     pub codec: Codec,
-    /// Whether it may be copied from the cache.
+    /// Whether the result may be copied from the cache.
     pub reuse: bool,
-    /// Of the input.
-    pub pattern: Pattern,
-    /// Of the chunk in the middle.
+    /// How the input's values are distributed.
+    pub pattern: ValuePattern,
+    /// What is wrong with the input chunk of the middle hour.
     pub chunk_fault: Option<ChunkFault>,
 }
 
-/// How values are spread over time.
+/// How an input's values are distributed over time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pattern {
-    /// Evenly, with a few missing.
+pub enum ValuePattern {
+    /// Uniform noise, with a few values missing.
     Noise,
-    /// Rising.
+    /// Noise on a rising trend.
     Trend,
     /// Mostly zero, and otherwise one of a few values.
     Rain,
-    /// Nearly all missing, and some cells altogether.
+    /// Nearly all values are missing, and some cells have none.
     Sparse,
-    /// The later an hour is first read, the lower it turns out to be. No sample is fair to that,
-    /// so cut-offs miss.
+    /// The later an hour is first read, the lower its values are. Every sample is then biased, so
+    /// the quantile bounds that come from it fail.
     Adversarial,
 }
 
 /// What is wrong with one input chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChunkFault {
-    /// It is overwritten after so long.
+    /// The chunk is overwritten at this time.
     Rewritten(Duration),
-    /// It is overwritten between the two times, and then restored with its old version.
+    /// The chunk is overwritten at the first time. After the second it is restored, with its
+    /// version.
     Restored(Duration, Duration),
-    /// It kills whoever reads it, until its user has been told.
+    /// The chunk kills every node that reads it, until the job has failed.
     Poison,
-    /// Reading it panics, until its user has been told.
+    /// Reading the chunk panics, until the job has failed.
     Panics,
 }
 
 impl Workload {
-    /// A plain one, with enough work for six nodes in one sub-shuffle.
+    /// A workload without faults, with enough work for six nodes in one sub-shuffle.
     pub fn of(reduce: Option<Op>) -> Self {
         Self {
             hours: 2000,
@@ -72,18 +73,18 @@ impl Workload {
             by: None,
             codec: Codec::None,
             reuse: false,
-            pattern: Pattern::Noise,
+            pattern: ValuePattern::Noise,
             chunk_fault: None,
         }
     }
 
     pub(crate) fn draw(rng: &mut impl Rng) -> Self {
-        use Pattern::{Adversarial, Noise, Rain, Sparse, Trend};
+        use ValuePattern::{Adversarial, Noise, Rain, Sparse, Trend};
         let p90 = || Some(Op::Quantile(vec![0.9]));
         let p2 = Some(Op::Quantile(vec![0.02]));
         let by = pick(rng, [None, None, None, Some(Period::Month), Some(Period::Day)]);
         let mut soon = || Duration::from_millis(rng.random_range(0..2000));
-        let quirks = [
+        let chunk_faults = [
             ChunkFault::Rewritten(soon()),
             ChunkFault::Restored(soon(), soon() / 2),
             ChunkFault::Poison,
@@ -97,11 +98,11 @@ impl Workload {
             codec: pick(rng, [Codec::None, Codec::None, Codec::Zstd(1)]),
             reuse: rng.random(),
             pattern: pick(rng, [Noise, Trend, Rain, Sparse, Adversarial]),
-            chunk_fault: rng.random_ratio(1, 6).then(|| pick(rng, quirks)),
+            chunk_fault: rng.random_ratio(1, 6).then(|| pick(rng, chunk_faults)),
         }
     }
 
-    /// Its source, whose seed says which of a scenario's workloads it is.
+    /// The URL of the workload's source. Its seed is the workload's `index` in the scenario.
     pub(crate) fn source(&self, index: usize) -> String {
         format!("synth://?seed={index}&grid={}x{}&years=2019", self.grid.0, self.grid.1)
     }

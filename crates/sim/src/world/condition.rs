@@ -1,35 +1,35 @@
-//! The names of processes, and what can be wrong with them.
+//! Process ids, and the conditions that faults put processes in.
 
-/// Names a process.
+/// The id of a simulated process.
 pub(crate) type Pid = u32;
 
-/// The process that nothing harms. It runs the wires, the store and the faults themselves.
+/// The process that no fault affects. It runs the network, the store and the faults themselves.
 pub(crate) const SIMULATOR: Pid = 0;
 
-/// Something that is wrong for a while.
+/// An effect of a fault, which holds until the fault ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Condition {
     Dead(Pid),
     Paused(Pid),
     Slow(Pid),
-    /// Nothing that it sends arrives.
+    /// Nothing that the process sends arrives.
     DropOutgoing(Pid),
-    /// Nothing arrives at it.
+    /// Nothing that is sent to the process arrives.
     DropIncoming(Pid),
-    /// It can call others, and they cannot call it.
+    /// The process can open connections, and others cannot connect to it.
     InboundBlocked(Pid),
-    /// Nothing that the first sends arrives at the second.
+    /// Nothing that the first process sends to the second arrives.
     Cut(Pid, Pid),
-    /// Its calls and links are reset, and lag.
+    /// The process's calls and links are delayed and reset at random.
     FlakyNetwork(Pid),
     CorruptLinks(Pid),
-    /// Its requests fail, lag, or lose their replies.
+    /// The process's store requests fail, are delayed or lose their replies, at random.
     FlakyStore(Pid),
-    /// Its requests hang.
+    /// The process's store requests hang.
     NoStore(Pid),
-    /// Every request fails.
+    /// Every store request fails.
     StoreGone,
-    /// Every request fails, but for the cluster folder.
+    /// Every store request fails, except those to CLUSTER.
     DestGone,
     CorruptDisk(Pid),
     FullDisk(Pid),

@@ -1,4 +1,4 @@
-//! How a fault strikes a running fleet, and is mended.
+//! Injects a fault into a running cluster, and ends it.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -12,33 +12,33 @@ use crate::{
 };
 
 impl Fault {
-    /// Waits for its moment, strikes, and mends.
-    pub(crate) async fn inject(self, fleet: Arc<SimCluster>) {
-        let world = &fleet.world;
-        let Ok(actor) = world.triggers.set(self.when).await else { return };
-        if !self.when.delay.is_zero() {
-            sleep(self.when.delay).await;
+    /// Waits for the fault's trigger, applies the fault, and ends it after its duration.
+    pub(crate) async fn inject(self, sim: Arc<SimCluster>) {
+        let world = &sim.world;
+        let Ok(actor) = world.triggers.set(self.trigger).await else { return };
+        if !self.trigger.delay.is_zero() {
+            sleep(self.trigger.delay).await;
         }
-        let victims = self.victims(&fleet, actor);
+        let victims = self.victims(&sim, actor);
         let pids: Vec<_> = victims.iter().map(|victim| victim.pid).collect();
         log::record(SimEvent::FaultInjected {
             kind: self.kind,
-            phase: self.when.phase,
+            phase: self.trigger.phase,
             pids: pids.clone(),
         });
         let others: Vec<_> = world.nodes().into_iter().filter(|pid| !pids.contains(pid)).collect();
         let conditions: Vec<_> = victims.iter().flat_map(|v| self.apply(v, &others)).collect();
         for &condition in &conditions {
-            world.impose(condition);
+            world.add_condition(condition);
         }
         sleep(self.duration).await;
         tracing::warn!(?pids, "the fault {:?} ends", self.kind);
-        world.lift(&conditions);
+        world.clear_conditions(&conditions);
     }
 
-    fn victims(self, fleet: &SimCluster, actor: Pid) -> Vec<Arc<SimProcess>> {
-        let world = &fleet.world;
-        let (mut nodes, roles) = (fleet.nodes(), world.triggers.roles.lock().clone());
+    fn victims(self, sim: &SimCluster, actor: Pid) -> Vec<Arc<SimProcess>> {
+        let world = &sim.world;
+        let (mut nodes, roles) = (sim.nodes(), world.triggers.roles.lock().clone());
         for at in 0..nodes.len() {
             nodes.swap(at, world.draw(0..=at));
         }
@@ -60,14 +60,14 @@ impl Fault {
         nodes
     }
 
-    /// Does what cannot be undone, and returns the rest.
+    /// Applies the fault's permanent effects to `victim`, and returns its temporary conditions.
     fn apply(self, victim: &SimProcess, others: &[Pid]) -> Vec<Condition> {
         use Condition as C;
         let (world, pid) = (&victim.world, victim.pid);
         match self.kind {
             FaultKind::Kill | FaultKind::Destroy | FaultKind::Terminate => {
                 if self.kind == FaultKind::Destroy {
-                    world.impose(C::DropOutgoing(pid));
+                    world.add_condition(C::DropOutgoing(pid));
                 }
                 if self.kind == FaultKind::Terminate {
                     victim.leave.cancel();
@@ -78,7 +78,7 @@ impl Fault {
                 vec![]
             }
             FaultKind::Join => {
-                SimProcess::node(&victim.fleet, victim.size, None);
+                SimProcess::node(&victim.sim, victim.size, None);
                 vec![]
             }
             FaultKind::Pause => vec![C::Paused(pid)],

@@ -1,4 +1,4 @@
-//! All that the processes of one run share: chance, time, and what is broken just now.
+//! What the processes of one run share: random numbers, the clock, tasks and active faults.
 
 pub(crate) mod condition;
 pub(crate) mod events;
@@ -36,14 +36,14 @@ use crate::{
     world::triggers::Triggers,
 };
 
-/// So many polls in one instant mean that something spins.
+/// This many polls without any simulated time passing mean that a task is busy-looping.
 const MAX_POLLS_PER_INSTANT: u32 = 1_000_000;
 
 pub(crate) struct World {
     pub scenario: Scenario,
     pub executor: Executor,
     pub triggers: Triggers,
-    /// Every node that there ever was.
+    /// Every node that has started, dead ones included.
     nodes: Mutex<Vec<Pid>>,
     /// For each workload, the nodes that are too small for it.
     small_nodes: Mutex<Vec<Vec<Pid>>>,
@@ -51,11 +51,11 @@ pub(crate) struct World {
     pub excuses: Mutex<Vec<Excuses>>,
     began: Instant,
     rng: Mutex<Xoshiro256PlusPlus>,
-    /// How many faults uphold each. Those that are over stay, with none.
+    /// The number of active faults that cause each condition. A past condition stays, with zero.
     conditions: Mutex<BTreeMap<Condition, u32>>,
-    mended: Notify,
+    cleared: Notify,
 
-    verdict: OnceLock<Option<Violation>>,
+    outcome: OnceLock<Option<Violation>>,
 }
 
 impl World {
@@ -69,9 +69,9 @@ impl World {
             small_nodes: Mutex::new(vec![Vec::new(); scenario.workloads.len()]),
             excuses: Mutex::new(vec![Excuses::default(); scenario.workloads.len()]),
             conditions: Mutex::default(),
-            mended: Notify::new(),
+            cleared: Notify::new(),
 
-            verdict: OnceLock::new(),
+            outcome: OnceLock::new(),
             scenario,
         })
     }
@@ -84,20 +84,20 @@ impl World {
         self.rng.lock().random_range(range)
     }
 
-    pub fn one_in(&self, odds: u32) -> bool {
-        self.draw(0..odds) == 0
+    pub fn one_in(&self, n: u32) -> bool {
+        self.draw(0..n) == 0
     }
 
-    /// Lets up to `most_ms` pass, and at least one.
-    pub async fn lag(&self, most_ms: u64) {
-        tokio::time::sleep(Duration::from_millis(self.draw(1..=most_ms.max(1)))).await;
+    /// Sleeps for a random time from 1 ms to `max_ms`.
+    pub async fn random_delay(&self, max_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(self.draw(1..=max_ms.max(1)))).await;
     }
 
     pub fn spawn(&self, owner: Pid, task: impl Future<Output = ()> + Send + 'static) {
         self.executor.spawn(owner, Box::pin(task));
     }
 
-    /// Runs tasks until the world has ended.
+    /// Runs ready tasks until none is left, or the run has ended.
     pub fn poll(&self, context: &Context<'_>) -> Poll<()> {
         self.executor.notify(context.waker());
         for _ in 0..MAX_POLLS_PER_INSTANT {
@@ -127,25 +127,25 @@ impl World {
         self.conditions.lock().get(&condition).is_some_and(|&faults| faults > 0)
     }
 
-    pub fn impose(&self, condition: Condition) {
+    pub fn add_condition(&self, condition: Condition) {
         *self.conditions.lock().entry(condition).or_default() += 1;
         self.update_excuses();
     }
 
-    /// Notes what may excuse a failed job, now that a node or a condition has come or gone.
+    /// Updates the failures that are justified, after a node or a condition has come or gone.
     fn update_excuses(&self) {
         let small_nodes = self.small_nodes.lock();
         for (excuses, small) in self.excuses.lock().iter_mut().zip(&*small_nodes) {
             let mut fitting = self.nodes();
             fitting.retain(|node| !small.contains(node));
             excuses.was_stranded |= self.is_stranded(&fitting);
-            let is_short = !small.is_empty() && fitting.iter().all(|&it| self.is_out_of_touch(it));
+            let is_short = !small.is_empty() && fitting.iter().all(|&it| self.is_unreachable(it));
             excuses.set_shortage(self.now(), is_short);
         }
     }
 
     /// Whether the coordinator may be unable to hear from `node`.
-    fn is_out_of_touch(&self, node: Pid) -> bool {
+    fn is_unreachable(&self, node: Pid) -> bool {
         use Condition as C;
         self.conditions.lock().iter().filter(|&(_, &faults)| faults > 0).any(|(&it, _)| match it {
             C::Paused(pid) | C::DropOutgoing(pid) | C::DropIncoming(pid) | C::NoStore(pid) => {
@@ -173,7 +173,7 @@ impl World {
                 C::InboundBlocked(pid),
                 C::NoStore(pid),
             ];
-            // A disk that has failed stays out of use for longer than its fault lasts.
+            // A failed disk stays quarantined after its fault has ended.
             let disks = [C::CorruptDisk(pid), C::FullDisk(pid), C::FailedDisk(pid)];
             cuts.into_iter().any(|cut| self.has(cut))
                 || disks.iter().any(|disk| self.conditions.lock().contains_key(disk))
@@ -185,27 +185,27 @@ impl World {
             || !running.is_empty() && running.into_iter().all(is_impaired)
     }
 
-    /// Ends the `conditions` of one fault. Nodes that wake may find that they are stranded.
-    pub fn lift(&self, conditions: &[Condition]) {
+    /// Ends the `conditions` of one fault.
+    pub fn clear_conditions(&self, conditions: &[Condition]) {
         for &condition in conditions {
             self.conditions.lock().entry(condition).and_modify(|faults| *faults -= 1);
             if let Condition::Paused(pid) = condition {
                 self.executor.wake_all(pid);
             }
-            self.mended.notify_waiters();
+            self.cleared.notify_waiters();
         }
-        // Only now, since no time passes between the first node's waking and the last's.
+        // Update only after all have ended, because no time passes between the first and the last.
         self.update_excuses();
     }
 
     /// Waits until none of `conditions` holds.
     pub async fn wait_until_cleared(&self, conditions: &[Condition]) {
         loop {
-            let mended = pin!(self.mended.notified());
+            let cleared = pin!(self.cleared.notified());
             if !conditions.iter().any(|&condition| self.has(condition)) {
                 return;
             }
-            mended.await;
+            cleared.await;
         }
     }
 
@@ -224,7 +224,8 @@ impl World {
         self.nodes.lock().iter().copied().filter(|&pid| !self.has(Condition::Dead(pid))).collect()
     }
 
-    /// Has `owner` do `work`, whether or not anybody still waits. Fails if `owner` dies first.
+    /// Runs `work` in the process `owner`, even if the caller is dropped. Fails if `owner` dies
+    /// first.
     pub fn detach<T: Send + 'static>(
         &self,
         owner: Pid,
@@ -239,15 +240,15 @@ impl World {
     pub fn violate(&self, promise: Promise, what: impl Into<String>) {
         let violation = Violation { promise, what: what.into() };
         tracing::error!("{violation}");
-        self.verdict.set(Some(violation)).ok();
+        self.outcome.set(Some(violation)).ok();
     }
 
-    /// Ends the run, with all promises kept unless one is broken already.
+    /// Ends the run, and returns the promise that was broken, if any.
     pub fn end(&self) -> Option<Violation> {
-        self.verdict.get_or_init(|| None).clone()
+        self.outcome.get_or_init(|| None).clone()
     }
 
     fn has_ended(&self) -> bool {
-        self.verdict.get().is_some()
+        self.outcome.get().is_some()
     }
 }

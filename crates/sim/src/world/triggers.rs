@@ -1,4 +1,4 @@
-//! The faults that wait for their moment, and which node has which role.
+//! The triggers of faults that have not begun, and the nodes that are leader and coordinator.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -22,30 +22,30 @@ pub(crate) struct Roles {
 }
 
 impl Triggers {
-    pub fn set(&self, when: Trigger) -> oneshot::Receiver<Pid> {
-        let (trap, sprung) = oneshot::channel();
+    pub fn set(&self, trigger: Trigger) -> oneshot::Receiver<Pid> {
+        let (sender, fired) = oneshot::channel();
         if !self.is_disarmed.load(Relaxed) {
-            self.waiting.lock().push((when, trap));
+            self.waiting.lock().push((trigger, sender));
         }
-        sprung
+        fired
     }
 
-    /// The node `actor` enters `phase`.
+    /// Fires the triggers that are due, now that the node `actor` enters `phase`.
     pub fn fire(&self, phase: FaultPhase, actor: Pid) {
         if phase == FaultPhase::Opening {
             self.roles.lock().leader = actor;
         }
-        let is_due = |(when, _): &mut (Trigger, _)| {
-            let is_due = when.phase == phase && when.skip == 0;
-            when.skip -= u32::from(when.phase == phase && !is_due);
+        let is_due = |(trigger, _): &mut (Trigger, _)| {
+            let is_due = trigger.phase == phase && trigger.skip == 0;
+            trigger.skip -= u32::from(trigger.phase == phase && !is_due);
             is_due
         };
-        for (_, trap) in self.waiting.lock().extract_if(.., is_due) {
-            trap.send(actor).ok();
+        for (_, sender) in self.waiting.lock().extract_if(.., is_due) {
+            sender.send(actor).ok();
         }
     }
 
-    /// The node `holder` has written the lease at `key`.
+    /// Records that the node `holder` has written the lease at `key`.
     pub fn record_lease(&self, holder: Pid, key: &str) {
         let mut roles = self.roles.lock();
         if *key > *roles.lease {
@@ -58,7 +58,7 @@ impl Triggers {
         self.roles.lock().coordinator == node
     }
 
-    /// Calls off the faults that have not struck.
+    /// Drops the faults that have not been triggered.
     pub fn disarm(&self) {
         self.is_disarmed.store(true, Relaxed);
         self.waiting.lock().clear();

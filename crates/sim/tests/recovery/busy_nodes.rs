@@ -1,4 +1,4 @@
-//! Nodes that are wrongly taken for the cause of a delay or a failure.
+//! Healthy nodes must not be blamed for a delay or a failure.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use super::*;
 /// Several sub-shuffles share slow nodes, so some owners finish long after the others.
 #[test]
 fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
-    use Pattern::{Noise, Rain, Sparse, Trend};
+    use ValuePattern::{Noise, Rain, Sparse, Trend};
     let by_month = |workload| Workload { by: Some(Period::Month), ..workload };
     let low = || reused(compressed(quantile(0.02)));
     let restored = ChunkFault::Restored(Duration::from_millis(1283), Duration::from_millis(548));
@@ -37,29 +37,29 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
     }
 }
 
-/// In the scenarios above an owner is this late only by chance. Here its writes are held up, so
-/// that it takes two and a half times as long as the others. It used to be given up at twice.
+/// One owner's writes are delayed, so that it takes two and a half times as long as the others. A
+/// regression test: owners used to be excluded at twice the time.
 #[test]
 fn an_owner_that_takes_over_twice_as_long_as_the_others_keeps_its_shards() {
-    let calm = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
-    let report = run(&calm);
+    let fault_free = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
+    let report = run(&fault_free);
     let usual_s = report.times_s(&pattern!(ManifestWritten { .. }))[0]
         - report.times_s(&pattern!(Engine(ShardsAssigned { .. })))[0];
     let mut held_up = fault(FaultTarget::Member, FaultKind::NoStore, (FaultPhase::Staging, 6), 0);
     held_up.duration = Duration::from_secs_f64(1.5 * usual_s);
     let was_late = |report: &RunReport| report.has(&pattern!(Engine(LateOwnersAwaited { .. })));
-    check_when(&Scenario { faults: vec![held_up], ..calm }, was_late, keeps_shards);
+    check_when(&Scenario { faults: vec![held_up], ..fault_free }, was_late, keeps_shards);
 }
 
 fn keeps_shards(report: &RunReport) -> bool {
     !report.has(&pattern!(Engine(MemberExcluded { .. })))
 }
 
-/// One of two nodes cannot be called, and the other fails once as leader too. The first used to
-/// lead every further attempt, until the job failed.
+/// One of two nodes accepts no connections, and the other fails once as leader too. A regression
+/// test: the first used to lead every further attempt, until the job failed.
 #[test]
 fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
-    let walled =
+    let blocked =
         fault(FaultTarget::Member, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
     let no_store =
         fault(FaultTarget::Coordinator, FaultKind::DestGone, (FaultPhase::Opening, 1), 40);
@@ -70,6 +70,6 @@ fn once_every_node_has_failed_as_leader_the_healthy_one_leads_again() {
         });
         leaders.collect::<BTreeSet<_>>().len() == 2
     };
-    let two_nodes = Scenario { nodes: 2, ..scenario(p90(), &[walled, no_store]) };
-    check_when(&two_nodes, both_failed, commits_at_once);
+    let two_nodes = Scenario { nodes: 2, ..scenario(p90(), &[blocked, no_store]) };
+    check_when(&two_nodes, both_failed, never_fails);
 }

@@ -1,7 +1,7 @@
-//! What a fault may cost, and the bugs that seeds have found.
+//! Limits on what a fault may cost, and regression tests for the bugs that random seeds found.
 //!
-//! A seed's meaning shifts with every change to the engine's timing, so each bug is kept as the
-//! faults that bring it about. All times are simulated.
+//! Any change to the engine's timing changes what a seed does. So each bug is kept as a scenario,
+//! which asserts that its faults were injected and its condition occurred. All times are simulated.
 
 mod busy_nodes;
 mod poison;
@@ -15,8 +15,8 @@ use gridshift_grid::{Op, Period};
 use gridshift_plan::Codec;
 use gridshift_runtime::Capacity;
 use gridshift_sim::{
-    ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, Pattern,
-    RunReport, Scenario, SimEvent::*, Trigger, UserScript, Workload, pattern, run,
+    ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, RunReport,
+    Scenario, SimEvent::*, Trigger, UserScript, ValuePattern, Workload, pattern, run,
 };
 use rayon::prelude::*;
 
@@ -34,17 +34,17 @@ fn fault(
     (phase, skip): (FaultPhase, u32),
     duration_s: u64,
 ) -> Fault {
-    let when = Trigger { phase, skip, delay: Duration::ZERO };
-    Fault { when, target, kind, duration: Duration::from_secs(duration_s) }
+    let trigger = Trigger { phase, skip, delay: Duration::ZERO };
+    Fault { trigger, target, kind, duration: Duration::from_secs(duration_s) }
 }
 
 const LATE_READ: (FaultPhase, u32) = (FaultPhase::Reading, 12);
 
 fn scenario(workload: Workload, faults: &[Fault]) -> Scenario {
-    Scenario { faults: faults.to_vec(), ..Scenario::calm(0, workload) }
+    Scenario { faults: faults.to_vec(), ..Scenario::fault_free(0, workload) }
 }
 
-/// Has the user cancel its job after so long, and then run it again.
+/// Makes the user cancel the job after `after_ms`, and then submit it again.
 fn cancelling(after_ms: u64, mut scenario: Scenario) -> Scenario {
     let after = Duration::from_millis(after_ms);
     scenario.users[0].interruption =
@@ -52,13 +52,13 @@ fn cancelling(after_ms: u64, mut scenario: Scenario) -> Scenario {
     scenario
 }
 
-/// Runs `scenario` under several seeds. Its faults must strike, no promise may break, and `holds`
-/// must be true of each run.
+/// Runs `scenario` with six seeds. In each run all its faults must be injected, no promise may
+/// break, and `holds` must be true.
 fn check(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) {
     checked_runs(scenario, holds);
 }
 
-/// The same, and what the scenario is about must have `occurred` in at least one run.
+/// Like [`check`], and the scenario's condition must have `occurred` in at least one run.
 fn check_when(
     scenario: &Scenario,
     occurred: impl Fn(&RunReport) -> bool,
@@ -74,22 +74,22 @@ fn checked_runs(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<
     let runs = (0..6).into_par_iter().map(|seed| run(&Scenario { seed, ..scenario.clone() }));
     let runs: Vec<_> = runs.collect();
     for (seed, report) in runs.iter().enumerate() {
-        let struck = report.count(&pattern!(FaultInjected { .. }))
-            == scenario.faults.len() + scenario.series.len();
+        let all_injected = report.count(&pattern!(FaultInjected { .. }))
+            == scenario.faults.len() + scenario.sequential_faults.len();
         let RunReport { violation, log, reads, carried_bytes, .. } = report;
         assert!(
-            violation.is_none() && struck && holds(report),
+            violation.is_none() && all_injected && holds(report),
             "seed {seed} of {scenario:?}\n{log}\n{violation:?}, {reads} reads, {carried_bytes} bytes"
         );
     }
     runs
 }
 
-/// So many one-thread nodes with this scratch and spare memory, on which work takes long. Each of
-/// `starts` is a user: after how many milliseconds they submit which of the `workloads`.
+/// A cluster of slow one-thread nodes with this scratch and spare memory. Each of `starts` is a
+/// user: the time of their submission in milliseconds, and its index in `workloads`.
 fn slow_cluster(
     (nodes, scratch_bytes, spare_bytes): (usize, u64, u64),
-    (wire_ms, store_ms): (u64, u64),
+    (network_ms, store_ms): (u64, u64),
     workloads: &[Workload],
     starts: &[(u64, usize)],
 ) -> Scenario {
@@ -98,27 +98,27 @@ fn slow_cluster(
         workload,
         interruption: None,
     };
-    let calm = Scenario::calm(0, workloads[0].clone());
+    let fault_free = Scenario::fault_free(0, workloads[0].clone());
     Scenario {
         nodes,
-        capacity: Capacity { scratch_bytes, ..calm.capacity },
+        capacity: Capacity { scratch_bytes, ..fault_free.capacity },
         work_ms: 200,
-        wire_ms,
+        network_ms,
         store_ms,
         workloads: workloads.to_vec(),
         users: starts.iter().map(script).collect(),
-        ..calm
+        ..fault_free
     }
     .with_spare_memory(spare_bytes)
 }
 
-/// `workload` on other data: so many `hours` of a `grid` with this `pattern`, cut into such `tile`s.
+/// `workload` with another input and other tiles.
 fn shaped(
     workload: Workload,
     hours: u64,
     grid: (u64, u64),
     tile: (u64, u64),
-    pattern: Pattern,
+    pattern: ValuePattern,
 ) -> Workload {
     Workload { hours, grid, tile, pattern, ..workload }
 }
@@ -155,12 +155,12 @@ fn refusal(text: &'static str) -> EventPattern {
     pattern!(JobRefused { error } if error.contains(text))
 }
 
-fn commits_at_once(report: &RunReport) -> bool {
+fn never_fails(report: &RunReport) -> bool {
     !report.has(&pattern!(UserTold(Failed)))
 }
 
 #[test]
-fn a_lost_coordinator_is_succeeded_within_ten_seconds() {
+fn coordinator_lost_while_reading_is_replaced_within_ten_seconds() {
     use FaultKind::{
         BlockInbound, Destroy, DropIncoming, DropOutgoing, Isolate, Kill, Partition, Pause,
         Terminate,
@@ -185,7 +185,7 @@ fn a_lost_coordinator_is_succeeded_within_ten_seconds() {
 }
 
 #[test]
-fn nobody_waits_for_a_lost_or_deaf_owner_or_leader() {
+fn owner_or_leader_lost_while_reading_delays_the_job_by_seconds() {
     use FaultKind::{
         BlockInbound, Destroy, DropIncoming, DropOutgoing, Isolate, Kill, Pause, Terminate,
     };
@@ -200,27 +200,28 @@ fn nobody_waits_for_a_lost_or_deaf_owner_or_leader() {
 }
 
 #[test]
-fn only_lost_work_is_redone() {
-    let calm = run(&scenario(rechunk(), &[]));
-    assert_eq!(calm.reads, rechunk().hours);
+fn node_killed_while_reading_or_staging_repeats_only_its_own_work() {
+    let fault_free = run(&scenario(rechunk(), &[]));
+    assert_eq!(fault_free.reads, rechunk().hours);
     // By the time of staging, starting over would nearly double what is sent.
-    for when in [LATE_READ, (FaultPhase::Staging, 0)] {
+    for trigger in [LATE_READ, (FaultPhase::Staging, 0)] {
         for target in [FaultTarget::Member, FaultTarget::Leader, FaultTarget::Coordinator] {
-            let lost = scenario(rechunk(), &[fault(target, FaultKind::Kill, when, 60)]);
+            let lost = scenario(rechunk(), &[fault(target, FaultKind::Kill, trigger, 60)]);
             check(&lost, |RunReport { reads, carried_bytes, .. }| {
-                *reads <= 2 * calm.reads && *carried_bytes < calm.carried_bytes * 13 / 10
+                *reads <= 2 * fault_free.reads
+                    && *carried_bytes < fault_free.carried_bytes * 13 / 10
             });
         }
     }
 }
 
-/// Enough batches that the job outlasts the leader's doubts.
+/// A rechunk that is long enough for the leader to detect a straggler.
 fn long() -> Workload {
     Workload { hours: 8000, ..rechunk() }
 }
 
 #[test]
-fn a_ten_times_slower_owner_has_its_work_moved() {
+fn owner_slowed_tenfold_while_reading_has_its_work_moved() {
     let slow = fault(FaultTarget::Member, FaultKind::Slow, (FaultPhase::Reading, 0), 100);
     let slow = Scenario { work_ms: 80, ..scenario(long(), &[slow]) };
     check(&slow, |report| {
@@ -230,7 +231,7 @@ fn a_ten_times_slower_owner_has_its_work_moved() {
 }
 
 #[test]
-fn owners_that_are_merely_busy_keep_theirs() {
+fn all_owners_slowed_from_the_start_keep_their_shards() {
     let busy = scenario(
         rechunk(),
         &[fault(FaultTarget::All, FaultKind::Slow, (FaultPhase::Claiming, 0), 400)],
@@ -241,7 +242,7 @@ fn owners_that_are_merely_busy_keep_theirs() {
 }
 
 #[test]
-fn nodes_that_join_are_used() {
+fn nodes_that_join_while_reading_are_used() {
     let joined =
         scenario(long(), &[fault(FaultTarget::All, FaultKind::Join, (FaultPhase::Reading, 0), 1)]);
     let end_s = |report: &RunReport| report.times_s(&pattern!(UserTold(Committed)))[0];
@@ -255,10 +256,7 @@ fn a_third_or_all_of_the_nodes_killed_in_any_phase() {
     use FaultPhase::{Closing, Committing, Publishing, Spilling, Staging};
     for target in [FaultTarget::Third, FaultTarget::All] {
         for phase in [(Spilling, 5), (Staging, 5), (Committing, 0), (Publishing, 5), (Closing, 0)] {
-            check(
-                &scenario(rechunk(), &[fault(target, FaultKind::Kill, phase, 5)]),
-                commits_at_once,
-            );
+            check(&scenario(rechunk(), &[fault(target, FaultKind::Kill, phase, 5)]), never_fails);
         }
     }
 }
@@ -267,12 +265,12 @@ fn a_third_or_all_of_the_nodes_killed_in_any_phase() {
 fn owner_killed_while_staging() {
     for reduce in [p90().reduce, Some(Op::Median), Some(Op::Mean), None] {
         let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Staging, 3), 60);
-        check(&scenario(Workload::of(reduce), &[killed]), commits_at_once);
+        check(&scenario(Workload::of(reduce), &[killed]), never_fails);
     }
 }
 
 #[test]
-fn leader_wakes_to_commit_after_a_cancel() {
+fn leader_paused_while_committing_resumes_after_a_cancel() {
     let paused = fault(FaultTarget::Actor, FaultKind::Pause, (FaultPhase::Committing, 0), 30);
     let late = Scenario { work_ms: 1, ..cancelling(2500, scenario(p90(), &[paused])) };
     check(&late, |report| report.has(&pattern!(UserTold(Cancelled))));
@@ -287,7 +285,7 @@ fn a_cancel_that_comes_after_the_last_manifest_is_too_late() {
     });
 }
 
-/// Sub-shuffles enough to keep three nodes full for a while.
+/// Enough sub-shuffles to keep three nodes busy for a while, and a fault on the coordinator.
 fn many_days(kind: FaultKind) -> Scenario {
     let days = Workload { hours: 960, by: Some(Period::Day), ..p90() };
     let lost = fault(FaultTarget::Coordinator, kind, (FaultPhase::Committing, 12), 60);
@@ -295,26 +293,26 @@ fn many_days(kind: FaultKind) -> Scenario {
 }
 
 #[test]
-fn a_successor_knows_at_once_what_is_committed() {
+fn coordinator_lost_while_committing_loses_no_progress() {
     for kind in [FaultKind::Kill, FaultKind::Pause] {
         check(&many_days(kind), |report| !report.has(&pattern!(ProgressRegressed)));
     }
 }
 
 #[test]
-fn a_lost_machine_is_given_up_sooner_than_a_coordinator_that_may_only_be_starved() {
-    let takeover_s =
+fn failover_is_faster_after_a_lost_machine_than_after_a_pause() {
+    let failover_s =
         |report: &RunReport| wait_s(report, &pattern!(Engine(CoordinatorElected { term: 2 })));
-    check(&many_days(FaultKind::Destroy), |report| takeover_s(report) < 5.0);
-    check(&many_days(FaultKind::Pause), |report| takeover_s(report) > 6.0);
+    check(&many_days(FaultKind::Destroy), |report| failover_s(report) < 5.0);
+    check(&many_days(FaultKind::Pause), |report| failover_s(report) > 6.0);
 }
 
-/// Its tiles do not fit in memory, and all disks fail while all nodes are paused.
+/// The job's tiles do not fit in memory, and all disks fail while all nodes are paused.
 #[test]
 fn a_job_may_fail_if_its_nodes_wake_to_find_every_disk_failed() {
     let paused = fault(FaultTarget::All, FaultKind::Pause, (FaultPhase::Reading, 0), 2);
     let mut failed = fault(FaultTarget::All, FaultKind::FailDisk, (FaultPhase::Reading, 0), 1);
-    failed.when.delay = Duration::from_millis(1500);
+    failed.trigger.delay = Duration::from_millis(1500);
     let one_tile = Workload { tile: (24, 36), ..long() };
     let woken = Scenario { nodes: 2, ..scenario(one_tile, &[paused, failed]) };
     check_when(&woken, |report| report.has(&job_error("scratch disks have failed")), |_| true);
@@ -340,16 +338,17 @@ fn a_job_fails_in_bounded_time_when_dest_is_gone() {
 }
 
 #[test]
-fn cut_offs_damaged_on_their_way_to_a_reader() {
-    let garbled = fault(FaultTarget::Third, FaultKind::CorruptLinks, (FaultPhase::Reading, 0), 30);
-    let workload = Workload { pattern: Pattern::Trend, hours: 4000, ..p90() };
-    check(&scenario(workload, &[garbled]), commits_at_once);
+fn quantile_bounds_corrupted_on_their_way_to_a_reader() {
+    let corrupted =
+        fault(FaultTarget::Third, FaultKind::CorruptLinks, (FaultPhase::Reading, 0), 30);
+    let workload = Workload { pattern: ValuePattern::Trend, hours: 4000, ..p90() };
+    check(&scenario(workload, &[corrupted]), never_fails);
 }
 
 #[test]
 fn coordinator_killed_while_it_fences_a_cancelled_job() {
     let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Closing, 1), 60);
-    check(&cancelling(300, scenario(p90(), &[killed])), commits_at_once);
+    check(&cancelling(300, scenario(p90(), &[killed])), never_fails);
 }
 
 #[test]
@@ -357,28 +356,28 @@ fn coordinator_killed_while_it_fences_a_failed_job() {
     let rewritten =
         Workload { chunk_fault: Some(ChunkFault::Rewritten(Duration::from_millis(1500))), ..p90() };
     let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Closing, 1), 60);
-    check(&scenario(rewritten, &[killed]), |report| !commits_at_once(report));
+    check(&scenario(rewritten, &[killed]), |report| !never_fails(report));
 }
 
 #[test]
-fn a_doomed_job_is_not_joined() {
+fn a_job_whose_dest_was_wiped_is_not_joined() {
     let mut wiped = Scenario { work_ms: 200, ..scenario(p90(), &[]) };
     let after = Duration::from_secs(1);
     wiped.users[0].interruption =
         Some(Interruption { workload: 0, after, cancel: false, wipe: true });
-    check(&wiped, commits_at_once);
+    check(&wiped, never_fails);
 }
 
 #[test]
 fn every_node_paused_while_a_job_closes() {
     let paused = fault(FaultTarget::All, FaultKind::Pause, (FaultPhase::Closing, 0), 60);
-    check(&scenario(p90(), &[paused]), commits_at_once);
+    check(&scenario(p90(), &[paused]), never_fails);
 }
 
 #[test]
 fn a_node_that_cannot_work_is_not_given_the_same_sub_shuffle_again() {
     let days = Workload { hours: 240, by: Some(Period::Day), ..p90() };
-    let walled =
+    let blocked =
         fault(FaultTarget::Member, FaultKind::BlockInbound, (FaultPhase::Claiming, 0), 200);
-    check(&Scenario { nodes: 2, work_ms: 200, ..scenario(days, &[walled]) }, commits_at_once);
+    check(&Scenario { nodes: 2, work_ms: 200, ..scenario(days, &[blocked]) }, never_fails);
 }

@@ -8,8 +8,8 @@ fn poisoned(workload: Workload) -> Workload {
 
 #[test]
 fn an_input_that_kills_its_readers_fails_the_job() {
-    let deadly = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
-    check(&scenario(deadly, &[]), |report| !commits_at_once(report));
+    let poison = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
+    check(&scenario(poison, &[]), |report| !never_fails(report));
 }
 
 #[test]
@@ -22,28 +22,32 @@ fn a_panic_fails_its_job_at_once_and_no_node_is_lost() {
     });
 }
 
-/// The evidence misleads in about one run of a thousand. Accusing one batch alone did in one of five.
+/// The wrong chunks are named in about one run of a thousand. Naming only one batch was wrong in
+/// one run of five (journal 034).
 #[test]
-fn the_deadly_input_is_among_those_accused() {
-    let deadly = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
-    let culprit = format!("t2m/c/{}/0/0", deadly.hours / 2);
-    let reports: Vec<_> =
-        (0..32).into_par_iter().map(|seed| run(&Scenario::calm(seed, deadly.clone()))).collect();
+fn the_error_names_the_poison_chunk() {
+    let poison = Workload { chunk_fault: Some(ChunkFault::Poison), ..p90() };
+    let poison_key = format!("t2m/c/{}/0/0", poison.hours / 2);
+    let reports: Vec<_> = (0..32)
+        .into_par_iter()
+        .map(|seed| run(&Scenario::fault_free(seed, poison.clone())))
+        .collect();
     let events = reports.iter().flat_map(|report| &report.events);
-    let accusations: Vec<_> = events
+    let reports_of_poison: Vec<_> = events
         .filter_map(|(_, event)| match event {
             Engine(PoisonInputFound { chunks }) => Some(chunks),
             _ => None,
         })
         .collect();
-    let wrong = accusations.iter().filter(|chunks| !chunks.contains(&culprit)).count();
-    assert!(accusations.len() > 16 && wrong <= 1, "{wrong} of {}", accusations.len());
+    let wrong = reports_of_poison.iter().filter(|chunks| !chunks.contains(&poison_key)).count();
+    assert!(reports_of_poison.len() > 16 && wrong <= 1, "{wrong} of {}", reports_of_poison.len());
 }
 
-/// On a small, slow cluster each successor died before it had lost enough leaders to give up.
+/// A regression test: on a small, slow cluster each new coordinator died before it had lost enough
+/// leaders to fail the job.
 #[test]
 fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
-    use Pattern::{Noise, Rain, Sparse};
+    use ValuePattern::{Noise, Rain, Sparse};
     let restored = ChunkFault::Restored(Duration::from_millis(410), Duration::from_micros(639_500));
     let three_nodes = [
         shaped(poisoned(compressed(p90())), 2195, (19, 30), (5, 16), Rain),
@@ -75,10 +79,11 @@ fn an_input_that_kills_leaders_and_coordinators_by_turns_fails_the_job() {
     }
 }
 
-/// On these it takes up to half a minute to read as far as that input, and it kills all who know.
+/// These clusters take up to half a minute to reach the poison chunk, and it kills every node that
+/// knew of the earlier crashes.
 #[test]
-fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
-    use Pattern::{Adversarial, Sparse, Trend};
+fn a_poison_chunk_is_found_within_three_minutes_on_slow_clusters() {
+    use ValuePattern::{Adversarial, Sparse, Trend};
     let alone =
         |nodes, delays, workload| slow_cluster(nodes, delays, &[poisoned(workload)], &[(900, 0)]);
     let mean = Workload::of(Some(Op::Mean));
@@ -103,9 +108,9 @@ fn a_deadly_input_is_found_within_three_minutes_however_long_the_way_to_it() {
             shaped(reused(p90()), 1813, (21, 36), (11, 7), Adversarial),
         ),
     ] {
-        let markers_told =
+        let markers_found =
             |report: &RunReport| report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })));
-        check_when(&scenario, markers_told, |report| {
+        check_when(&scenario, markers_found, |report| {
             report
                 .times_s(&job_error("node after node died"))
                 .first()

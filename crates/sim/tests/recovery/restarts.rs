@@ -5,7 +5,10 @@ use super::*;
 /// Twenty graceful restarts in the middle of reads: more than a retry budget allows crashes.
 fn restarting(target: FaultTarget, scenario: Scenario) -> Scenario {
     Scenario {
-        series: vec![fault(target, FaultKind::Terminate, (FaultPhase::Reading, 1), 1); 20],
+        sequential_faults: vec![
+            fault(target, FaultKind::Terminate, (FaultPhase::Reading, 1), 1);
+            20
+        ],
         ..scenario
     }
 }
@@ -16,10 +19,10 @@ fn one_large_node(faults: &[Fault]) -> Scenario {
     Scenario { nodes: 4, other_sizes: vec![small; 3], ..scenario(p90(), faults) }
 }
 
-/// The large node goes after 5 s, and the user comes a second later.
+/// The large node is lost after 5 s, and the user submits a second later.
 fn large_node_away(kind: FaultKind, duration_s: u64) -> Scenario {
     let mut away = fault(FaultTarget::Largest, kind, (FaultPhase::Leasing, 0), duration_s);
-    away.when.delay = Duration::from_secs(5);
+    away.trigger.delay = Duration::from_secs(5);
     let mut scenario = one_large_node(&[away]);
     scenario.users[0].start = Duration::from_secs(6);
     scenario
@@ -36,18 +39,18 @@ fn graceful_restarts_fail_no_job() {
         [FaultTarget::Coordinator, FaultTarget::Leader, FaultTarget::Actor, FaultTarget::All]
     {
         let three_nodes = Scenario { nodes: 3, work_ms: 80, ..scenario(long(), &[]) };
-        check(&restarting(target, three_nodes), commits_at_once);
+        check(&restarting(target, three_nodes), never_fails);
     }
-    check(&restarting(FaultTarget::Largest, one_large_node(&[])), commits_at_once);
+    check(&restarting(FaultTarget::Largest, one_large_node(&[])), never_fails);
 }
 
-/// A crash turns the markers on. Restarts then interrupt reads that have markers.
+/// Two crashes make readers write crash markers. Restarts then interrupt reads that have markers.
 #[test]
 fn a_graceful_restart_leaves_no_crash_marker() {
     let mut restarted = restarting(FaultTarget::Largest, one_large_node(&[]));
-    restarted.series[..2].iter_mut().for_each(|fault| fault.kind = FaultKind::Kill);
+    restarted.sequential_faults[..2].iter_mut().for_each(|fault| fault.kind = FaultKind::Kill);
     check(&restarted, |report| {
-        commits_at_once(report)
+        never_fails(report)
             && report.has(&pattern!(Engine(CrashMarkersRead { .. })))
             && !report.has(&pattern!(Engine(CrashMarkersRead { inputs: 1.. })))
     });
@@ -58,7 +61,7 @@ fn a_job_waits_for_the_only_large_node() {
     for (kind, duration_s) in
         [(FaultKind::Terminate, 3), (FaultKind::Kill, 60), (FaultKind::Pause, 100)]
     {
-        check(&large_node_away(kind, duration_s), |it| commits_at_once(it) && !is_refused(it));
+        check(&large_node_away(kind, duration_s), |it| never_fails(it) && !is_refused(it));
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridshift_cluster::{JobId, NodeId, NodeStatus};
-use gridshift_timing::{Activity, Event, Track};
+use gridshift_timing::{Activity, TraceEvent, Track};
 use serde_json::{Value, json};
 
 use crate::output::units::count;
@@ -45,13 +45,13 @@ impl TraceFile {
     }
 
     /// Adds `events`, before which so many were `dropped`, moved in time by `offset_us`.
-    pub fn add(&mut self, node: &NodeStatus, dropped: u64, events: &[Event], offset_us: i64) {
+    pub fn add(&mut self, node: &NodeStatus, dropped: u64, events: &[TraceEvent], offset_us: i64) {
         if dropped > 0 {
             self.dropped_events += dropped;
             let at_us = events.first().map(|event| event.end_us as i64 + offset_us);
             self.mark(node, "events were dropped", at_us, &json!({ "count": dropped }));
         }
-        for Event { track, start_us, end_us, sub_shuffle } in events {
+        for TraceEvent { track, start_us, end_us, sub_shuffle } in events {
             let name = match *track {
                 Track::SubShuffle(_) => sub_shuffle,
                 Track::Thread(_, activity) | Track::Wait(activity) => activity.name(),

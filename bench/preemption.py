@@ -1,4 +1,4 @@
-"""How long a tiny job takes behind each kind of long one, and what yielding costs a mean."""
+"""How long a tiny job takes behind each kind of long one, and what preemption costs a mean."""
 
 import argparse
 import statistics

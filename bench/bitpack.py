@@ -1,6 +1,6 @@
-"""How far and how fast blocks of real and awkward fields are squeezed, beside Blosc's LZ4.
+"""The ratio and speed of bit-packing on real and awkward fields, beside Blosc's LZ4.
 
-cargo build --release -p gridshift-reduce --example squeeze && python bench/squeeze.py
+cargo build --release -p gridshift-reduce --example squeeze && python bench/bitpack.py
 """
 
 import subprocess
@@ -61,13 +61,13 @@ def with_blosc(values):
     there, back = [], []
     for _ in range(20):
         began = time.perf_counter()
-        squeezed = codec.encode(values)
+        packed = codec.encode(values)
         between = time.perf_counter()
-        codec.decode(squeezed)
+        codec.decode(packed)
         there.append(between - began)
         back.append(time.perf_counter() - between)
     gb = values.nbytes / 1e9
-    ratio = len(squeezed) / values.nbytes
+    ratio = len(packed) / values.nbytes
     return f"Blosc: {ratio:.2f}, at {gb / min(there):.1f} and back at {gb / min(back):.1f} GB/s"
 
 
