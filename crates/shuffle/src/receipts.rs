@@ -285,7 +285,7 @@ mod tests {
         for wrong in [version_hash(2, Version(8)), version_hash(1, Version(7))] {
             let shift = wrong.wrapping_sub(version_hash(2, Version(7)));
             let sealed = seal_after(|all| {
-                all[1].read.version_hashes = all[1].read.version_hashes.wrapping_add(shift)
+                all[1].read.version_hashes = all[1].read.version_hashes.wrapping_add(shift);
             });
             assert_eq!(sealed.await.err(), Some(Unsealed::Versions(1)));
         }

@@ -61,10 +61,10 @@ fn every_setting_cites_a_journal_entry_or_admits_to_a_guess() {
 
 /// All Rust source under `folder`, except for this crate's.
 fn source_under(folder: &Path) -> String {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(folder).expect("a folder").flatten().map(|entry| entry.path());
     let source = |path: &Path| match path.extension() {
         None if path.is_dir() && !path.ends_with("crates/tuning") => source_under(path),
-        Some(extension) if extension == "rs" => fs::read_to_string(path).unwrap(),
+        Some(extension) if extension == "rs" => fs::read_to_string(path).expect("UTF-8"),
         _ => String::new(),
     };
     paths.map(|path| source(&path)).collect()

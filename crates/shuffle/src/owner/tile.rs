@@ -239,7 +239,7 @@ impl OwnedTile {
         self.told.insert(reader).then(|| cutoffs.clone())
     }
 
-    /// StagingWrites the tile's chunk of each field, lets go of its blocks, and counts what they held.
+    /// Writes the tile's chunk of each field, lets go of its blocks, and counts what they held.
     pub fn finish(
         &mut self,
         context: &AttemptContext,

@@ -263,7 +263,7 @@ impl Contents {
         present.collect()
     }
 
-    /// StagingWrites the values that `debt` stands for, sieved if `ownership` has sent cut-offs that pay.
+    /// Writes the values that `debt` stands for, sieved if `ownership` has sent cut-offs that pay.
     fn pack(
         &self,
         context: &AttemptContext,
@@ -328,7 +328,7 @@ fn hull(context: &AttemptContext, debts: &[PendingBlock]) -> Option<Region> {
     regions.reduce(|hull, region| hull.hull(&region))
 }
 
-/// StagingWrites `block`, squeezed if that is worth it, and returns the length.
+/// Writes `block`, squeezed if that is worth it, and returns the length.
 fn squeeze(context: &AttemptContext, block: &[u8], out: &mut [u8]) -> usize {
     context.kernel.squeeze(block, out).unwrap_or_else(|| {
         out[..block.len()].copy_from_slice(block);

@@ -226,7 +226,7 @@ async fn fill(
     Ok(())
 }
 
-/// StagingWrites all of `bytes`, however slowly they go, unless nothing goes for `silence`.
+/// Writes all of `bytes`, however slowly they go, unless nothing goes for `silence`.
 async fn say(
     link: &mut (impl AsyncWrite + Unpin),
     bytes: &[u8],

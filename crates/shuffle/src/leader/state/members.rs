@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::assign::OwnerCandidate;
 use crate::wire::{Inventory, Report};
 
-/// Why a member that still reports is assigned_at no work.
+/// Why a member that still reports is given no work.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum ExclusionReason {
     /// Much of the gang cannot send to the member.
@@ -73,7 +73,7 @@ pub(super) struct Members {
     leader: NodeId,
     timeouts: Timeouts,
     /// In the coordinator's order, which breaks ties.
-    members: Vec<MemberState>,
+    all: Vec<MemberState>,
     last_tick: Instant,
     /// An exponentially weighted moving average of the time from assigning a batch to its delivery.
     mean_read_time: Option<Duration>,
@@ -87,7 +87,7 @@ impl Members {
         Self {
             leader,
             timeouts,
-            members: Vec::new(),
+            all: Vec::new(),
             last_tick: now,
             mean_read_time: None,
             straggler: None,
@@ -96,8 +96,8 @@ impl Members {
     }
 
     pub fn set_gang(&mut self, now: Instant, gang: &[Peer]) {
-        let mut members: BTreeMap<_, _> = self.members.drain(..).map(|s| (s.peer.id, s)).collect();
-        self.members.extend(gang.iter().map(|peer| {
+        let mut members: BTreeMap<_, _> = self.all.drain(..).map(|s| (s.peer.id, s)).collect();
+        self.all.extend(gang.iter().map(|peer| {
             members.remove(&peer.id).unwrap_or_else(|| MemberState {
                 peer: peer.clone(),
                 report: None,
@@ -116,23 +116,22 @@ impl Members {
     }
 
     pub fn all(&self) -> &[MemberState] {
-        &self.members
+        &self.all
     }
 
     pub fn active(&self) -> impl Iterator<Item = &MemberState> {
-        self.members.iter().filter(|member| member.is_active())
+        self.all.iter().filter(|member| member.is_active())
     }
 
     pub fn get_mut(&mut self, node: NodeId) -> Option<&mut MemberState> {
-        self.members.iter_mut().find(|member| member.peer.id == node)
+        self.all.iter_mut().find(|member| member.peer.id == node)
     }
 
     /// `member` as a candidate owner, once it has reported its free space. A busy leader is a last
     /// resort: as an owner it would hold up every reader, and its loss would cost a second read.
     pub fn candidate(&self, member: &MemberState, owned_elements: u64) -> Option<OwnerCandidate> {
         let &Report { space, threads, throughput, .. } = member.report.as_ref()?;
-        let is_busy =
-            self.members.len() as u32 >= tuning().gang.busy_leader_members_per_core * threads;
+        let is_busy = self.all.len() as u32 >= tuning().gang.busy_leader_members_per_core * threads;
         let is_last_resort = is_busy && member.peer.id == self.leader;
         let throughput = u64::from(threads) * throughput.percent();
         Some(OwnerCandidate { space: space?, throughput, owned_elements, is_last_resort })
@@ -140,8 +139,7 @@ impl Members {
 
     /// Records a member's report.
     pub fn on_report(&mut self, now: Instant, mut report: Report) {
-        let Some(member) = self.members.iter_mut().find(|member| member.peer.id == report.node)
-        else {
+        let Some(member) = self.all.iter_mut().find(|member| member.peer.id == report.node) else {
             return;
         };
         (member.last_report_at, member.is_silent) = (now, false);
@@ -178,7 +176,7 @@ impl Members {
         // If this process was paused itself, the missing reports prove nothing.
         let was_paused = now - self.last_tick > self.timeouts.own_pause();
         self.last_tick = now;
-        for member in &mut self.members {
+        for member in &mut self.all {
             if was_paused {
                 member.last_report_at = now;
             }
@@ -189,13 +187,13 @@ impl Members {
     /// Whether most members have timed out, so that it is probably the leader that is cut off.
     pub fn is_isolated(&self) -> bool {
         let silent =
-            self.members.iter().filter(|member| member.is_silent && !member.is_leaving).count();
-        2 * silent > self.members.len()
+            self.all.iter().filter(|member| member.is_silent && !member.is_leaving).count();
+        2 * silent > self.all.len()
     }
 
     /// The first member's error, if every member has reported one.
     pub fn error_if_all_failed(&self) -> Option<&str> {
-        let errors = self.members.iter().map(|member| match &member.exclusion {
+        let errors = self.all.iter().map(|member| match &member.exclusion {
             Some(ExclusionReason::Failed(message)) => Some(message.as_str()),
             _ => None,
         });
@@ -207,7 +205,7 @@ impl Members {
     /// shards.
     pub fn resolve_unreachable(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
         let mut reports: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for member in self.members.iter_mut().filter(|member| member.is_active()) {
+        for member in self.all.iter_mut().filter(|member| member.is_active()) {
             member.unreachable_owners.retain(|owner, at| {
                 owners.contains(owner) && now - *at < self.timeouts.unreachable_owner_backoff()
             });
@@ -224,7 +222,7 @@ impl Members {
         }
         if self.active().next().is_none() {
             // Nobody is left, so reinstate those that were only slow or hard to reach.
-            for member in &mut self.members {
+            for member in &mut self.all {
                 member
                     .exclusion
                     .take_if(|exclusion| !matches!(exclusion, ExclusionReason::Failed(_)));
@@ -240,9 +238,8 @@ impl Members {
         let own = member.lag.unwrap_or(0.0);
         let cores: u32 =
             self.active().filter_map(|member| Some(member.report.as_ref()?.threads)).sum();
-        let readers = || {
-            self.members.iter().filter(|member| member.may_read()).filter_map(|member| member.lag)
-        };
+        let readers =
+            || self.all.iter().filter(|member| member.may_read()).filter_map(|member| member.lag);
         let far_ahead = readers().filter(|lag| own - lag > f64::from(cores) / 2.0).count();
         3 * far_ahead >= 2 * readers().count().max(1)
     }
@@ -256,10 +253,9 @@ impl Members {
             member.reading.values().any(|&assigned_at| now - assigned_at > min_duration)
         };
         let on_time =
-            self.members.iter().filter(|member| member.may_read() && !is_late(member)).count();
+            self.all.iter().filter(|member| member.may_read() && !is_late(member)).count();
         if 2 * on_time >= self.active().count() {
-            for member in
-                self.members.iter_mut().filter(|member| !member.is_overdue && is_late(member))
+            for member in self.all.iter_mut().filter(|member| !member.is_overdue && is_late(member))
             {
                 tracing::debug!(node = %member.peer.id, ?mean, "a member's reads are late");
                 member.is_overdue = true;
@@ -289,7 +285,7 @@ impl Members {
         min_duration: Duration,
     ) -> Option<NodeId> {
         let tick = self.timeouts.leader_tick();
-        for member in self.members.iter_mut().filter(|member| Some(member.peer.id) != node) {
+        for member in self.all.iter_mut().filter(|member| Some(member.peer.id) != node) {
             member.straggled_for = member.straggled_for.saturating_sub(tick);
         }
         let member = self.get_mut(node?)?;
@@ -299,7 +295,7 @@ impl Members {
 
     /// Excludes a straggler, unless a quarter of the gang has been: then the detector is in doubt.
     pub fn exclude_straggler(&mut self, node: NodeId) {
-        if self.stragglers_excluded < self.members.len().div_ceil(4) {
+        if self.stragglers_excluded < self.all.len().div_ceil(4) {
             self.stragglers_excluded += 1;
             self.exclude(node, ExclusionReason::Straggler);
         }
