@@ -175,10 +175,11 @@ def simulate_day(shared: SharedCluster, requests: list[Request], alone_s: dict, 
     unit_s, start, before = alone_s[KINDS[0].name], time.time(), shared.status()
     nodes = len(before["nodes"])
     peak, end = (start + at * unit_s for at in (workload.peak(requests), requests[-1].at))
+    # A whole second, so that `date` can name it.
     start, peak = (
         start + math.ceil(peak) - peak,
         math.ceil(peak),
-    )  # A whole second, so that `date` can name it.
+    )
     say(f"{len(requests)} requests on {nodes} nodes until {end:.0f}; the peak is at {peak:.0f}")
     with ThreadPoolExecutor(len(requests) + 1) as users:
         killing = users.submit(lambda: (sleep_until(peak), kill()))

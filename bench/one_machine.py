@@ -40,12 +40,12 @@ UNCOMPRESSED = {"blosc": "none", "zstd": "none", "deflate": "none", "int16-defla
 
 
 @contextlib.contextmanager
-def ready_gridshift(job: str, source: Path, home: Path, codec: str, nodes=1, cutoffs=True):
+def ready_gridshift(job: str, source: Path, home: Path, codec: str, nodes=1, use_bounds=True):
     """Yields the process ids of a new cluster, and a function that runs the job on it."""
     cluster = home / "cluster"
     request = ("--var=t2m", f"--chunks=time=year,lat={TILE},lon={TILE}", *REDUCTIONS[job])
     run = ("run", source, home / "out", *request, f"--codec={codec}", f"--cluster={cluster}")
-    run += () if cutoffs else ("--no-cutoffs",)
+    run += () if use_bounds else ("--no-cutoffs",)
     gridshift("up", cluster, "--cache=0", f"--scratch={home / 'scratch'}", f"--nodes={nodes}")
     try:
         yield (
@@ -85,8 +85,8 @@ ENGINES = {
     "dask-zarrs": partial(ready_dask, zarrs=True),
     "gridshift": ready_gridshift,
     "gridshift-4": partial(ready_gridshift, nodes=4),
-    "plain": partial(ready_gridshift, cutoffs=False),
-    "plain-4": partial(ready_gridshift, nodes=4, cutoffs=False),
+    "plain": partial(ready_gridshift, use_bounds=False),
+    "plain-4": partial(ready_gridshift, nodes=4, use_bounds=False),
 }
 USUAL_ENGINES = ["dask", "dask-zarrs", "gridshift", "gridshift-4"]
 

@@ -15,19 +15,19 @@ from support import Cluster, gridshift, wait_until
 
 TINY = ("synth://?years=2000&grid=4x4", "--reduce=max", "--no-reuse", "--user=bo")
 MAX_WAIT_S = 20
-ROOMY = ("--threads=1", "--memory=2GiB", "--scratch-budget=8GiB", "--cache=4GiB")
+AMPLE = ("--threads=1", "--memory=2GiB", "--scratch-budget=8GiB", "--cache=4GiB")
 CROWDED = ("--threads=8", "--memory=256MiB", "--scratch-budget=0")
 RECHUNK = "--chunks=time=all,lat=20,lon=20"
 
 # The nodes' options, the long job's years and grid, and its request.
 LONG_JOBS = {
-    "mean": (ROOMY, "1980..2024", "600x600", "--reduce=mean"),
+    "mean": (AMPLE, "1980..2024", "600x600", "--reduce=mean"),
     "mean_in_all_memory": (CROWDED, "1980..2024", "400x400", "--reduce=mean"),
-    "quantile": (ROOMY, "1980..2024", "600x600", "--reduce=quantile:0.9", "--by=year"),
-    "rechunk": (ROOMY, "1980..2024", "300x300", "--chunks=time=year,lat=75,lon=75", "--sink"),
+    "quantile": (AMPLE, "1980..2024", "600x600", "--reduce=quantile:0.9", "--by=year"),
+    "rechunk": (AMPLE, "1980..2024", "300x300", "--chunks=time=year,lat=75,lon=75", "--sink"),
     "passes": (CROWDED, "2000..2001", "600x600", RECHUNK, "--sink"),
-    "finishing": (ROOMY, "2000", "90x90", "--chunks=time=all,lat=45,lon=45", "--codec=zstd:19"),
-    "copying": (ROOMY, "1980..2024", "100x100", "--reduce=mean", "--by=day"),
+    "finishing": (AMPLE, "2000", "90x90", "--chunks=time=all,lat=45,lon=45", "--codec=zstd:19"),
+    "copying": (AMPLE, "1980..2024", "100x100", "--reduce=mean", "--by=day"),
 }
 
 
@@ -65,7 +65,7 @@ def behind(name: str, repeats: int, work: Path):
 
 def mean_alone(repeats: int, work: Path):
     with Cluster(work) as cluster:
-        nodes = cluster.add(2, *ROOMY)
+        nodes = cluster.add(2, *AMPLE)
         for number in range(repeats):
             before_s = sum(cpu_s(node.pid) for node in nodes)
             source = "synth://?years=2000..2001&grid=600x600"

@@ -36,10 +36,10 @@ class Job:
         return len(self.request.years) * self.request.kind.share
 
 
-def fair(job: Job, allowance: float, patience: float) -> float:
+def fair(job: Job, free_years: float, patience: float) -> float:
     year = job.request.kind.share
-    handicap = max(0, job.ahead - allowance * year)
-    return job.left + handicap - AGEING * max(0, job.passed_over - patience * year)
+    penalty = max(0, job.ahead - free_years * year)
+    return job.left + penalty - AGEING * max(0, job.passed_over - patience * year)
 
 
 def least(cost, **settings):
@@ -66,8 +66,8 @@ ORDERS = {
     "least left times size first": least(lambda job: job.left * job.size),
     "greatest slowdown first": least(lambda job: -(job.waited + job.left) / job.size),
     **{f"most within {it}": functools.partial(most_on_time, limit=it) for it in (2.4, 3, 3.3)},
-    "fair, with no allowance": least(fair, allowance=0, patience=8),
-    "fair": least(fair, allowance=4, patience=16),
+    "fair, with no free years": least(fair, free_years=0, patience=8),
+    "fair": least(fair, free_years=4, patience=16),
 }
 
 

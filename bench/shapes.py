@@ -101,14 +101,14 @@ def check(dests: list[Path], first_row: np.ndarray, q: float):
 def compare(name: str, q: float, first_row: np.ndarray, options, work: Path) -> list[dict]:
     """Each run has a new cluster: memory that an earlier run has touched is much cheaper."""
     runs, dests = [], []
-    for index, cutoffs in enumerate([True, False] * options.repeats):
+    for index, use_bounds in enumerate([True, False] * options.repeats):
         with Cluster(work / f"{name}-{q}-{index}") as cluster:
             threads = f"--threads={options.cores // options.nodes}"
             cluster.add(options.nodes, threads, f"--memory={SHAPES[name].memory}")
             dests.append(cluster.home / "out")
-            flags = () if cutoffs else ("--no-cutoffs",)
+            flags = () if use_bounds else ("--no-cutoffs",)
             run = measure(cluster, work / name, dests[-1], q, *flags)
-        runs.append({"shape": name, "q": q, "cutoffs": cutoffs} | run)
+        runs.append({"shape": name, "q": q, "cutoffs": use_bounds} | run)
     check(dests, first_row, q)
     return runs
 
@@ -132,7 +132,7 @@ def main():
     parser.add_argument("--work", default="/dev/shm", help="needs 12 GB")
     parser.add_argument("--json", help="a file for the options and every run")
     options = parser.parse_args()
-    print(f"seed {options.seed}; seconds with cut-offs | without")
+    print(f"seed {options.seed}; seconds with quantile bounds | without")
     runs = []
     with tempfile.TemporaryDirectory(prefix="gridshift-bench-", dir=options.work) as folder:
         work = Path(folder)

@@ -35,7 +35,11 @@ MUTANTS = {
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),
         ("shuffle/src/receipts.rs", "if read.valid != ", "if false && read.valid != "),
-        ("shuffle/src/receipts.rs", "if read.version_hashes != ", "if false && read.version_hashes != "),
+        (
+            "shuffle/src/receipts.rs",
+            "if read.version_hashes != ",
+            "if false && read.version_hashes != ",
+        ),
     ],
     "publish-before-manifest": [
         (
@@ -49,7 +53,11 @@ MUTANTS = {
         ("cluster/src/coordinator/scheduler.rs", "if how != Departure::Left {", "if true {"),
     ],
     "clean-exit-charged-to-the-input": [
-        ("shuffle/src/leader/state/mod.rs", "member.is_leaving = true;", "member.is_leaving = false;"),
+        (
+            "shuffle/src/leader/state/mod.rs",
+            "member.is_leaving = true;",
+            "member.is_leaving = false;",
+        ),
     ],
     "sweep-without-abort": [
         (

@@ -68,8 +68,8 @@ def test_nodes_that_share_only_s3_and_were_started_at_different_times(new_cluste
     # Each node's clock starts with the node. On one clock, a leader outlasts its gang's reading.
     leading = {it["name"]: it for it in trace.spans if it["name"].startswith("leading ")}
     for span in (span for span in trace.spans if span["name"] == "decoding"):
-        leader, slack_us = leading[f"leading {span['args']['sub_shuffle']}"], 500_000
-        assert leader["ts"] - slack_us < span["ts"] < leader["ts"] + leader["dur"] + slack_us
+        leader, margin_us = leading[f"leading {span['args']['sub_shuffle']}"], 500_000
+        assert leader["ts"] - margin_us < span["ts"] < leader["ts"] + leader["dur"] + margin_us
     assert trace.metadata["job"] == job["id"]
 
 

@@ -200,9 +200,8 @@ MALFORMED = {
 def test_malformed_metadata(tmp_path, cluster, fault):
     metadata = two_years(tmp_path / "in") / "t2m/zarr.json"
     metadata.write_text(MALFORMED[fault](json.loads(metadata.read_text())))
-    status = (
-        2 if fault.startswith("unknown") else 1
-    )  # Metadata that may be valid is refused, and does not fail a job.
+    # Metadata that may be valid is refused, and does not fail a job.
+    status = 2 if fault.startswith("unknown") else 1
 
     assert "t2m" in cluster.run(tmp_path / "in", tmp_path / "out", *MEDIAN, status=status)["error"]
     assert not (tmp_path / "out").exists()

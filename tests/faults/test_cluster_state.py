@@ -51,7 +51,7 @@ def newest_lease(cluster):
 
 def is_reported(cluster, key) -> bool:
     kept = (cluster.location / "damaged" / key.replace("/", "-")).exists()
-    return kept and any(f"{key} was set aside" in shared for shared in cluster.status()["faults"])
+    return kept and any(f"{key} was set aside" in it for it in cluster.status()["faults"])
 
 
 @contextlib.contextmanager
@@ -116,9 +116,7 @@ def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(strand
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
 def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
     cluster, job = stranded
-    edit(
-        newest_lease(cluster), lambda shared: shared.get("record", shared) | {"state": "shut_down"}
-    )
+    edit(newest_lease(cluster), lambda it: it.get("record", it) | {"state": "shut_down"})
     arguments = {
         "run": (TINY[0], cluster.home / "tiny", "--cluster", cluster.location),
         "wait": (cluster.location, job),
@@ -158,7 +156,7 @@ def test_a_damaged_policy_stops_users_and_not_the_operator(new_cluster, tmp_path
 
 def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
     cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda shared: shared["record"] | {"blueprint": "ff"})
+    edit(cluster.location / "jobs" / job, lambda it: it["record"] | {"blueprint": "ff"})
     edit(newest_lease(cluster), lambda lease: lease["record"] | {"protocol": 1})
     cluster.add(1, QUICK)
     assert cluster.wait(job)["state"] == "committed"
@@ -175,7 +173,7 @@ def test_an_open_job_goes_on_after_an_upgrade(stranded, source, tmp_path):
 )
 def test_a_job_that_cannot_outlive_an_upgrade_says_why(stranded, change, reason):
     cluster, job = stranded
-    edit(cluster.location / "jobs" / job, lambda shared: change(shared["record"]))
+    edit(cluster.location / "jobs" / job, lambda it: change(it["record"]))
     cluster.add(1, QUICK)
     ending = cluster.wait(job, status=1)
     assert reason in ending["error"]

@@ -65,9 +65,8 @@ class Trial:
         return report
 
     def resumes_on_new_nodes(self):
-        with (
-            self.watching_2019()
-        ):  # Watch from before the nodes start, because they resume the job by themselves.
+        # Watch from before the nodes start, because they resume the job by themselves.
+        with self.watching_2019():
             self._cluster.add(2, *SMALL)
             self._cluster.run(self._archive, self.dest, *self._request)
         self.is_right()
@@ -219,20 +218,23 @@ def test_coordinator_paused_while_reading_is_replaced_and_joins_again(new_cluste
 
 @needs_network
 @pytest.mark.parametrize("victim", ["coordinator", "member"])
-@pytest.mark.parametrize("fault", ["cut off", "deaf", "mute"])
+@pytest.mark.parametrize("fault", ["cut off", "incoming dropped", "outgoing dropped"])
 def test_node_cut_off_from_the_other_nodes_while_reading(
     network, new_cluster, new_trial, victim, fault
 ):
     cluster = new_cluster(0, client_wrapper=network.hub.wrapper)
     machines = add_machines(cluster, network, 4, mbit_s=1000)
-    trial = new_trial(cluster, {"cut off": "mean", "deaf": "rechunk", "mute": "quantile"}[fault])
+    trial = new_trial(
+        cluster,
+        {"cut off": "mean", "incoming dropped": "rechunk", "outgoing dropped": "quantile"}[fault],
+    )
     with trial.midway():
         first = coordinator(cluster)
         node = next(node for node in machines if (node is first) == (victim == "coordinator"))
         alone, others = [machines.pop(node)], machines.values()
-        if fault != "deaf":
+        if fault != "incoming dropped":
             network.drop(alone, others)
-        if fault != "mute":
+        if fault != "outgoing dropped":
             network.drop(others, alone)
     trial.finishes()
     wait_until(lambda: members(cluster) == {node.pid for node in machines}, "the others to unite")

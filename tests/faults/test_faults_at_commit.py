@@ -169,9 +169,8 @@ def test_store_gone_is_reported_and_resumes(new_cluster, tmp_path, holds):
         cluster.add(2, "--threads=1", env=gate.node_env())
         client = cluster.follow(cluster.submit(SOURCE, f"{bucket}/result.zarr", *P90))
         gate.wait_for_sender()
-        s3.process.send_signal(
-            signal.SIGSTOP
-        )  # A store that hangs is harder to notice than one that refuses.
+        # A store that hangs is harder to notice than one that refuses.
+        s3.process.send_signal(signal.SIGSTOP)
         gate.lose()
         _, said = client.communicate(timeout=180)
         assert client.returncode == 1, said[-1000:]
@@ -187,14 +186,14 @@ def test_input_that_kills_its_readers_fails_the_job(new_cluster, s3, tmp_path, r
     source = f"{s3.bucket()}/era.zarr"
     s3.upload(archives.write(archives.weather(730), tmp_path / "era.zarr", {"time": 73}), source)
     cluster = new_cluster(0, env=s3.env)
-    deadly = threading.Event()
-    deadly.set()
+    poison = threading.Event()
+    poison.set()
 
     def add_node(start):
         number = len(cluster.nodes)
 
         def kill_reader(data: bytes):
-            if deadly.is_set() and re.match(rb"GET \S*/t2m/c/9/0/0", data):
+            if poison.is_set() and re.match(rb"GET \S*/t2m/c/9/0/0", data):
                 cluster.nodes[number].kill()
 
         proxy = Proxy(("127.0.0.1", 0), (s3.host, s3.port), kill_reader)
@@ -213,6 +212,6 @@ def test_input_that_kills_its_readers_fails_the_job(new_cluster, s3, tmp_path, r
         wait_until(lambda: has_ended_with_three_nodes_up(client), "the job to fail", timeout_s=180)
     assert "2019 is committed" in client.result()["error"]
 
-    deadly.clear()
+    poison.clear()
     cluster.run(source, tmp_path / "result.zarr", *MEAN)
     gridshift("verify", tmp_path / "result.zarr")

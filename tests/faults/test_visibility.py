@@ -15,18 +15,18 @@ MEDIAN = Request(chunks={"time": "year", "lat": 4, "lon": 5}, reduce=("median",)
 def test_a_polling_reader_sees_each_chunk_absent_or_final(tmp_path, new_cluster, reduction):
     cluster, dest = new_cluster(3, "--memory=64MiB"), tmp_path / "out"
     request = ("--var=t2m", "--chunks=time=year,lat=15,lon=20", *reduction)
-    sightings = []
+    views = []
 
     def poll() -> int:
-        sightings.append(chunk_hashes(dest))
+        views.append(chunk_hashes(dest))
         return 0
 
     with Peak(poll, interval_s=0.001):
         cluster.run(synthetic("2001..2020", "30x40"), dest, *request)
 
     final = chunk_hashes(dest)
-    assert all(seen.items() <= final.items() for seen in sightings)
-    assert any(0 < len(seen) < len(final) for seen in sightings)
+    assert all(seen.items() <= final.items() for seen in views)
+    assert any(0 < len(seen) < len(final) for seen in views)
     wait_until(lambda: not cluster.spill_files(), "scratch to be empty")
 
 

@@ -43,24 +43,24 @@ class UserRole:
 
 @dataclass
 class Signals:
-    """Signals between the driver and the fault injector. Some stories must catch a job before it
-    ends, which needs a busy cluster. So users and faults go on until all have been `played`.
+    """Signals between the driver and the fault injector.
 
-    So the other users, and whoever deals the faults, go on until all stories have been `played`.
+    Some stories must catch a job before it ends, which needs a busy cluster. So the other users
+    and the faults go on until all stories have been `played`.
     """
 
     played: threading.Event = field(default_factory=threading.Event)
     stop: threading.Event = field(default_factory=threading.Event)
 
 
-def play(part: UserRole, crowd: bool, signals: Signals):
-    client = part.client
+def play(role: UserRole, crowd: bool, signals: Signals):
+    client = role.client
     try:
-        for story in part.first_stories:
+        for story in role.first_stories:
             while story(client) == MISSED:
                 print(f"No job was caught, so once more: {story}", flush=True)
     finally:
-        part.played_first.set()
+        role.played_first.set()
     while True:
         # Three in four wait for the next burst, and the others keep the nodes busy until then.
         rests = crowd and client.random.random() < 0.75
@@ -69,12 +69,12 @@ def play(part: UserRole, crowd: bool, signals: Signals):
             and signals.played.is_set()
         ):
             return
-        client.random.choice(part.later_stories)(client)
+        client.random.choice(role.later_stories)(client)
 
 
-def announce(played: threading.Event, duties: list[threading.Event]):
-    for duty in duties:
-        duty.wait()
+def announce(played: threading.Event, awaited: list[threading.Event]):
+    for event in awaited:
+        event.wait()
     played.set()
 
 
@@ -101,31 +101,31 @@ def create_users(seed: int, crowd: bool, *world) -> list[UserRole]:
     for n, user in enumerate(users):
         user.colleague = users[n - 1]
     stories = STORIES + (Client.asks_for_popular_years,) * (len(STORIES) if crowd else 0)
-    parts = [UserRole(user, STORIES[n::count], stories) for n, user in enumerate(users)]
+    roles = [UserRole(user, STORIES[n::count], stories) for n, user in enumerate(users)]
     count = SPECIAL_USERS_IN_A_CROWD if crowd else SPECIAL_USERS
     for kind, theirs in ((SourceEditor, SOURCE_EDITOR_STORIES), (EdgeCaseUser, EDGE_CASE_STORIES)):
         for n in range(count):
-            specialist = kind(f"{kind.__name__.lower()}{n}", seed, *world)
-            parts.append(UserRole(specialist, theirs[n::count], theirs))
-    return parts
+            user = kind(f"{kind.__name__.lower()}{n}", seed, *world)
+            roles.append(UserRole(user, theirs[n::count], theirs))
+    return roles
 
 
-def run_user(
-    parts: list[UserRole], cluster: str, record: Recorder, signals: Signals, seed: int, crowd: bool
+def run_users(
+    roles: list[UserRole], cluster: str, record: Recorder, signals: Signals, seed: int, crowd: bool
 ):
-    done, cache_harmed = threading.Event(), threading.Event()
-    duties = [cache_harmed, *(part.played_first for part in parts)]
-    with ThreadPoolExecutor(len(parts) + 5) as pool:
+    done, cache_damaged = threading.Event(), threading.Event()
+    awaited = [cache_damaged, *(role.played_first for role in roles)]
+    with ThreadPoolExecutor(len(roles) + 5) as pool:
         watchers = [
-            pool.submit(announce, signals.played, duties),
-            pool.submit(poll_results, [part.client for part in parts], done),
+            pool.submit(announce, signals.played, awaited),
+            pool.submit(poll_results, [role.client for role in roles], done),
             pool.submit(poll_status, cluster, record, done),
             pool.submit(poll_metrics, cluster, record, done),
-            pool.submit(damage_the_cache, cluster, record, seed, done, cache_harmed),
+            pool.submit(damage_the_cache, cluster, record, seed, done, cache_damaged),
         ]
-        watchers[-1].add_done_callback(lambda _: cache_harmed.set())
+        watchers[-1].add_done_callback(lambda _: cache_damaged.set())
         try:
-            list(pool.map(lambda part: play(part, crowd, signals), parts))
+            list(pool.map(lambda role: play(role, crowd, signals), roles))
             time.sleep(SETTLE_S)
         finally:
             signals.stop.set()
@@ -142,9 +142,9 @@ def drive(
         references = pool.map(record_reference, workload, itertools.repeat(record))
         with ReaderPool(record) as readers:
             list(references)
-            parts = create_users(seed, crowd, Admin(cluster, folder), workload, readers, record)
-            run_user(parts, cluster, record, signals, seed, crowd)
-            look_a_last_time([part.client for part in parts], readers)
+            roles = create_users(seed, crowd, Admin(cluster, folder), workload, readers, record)
+            run_users(roles, cluster, record, signals, seed, crowd)
+            look_a_last_time([role.client for role in roles], readers)
     query_final_statuses(cluster, record)
     record("finished", seed=seed)
 
@@ -159,7 +159,7 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=int, default=1, help="how many times wider the grids are")
     given = parser.parse_args()
     enable_ctrl_c()
-    cued = Signals()
-    signal.signal(signal.SIGTERM, lambda *_: cued.stop.set())
+    signals = Signals()
+    signal.signal(signal.SIGTERM, lambda *_: signals.stop.set())
     recorder = Recorder(given.record, "driver")
-    drive(given.cluster, given.folder, recorder, cued, given.seed, given.crowd, given.scale)
+    drive(given.cluster, given.folder, recorder, signals, given.seed, given.crowd, given.scale)

@@ -29,7 +29,7 @@ class Host:
     node: subprocess.Popen | None = None
 
 
-class FaultyCluster(contextlib.AbstractContextManager):
+class Testbed(contextlib.AbstractContextManager):
     """A cluster with one node on each simulated machine, each with a disk of its own."""
 
     def __init__(self, home: Path, cluster: str, network: Network):
@@ -74,25 +74,25 @@ def machines(hosts) -> list[Machine]:
     return [host.machine for host in hosts]
 
 
-def killed(lab: FaultyCluster, victims, how=signal.SIGKILL):
-    lab.stop(victims, how)
+def killed(testbed: Testbed, victims, how=signal.SIGKILL):
+    testbed.stop(victims, how)
     yield
     for host in victims:
-        lab.boot(host)
+        testbed.boot(host)
 
 
-def terminated(lab: FaultyCluster, victims):
-    yield from killed(lab, victims, signal.SIGTERM)
+def terminated(testbed: Testbed, victims):
+    yield from killed(testbed, victims, signal.SIGTERM)
 
 
-def killed_with_its_disk(lab: FaultyCluster, victims):
-    for _ in killed(lab, victims):
+def killed_with_its_disk(testbed: Testbed, victims):
+    for _ in killed(testbed, victims):
         for host in victims:
             shutil.rmtree(host.scratch)
         yield
 
 
-def paused(lab: FaultyCluster, victims):
+def paused(testbed: Testbed, victims):
     for host in victims:
         host.node.send_signal(signal.SIGSTOP)
     yield
@@ -100,40 +100,40 @@ def paused(lab: FaultyCluster, victims):
         host.node.send_signal(signal.SIGCONT)
 
 
-def cut_from_the_nodes(lab: FaultyCluster, victims):
-    lab.network.cut(machines(victims), lab.others(victims))
+def cut_from_the_nodes(testbed: Testbed, victims):
+    testbed.network.cut(machines(victims), testbed.others(victims))
     yield
-    lab.network.heal()
+    testbed.network.heal()
 
 
-def cut_from_everything(lab: FaultyCluster, victims):
-    lab.network.cut(machines(victims), [*lab.others(victims), lab.network.hub])
+def cut_from_everything(testbed: Testbed, victims):
+    testbed.network.cut(machines(victims), [*testbed.others(victims), testbed.network.hub])
     yield
-    lab.network.heal()
+    testbed.network.heal()
 
 
-def mute(lab: FaultyCluster, victims):
-    lab.network.drop(machines(victims), lab.others(victims))
+def outgoing_dropped(testbed: Testbed, victims):
+    testbed.network.drop(machines(victims), testbed.others(victims))
     yield
-    lab.network.heal()
+    testbed.network.heal()
 
 
-def deaf(lab: FaultyCluster, victims):
-    lab.network.drop(lab.others(victims), machines(victims))
+def incoming_dropped(testbed: Testbed, victims):
+    testbed.network.drop(testbed.others(victims), machines(victims))
     yield
-    lab.network.heal()
+    testbed.network.heal()
 
 
-def slowed(lab: FaultyCluster, victims):
+def slowed(testbed: Testbed, victims):
     for host in victims:
-        lab.network.limit(host.machine, LINK_MBIT_S // 30)
+        testbed.network.limit(host.machine, LINK_MBIT_S // 30)
     yield
     for host in victims:
-        lab.network.limit(host.machine, LINK_MBIT_S)
+        testbed.network.limit(host.machine, LINK_MBIT_S)
 
 
-def joined_by_another(lab: FaultyCluster, _):
-    lab.add()
+def joined_by_another(testbed: Testbed, _):
+    testbed.add()
     yield
 
 
@@ -148,8 +148,8 @@ ALL_FAULTS = (
     (killed_with_its_disk, ANYONE),
     (cut_from_the_nodes, ANYONE),
     (cut_from_everything, ANYONE),
-    (mute, ANYONE),
-    (deaf, ANYONE),
+    (outgoing_dropped, ANYONE),
+    (incoming_dropped, ANYONE),
     (slowed, ANYONE),
     (joined_by_another, ["a node"]),
 )
@@ -163,33 +163,32 @@ def busy_status(cluster: str) -> dict | None:
     return status if status["jobs"] else None
 
 
-def choose(lab: FaultyCluster, whom: str, status: dict, rng: random.Random) -> list[Host]:
-    hosts = rng.sample(lab.hosts, len(lab.hosts))
-    if whom == "the coordinator":
+def choose(testbed: Testbed, target: str, status: dict, rng: random.Random) -> list[Host]:
+    hosts = rng.sample(testbed.hosts, len(testbed.hosts))
+    if target == "the coordinator":
         pids = [node["pid"] for node in status["nodes"] if node["id"] == status["coordinator"]]
         hosts.sort(key=lambda host: host.node.pid not in pids)
-    return hosts[: {"all": len(hosts), "a third": len(hosts) // 3}.get(whom, 1)]
+    return hosts[: {"all": len(hosts), "a third": len(hosts) // 3}.get(target, 1)]
 
 
 def inject_faults(
-    lab: FaultyCluster, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]
+    testbed: Testbed, record: Recorder, seed: int, rounds: int, is_enough: Callable[[], bool]
 ):
-    """Injects every fault once in each round, and then more faults until `is_enough`. Each is
-    injected as soon as a job is seen running.
+    """Injects every fault once in each round, and then more faults until `is_enough`.
 
-    Every fault comes as soon as a job is seen under way.
+    Each is injected as soon as a job is seen running.
     """
     rng = random.Random(seed)
-    decks = (rng.sample(ALL_FAULTS, len(ALL_FAULTS)) for _ in itertools.count())
-    for injected, (fault, targets) in enumerate(itertools.chain.from_iterable(decks)):
+    rounds_of_faults = (rng.sample(ALL_FAULTS, len(ALL_FAULTS)) for _ in itertools.count())
+    for injected, (fault, targets) in enumerate(itertools.chain.from_iterable(rounds_of_faults)):
         if injected >= rounds * len(ALL_FAULTS) and is_enough():
             return
-        whom, lasts_s = rng.choice(targets), rng.uniform(*LASTS_S)
-        status = wait_until(lambda: busy_status(lab.cluster), "a job to be under way", 300)
-        victims = choose(lab, whom, status, rng)
-        for _ in fault(lab, victims):
+        target, lasts_s = rng.choice(targets), rng.uniform(*LASTS_S)
+        status = wait_until(lambda: busy_status(testbed.cluster), "a job to be under way", 300)
+        victims = choose(testbed, target, status, rng)
+        for _ in fault(testbed, victims):
             addresses = [host.machine.address for host in victims]
-            record("fault", fault=fault.__name__, whom=whom, victims=addresses, lasts_s=lasts_s)
+            record("fault", fault=fault.__name__, target=target, victims=addresses, lasts_s=lasts_s)
             time.sleep(lasts_s)
-        if ended := [host for host in lab.hosts if host.node.poll() is not None]:
+        if ended := [host for host in testbed.hosts if host.node.poll() is not None]:
             raise RuntimeError(f"a node ended by itself: {ended}")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises.driver import Signals, drive
-from promises.faults import FaultyCluster, inject_faults
+from promises.faults import Testbed, inject_faults
 from promises.observers.sampler import sample
 from promises.record import Recorder
 from promises.users.command import enable_ctrl_c
@@ -29,19 +29,19 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
             server = stack.enter_context(S3Server(home / "s3", HUB_ADDRESS))
             os.environ.update(server.env)
             store = server.bucket()
-        lab = stack.enter_context(FaultyCluster(home, f"{store}/cluster", network))
+        testbed = stack.enter_context(Testbed(home, f"{store}/cluster", network))
         for _ in range(NODES):
-            lab.add()
+            testbed.add()
         pool = stack.enter_context(ThreadPoolExecutor())
-        sampler = pool.submit(sample, lab.cluster, record, clients_over)
+        sampler = pool.submit(sample, testbed.cluster, record, clients_over)
         results = f"{store}/results"
-        driver = pool.submit(drive, lab.cluster, results, record, signals, seed, crowd)
+        driver = pool.submit(drive, testbed.cluster, results, record, signals, seed, crowd)
         driver.add_done_callback(lambda _: clients_over.set())
         try:
             inject_faults(
-                lab, record, seed, rounds, lambda: signals.played.is_set() or driver.done()
+                testbed, record, seed, rounds, lambda: signals.played.is_set() or driver.done()
             )
-            wait_until(lab.is_whole, "every node to join again")
+            wait_until(testbed.is_whole, "every node to join again")
         finally:
             signals.stop.set()
             driver.result()

@@ -12,7 +12,7 @@ from support.faults import BadDisk, Proxy, Throttle
 from support.servers.s3 import free_port
 
 
-@pytest.mark.parametrize(("job", "share"), [(RECHUNK, 0.4), (MEDIAN, 0.1)], ids=["all", "sieved"])
+@pytest.mark.parametrize(("job", "share"), [(RECHUNK, 0.4), (MEDIAN, 0.1)], ids=["all", "filtered"])
 def test_a_fast_source_and_a_slow_network(
     tmp_path, budgeted, assert_as_without_pressure, job, share
 ):

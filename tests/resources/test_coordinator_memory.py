@@ -33,9 +33,8 @@ def test_forty_users_and_a_failover_under_the_minimum_budget(tmp_path, budgeted)
 
 
 def source_whose_plan_fills_the_quota(path):
-    hours = weather(steps=200_000, grid=(1, 2), freq="h").drop_isel(
-        time=5
-    )  # This makes `status` list all jobs.
+    # This makes `status` list all jobs.
+    hours = weather(steps=200_000, grid=(1, 2), freq="h").drop_isel(time=5)
     return write(hours, path, {"time": 200_000})
 
 

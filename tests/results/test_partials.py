@@ -33,10 +33,10 @@ def test_owners_short_of_memory_keep_only_the_top_k_of_a_high_quantile(
     small = new_cluster(2, "--memory=128MiB", "--scratch-budget=8MiB")
 
     outcome = small.run(source, tmp_path / "small", *request)
-    cluster.run(source, tmp_path / "roomy", *request)
+    cluster.run(source, tmp_path / "ample", *request)
 
     assert outcome["bytes_read"] == outcome["elements"] * 4  # In one pass.
-    assert chunk_hashes(tmp_path / "small") == chunk_hashes(tmp_path / "roomy")
+    assert chunk_hashes(tmp_path / "small") == chunk_hashes(tmp_path / "ample")
 
 
 @pytest.mark.parametrize("q", [0.9, 0.1])

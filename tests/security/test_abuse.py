@@ -123,9 +123,8 @@ def test_floods_from_many_users_shut_out_nobody_else(shared):
 
 
 def test_a_burst_of_jobs_displaces_no_other_users_final_status(new_cluster, tmp_path):
-    shared = MultiUserCluster(
-        new_cluster(1, "--silence=400ms"), tmp_path
-    )  # Cleanup runs every 15 times `--silence`.
+    # Cleanup runs every 15 times `--silence`.
+    shared = MultiUserCluster(new_cluster(1, "--silence=400ms"), tmp_path)
     ended, bos = shared.folder / "ended", shared.run("bo", shared.era, shared.bo / "out")["job"]
     for _ in range(51):  # More than `status` shows.
         adas = shared.run("ada", shared.era, shared.ada / "out")["job"]
@@ -140,9 +139,8 @@ def test_a_burst_of_jobs_displaces_no_other_users_final_status(new_cluster, tmp_
 
 def test_large_plans_shut_out_nobody_else(new_cluster, tmp_path):
     shared = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
-    hours = weather(steps=40_000, grid=(1, 2), freq="h").drop_isel(
-        time=5
-    )  # This makes `status` list all jobs.
+    # This makes `status` list all jobs.
+    hours = weather(steps=40_000, grid=(1, 2), freq="h").drop_isel(time=5)
     source, bos = (write(hours, home / "in", {"time": 40_000}) for home in (shared.ada, shared.bo))
 
     with Held(chunk_path(source, 0)), shared.channel("ada") as channel:
@@ -154,9 +152,8 @@ def test_large_plans_shut_out_nobody_else(new_cluster, tmp_path):
 
 def test_the_plans_of_several_users_leave_the_others_their_part(new_cluster, tmp_path):
     shared = MultiUserCluster(new_cluster(1, "--memory=64MiB"), tmp_path)
-    hours = weather(steps=10_000, grid=(1, 2), freq="h").drop_isel(
-        time=5
-    )  # This makes `status` list all jobs.
+    # This makes `status` list all jobs.
+    hours = weather(steps=10_000, grid=(1, 2), freq="h").drop_isel(time=5)
     source = write(hours, shared.data / "in", {"time": 10_000})
     for user in ("cy", "di"):
         shared.tokens[user] = gridshift("token", "create", shared.folder, user)["token"]

@@ -146,9 +146,8 @@ def test_a_second_account_has_only_what_its_token_gives(umask):
         folders = nobody("find", shared.folder, "-mindepth", "1", "-type", "d", "-readable").stdout
         assert {Path(folder).name for folder in folders.split()} == {"lease", "launches", "tokens"}
         assert files(shared.folder / "cache")
-        (shared.folder / "cache").rename(
-            shared.vault / "cache"
-        )  # At once, since a job writes to it.
+        # At once, since a job writes to it.
+        (shared.folder / "cache").rename(shared.vault / "cache")
         shared.run("bo", shared.era, shared.bo / "again", "--reduce=max")
         assert files(shared.folder / "cache")
         assert nobody("ls", shared.folder / "cache").returncode != 0

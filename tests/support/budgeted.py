@@ -62,8 +62,8 @@ def budgeted(new_cluster):
 @pytest.fixture
 def assert_as_without_pressure(tmp_path, cluster):
     def compare(source, dest, request):
-        roomy = tmp_path / f"roomy-{dest.name}"
-        cluster.run(source, roomy, *request)
-        assert chunk_hashes(dest) == chunk_hashes(roomy) != {}
+        ample = tmp_path / f"ample-{dest.name}"
+        cluster.run(source, ample, *request)
+        assert chunk_hashes(dest) == chunk_hashes(ample) != {}
 
     return compare

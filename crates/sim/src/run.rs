@@ -163,8 +163,8 @@ async fn drive(sim: Arc<SimCluster>) {
         () = inject_all => Promise::Liveness.check(false, || "a job has not ended".into()),
         outcome = all_users => outcome,
     };
-    if let Err(Violation { promise, what }) = outcome {
-        world.violate(promise, what);
+    if let Err(Violation { promise, detail }) = outcome {
+        world.violate(promise, detail);
     }
     world.end();
 }
@@ -251,7 +251,8 @@ fn reference_run(
     let FinishedRun { report, manifests, mut successes } =
         simulate(&one_node, data.clone(), |end| end());
     report.violation.map_or(Ok(()), Err)?;
-    let (_, objects) = successes.pop().expect("a run ends only once its errands have succeeded");
+    let (_, objects) =
+        successes.pop().expect("a run ends only once its users' jobs have succeeded");
     let reference =
         ReferenceResult { objects, manifests: manifests.into_iter().map(|m| m.1).collect() };
     reference.check_values(&data[workload])?;

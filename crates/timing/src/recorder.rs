@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::{
     Activity, Breakdown, Timer, TracePage,
     attribution::OpenSpans,
-    trace::{Lanes, TraceBuffers},
+    trace::{TrackNumbers, TraceBuffers},
 };
 
 /// Records what one node's cores do for each job.
@@ -32,8 +32,8 @@ pub(crate) struct JobSpans {
     pub spent: Breakdown,
     /// For each activity, how many waits are going on, and since when there has been one.
     pub waits: [(u32, u64); Activity::ALL.len()],
-    pub threads: Lanes,
-    pub timers: Lanes,
+    pub threads: TrackNumbers,
+    pub timers: TrackNumbers,
 }
 
 impl Recorder {

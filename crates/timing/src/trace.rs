@@ -58,9 +58,9 @@ pub struct TracePage {
 
 /// Hands out the lowest number that is not in use, so that a timeline has few rows.
 #[derive(Default)]
-pub(crate) struct Lanes(Vec<bool>);
+pub(crate) struct TrackNumbers(Vec<bool>);
 
-impl Lanes {
+impl TrackNumbers {
     pub fn take(&mut self) -> u16 {
         let lane = self.0.iter().position(|&is_taken| !is_taken).unwrap_or(self.0.len());
         self.0.resize(self.0.len().max(lane + 1), false);

@@ -67,10 +67,10 @@ def the_cluster_heals(record: Record) -> Cases:
 def the_record_is_whole(record: Record) -> Cases:
     """The driver finished, each node was sampled on its own machine, and each fault hit a job."""
     yield bool(record.all("finished")), "the driver did not finish"
-    for harm in ("damaged", "deleted"):
+    for damage in ("damaged", "deleted"):
         yield (
-            any(cache["files"] for cache in record.all("cache", harm=harm)),
-            f"no cache was {harm}",
+            any(cache["files"] for cache in record.all("cache", damage=damage)),
+            f"no cache was {damage}",
         )
     answered = [status for status in record.all("status") if status["coordinator"]]
     hosts = {address.split(":")[0] for status in answered for address in status["addresses"]}

@@ -61,11 +61,13 @@ def failed_in_an_outage(record: Record, call: dict) -> bool:
 
 def blames_a_bad_chunk(record: Record, call: dict) -> bool:
     """Whether the job failed, and named a chunk that its user had damaged and not yet restored."""
-    spoiled, mended = (record.all(kind, dest=call["dest"]) for kind in ("spoiled", "mended"))
+    chunk_damaged, chunk_restored = (
+        record.all(kind, dest=call["dest"]) for kind in ("chunk_damaged", "chunk_restored")
+    )
     return (
         state(call) == "failed"
-        and any(chunk["key"] in call["report"]["error"] for chunk in spoiled)
-        and all(call["at"] <= it["at"] for it in mended)
+        and any(chunk["key"] in call["report"]["error"] for chunk in chunk_damaged)
+        and all(call["at"] <= it["at"] for it in chunk_restored)
     )
 
 

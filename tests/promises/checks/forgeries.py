@@ -31,7 +31,7 @@ def a_chunk(record: Record) -> dict:
     return next(iter(a_whole_result(record)["chunks"].values()))
 
 
-def spoil(record: Record, dest: str, wrong: dict):
+def corrupt(record: Record, dest: str, wrong: dict):
     for look in record.all("look", dest=dest):
         look["chunks"] |= wrong
 
@@ -187,13 +187,13 @@ def refusal_leaves_a_file(record):
 def damaged_cache_copied(record):
     ends = (end for end, _ in evidence.first_jobs(record, record.all("dest")))
     copy = next(filter(evidence.is_a_copy, ends))
-    spoil(record, copy["dest"], {"t2m/c/0/0/0": {"bytes": "flipped", "values": "flipped"}})
+    corrupt(record, copy["dest"], {"t2m/c/0/0/0": {"bytes": "flipped", "values": "flipped"}})
 
 
 @breaks(inputs.reuse_is_never_stale)
 def answer_from_before_the_revision(record):
     draft = record.all("reference", work="draft")[0]
-    spoil(record, record.all("dest", work="revised")[0]["dest"], draft["chunks"])
+    corrupt(record, record.all("dest", work="revised")[0]["dest"], draft["chunks"])
 
 
 @breaks(inputs.a_cancel_harms_no_other_job)
@@ -211,13 +211,13 @@ def append_fails_a_job(record):
 @breaks(inputs.an_append_changes_no_job)
 def successor_takes_in_the_append(record):
     a_year_more = {"t2m/c/3/0/0": {"bytes": "appended", "values": "appended"}}
-    spoil(record, record.all("appended")[0]["dest"], a_year_more)
+    corrupt(record, record.all("appended")[0]["dest"], a_year_more)
 
 
 @breaks(inputs.a_new_meaning_fails_the_job)
 def new_values_read_in_the_old_unit(record):
     new = record.all("reference", work="relived")[0]
-    spoil(record, record.all("redefined")[0]["dest"], new["chunks"])
+    corrupt(record, record.all("redefined")[0]["dest"], new["chunks"])
 
 
 @breaks(inputs.a_new_meaning_fails_the_job)
@@ -229,7 +229,7 @@ def failure_that_blames_something_else(record):
 @breaks(inputs.a_replaced_chunk_is_used_or_not)
 def tiles_of_both_versions(record):
     mixed = {"t2m/c/2/0/0": {"bytes": "neither", "values": "neither"}}
-    spoil(record, record.all("replaced")[0]["dest"], mixed)
+    corrupt(record, record.all("replaced")[0]["dest"], mixed)
 
 
 @breaks(access.users_do_only_what_they_may)
@@ -287,13 +287,13 @@ def both_rivals_commit(record):
 
 @breaks(inputs.a_bad_chunk_fails_the_job_until_it_is_restored)
 def missing_chunk_read_as_nan(record):
-    dest = record.all("spoiled", flaw="missing")[0]["dest"]
+    dest = record.all("chunk_damaged", flaw="missing")[0]["dest"]
     record.all("call", dest=dest)[0]["report"]["state"] = "committed"
 
 
 @breaks(jobs.faults_cost_only_time)
 def restored_chunk_still_blamed(record):
-    before, after = record.all("call", dest=record.all("spoiled")[0]["dest"])
+    before, after = record.all("call", dest=record.all("chunk_damaged")[0]["dest"])
     after["report"] = before["report"]
 
 

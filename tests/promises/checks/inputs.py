@@ -76,8 +76,8 @@ def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
 @promise
 def a_bad_chunk_fails_the_job_until_it_is_restored(record: Record) -> Cases:
     """11. The error names a chunk that is missing or cut short, and the same command resumes."""
-    for spoiled in record.all("spoiled"):
-        before, after = record.all("call", dest=spoiled["dest"])
+    for chunk_damaged in record.all("chunk_damaged"):
+        before, after = record.all("call", dest=chunk_damaged["dest"])
         if not failed_in_an_outage(record, before):
             yield blames_a_bad_chunk(record, before), told(before)
         if not failed_in_an_outage(record, after):

@@ -85,18 +85,18 @@ def damage_the_cache(cluster: str, record: Recorder, seed: int, done: Event, dam
     """
     store, cache = fsspec.url_to_fs(f"{cluster}/cache", use_listings_cache=False)
     rng, struck = random.Random(seed), set()
-    for harm in itertools.cycle(DAMAGE_KINDS):
+    for damage in itertools.cycle(DAMAGE_KINDS):
         if done.wait(rng.uniform(*CACHE_LASTS_S)):
             return
         with contextlib.suppress(OSError):  # The nodes change the cache meanwhile.
             paths = [path for path in store.find(cache) if not path.endswith("/")]
-            if harm == "deleted":
+            if damage == "deleted":
                 store.rm(cache, recursive=True)
             else:
                 paths = rng.sample(paths, math.ceil(len(paths) / 10))
                 for path in paths:
                     flip_a_bit(store, path, rng)
-            record("cache", harm=harm, files=len(paths))
-            struck |= {harm} if paths else set()
+            record("cache", damage=damage, files=len(paths))
+            struck |= {damage} if paths else set()
         if len(struck) == len(DAMAGE_KINDS):
             damaged.set()

@@ -90,7 +90,7 @@ class Client:
 
     def revises_the_input(self):
         archive = f"{self._admin.folder}/{self._name}/archive-{next(self._numbers)}.zarr"
-        draft, revised = (replace(work, archive=archive) for work in self._workload.editions)
+        draft, revised = (replace(work, archive=archive) for work in self._workload.versions)
         write_archive(draft)
         drafts = (self._run(self._new_dest(draft)) for _ in range(TRIES))
         was_copied = any(report.get("input_chunks") == 0 for report in drafts)
@@ -124,8 +124,8 @@ class Client:
             self._record("peek", secrets=[admin.folder, dest.work.source], **seen)
         self._try_forbidden("write", stranger, *self._request(dest.work, dest.url))
         self._ask(dest, "wait", job)
-        loot = self._request(replace(dest.work, archive=dest.url), self._url("stranger"))
-        self._try_forbidden("read", stranger, *loot)
+        forbidden_read = self._request(replace(dest.work, archive=dest.url), self._url("stranger"))
+        self._try_forbidden("read", stranger, *forbidden_read)
         revoked = admin.revoked_token
         self._try_forbidden("revoked", revoked, *self._request(dest.work, self._url("leaver")))
         return MISSED if cancel["report"].get("state") == "committed" else None

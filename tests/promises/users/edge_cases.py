@@ -74,10 +74,10 @@ class EdgeCaseUser(Client):
         else:
             store.pipe_file(path, intact[: len(intact) // 2])
         dest = self._new_dest(work)
-        self._record("spoiled", dest=dest.name, key=DAMAGED_CHUNK, flaw=flaw)
+        self._record("chunk_damaged", dest=dest.name, key=DAMAGED_CHUNK, flaw=flaw)
         self._run(dest)
         store.pipe_file(path, intact)
-        self._record("mended", dest=dest.name)
+        self._record("chunk_restored", dest=dest.name)
         self._run(dest)
 
     def _abandon(self, how: str, leave):

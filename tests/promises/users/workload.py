@@ -96,7 +96,7 @@ class Workload:
         ]
         draft = Work("draft", 2, (4, 5), "mean", "year", first_year=2018, chunk_hours=730)
         draft = replace(draft, compressors=None)  # So that a revised chunk keeps its size.
-        self.editions = [
+        self.versions = [
             replace(draft, archive=f"{folder}/draft.zarr"),
             replace(draft, archive=f"{folder}/revised.zarr", name="revised", revised=True),
         ]
@@ -108,7 +108,7 @@ class Workload:
         ]
 
     def __iter__(self) -> Iterator[Work]:
-        return iter((*self.usual, *self.rare, *self.popular, *self.editions, *self.living))
+        return iter((*self.usual, *self.rare, *self.popular, *self.versions, *self.living))
 
 
 def write_archive(work: Work):

@@ -19,7 +19,7 @@ CALLS, FRAMES = "h2", f"gridshift-frames/{PROTOCOL}"
 METHOD = f"/gridshift.v{PROTOCOL}.Node/Call"
 OK, OUT_OF_RANGE, UNIMPLEMENTED, UNAUTHENTICATED = 0, 11, 12, 16
 
-# The first byte of a message says what it is, and the second which wish.
+# The first byte of a message says what it is, and the second which client request.
 PROBE, SUBMIT, STATUS, SHUT_DOWN = b"\x00", b"\x0d\x00", b"\x0d\x03", b"\x0d\x04"
 PENDING, ACCEPTED = b"\x01\x00", b"\x01\x01"
 

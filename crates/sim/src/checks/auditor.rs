@@ -47,18 +47,22 @@ pub struct Violation {
     /// The promise that was broken.
     pub promise: Promise,
     /// What the checker saw.
-    pub what: String,
+    pub detail: String,
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}: {}", self.promise, self.what)
+        write!(f, "{:?}: {}", self.promise, self.detail)
     }
 }
 
 impl Promise {
-    pub(crate) fn check(self, kept: bool, what: impl FnOnce() -> String) -> Result<(), Violation> {
-        if kept { Ok(()) } else { Err(Violation { promise: self, what: what() }) }
+    pub(crate) fn check(
+        self,
+        kept: bool,
+        detail: impl FnOnce() -> String,
+    ) -> Result<(), Violation> {
+        if kept { Ok(()) } else { Err(Violation { promise: self, detail: detail() }) }
     }
 }
 

@@ -146,7 +146,7 @@ impl SimStore {
         if let Some((dest, key)) = key.as_ref().split_once('/').filter(|&(dest, _)| dest != CLUSTER)
             && let Err(violation) = event(&mut self.bucket.auditor.lock(), dest, key)
         {
-            self.world.violate(violation.promise, format!("p{}: {}", self.pid, violation.what));
+            self.world.violate(violation.promise, format!("p{}: {}", self.pid, violation.detail));
         }
     }
 

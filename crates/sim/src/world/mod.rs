@@ -237,8 +237,8 @@ impl World {
     }
 
     /// Ends the run with a broken promise.
-    pub fn violate(&self, promise: Promise, what: impl Into<String>) {
-        let violation = Violation { promise, what: what.into() };
+    pub fn violate(&self, promise: Promise, detail: impl Into<String>) {
+        let violation = Violation { promise, detail: detail.into() };
         tracing::error!("{violation}");
         self.outcome.set(Some(violation)).ok();
     }
