@@ -5,11 +5,12 @@
     p90.plan()                    # what it will cost
     ds = p90.to_zarr("p90.zarr")  # an xarray.Dataset
 
-This is a thin client. It puts a request into the words of the `gridshift` command, which
-validates, plans and runs it. No array data passes through Python until a result is read.
+This is a thin client. It builds a logical plan, which the `gridshift` binary validates, plans and
+runs. No array data passes through Python until a result is read.
 
-    lazy ─► request ─► computation ─► job ─► engine ═► the `gridshift` command ─► DEST
-                                       └───► apply ◄─ stored ◄──────────────────┘
+    api ── logical plan ──► engine ══► the `gridshift` binary ──► DEST
+     ▲                        │ dask: starts nodes beside Dask's workers
+     └──── xarray.Dataset ◄── result ◄─────────────────────────────┘
 """
 
 from gridshift.api.computation import Computation, Options

@@ -7,5 +7,5 @@ _UNSAFE = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f\u061c\u200e\u200f\u2028-\u20
 
 
 def escape(text: str) -> str:
-    """Spells out, as the command line does, what a terminal would obey or show out of order."""
+    """Replaces terminal controls and bidirectional overrides, as the command line does."""
     return _UNSAFE.sub(lambda found: f"\\u{ord(found[0]):04x}", text)

@@ -1,9 +1,9 @@
 //! The `gridshift` command.
 //!
 //! ```text
-//!   up ─► hosts (this machine, Slurm, Dask) ─► node, node, node ◄─┐
-//!                                                                 │ found through CLUSTER
-//!   run, wait, cancel, status, down ─► client ────────────────────┘
+//!   up ─► launch (this machine, Slurm, Dask) ─► node, node, node ◄─┐
+//!                                                                  │ found through CLUSTER
+//!   run, wait, cancel, status, down ─► client ─────────────────────┘
 //!   plan, describe, verify, synth, token, allow ─► the stores alone
 //! ```
 //!
@@ -57,7 +57,8 @@ struct Cli {
 enum Command {
     /// Rechunk or reduce SOURCE into DEST; the same request again resumes
     Run(Box<job::RunCommand>),
-    /// Say what a request would read, send, spill and write; reads no data chunk
+    /// Show the stages of a request, and what it would read, send, spill and write; reads no data
+    /// chunk
     Plan(Box<inspect::PlanCommand>),
     /// List the variables of SOURCE
     Describe(inspect::DescribeCommand),
@@ -82,7 +83,7 @@ enum Command {
     Token(access::TokenCommand),
     /// Say which folders the holders of tokens may read and write
     Allow(access::AllowCommand),
-    /// Read a source's metadata on a node's behalf
+    /// Read a source's metadata for a node, in a sandboxed child process
     #[command(name = gridshift_cluster::SANDBOX_SUBCOMMAND, hide = true)]
     Sandbox,
 }
@@ -113,7 +114,8 @@ fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
         Command::Sandbox => return Ok(gridshift_cluster::run_subprocess().map(|()| Outcome::Done)?),
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
-    // These threads only move bytes between sockets and queues: the work is on blocking threads.
+    // The async threads only move bytes between sockets and queues. Computing is on blocking
+    // threads.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.clamp(2, 8))
         .thread_stack_size(1 << 20)
@@ -148,7 +150,7 @@ fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> 
     let overrides = gridshift_tuning::try_tuning()?.overrides().join(",");
     match cli.command {
         _ if overrides.is_empty() => {}
-        // Its stderr is kept for a crash report, and its node has said it already.
+        // The child's stderr is kept for a crash report, and its node has logged this already.
         Command::Sandbox => {}
         Command::Node(_) => tracing::warn!(overrides, "tuning is overridden"),
         _ => cli.output.note(format_args!("tuning is overridden: {overrides}")),
@@ -157,9 +159,9 @@ fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> 
 }
 
 fn start_logging(cli: &Cli) {
-    let usual = if matches!(cli.command, Command::Node(_)) { "info" } else { "error" };
+    let default_filter = if matches!(cli.command, Command::Node(_)) { "info" } else { "error" };
     let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(cli.log.as_deref().unwrap_or(usual)))
+        .with_env_filter(EnvFilter::new(cli.log.as_deref().unwrap_or(default_filter)))
         .with_writer(|| launch::logs::LogWriter)
         .log_internal_errors(false)
         // Colours are escape sequences too, and the writer lets none through.

@@ -7,8 +7,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::output::Outcome;
 
-/// Cancelled by Ctrl-C, by SIGTERM, and, if `with_stdin`, when stdin closes: which it does however
-/// the parent ends. A second signal ends the process on the spot.
+/// A token that is cancelled by Ctrl-C, by SIGTERM, and, if `with_stdin`, when stdin closes. The
+/// kernel closes that pipe however the parent ends. A second signal exits at once.
 pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
     let stop = CancellationToken::new();
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -23,7 +23,8 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
     });
     if with_stdin {
         let on_close = stop.clone();
-        // Not a blocking task, since the runtime would wait for it when it shuts down.
+        // This is a plain thread, because the runtime would wait for a blocking task when it shuts
+        // down.
         std::thread::Builder::new().name("stdin".into()).spawn(move || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             on_close.cancel();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridshift_formats::{Archive, Copied, ResultEncoder, Source, SourceArray};
-use gridshift_plan::{PhysicalPlan, Request, Stage, SubShuffle};
+use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
 use gridshift_storage::Location;
@@ -34,7 +34,7 @@ pub(crate) struct Blueprint {
 }
 
 impl Blueprint {
-    pub fn new(archive: &Archive, request: &Request) -> Result<Self, Error> {
+    pub fn new(archive: &Archive, request: &LogicalPlan) -> Result<Self, Error> {
         let plan = PhysicalPlan::new(archive.dataset(), request)
             .map_err(gridshift_formats::Error::from)?;
         let array = |it: &Stage| archive.array(&it.name).within(&it.selection);
@@ -57,8 +57,10 @@ impl Blueprint {
             + UNPACKED * encoded_bytes.expect("plans are plain data") as u64
             + PART_BYTES * parts as u64
             + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
-        let open = |it: SourceArray| it.open(plan.request().absent_chunks).map(|open| (it, open));
-        let arrays = arrays.into_iter().map(open).collect::<Result<_, _>>()?;
+        let open = |(it, stage): (SourceArray, &Stage)| {
+            it.open(stage.absent_chunks).map(|open| (it, open))
+        };
+        let arrays = arrays.into_iter().zip(plan.stages()).map(open).collect::<Result<_, _>>()?;
         Ok(Self { plan, held_bytes, arrays })
     }
 
@@ -82,14 +84,15 @@ impl Blueprint {
     }
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
-        let request = self.plan.request();
+        let stage = self.plan.stage_of(&sub_shuffle);
+        let branch = stage.branch();
         Task {
             source: self.arrays[sub_shuffle.variable].0.clone().within(&sub_shuffle.region()),
-            absent_chunks: request.absent_chunks,
-            encoding: self.plan.stages()[sub_shuffle.variable].encoding.clone(),
-            reduce: request.reduce.clone(),
-            method: request.method,
-            count_rules: request.count_rules,
+            absent_chunks: stage.absent_chunks,
+            encoding: stage.encoding.clone(),
+            reduce: branch.reduce.clone(),
+            method: branch.method,
+            count_rules: branch.count_rules,
             encoder: ResultEncoder::new(&self.plan, &sub_shuffle),
             sub_shuffle,
         }
@@ -146,6 +149,7 @@ impl Blueprint {
         let in_all =
             |bytes: u64| (bytes as f64 * plan.elements() as f64 / read.max(1) as f64) as u64;
         Ok(Estimate {
+            stages: plan.explain(),
             sub_shuffles: plan.sub_shuffles(),
             input_chunks: plan.input_chunks(),
             bytes_read: plan.bytes_read() * passes,
@@ -165,6 +169,8 @@ impl Blueprint {
 /// What a job will cost.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Estimate {
+    /// What each stage of the plan does.
+    pub stages: Explain,
     /// Exactly.
     pub sub_shuffles: u64,
     /// Exactly, in one pass. A chunk that straddles two sub-shuffles counts twice.
@@ -195,10 +201,10 @@ pub struct Estimate {
 /// budgets, for as many nodes as its size calls for, with all the room that they could want.
 pub async fn estimate(
     source: &Location,
-    request: &Request,
+    request: &LogicalPlan,
     budgets: Option<(usize, &NodeOptions)>,
 ) -> Result<Estimate, Error> {
-    let blueprint = Blueprint::new(&Archive::open(source, request).await?, request)?;
+    let blueprint = Blueprint::new(&Archive::open(source, &request.into()).await?, request)?;
     if let Some((nodes, options)) = budgets {
         return blueprint.estimate(nodes.max(1), options.capacity());
     }

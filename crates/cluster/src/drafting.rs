@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
-use gridshift_plan::Request;
+use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_storage::{Location, ResultMetadata};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ const WAITS_FOR_ROOM: u32 = 6;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Commission {
     pub source: Location,
-    pub request: Request,
+    pub request: LogicalPlan,
     pub quota: Quota,
 }
 
@@ -109,7 +109,7 @@ impl Commission {
 
     async fn draft(&self) -> Result<Draft, Error> {
         let Self { source, request, quota } = self;
-        let archive = Archive::open(source, request).await?;
+        let archive = Archive::open(source, &request.into()).await?;
         let blueprint = Blueprint::new(&archive, request)?;
         quota.allow(blueprint.held_bytes)?;
         if source.is_confined() {

@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use gridshift_formats::Archive;
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Isel, Op, Period, Sel};
-use gridshift_plan::{ChunkRule, Codec, PhysicalPlan, Request};
+use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
 use gridshift_runtime::{Capacity, Rpc};
 use gridshift_shuffle::{Assignment, Attempt};
 use gridshift_storage::{Location, Manifest, Staged, Version};
@@ -21,8 +21,8 @@ const MIB: u64 = 1 << 20;
 /// Serde believes a declared length up to a megabyte, at each level of nesting.
 const MESSAGE_BYTES: u64 = 4 * MIB;
 
-fn request() -> Request {
-    Request {
+fn request() -> LogicalPlan {
+    RequestFlags {
         vars: vec!["t2m".into()],
         sel: vec!["time=2019-02..2019-04-03T12".parse().unwrap(), "lat=71..-33".parse().unwrap()],
         isel: vec!["lon=1:-1".parse().unwrap()],
@@ -30,8 +30,10 @@ fn request() -> Request {
         reduce: vec![Op::Quantile(vec![0.1, 0.9]), Op::Mean],
         by: Some(Period::Month.into()),
         over: vec!["time".into()],
-        ..Request::default()
+        ..RequestFlags::default()
     }
+    .to_plan()
+    .unwrap()
 }
 
 fn synthetic(grid: &str) -> Location {
@@ -39,7 +41,7 @@ fn synthetic(grid: &str) -> Location {
 }
 
 fn archive(grid: &str) -> Archive {
-    block_on(Archive::open(&synthetic(grid), &request())).unwrap()
+    block_on(Archive::open(&synthetic(grid), &(&request()).into())).unwrap()
 }
 
 #[test]
@@ -81,7 +83,7 @@ fn requests() {
     let node = Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 2 };
     for_each_input!(|input: &[u8]| {
         hold(input, &sound, 16 * MIB, |bytes| {
-            let Ok(request) = postcard::from_bytes::<Request>(bytes) else { return };
+            let Ok(request) = postcard::from_bytes::<LogicalPlan>(bytes) else { return };
             if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
                 && let Ok(blueprint) = Blueprint::new(&small, &request)
             {

@@ -1,6 +1,6 @@
 //! What clients ask for, and what they are shown.
 
-use gridshift_plan::Request;
+use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{NodeId, identifier};
 use gridshift_storage::Location;
 use gridshift_timing::Breakdown;
@@ -23,7 +23,7 @@ pub struct Submission {
     /// Where to write.
     pub dest: Location,
     /// What to compute.
-    pub request: Request,
+    pub request: LogicalPlan,
     /// Whose share it counts against. Only an operator may say; a token says for itself.
     pub user: Option<String>,
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.

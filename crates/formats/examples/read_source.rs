@@ -4,9 +4,9 @@
 
 use std::time::Instant;
 
-use gridshift_formats::Archive;
+use gridshift_formats::{Archive, CatalogQuery};
 use gridshift_grid::{AxisChunks, Input, Region};
-use gridshift_plan::{AbsentChunks, Request};
+use gridshift_plan::AbsentChunks;
 use zarrs::array::ArraySubset;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let _inside = runtime.enter();
 
     let start = Instant::now();
-    let request = Request { vars: vec![name.clone()], ..Request::default() };
+    let request = CatalogQuery::of_variables(&[name]);
     let archive = runtime.block_on(Archive::open(&location.parse()?, &request))?;
     println!("opened in {:.1?}", start.elapsed());
     let variable = archive.dataset().variables.get(name).ok_or("there is no such variable")?;

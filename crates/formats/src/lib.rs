@@ -20,6 +20,7 @@ mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
+pub use source::query::CatalogQuery;
 pub use source::{
     Attributes, Source, SourceArray, SourceOpener,
     buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},

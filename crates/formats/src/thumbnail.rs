@@ -65,7 +65,7 @@ impl ThumbnailRecipe {
     pub fn new(plan: &PhysicalPlan, sheet: &ResultMap, dest: &Location) -> Option<Self> {
         let variable = &plan.stages()[sheet.variable];
         let part = &variable.parts[sheet.part];
-        let array = ResultArray::all(plan.request(), variable, part).swap_remove(0);
+        let array = ResultArray::all(variable, part).swap_remove(0);
         let (layers, dtype) = (array.field.layers, array.field.dtype);
         let cuts =
             array.each_axis(AxisChunks::regular(layers, layers), |axis| part.chunks[axis].clone());
@@ -97,7 +97,7 @@ impl ThumbnailRecipe {
         let origin = array.each_axis(0, |axis| sheet.origin[axis]);
         let index: Vec<_> = cuts.iter().zip(&origin).map(|(cuts, &at)| cuts.chunk_at(at)).collect();
         let region = Region(cuts.iter().zip(&index).map(|(cuts, &at)| cuts.range(at)).collect());
-        let is_rechunk = plan.request().reduce.is_empty();
+        let is_rechunk = variable.branch().is_rechunk();
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
         Some(Self {
             name: array.name(),

@@ -2,9 +2,8 @@
 
 use std::fs;
 
-use gridshift_formats::{Archive, Result};
+use gridshift_formats::{Archive, CatalogQuery, Result};
 use gridshift_grid::{Dtype, Labels};
-use gridshift_plan::Request;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -46,17 +45,17 @@ impl Group {
         fs::write(path, bytes).expect("a file is written");
     }
 
-    async fn open(&self, folder: &str, request: &Request) -> Result<Archive> {
+    async fn open(&self, folder: &str, request: &CatalogQuery) -> Result<Archive> {
         Archive::open(&self.0.path().join(folder).to_string_lossy().parse()?, request).await
     }
 
-    async fn error(&self, request: &Request) -> String {
+    async fn error(&self, request: &CatalogQuery) -> String {
         self.open("", request).await.err().expect("it does not open").to_string()
     }
 }
 
-fn of(var: &str) -> Request {
-    Request { vars: vec![var.into()], ..Request::default() }
+fn of(var: &str) -> CatalogQuery {
+    CatalogQuery::of_variables(&[var])
 }
 
 fn time_label(archive: &Archive, index: u64) -> String {
@@ -66,7 +65,7 @@ fn time_label(archive: &Archive, index: u64) -> String {
 
 #[tokio::test]
 async fn coordinates_are_told_from_data_and_decoded() {
-    let archive = Group::new().open("", &Request::default()).await.unwrap();
+    let archive = Group::new().open("", &CatalogQuery::of_variables(&[])).await.unwrap();
     let dataset = archive.dataset();
     assert_eq!(dataset.variables.keys().collect::<Vec<_>>(), ["t2m"]);
     let coordinates = archive.coordinates().keys().collect::<Vec<_>>();
@@ -103,7 +102,9 @@ async fn a_faulty_array_fails_only_those_who_need_it() {
     group.open("", &of("t2m")).await.unwrap();
     assert!(group.error(&of("land")).await.contains("land: its type is "));
     assert!(group.error(&of("torn")).await.contains("torn/.zarray is malformed"));
-    assert!(group.error(&Request::default()).await.contains("torn/.zarray is malformed"));
+    assert!(
+        group.error(&CatalogQuery::of_variables(&[])).await.contains("torn/.zarray is malformed")
+    );
     assert!(group.error(&of("lat")).await.contains("variable `lat` is a coordinate; name a data"));
 
     group.write("lat/0", [0; 3]);
@@ -117,7 +118,7 @@ async fn times_that_cannot_be_decoded_stop_only_requests_that_use_them() {
     let group = Group::new();
     group.array("time", ">i8", &["time"], json!({ "units": "days since the flood" }));
     group.open("", &of("t2m")).await.unwrap();
-    let by_label = Request { sel: vec!["time=2019".parse().unwrap()], ..of("t2m") };
+    let by_label = CatalogQuery { dates: Some(vec!["time".into()]), ..of("t2m") };
     assert!(group.error(&by_label).await.contains("the flood"));
 }
 
@@ -128,7 +129,7 @@ async fn names_in_metadata_lead_nowhere() {
     group.array("inner/v", "<f4", &["../time"], json!({ "coordinates": "../lat /height" }));
     let outside = fs::read_to_string(group.0.path().join("t2m/.zarray")).unwrap();
     group.write("inner/.zmetadata", format!(r#"{{"metadata": {{"../t2m/.zarray": {outside}}}}}"#));
-    let archive = group.open("inner", &Request::default()).await.unwrap();
+    let archive = group.open("inner", &CatalogQuery::of_variables(&[])).await.unwrap();
     assert_eq!(archive.dataset().variables.keys().collect::<Vec<_>>(), ["v"]);
     assert!(archive.coordinates().is_empty() && archive.dataset().labels.is_empty());
 }

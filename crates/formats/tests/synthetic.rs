@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{Archive, Result, SynthOptions, Synthetic, write_synthetic};
+use gridshift_formats::{Archive, CatalogQuery, Result, SynthOptions, Synthetic, write_synthetic};
 use gridshift_grid::{Input, Labels, Region};
-use gridshift_plan::{AbsentChunks, Request};
+use gridshift_plan::AbsentChunks;
 use gridshift_storage::Location;
 use zarrs::{array::Array, filesystem::FilesystemStore};
 
 async fn open(location: &str) -> Result<Archive> {
     let location: Location = location.parse()?;
-    let opening = tokio::spawn(async move { Archive::open(&location, &Request::default()).await });
+    let opening =
+        tokio::spawn(
+            async move { Archive::open(&location, &CatalogQuery::of_variables(&[])).await },
+        );
     opening.await.expect("opening does not panic")
 }
 

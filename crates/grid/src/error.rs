@@ -2,13 +2,13 @@
 
 use std::fmt::Display;
 
-/// A request that cannot be run. Each says what to change, and nothing has been written.
+/// Why a request is refused. The message says what to change, and nothing has been written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidRequest {
-    /// A name that stands for nothing.
+    /// A variable, dimension or keyword that does not exist.
     #[error("there is no {what} `{name}`; choose from: {known}")]
     Unknown {
-        /// What was to be named, such as "variable".
+        /// The kind of thing that was named, such as "variable".
         what: String,
         /// The name given.
         name: String,
@@ -25,6 +25,9 @@ pub enum InvalidRequest {
         /// What to change.
         advice: String,
     },
+    /// A logical plan that is malformed, or that the engine cannot run, and what is wrong with it.
+    #[error("cannot run this plan: {0}")]
+    Plan(String),
     /// A time coordinate that does not follow the CF conventions.
     #[error("cannot read times in `{units}`: {problem}; correct the coordinate or its attributes")]
     Times {
@@ -33,7 +36,7 @@ pub enum InvalidRequest {
         /// What is wrong with it.
         problem: String,
     },
-    /// A variable that cannot be planned as it is described, or as it is asked for.
+    /// A variable whose metadata is inconsistent, or that does not suit the request.
     #[error("variable `{name}` {problem}; {advice}")]
     Variable {
         /// The variable.
@@ -68,11 +71,12 @@ impl InvalidRequest {
     }
 }
 
-/// Names for a message: enough of them to choose from, and few enough to read.
+/// Joins names for an error message. After the first 40, it gives only a count.
 pub fn list(names: impl IntoIterator<Item: Display>) -> String {
-    const MOST: usize = 40;
+    const MAX_NAMES_SHOWN: usize = 40;
     let mut names = names.into_iter();
-    let mut shown: Vec<_> = names.by_ref().take(MOST).map(|name| name.to_string()).collect();
+    let mut shown: Vec<_> =
+        names.by_ref().take(MAX_NAMES_SHOWN).map(|name| name.to_string()).collect();
     match names.count() {
         0 if shown.is_empty() => shown.push("(none)".into()),
         0 => {}

@@ -1,4 +1,4 @@
-//! Numbering the points of a grid in C order: the last axis runs fastest.
+//! Arithmetic on indices: saturating sizes, binary search, and numbering in C (row-major) order.
 
 use std::ops::Range;
 
@@ -7,17 +7,18 @@ pub fn length(range: &Range<u64>) -> u64 {
     range.end.saturating_sub(range.start)
 }
 
-/// A product that stops at `u64::MAX`, so that a hostile shape meets a limit instead of wrapping.
+/// A saturating product, so that a hostile shape meets a size limit and does not wrap around.
 pub fn product(factors: impl IntoIterator<Item = u64>) -> u64 {
     factors.into_iter().fold(1, u64::saturating_mul)
 }
 
-/// A sum that stops at `u64::MAX`.
+/// A saturating sum.
 pub fn total(terms: impl IntoIterator<Item = u64>) -> u64 {
     terms.into_iter().fold(0, u64::saturating_add)
 }
 
-/// The first of `indices` for which `before` is false. It must be true of none after that one.
+/// Binary search, like `slice::partition_point`: the first of `indices` for which `before` is
+/// false. It must be false for all later ones too.
 pub fn bisect(indices: &Range<u64>, before: impl Fn(u64) -> bool) -> u64 {
     let Range { mut start, mut end } = *indices;
     while start < end {
@@ -31,7 +32,7 @@ pub fn bisect(indices: &Range<u64>, before: impl Fn(u64) -> bool) -> u64 {
     start
 }
 
-/// The coordinates of point `number` in a grid of this `shape`.
+/// The coordinates of point `number` in a grid of this `shape`, as `numpy.unravel_index` gives.
 pub fn unravel(mut number: u64, shape: impl DoubleEndedIterator<Item = u64>) -> Vec<u64> {
     let mut point: Vec<u64> = shape.collect();
     for place in point.iter_mut().rev() {
@@ -41,38 +42,39 @@ pub fn unravel(mut number: u64, shape: impl DoubleEndedIterator<Item = u64>) -> 
     point
 }
 
-/// The number of a point, from its coordinate and the grid's length on each axis.
+/// The flat index of a point, from its coordinate and the grid's length on each axis, as
+/// `numpy.ravel_multi_index` gives.
 pub fn ravel(axes: impl Iterator<Item = (u64, u64)>) -> u64 {
     axes.fold(0, |number, (coordinate, len)| number * len + coordinate)
 }
 
-/// The numbers of the points in a box of a grid, ascending. It counts like an odometer, so a
-/// point costs an addition and no division.
+/// The flat indices of the points in a box of a grid, ascending. It keeps a counter for each axis,
+/// so each point costs an addition and no division.
 pub struct BoxPoints {
-    /// One for each axis, the fastest first.
-    wheels: Vec<Wheel>,
+    /// The position on each axis, the last axis first.
+    counters: Vec<AxisCounter>,
     next: u64,
     left: u64,
 }
 
-struct Wheel {
+struct AxisCounter {
     at: u64,
     len: u64,
     stride: u64,
 }
 
 impl BoxPoints {
-    /// From the box's range and the grid's length on each axis.
+    /// Takes, for each axis, the box's range and the grid's length.
     pub fn new(axes: impl DoubleEndedIterator<Item = (Range<u64>, u64)>) -> Self {
         let (mut next, mut stride) = (0, 1);
-        let mut wheels = Vec::with_capacity(axes.size_hint().0);
+        let mut counters = Vec::with_capacity(axes.size_hint().0);
         for (range, len) in axes.rev() {
-            wheels.push(Wheel { at: 0, len: length(&range), stride });
+            counters.push(AxisCounter { at: 0, len: length(&range), stride });
             next += range.start * stride;
             stride *= len;
         }
-        let left = product(wheels.iter().map(|wheel| wheel.len));
-        Self { wheels, next, left }
+        let left = product(counters.iter().map(|counter| counter.len));
+        Self { counters, next, left }
     }
 }
 
@@ -83,14 +85,14 @@ impl Iterator for BoxPoints {
     fn next(&mut self) -> Option<u32> {
         self.left = self.left.checked_sub(1)?;
         let number = self.next;
-        for wheel in &mut self.wheels {
-            wheel.at += 1;
-            self.next += wheel.stride;
-            if wheel.at < wheel.len {
+        for counter in &mut self.counters {
+            counter.at += 1;
+            self.next += counter.stride;
+            if counter.at < counter.len {
                 break;
             }
-            wheel.at = 0;
-            self.next -= wheel.len * wheel.stride;
+            counter.at = 0;
+            self.next -= counter.len * counter.stride;
         }
         Some(number as u32)
     }

@@ -1,7 +1,7 @@
 //! Enums that a user spells as one word.
 
-/// Declares an enum together with its spellings, so that parsing, printing and the list in a
-/// refusal cannot disagree.
+/// Declares an enum with a keyword for each variant, and derives `Display` and `FromStr` from
+/// those. So parsing, printing and the choices in an error message cannot disagree.
 #[macro_export]
 macro_rules! keyword_enum {
     ($(#[$meta:meta])* $name:ident as $what:literal {
@@ -17,7 +17,7 @@ macro_rules! keyword_enum {
             /// Every variant.
             pub const ALL: &[Self] = &[$(Self::$variant),+];
 
-            /// How a user spells it.
+            /// The keyword by which a user names this variant.
             pub fn name(self) -> &'static str {
                 match self {
                     $(Self::$variant => $word,)+

@@ -1,4 +1,17 @@
-//! Gridded arrays as the rest of Gridshift sees them: regions, calendars, types and selections.
+//! Gridded arrays as the other crates see them: regions, chunk grids, data types, calendars and
+//! selections. It does no I/O, and knows nothing of plans or shuffles.
+//!
+//! ```text
+//!   schema: Dataset ─► Variable ─► Encoding (what the stored bits mean), AxisChunks for each axis
+//!              └─────► Labels ───► time: Times (a CF calendar)
+//!                        │ select: Sel, Isel
+//!                        ▼
+//!   geometry:          Region (a box of indices) ─► Input (a stored chunk), Tile, Shard
+//! ```
+//!
+//! **Invariant.** Labels and dates resolve to the indices that xarray's `.sel` gives, or the
+//! request is refused with an [`InvalidRequest`] (journal 041; `docs/reference.md` lists the few
+//! deliberate differences). Sizes saturate, so hostile metadata meets a limit and never overflows.
 
 mod count_rules;
 mod error;

@@ -5,7 +5,7 @@ use std::{hint::black_box, time::Instant};
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, Period, RawTimes, Times, Variable,
 };
-use gridshift_plan::{PhysicalPlan, Request};
+use gridshift_plan::{PhysicalPlan, RequestFlags};
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
@@ -33,10 +33,12 @@ fn main() -> Result<(), InvalidRequest> {
         labels: [("time".into(), Labels::Times(times))].into(),
     };
     let reduce = vec!["quantile:0.9".parse()?];
-    let mut request = Request { reduce, by: Some(Period::Year.into()), ..Request::default() };
-    timed("plan 45 years", || PhysicalPlan::new(&dataset, &request))?;
+    let mut request =
+        RequestFlags { reduce, by: Some(Period::Year.into()), ..RequestFlags::default() };
+    timed("plan 45 years", || PhysicalPlan::new(&dataset, &request.to_plan()?))?;
     request.sel.push("time=2019..2020".parse()?);
-    let year = timed("plan 2 years", || PhysicalPlan::new(&dataset, &request))?.sub_shuffle(0);
+    let year =
+        timed("plan 2 years", || PhysicalPlan::new(&dataset, &request.to_plan()?))?.sub_shuffle(0);
     timed("45,000 tiles", || {
         (0..year.tiles()).map(|tile| black_box(year.tile(tile))).for_each(drop);
     });

@@ -12,8 +12,11 @@ use serde::de::{
 };
 
 /// Sample values for strings, tried in order, because some types parse theirs. The first is both a
-/// valid id and a valid path.
-const SAMPLES: &[&str] = &["0000000000000001", "year"];
+/// valid id and a valid path. The second is a logical plan.
+const SAMPLES: &[&str] = &[
+    "0000000000000001",
+    r#"{"version":1,"operators":[{"op":"scan"},{"op":"write","inputs":[0]}]}"#,
+];
 
 /// The indices of the fields and variants that lead from the root to a value.
 type Path = Vec<usize>;

@@ -184,20 +184,22 @@ impl<T> PerInputBox<T> {
 mod tests {
     use gridshift_formats::Archive;
     use gridshift_grid::{Dtype, Encoding, Method, Op, Tile};
-    use gridshift_plan::{PhysicalPlan, Request};
+    use gridshift_plan::{PhysicalPlan, RequestFlags};
     use gridshift_reduce::{Blocks, Chunk, Kernel};
 
     use super::*;
 
     /// Three hours of two by two cells, in two shards; and the receipts that they should have.
     async fn sound() -> (SubShuffle, Vec<Receipt>, Vec<Version>) {
-        let request = Request {
+        let request = RequestFlags {
             isel: vec!["time=0:3".parse().unwrap()],
             chunks: vec!["time=all".parse().unwrap(), "lat=1".parse().unwrap()],
-            ..Request::default()
-        };
+            ..RequestFlags::default()
+        }
+        .to_plan()
+        .unwrap();
         let source = "synth://?years=2019&grid=2x2".parse().unwrap();
-        let archive = Archive::open(&source, &request).await.unwrap();
+        let archive = Archive::open(&source, &(&request).into()).await.unwrap();
         let sub_shuffle = PhysicalPlan::new(archive.dataset(), &request).unwrap().sub_shuffle(0);
         let version_hashes = [0, 1, 2].map(|input| version_hash(input, Version(7)));
         let version_hashes = version_hashes.into_iter().fold(0, u64::wrapping_add);

@@ -1,14 +1,14 @@
-"""A whole request, and the three things to do with it: plan, run, submit."""
+"""A complete request, which can be planned, run or submitted."""
 
 from __future__ import annotations
 
 import os
-import shlex
 from typing import Literal, TypedDict, Unpack
 
 import xarray as xr
 
 from gridshift import engine
+from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.request import Request
 from gridshift.engine.clusters import Cluster, cluster_folder
@@ -28,7 +28,7 @@ class Options(TypedDict, total=False):
     layout: Literal["groups", "rectilinear"]
     """How a rechunk stores periods of unequal length. `gridshift.open` reads both."""
     nodes: int
-    """With `cluster=None`: how many nodes to start. The four below are for each of them."""
+    """With `cluster=None`: how many nodes to start. The budgets that follow are per node."""
     memory: int | str
     scratch: Location
     scratch_budget: int | str
@@ -43,13 +43,15 @@ class Computation:
         self._conventions = conventions
 
     def __repr__(self) -> str:
-        words = shlex.join([self._request.source, *self._request.options()])
-        return f"<gridshift.{type(self).__name__} {escape(words)}>"
+        request = self._request
+        steps = " > ".join(operator["op"] for operator in logical_plan.operators(request))
+        described = f"{', '.join(request.variables)} of {request.source}: {steps}"
+        return f"<gridshift.{type(self).__name__} {escape(described)}>"
 
     def plan(self, **options: Unpack[Options]) -> Plan:
-        """What the job would read, send, spill and write. Reads no data chunk."""
-        words = [*self._request.options(), *_flags(options)]
-        return Plan.from_report(engine.call("plan", self._request.source, *words))
+        """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
+        plan, node_flags = self._split(options)
+        return Plan.from_report(engine.call("plan", self._request.source, *node_flags, plan=plan))
 
     def to_zarr(
         self,
@@ -107,7 +109,8 @@ class Computation:
         detach: bool,
     ) -> Job:
         request, dest = self._request, absolute(store)
-        run = ["run", request.source, dest, *request.options(), *_flags(options)]
+        plan, node_flags = self._split(options)
+        run = ["run", request.source, dest, *node_flags]
         folder = cluster_folder(cluster, dest)
         run += engine.flags(
             {"cluster": folder, "trace": trace and os.path.abspath(os.path.expanduser(trace))}
@@ -117,14 +120,17 @@ class Computation:
             return self._conventions.apply(xr.open_dataset(StoredResult(dest)), request)
 
         if detach and folder is not None and trace is None:
-            return DetachedJob(run, folder, open_result)
-        return AttachedJob(run, folder, open_result)
+            return DetachedJob(run, plan, folder, open_result)
+        return AttachedJob(run, plan, folder, open_result)
 
-
-def _flags(options: Options) -> list[str]:
-    if "mode" in options:
-        raise RequestRefused(
-            "there is no mode: a result is never overwritten\n"
-            "  The same request resumes it. For another, remove the store or choose a new one."
-        )
-    return engine.flags(options)
+    def _split(self, options: Options) -> tuple[str, list[str]]:
+        """The logical plan, with the options of the write, and the other options as flags."""
+        if "mode" in options:
+            raise RequestRefused(
+                "there is no mode: a result is never overwritten\n"
+                "  The same request resumes it. For another, remove the store or choose a new one."
+            )
+        layout, codec = options.get("layout"), options.get("codec")
+        for_nodes = {name: it for name, it in options.items() if name not in ("layout", "codec")}
+        plan = logical_plan.to_json(self._request, layout=layout, codec=codec)
+        return plan, engine.flags(for_nodes)

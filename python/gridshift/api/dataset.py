@@ -1,4 +1,4 @@
-"""Arrays that are only described: selecting, chunking and reducing them reads nothing."""
+"""Lazy Datasets and DataArrays: selecting, chunking and reducing them reads no data."""
 
 from __future__ import annotations
 
@@ -60,7 +60,7 @@ class Selection(Computation, Reductions):
     def dims(self) -> tuple[str, ...]:
         """The dimensions, without those of which one index or one number was selected."""
         request = self._request
-        # Text may stand for many labels, as "2019" does.
+        # A string may select many labels, as "2019" does, so its dimension is kept.
         chosen = request.sel + request.isel
         gone = {dim for dim, at in chosen if not isinstance(at, slice | list | str)}
         dims = (dim for name in request.variables for dim in self._source_dims[name])
@@ -142,13 +142,15 @@ class Selection(Computation, Reductions):
         bare = keywords.get("keep_attrs") is False
         request = with_keywords(self._request, keywords)
         return Computation(
-            replace(request, variables=self._having(over), reduce=ops, over=over, method=method),
+            replace(
+                request, variables=self._variables_with(over), reduce=ops, over=over, method=method
+            ),
             replace(
                 self._conventions, resampled=resampled, label=label, listed_q=listed_q, bare=bare
             ),
         )
 
-    def _having(self, dims: tuple[str, ...]) -> tuple[str, ...]:
+    def _variables_with(self, dims: tuple[str, ...]) -> tuple[str, ...]:
         """The variables that have all `dims`. If none has, the engine is left to say so."""
         names = self._request.variables
         having = tuple(name for name in names if set(dims) <= set(self._source_dims[name]))

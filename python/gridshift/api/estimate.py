@@ -1,17 +1,22 @@
-"""What a request will cost."""
+"""How a request will be run, and what that will cost."""
 
 from __future__ import annotations
 
+import html
+import json
+import os
 from dataclasses import dataclass, fields
-from typing import Self
+from pathlib import Path
+from typing import Any, Self
 
 from gridshift.engine import Report
 from gridshift.engine.units import size
+from gridshift.escape import escape
 
 
 @dataclass(frozen=True, repr=False)
 class Plan:
-    """The engine's estimate. It shows as a table, in a terminal and in a notebook."""
+    """The engine's stages and estimates. It shows as a tree and a table, also in a notebook."""
 
     sub_shuffles: int
     input_chunks: int
@@ -25,28 +30,39 @@ class Plan:
     bytes_written: int
     nodes: int
     least_memory_bytes: int
+    stages: list[dict[str, Any]]
+    """For each stage its `sub_shuffles`, its `scan` and its `branches`."""
+    explain: str
+    """The stages as text, as `gridshift plan` prints them."""
+    logical_plan: dict[str, Any]
+    """The request, as the engine is given it."""
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
-        """From the output of `gridshift plan --json`."""
+        """Builds a plan from the output of `gridshift plan --json`."""
         return cls(**{field.name: report[field.name] for field in fields(cls)})
 
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes the logical plan to a file, which `gridshift run --plan` runs."""
+        Path(path).write_text(json.dumps(self.logical_plan, indent=2) + "\n", encoding="utf-8")
+
     def __repr__(self) -> str:
-        return "\n".join(f"{name:<20}{value:>20}" for name, value in self._rows().items())
+        rows = (f"{name:<20}{value:>20}" for name, value in self._rows().items())
+        return "\n".join([escape(self.explain), *rows])
 
     def _repr_html_(self) -> str:
         rows = "".join(
             f'<tr><th style="text-align:left">{name}</th><td>{value}</td></tr>'
             for name, value in self._rows().items()
         )
-        return f"<table>{rows}</table>"
+        return f"<pre>{html.escape(escape(self.explain))}</pre><table>{rows}</table>"
 
     def _rows(self) -> dict[str, str]:
         return {
             "sub-shuffles": f"{self.sub_shuffles:,}",
             "input chunks": f"{self.input_chunks:,}",
             "elements": f"{self.elements:,}",
-            "tiles a sub-shuffle": f"{self.tiles:,}",
+            "tiles/sub-shuffle": f"{self.tiles:,}",
             "passes": f"{self.passes:,}",
             "read": size(self.bytes_read),
             "send, roughly": size(self.bytes_sent),
@@ -54,5 +70,5 @@ class Plan:
             "write": size(self.bytes_written),
             "result files": f"{self.result_files:,}",
             "nodes assumed": f"{self.nodes:,}",
-            "least node memory": size(self.least_memory_bytes),
+            "minimum node memory": size(self.least_memory_bytes),
         }

@@ -16,13 +16,13 @@ class Keywords(TypedDict, total=False):
     skipna: bool | None
     """With False, a cell that has any missing value is NaN."""
     ddof: int
-    """A variance is divided by the count less this."""
+    """Delta degrees of freedom: a variance is divided by the count minus this."""
     min_count: int | None
     """A cell with fewer valid values is NaN. xarray has it only for sums; here all take it."""
 
 
 def with_keywords(request: Request, keywords: Keywords) -> Request:
-    """`request`, with those of the keywords that change its values."""
+    """`request`, with the keywords that affect its values: all but `keep_attrs`."""
     if unknown := keywords.keys() - Keywords.__annotations__.keys():
         raise TypeError(f"a reduction takes no keyword {min(unknown)!r}")
     min_count = "all" if keywords.get("skipna") is False else keywords.get("min_count")

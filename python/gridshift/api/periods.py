@@ -1,4 +1,4 @@
-"""xarray's frequencies, as the engine's periods and the way that each labels them."""
+"""Maps xarray's frequency strings to the engine's calendar periods."""
 
 from __future__ import annotations
 
@@ -11,7 +11,7 @@ Label: TypeAlias = Literal["start", "end", "year"]
 
 
 class Period(NamedTuple):
-    """A span of the calendar."""
+    """A calendar period ("year", "month" or "day"), and how xarray labels it."""
 
     name: str
     label: Label = "start"

@@ -1,8 +1,10 @@
-"""xarray's words, put into the engine's. Only what has no translation is refused here."""
+"""What the calls on a Dataset have asked for so far, and the checks of their arguments.
+
+Only what a logical plan cannot express is refused here. The engine checks the rest.
+"""
 
 from __future__ import annotations
 
-import datetime
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
@@ -10,7 +12,6 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from gridshift.api.periods import period
-from gridshift.engine import flags
 from gridshift.errors import RequestRefused
 
 Selections: TypeAlias = tuple[tuple[str, Any], ...]
@@ -19,7 +20,7 @@ Selections: TypeAlias = tuple[tuple[str, Any], ...]
 
 @dataclass(frozen=True)
 class Nearest:
-    """Stands for the label that is closest to this one."""
+    """An indexer that selects the label closest to `label`."""
 
     label: Any
 
@@ -34,7 +35,7 @@ class Grouping:
 
 @dataclass(frozen=True)
 class Request:
-    """What is asked of the engine. `sel`, `isel` and `drop` are as the user gave them."""
+    """The state of a lazy computation. `sel`, `isel` and `drop` are as the user gave them."""
 
     source: str
     variables: tuple[str, ...]
@@ -42,7 +43,7 @@ class Request:
     sel: Selections = ()
     isel: Selections = ()
     drop: tuple[str, ...] = ()
-    chunks: Mapping[str, str] = field(default_factory=dict)
+    chunks: Mapping[str, int | str] = field(default_factory=dict)
     reduce: tuple[str, ...] = ()
     by: Grouping | None = None
     over: tuple[str, ...] = ()
@@ -50,29 +51,11 @@ class Request:
     ddof: int | None = None
     min_count: int | str | None = None
 
-    def options(self) -> list[str]:
-        """The request on the command line."""
-        return flags(
-            {
-                "var": self.variables,
-                "sel": [f"{dim}={_run(labels, '..')}" for dim, labels in self.sel],
-                "isel": [f"{dim}={_run(indices, ':')}" for dim, indices in self.isel],
-                "chunks": ",".join(f"{dim}={rule}" for dim, rule in self.chunks.items()) or None,
-                "reduce": self.reduce,
-                "by": self.by and f"{self.by.dim}={self.by.period}",
-                "over": ",".join(self.over) or None,
-                "method": self.method,
-                "ddof": self.ddof,
-                "min_count": self.min_count,
-                "absent_chunks": None if self.absent_chunks == "error" else self.absent_chunks,
-            }
-        )
 
-
-def chunk_rule(chunk: Any) -> str:
+def chunk_rule(chunk: Any) -> int | str:
     """One argument of `chunk`: a length, -1 or "all" for the whole dimension, or a period."""
     if isinstance(chunk, int | np.integer):
-        return "all" if chunk == -1 else str(chunk)
+        return "all" if chunk == -1 else int(chunk)
     if isinstance(chunk, tuple | list | float):
         raise RequestRefused(
             f"cannot make chunks of {chunk!r}\n"
@@ -82,9 +65,9 @@ def chunk_rule(chunk: Any) -> str:
 
 
 def by_label(chosen: Mapping[str, Any], method: str | None) -> Selections:
-    """The arguments of `sel`."""
+    """Checks the arguments of `sel`, and returns them as selections."""
     if method is None:
-        return tuple((dim, _unbroken(dim, at)) for dim, at in chosen.items())
+        return tuple((dim, _contiguous(dim, at)) for dim, at in chosen.items())
     if method != "nearest" or any(isinstance(at, slice) or np.ndim(at) for at in chosen.values()):
         raise RequestRefused(
             f"cannot select with method={method!r}\n"
@@ -94,7 +77,7 @@ def by_label(chosen: Mapping[str, Any], method: str | None) -> Selections:
 
 
 def by_position(chosen: Mapping[str, Any]) -> Selections:
-    """The arguments of `isel`. A list of consecutive indices is a slice."""
+    """Checks the arguments of `isel`. A list of consecutive indices becomes a slice."""
 
     def as_slice(at: Any) -> Any:
         is_list = np.ndim(at) == 1 and len(at) > 1 and np.asarray(at).dtype.kind in "iu"
@@ -102,10 +85,10 @@ def by_position(chosen: Mapping[str, Any]) -> Selections:
             return slice(int(at[0]), int(at[-1]) + 1)
         return at
 
-    return tuple((dim, _unbroken(dim, as_slice(at))) for dim, at in chosen.items())
+    return tuple((dim, _contiguous(dim, as_slice(at))) for dim, at in chosen.items())
 
 
-def _unbroken(dim: str, at: Any) -> Any:
+def _contiguous(dim: str, at: Any) -> Any:
     """`at` as a slice, a label, or a list of one label. The engine selects nothing with gaps."""
     if isinstance(at, slice) and at.step in (None, 1):
         return at
@@ -116,45 +99,3 @@ def _unbroken(dim: str, at: Any) -> Any:
         "  Select one value, or a slice without a step. Pick from the result in xarray,\n"
         "  or run one job for each value."
     )
-
-
-def _run(indexer: Any, between: str) -> str:
-    if isinstance(indexer, slice):
-        return f"{_label(indexer.start)}{between}{_label(indexer.stop)}"
-    if isinstance(indexer, Nearest):
-        return f"nearest:{_label(indexer.label)}"
-    return _label(indexer[0] if isinstance(indexer, list) else indexer)
-
-
-def _label(label: Any) -> str:
-    if label is None:
-        return ""
-    if not isinstance(label, str) and hasattr(label, "__array__"):
-        label = np.asarray(label)[()]
-    if isinstance(label, bytes):
-        label = label.decode()
-    if isinstance(label, str):
-        return _text(label)
-    if isinstance(label, np.floating):
-        return repr(float(label))  # A float32 of 0.1 is not the float64 that prints as 0.1.
-    return _instant(label) or str(label)
-
-
-def _text(label: str) -> str:
-    """`label`, unless the engine would read it as something else."""
-    if not label or label != label.strip() or ".." in label or label.startswith("nearest:"):
-        raise RequestRefused(f"cannot select the label {label!r}\n  Use isel.")
-    return label
-
-
-def _instant(label: Any) -> str | None:
-    """A time, to the nanosecond: with fewer digits it would stand for a whole day or second."""
-    if hasattr(label, "to_datetime64"):  # A Timestamp of pandas, which may have nanoseconds.
-        label = label.to_datetime64()
-    elif isinstance(label, datetime.date):
-        label = np.datetime64(label)
-    if isinstance(label, np.datetime64):
-        return str(np.datetime_as_string(label, unit="ns"))
-    if hasattr(label, "calendar"):  # A date of cftime.
-        return f"{label.isoformat(timespec='microseconds')}000"
-    return None

@@ -1,4 +1,4 @@
-"""The part that runs in the scheduler: it removes a CLUSTER folder that nobody chose."""
+"""A scheduler plugin that removes the CLUSTER folder, if Gridshift chose that folder itself."""
 
 from __future__ import annotations
 
@@ -25,11 +25,11 @@ def cleanup_plugin(folder: str, node_plugin: str) -> SchedulerPlugin:
         async def before_close(self) -> None:
             import fsspec
 
-            # First, since a node that is still there would write its lease again.
+            # Stop the nodes first, because a live node would write its lease again.
             with contextlib.suppress(ValueError, OSError):
                 stopped = self.scheduler.unregister_worker_plugin(None, node_plugin)
                 await asyncio.wait_for(stopped, _STOP_TIMEOUT_S)
-            # Not on a thread: Python may be exiting, and would start none.
+            # This blocks the event loop, because an exiting Python starts no new thread.
             with contextlib.suppress(OSError, ImportError):
                 files, path = fsspec.url_to_fs(folder)
                 files.rm(path, recursive=True)

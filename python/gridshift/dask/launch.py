@@ -1,4 +1,4 @@
-"""The part that runs at the client: it installs the plugin, and waits for the nodes."""
+"""Runs at the Dask client: installs the worker plugin, and waits for the nodes."""
 
 from __future__ import annotations
 
@@ -17,8 +17,8 @@ from gridshift.dask.plugin import NAME, NodePlugin, NodeState
 from gridshift.errors import GridshiftError, RequestRefused
 from gridshift.locations import Location, absolute
 
-# Kept at the scheduler, so that all its clients use the same nodes. As a published dataset, which
-# lasts through `client.restart()` as the plugin does.
+# The name under which the scheduler keeps the CLUSTER folder, so that all its clients use the same
+# nodes. It is a published dataset, which survives `client.restart()` as the plugin does.
 _FOLDER = "gridshift-cluster"
 _JOIN_TIMEOUT_S = 20
 
@@ -103,7 +103,7 @@ def _wait_for_workers(client: Client, workers: int) -> None:
 
 
 def _require_package(client: Client) -> None:
-    """Comes first because a plugin that cannot be unpickled would break every future worker."""
+    """Checks the workers' installation. A plugin that fails to unpickle breaks future workers."""
 
     # Nested, so that it is pickled by value and runs where this package is missing.
     def problem() -> str | None:

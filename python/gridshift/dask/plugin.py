@@ -1,4 +1,4 @@
-"""The part that runs in each worker: it keeps one node alive for exactly as long as the worker."""
+"""A worker plugin that supervises one node, for exactly as long as the worker lives."""
 
 from __future__ import annotations
 
@@ -30,7 +30,7 @@ _ERROR_PREFIX = "error: "
 
 @dataclass(frozen=True)
 class NodeState:
-    """How a worker's node is doing."""
+    """The state of a worker's node."""
 
     host: str
     pid: int | None

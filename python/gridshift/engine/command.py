@@ -12,14 +12,16 @@ import sysconfig
 import tempfile
 import threading
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.errors import GridshiftError, RequestRefused, in_python_words
 
 Report = dict[str, Any]
+"""What a command prints with `--json`."""
 
 REFUSED = 2
+"""The exit status of a command that was refused, with nothing written."""
 _MAX_LOG_LINES = 20
 
 
@@ -49,9 +51,21 @@ def flags(options: Mapping[str, object]) -> list[str]:
     ]
 
 
-def call(*arguments: str) -> Report:
+def call(*arguments: str, plan: str | None = None) -> Report:
     """Runs a command to its end, and returns what it reports."""
-    return Command(arguments).report()
+    return Command(arguments, plan).report()
+
+
+@contextlib.contextmanager
+def _inherited_files(text: str | None) -> Iterator[list[int]]:
+    """The descriptor of a file that holds `text`, if any. It has no name, so it cannot be left."""
+    if text is None:
+        yield []
+        return
+    with tempfile.TemporaryFile() as file:
+        file.write(text.encode())
+        file.seek(0)
+        yield [file.fileno()]
 
 
 class Command:
@@ -61,7 +75,8 @@ class Command:
     ends, which is how `--exit-with-stdin` leaves no process behind.
     """
 
-    def __init__(self, arguments: Sequence[str]) -> None:
+    def __init__(self, arguments: Sequence[str], plan: str | None = None) -> None:
+        """Starts the command. `plan` is the JSON of a logical plan, for `run` and `plan`."""
         self.progress: Report | None = None
         self._log: deque[str] = deque(maxlen=_MAX_LOG_LINES)
         self._stdout = ""
@@ -69,16 +84,19 @@ class Command:
         self._ended = threading.Event()
         # A file, since a long report would fill a pipe while the thread is reading stderr.
         self._stdout_file = tempfile.TemporaryFile("w+", encoding="utf-8")  # noqa: SIM115
-        self._process = subprocess.Popen(
-            [binary(), *arguments, "--json"],
-            stdin=subprocess.PIPE,
-            stdout=self._stdout_file,
-            stderr=subprocess.PIPE,
-            encoding="utf-8",
-            errors="replace",
-            # Ctrl-C is for Python alone, which knows which of its jobs was being waited for.
-            start_new_session=True,
-        )
+        with _inherited_files(plan) as descriptors:
+            plan_flags = [f"--plan=/dev/fd/{descriptor}" for descriptor in descriptors]
+            self._process = subprocess.Popen(
+                [binary(), *arguments, *plan_flags, "--json"],
+                pass_fds=descriptors,
+                stdin=subprocess.PIPE,
+                stdout=self._stdout_file,
+                stderr=subprocess.PIPE,
+                encoding="utf-8",
+                errors="replace",
+                # Only Python gets Ctrl-C, because it knows which job was being waited for.
+                start_new_session=True,
+            )
         threading.Thread(target=self._follow, name="gridshift", daemon=True).start()
 
     def wait_for_progress(self) -> None:
@@ -86,7 +104,7 @@ class Command:
         self._has_output.wait()
 
     def ended(self, within_s: float | None = 0) -> bool:
-        """Whether the command has ended, waiting that long for it."""
+        """Whether the command has ended, after waiting up to `within_s` seconds for that."""
         return self._ended.wait(within_s)
 
     def close_stdin(self) -> None:
@@ -95,7 +113,7 @@ class Command:
         self._process.stdin.close()
 
     def report(self) -> Report:
-        """Waits for the end. A job that failed is a report; a command that failed is raised."""
+        """Waits for the end. A failed job is reported, but a failed command raises."""
         self.ended(within_s=None)
         status = self._process.returncode
         try:
@@ -103,7 +121,7 @@ class Command:
         except json.JSONDecodeError:
             report = {"error": "".join(self._log).strip() or f"the engine ended with {status}"}
         if status == REFUSED:
-            raise RequestRefused(report["error"])
+            raise RequestRefused(in_python_words(report["error"]))
         if report.get("error") and "id" not in report:
             raise GridshiftError(report["error"])
         return report

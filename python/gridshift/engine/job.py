@@ -12,7 +12,7 @@ from gridshift import engine
 from gridshift.engine import Command
 from gridshift.engine.progress import progress_bar
 from gridshift.engine.status import JobStatus
-from gridshift.errors import JobCancelled, JobFailed
+from gridshift.errors import JobCancelled, JobFailed, in_python_words
 from gridshift.escape import escape
 
 _REDRAW_INTERVAL_S = 0.2
@@ -26,13 +26,13 @@ class Job(ABC):
         self._open_result = open_result
         self._final_status: JobStatus | None = None
         self.id: str = self.status().id
-        """As `gridshift status`, `wait` and `cancel` know the job."""
+        """The id that `gridshift status`, `wait` and `cancel` take."""
 
     def __repr__(self) -> str:
         return f"<gridshift.Job {self.id}>"
 
     def status(self) -> JobStatus:
-        """Where the job stands now."""
+        """The current status of the job."""
         return self._final_status or self._query_status()
 
     @abstractmethod
@@ -48,14 +48,14 @@ class Job(ABC):
         ------
         JobFailed, JobCancelled
         """
-        # Remembered, since the cluster may be gone by the next time that somebody asks.
+        # The final status is cached, because the cluster may be gone by the next call.
         status = self._final_status = self._final_status or self._wait(progress)
         for warning in status.warnings:
             warnings.warn(escape(warning), stacklevel=2)
         if status.state == "cancelled":
             raise JobCancelled(status.error or "the job was cancelled; the same request resumes it")
         if status.state != "committed":
-            raise JobFailed(_in_python_words(status.error))
+            raise JobFailed(in_python_words(status.error or ""))
         return self._open_result()
 
     def _wait(self, progress: bool | None) -> JobStatus:
@@ -78,7 +78,7 @@ class Job(ABC):
 
     @abstractmethod
     def _query_status(self) -> JobStatus:
-        """Where the engine says that the job stands."""
+        """Asks the engine for the status of the job."""
 
     @abstractmethod
     def _watcher(self) -> Command:
@@ -89,10 +89,14 @@ class AttachedJob(Job):
     """A job that lives as long as its `gridshift run`, which lives no longer than Python."""
 
     def __init__(
-        self, run: Sequence[str], cluster: str | None, open_result: Callable[[], xr.Dataset]
+        self,
+        run: Sequence[str],
+        plan: str,
+        cluster: str | None,
+        open_result: Callable[[], xr.Dataset],
     ) -> None:
         self._cluster = cluster
-        self._run = Command([*run, _PROGRESS, "--exit-with-stdin"])
+        self._run = Command([*run, _PROGRESS, "--exit-with-stdin"], plan)
         try:
             self._run.wait_for_progress()
         except KeyboardInterrupt:
@@ -106,7 +110,7 @@ class AttachedJob(Job):
         return JobStatus.from_report(progress or self._run.report())
 
     def cancel(self) -> JobStatus:
-        # On a cluster, hanging up would leave the job to any request that has joined it.
+        # On a cluster, closing stdin would leave the job to any request that has joined it.
         if self._cluster is not None and not self._run.ended():
             engine.call("cancel", self._cluster, self.id)
         return self._withdraw()
@@ -123,9 +127,9 @@ class DetachedJob(Job):
     """A job that a cluster has recorded, and finishes whether or not anybody waits."""
 
     def __init__(
-        self, run: Sequence[str], cluster: str, open_result: Callable[[], xr.Dataset]
+        self, run: Sequence[str], plan: str, cluster: str, open_result: Callable[[], xr.Dataset]
     ) -> None:
-        recorded = engine.call(*run, "--detach")
+        recorded = engine.call(*run, "--detach", plan=plan)
         self._job, self._submission = (cluster, recorded["id"]), recorded["submission"]
         super().__init__(open_result)
 
@@ -142,9 +146,3 @@ class DetachedJob(Job):
 
     def _watcher(self) -> Command:
         return Command(["wait", *self._job, _PROGRESS])
-
-
-def _in_python_words(error: str | None) -> str:
-    """zarr leaves out chunks of only the fill value, so this advice is needed more than any."""
-    option = 'absent_chunks="fill" to gridshift.source'
-    return (error or "").replace("--absent-chunks fill", option)

@@ -18,7 +18,7 @@ _BAR_WIDTH = 20
 
 @contextmanager
 def progress_bar(wanted: bool | None) -> Iterator[Callable[[JobStatus], None]]:
-    """Gives a function that redraws the bar. With None there is one only if somebody can see it."""
+    """Yields a function that redraws the bar. None draws only in a terminal or a notebook."""
     if wanted is not False and _in_notebook():
         yield _NotebookBar().draw
     elif wanted or (wanted is None and sys.stderr.isatty()):
@@ -42,7 +42,7 @@ def _caption(status: JobStatus) -> str:
     elif status.waiting_for:
         parts.append(f"waiting for {escape(status.waiting_for)}")
     elif status.bytes_read and status.wall_s:
-        # Not bytes_done, which leaps ahead by all that an earlier run committed.
+        # On a resume, bytes_done includes an earlier run's work, so it would inflate the rate.
         rate = min(status.bytes_read, status.bytes_done or status.bytes_read) / status.wall_s
         left_s = max(status.bytes_planned - status.bytes_done, 0) / rate
         parts += [f"{size(rate)}/s", f"{duration(left_s)} left"]

@@ -1,4 +1,4 @@
-"""Where a job stands."""
+"""The status of a job."""
 
 from __future__ import annotations
 
@@ -15,7 +15,7 @@ class Limit:
     activity: str
     """A key of `JobStatus.time_s`, such as "store", "decoding", "network" or "spill"."""
     share: float
-    """Its part of the time, from 0 to 1."""
+    """The activity's share of the wall time, from 0 to 1."""
     description: str
     advice: str
 
@@ -52,14 +52,14 @@ class JobStatus:
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
-        """From the engine's JSON."""
+        """Builds a status from the output of `gridshift status --json`."""
         values = {field.name: report[field.name] for field in fields(cls)}
         values["limit"] = report["limit"] and Limit(**report["limit"])
         return cls(**values)
 
     @property
     def fraction_done(self) -> float:
-        """From 0 to 1."""
+        """The share of the planned input that is done, from 0 to 1."""
         if self.state == "committed":
             return 1.0
         return min(self.bytes_done / max(self.bytes_planned, 1), 1.0)

@@ -1,4 +1,4 @@
-"""Quantities as people read them."""
+"""Formats sizes and durations for people."""
 
 
 def size(count_bytes: float) -> str:

@@ -1,4 +1,4 @@
-"""Lazy arrays made of other arrays."""
+"""Lazy concatenation of arrays, and a lazy mask of the chunks that are present."""
 
 from __future__ import annotations
 
@@ -13,7 +13,7 @@ Key = tuple[slice, ...]
 
 
 class Readable(Protocol):
-    """What is needed of a `zarr.Array`."""
+    """The part of `zarr.Array`'s interface that this package uses."""
 
     @property
     def shape(self) -> tuple[int, ...]: ...
@@ -24,14 +24,14 @@ class Readable(Protocol):
 
 @dataclass(frozen=True)
 class ConcatPart:
-    """A run of `array` along the axis of a `ConcatArray`."""
+    """The indices `run` of `array`, along the axis of a `ConcatArray`."""
 
     array: Readable
     run: range
 
 
 class ConcatArray:
-    """Patches laid end to end along one axis. A read touches only those that it overlaps."""
+    """Arrays concatenated along one axis. A read touches only the parts that it overlaps."""
 
     def __init__(self, parts: Sequence[ConcatPart], axis: int) -> None:
         self._parts = parts

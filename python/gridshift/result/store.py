@@ -52,15 +52,17 @@ class StoredResult(AbstractDataStore):
         return self._attrs
 
     def get_variables(self) -> dict[str, xr.Variable]:
-        joined = {name: _Joined(parts, self._split) for name, parts in self._arrays.items()}
+        joined = {name: _GroupedArray(parts, self._split) for name, parts in self._arrays.items()}
         written = {name: it for name, it in joined.items() if it.parts[0].is_written_by_job()}
         # Coordinates are stored whole, but Dask wants them cut as the variables are.
-        cuts = {dim: lengths for it in written.values() for dim, lengths in it.cuts().items()}
+        chunk_lengths = {
+            dim: lengths for it in written.values() for dim, lengths in it.chunk_lengths().items()
+        }
         variables = {}
         for name, it in joined.items():
             dims = it.parts[0].dims
             values = it.lazily(_Array.values)
-            chunks = {"preferred_chunks": it.cuts() if name in written else cuts}
+            chunks = {"preferred_chunks": it.chunk_lengths() if name in written else chunk_lengths}
             # Without their type in the encoding, xarray would load strings to make objects of them.
             encoding = {**chunks, "dtype": values.dtype}
             variables[name] = xr.Variable(dims, values, it.parts[0].attrs(), encoding)
@@ -70,7 +72,7 @@ class StoredResult(AbstractDataStore):
         return variables
 
 
-class _Joined:
+class _GroupedArray:
     """The arrays of one name in all groups."""
 
     def __init__(self, parts: list[_Array], split: list[str]) -> None:
@@ -78,20 +80,20 @@ class _Joined:
         # What does not run along a split dimension is the same in every group.
         self.parts = parts[:1] if self._axis is None else sorted(parts, key=_Array.period)
 
-    def lazily(self, aspect: Callable[[_Array], Readable]) -> indexing.LazilyIndexedArray:
-        arrays, axis = [aspect(part) for part in self.parts], self._axis
+    def lazily(self, read: Callable[[_Array], Readable]) -> indexing.LazilyIndexedArray:
+        arrays, axis = [read(part) for part in self.parts], self._axis
         if axis is not None:
             arrays = [ConcatArray([ConcatPart(it, range(it.shape[axis])) for it in arrays], axis)]
-        return indexing.LazilyIndexedArray(_Lazy(arrays[0]))
+        return indexing.LazilyIndexedArray(_LazyBackendArray(arrays[0]))
 
-    def cuts(self) -> dict[str, tuple[int, ...]]:
+    def chunk_lengths(self) -> dict[str, tuple[int, ...]]:
         """One Dask chunk for each file, for those who pass `chunks={}`."""
-        cuts: dict[str, list[int]] = defaultdict(list)
+        chunk_lengths: dict[str, list[int]] = defaultdict(list)
         for axis, dim in enumerate(self.parts[0].dims):
             for part in self.parts if axis == self._axis else self.parts[:1]:
                 whole = part.file_lengths()[axis][:-1]
-                cuts[dim] += [*whole, part.metadata["shape"][axis] - sum(whole)]
-        return {dim: tuple(lengths) for dim, lengths in cuts.items()}
+                chunk_lengths[dim] += [*whole, part.metadata["shape"][axis] - sum(whole)]
+        return {dim: tuple(lengths) for dim, lengths in chunk_lengths.items()}
 
 
 @dataclass(frozen=True)
@@ -164,7 +166,7 @@ class _Array:
         )
 
 
-class _Lazy(BackendArray):
+class _LazyBackendArray(BackendArray):
     def __init__(self, array: Readable) -> None:
         self._array, self.shape, self.dtype = array, array.shape, array.dtype
 

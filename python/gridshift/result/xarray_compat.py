@@ -17,14 +17,14 @@ from gridshift.api.request import Request
 
 @dataclass(frozen=True)
 class XarrayConventions:
-    """The spelling of a request, as far as it changes what xarray returns."""
+    """The details of a call that change the shape of xarray's result, but no stored value."""
 
     is_dataset: bool
     """Whether it was asked of a Dataset, for which xarray orders dimensions otherwise."""
     resampled: str | None = None
     """The dimension given to `resample`."""
     label: Label = "start"
-    """What names each of its periods."""
+    """How each period of the resampled dimension is labelled."""
     listed_q: bool = False
     """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
     bare: bool = False

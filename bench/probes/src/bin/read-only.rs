@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::Parser;
 use gridshift_formats::{Archive, Source, read_chunks};
 use gridshift_grid::Sel;
-use gridshift_plan::{PhysicalPlan, Request};
+use gridshift_plan::{PhysicalPlan, RequestFlags};
 use gridshift_storage::Location;
 use tokio::task::JoinSet;
 
@@ -41,11 +41,15 @@ struct Options {
 async fn main() -> Result<()> {
     let options = Options::parse();
     let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let request =
-        Request { vars: vec![options.var.clone()], sel: options.sel, ..Request::default() };
-    let archive = Archive::open(&options.source, &request).await?;
+    let request = RequestFlags {
+        vars: vec![options.var.clone()],
+        sel: options.sel,
+        ..RequestFlags::default()
+    }
+    .to_plan()?;
+    let archive = Archive::open(&options.source, &(&request).into()).await?;
     let plan = std::sync::Arc::new(PhysicalPlan::new(archive.dataset(), &request)?);
-    let source = archive.array(&options.var).open(request.absent_chunks)?;
+    let source = archive.array(&options.var).open(gridshift_plan::AbsentChunks::Error)?;
 
     let began = Instant::now();
     let mut readers = JoinSet::new();

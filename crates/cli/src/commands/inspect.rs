@@ -1,19 +1,21 @@
 //! `gridshift plan`, `describe` and `verify`: the commands that only read, and need no node.
 
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, estimate};
 use gridshift_formats::Archive;
 use gridshift_grid::Variable;
+use gridshift_plan::LogicalPlan;
 use gridshift_storage::{Destination, Location};
+use serde::Serialize;
 use serde_json::{Map, json};
 
 use crate::{
     options::{NodeArgs, RequestArgs},
     output::{
-        Outcome, Output,
+        Outcome, Output, UsageError,
         units::{budget, count, size, table},
     },
 };
@@ -26,6 +28,9 @@ pub struct PlanCommand {
     /// those budgets, and budgets in which no plan fits are refused
     #[arg(long, value_name = "N")]
     nodes: Option<NonZeroUsize>,
+    /// Also write the logical plan to this file, for `run --plan`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
     #[command(flatten)]
     request: RequestArgs,
     #[command(flatten)]
@@ -34,16 +39,33 @@ pub struct PlanCommand {
 
 impl PlanCommand {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
+        let logical_plan = self.request.into_plan()?;
         let nodes = self.nodes.map_or(1, usize::from);
         let options = self.node.resolve(nodes);
         let limited = self.nodes.is_some() || self.node != NodeArgs::default();
         let budgets = limited.then_some((nodes, &options));
-        let mut estimate = estimate(&self.source, &self.request.into(), budgets).await?;
+        let mut estimate = estimate(&self.source, &logical_plan, budgets).await?;
         estimate.least_memory_bytes =
             estimate.least_memory_bytes.max(NodeOptions::LEAST_MEMORY_BYTES);
-        output.answer(&estimate, costs(&estimate));
+        if let Some(path) = &self.save {
+            std::fs::write(path, logical_plan.to_json_lines())
+                .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
+        }
+        let explain = estimate.stages.to_string();
+        let text = format!("{explain}\n{}", costs(&estimate));
+        output.answer(&PlanOutput { estimate, explain, logical_plan }, text);
         Ok(Outcome::Done)
     }
+}
+
+/// What `plan --json` prints.
+#[derive(Serialize)]
+struct PlanOutput {
+    #[serde(flatten)]
+    estimate: Estimate,
+    /// The stages, as they are printed without `--json`.
+    explain: String,
+    logical_plan: LogicalPlan,
 }
 
 fn costs(plan: &Estimate) -> String {

@@ -15,7 +15,8 @@ use crate::{
     signals::stop_requested,
 };
 
-/// Saying goodbye needs the network and the store. Without them the node still has to go.
+/// How long a node tries to deregister when it stops. That needs the network and the store, and the
+/// node must exit even if they are down.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -28,7 +29,7 @@ pub struct NodeCommand {
     /// Refuse to start unless the record of this `up` is in CLUSTER
     #[arg(long, value_name = "NAME")]
     launch: Option<Launch>,
-    /// The file that stderr goes to, if the node should keep it short: at 16 MiB it becomes FILE.old
+    /// The file that stderr goes to, if the node should rotate it: at 16 MiB it becomes FILE.old
     #[arg(long, value_name = "FILE")]
     own_log: Option<PathBuf>,
     #[command(flatten)]
@@ -36,7 +37,8 @@ pub struct NodeCommand {
 }
 
 impl NodeCommand {
-    /// Sets what must be set before there are threads, and returns how many should compute.
+    /// Applies the process-wide settings that must precede any thread. Returns the number of
+    /// compute threads.
     pub fn prepare_process(&self) -> usize {
         gridshift_storage::panics::abort_outside_boundaries();
         let options = self.resolve();
@@ -84,12 +86,13 @@ impl NodeCommand {
     }
 }
 
-/// A memory budget is a promise about resident memory, so what is freed must go back to the
-/// system. Left alone, glibc raises its threshold for that to 32 MiB, in each of many arenas.
+/// Tunes glibc's allocator to return freed memory to the system, because a memory budget limits
+/// resident memory. By default glibc raises its mmap threshold up to 32 MiB, in each of many
+/// arenas.
 ///
 /// But a library that allocates more than the threshold on every call, as Blosc and the HTTP client
-/// do, then spends most of its time in page faults. So the threshold is as high as the node can
-/// afford for each of its threads to leave a few such blocks in the heap (journal 052).
+/// do, then spends most of its time in page faults. So the threshold is set as high as the budget
+/// allows if each thread leaves a few such blocks in the heap (journal 052).
 fn return_freed_memory(options: &NodeOptions) {
     let headroom_bytes = (options.memory_bytes / 10).min(512 << 20);
     let threshold_bytes = (headroom_bytes / (8 * options.threads as u64)).clamp(256 << 10, 4 << 20);

@@ -15,7 +15,7 @@ use crate::{
     },
 };
 
-/// More would push the jobs off the screen. `--json` lists them all.
+/// The most nodes in the table, so that the jobs stay on the screen. `--json` lists them all.
 const MAX_NODES_SHOWN: usize = 20;
 
 #[derive(Args)]

@@ -28,7 +28,7 @@ pub struct SynthCommand {
     /// The shape of a chunk [default: time=1,lat=all,lon=all]
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<ChunkRule>,
-    /// How chunks are compressed: none, zstd, gzip or blosc, perhaps with a level
+    /// How chunks are compressed: none, zstd, gzip or blosc, optionally with a level
     #[arg(long, default_value = "none")]
     codec: Codec,
 }

@@ -49,7 +49,7 @@ pub async fn up(
     }
 }
 
-/// Passes on what the launcher is waiting for, and returns the last line of all that it said.
+/// Shows the launcher's `waiting ...` lines as notes, and returns the last line of its stderr.
 async fn relay_notes(stderr: ChildStderr, output: Output) -> std::io::Result<String> {
     let (mut lines, mut last) = (BufReader::new(stderr).lines(), String::new());
     while let Some(line) = lines.next_line().await? {

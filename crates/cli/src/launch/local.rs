@@ -21,7 +21,9 @@ use super::{
 };
 use crate::{options::NodeArgs, output::UsageError};
 
+/// How long local nodes have to join their cluster.
 const START_TIMEOUT: Duration = Duration::from_mins(2);
+/// How long private nodes have to exit before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Starts nodes that outlive this command. If one cannot start, none is left.
@@ -34,16 +36,16 @@ pub async fn up(cluster: &Location, nodes: usize, options: &NodeArgs) -> Result<
         Ok(())
     })?;
     let (_, status) = processes.ready(cluster).await?;
-    // Forgotten, so that dropping `processes` does not kill them.
+    // Clear the list, so that dropping `processes` does not kill the nodes.
     processes.0.clear();
     Ok(status)
 }
 
 /// Nodes and a CLUSTER folder that last as long as this process, however it ends.
 ///
-/// Pipes see to that, since the kernel closes them even after `kill -9`. Each node leaves when its
-/// stdin closes. A cleanup process removes the folder when its own stdin closes, which is a pipe
-/// that this process and every node hold open: so it goes last.
+/// Pipes ensure that, because the kernel closes them even after `kill -9`. Each node exits when its
+/// stdin closes. A cleanup process removes the folder when its own stdin closes. This process and
+/// every node hold that pipe open, so the folder is removed last.
 pub struct PrivateCluster {
     processes: NodeProcesses,
     keep_folder: PipeWriter,
@@ -77,7 +79,8 @@ impl PrivateCluster {
         processes.start(&cluster, nodes, &options, &folder, |command| {
             command.arg("--exit-with-stdin").stdin(Stdio::piped()).stdout(keep_folder.try_clone()?);
             if std::env::var_os("GRIDSHIFT_LOG").is_some() {
-                // The logs go with the folder, and somebody wants to read them.
+                // The log files are deleted with the folder, so pass the log on to whoever asked
+                // for it.
                 command.stderr(Stdio::inherit());
             }
             Ok(())
@@ -86,7 +89,7 @@ impl PrivateCluster {
         Ok((Self { processes, keep_folder, cleanup }, client))
     }
 
-    /// Ends only when no node is left, with the reason why one of them went.
+    /// Resolves when every node has exited, with the reason why the first one did.
     pub async fn all_nodes_lost(&mut self) -> anyhow::Error {
         loop {
             let ends: Option<Vec<_>> =
@@ -195,7 +198,7 @@ impl NodeProcess {
         self.child.try_wait().ok()?
     }
 
-    /// `None` while it runs.
+    /// Why the process ended, from its log or its exit status. `None` while it runs.
     fn why_ended(&mut self) -> Option<String> {
         let (status, pid) = (self.exit_status()?, self.child.id());
         Some(logs::fatal_error(&self.log).unwrap_or_else(|| {

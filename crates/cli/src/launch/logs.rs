@@ -1,5 +1,5 @@
-//! Where the logs of detached nodes go, how they are kept short, and how to find out from one why
-//! a node ended.
+//! The logs of detached nodes: where they go, how they are rotated, and how to find in one why a
+//! node ended.
 
 use std::{
     env, fs, io,
@@ -17,14 +17,17 @@ use crate::output::{
     escape::{escape, indent_continuation},
 };
 
+/// The size at which a node's own log is rotated.
 const MAX_LOG_BYTES: u64 = 16 << 20;
-/// What a node adds to a log that Slurm or Dask keeps, and that it therefore cannot shorten.
+/// The most that a node writes to a log that Slurm or Dask keeps, which it cannot rotate.
 const MAX_LAUNCHER_LOG_BYTES: u64 = 1 << 20;
+/// How often a log's size is checked.
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 static LOGGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// Stderr, with a count of what is logged to it. Each write is one entry, and is escaped.
+/// The logger's writer to stderr. Each write is one entry, which it escapes and counts in
+/// `LOGGED_BYTES`.
 pub struct LogWriter;
 
 impl io::Write for LogWriter {
@@ -39,7 +42,8 @@ impl io::Write for LogWriter {
     }
 }
 
-/// `CLUSTER/logs`, or for a cluster on S3 a folder of this user's. It is created.
+/// Creates and returns the log folder: `CLUSTER/logs`, or for a cluster on S3 one in this user's
+/// state directory.
 pub fn folder(cluster: &Location) -> Result<PathBuf> {
     let folder = cluster.as_path().map_or_else(
         || {
@@ -53,7 +57,8 @@ pub fn folder(cluster: &Location) -> Result<PathBuf> {
     Ok(folder)
 }
 
-/// Whenever `log`, which is this process's stderr, has grown long, makes it `log.old` and begins anew.
+/// Rotates `log`, which is this process's stderr, to `log.old` whenever it passes
+/// [`MAX_LOG_BYTES`].
 pub async fn rotate(log: PathBuf) {
     let rotate_if_large = async || -> io::Result<()> {
         if tokio::fs::metadata(&log).await?.len() > MAX_LOG_BYTES {
@@ -63,13 +68,14 @@ pub async fn rotate(log: PathBuf) {
         Ok(())
     };
     loop {
-        // To say that the log cannot be shortened would only lengthen it.
+        // A failure is not logged, because that would only lengthen the log.
         rotate_if_large().await.ok();
         tokio::time::sleep(LOG_CHECK_INTERVAL).await;
     }
 }
 
-/// Once the host's log has had its share, goes on in a log of this node's own, and keeps that short.
+/// After [`MAX_LAUNCHER_LOG_BYTES`], switches stderr from the launcher's log to a rotated file of
+/// this node's own.
 pub async fn leave_launcher_log_when_large(cluster: Location, launch: Launch) {
     let name = format!("{launch}-{}-{}.log", host_name(), std::process::id());
     let switch_log = async || -> Result<PathBuf> {
@@ -98,7 +104,7 @@ pub fn fatal_error(log: &Path) -> Option<String> {
     Some([error].into_iter().chain(advice).collect::<Vec<_>>().join("\n"))
 }
 
-/// The end of a log that holds no such error, indented to follow a message.
+/// The last five lines of a log, indented to follow a message.
 pub fn last_lines(log: &Path) -> String {
     let text = fs::read_to_string(log).unwrap_or_default();
     let lines: Vec<_> = text.lines().collect();

@@ -59,7 +59,7 @@ enum Launcher {
     Slurm,
     /// A Dask cluster: one node beside each worker, present and future
     Dask,
-    /// You: the command that starts a node is printed
+    /// Nothing: the command that starts a node is printed, for you to run
     Manual,
 }
 
@@ -109,7 +109,7 @@ pub struct DownCommand {
 
 impl DownCommand {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
-        // Withdrawn first, or a host would restart the nodes as they stop.
+        // Delete the launch records first, or a launcher would restart the nodes as they stop.
         let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
         for launch in &launches {
             self.client.in_folder(&self.cluster, launch.withdraw(&self.cluster)).await?;

@@ -1,8 +1,9 @@
-//! The record that `up` leaves in CLUSTER for nodes that something else will start.
+//! The launch record, which `up` writes to CLUSTER for nodes that Slurm, Dask or a person will
+//! start.
 //!
-//! Such a node starts only if it can see the record. So one that does not share CLUSTER says so
-//! at once, rather than founding a cluster of its own; and once `down` has withdrawn the record,
-//! a host that restarts nodes cannot bring them back.
+//! Such a node starts only if it can read the record. So a node that does not share CLUSTER fails
+//! at once, and does not form a cluster of its own. And once `down` has deleted the record, a
+//! launcher that restarts nodes cannot bring them back.
 
 use std::{fmt, str::FromStr};
 
@@ -16,7 +17,7 @@ use crate::{options::NodeArgs, output::UsageError};
 
 const FOLDER: &str = "launches";
 
-/// One `up`, named as `slurm-5f3a09c1`.
+/// The name of one run of `up`, such as `slurm-5f3a09c1`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Launch(String);
 
@@ -37,6 +38,7 @@ impl Launch {
         Ok(records.iter().filter_map(|record| record.location.filename()?.parse().ok()).collect())
     }
 
+    /// Deletes the record, so that no more nodes of this launch can start.
     pub async fn withdraw(&self, cluster: &Location) -> Result<()> {
         match cluster.open()?.delete(&self.key()).await {
             Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
@@ -44,6 +46,7 @@ impl Launch {
         }
     }
 
+    /// Fails unless this launch's record is in `cluster`.
     pub async fn require(&self, cluster: &Location) -> Result<()> {
         match cluster.open()?.head(&self.key()).await {
             Ok(_) => Ok(()),
@@ -57,7 +60,7 @@ impl Launch {
         }
     }
 
-    /// The command that starts one of its nodes.
+    /// The command line that starts one node of this launch.
     pub fn node_command(&self, cluster: &Location, options: &NodeArgs) -> Result<Vec<String>> {
         let program = std::env::current_exe().context("cannot find this program's own file")?;
         let head = [program.display().to_string(), "node".into(), cluster.to_string()];

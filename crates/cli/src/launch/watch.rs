@@ -1,4 +1,4 @@
-//! Watching from outside for nodes to come and to go.
+//! Polls a cluster until its nodes have started or stopped.
 
 use std::time::Duration;
 
@@ -34,7 +34,8 @@ pub async fn status_if_up(cluster: &Location) -> Option<ClusterStatus> {
     client.with_patience(Duration::ZERO).status().await.ok()
 }
 
-/// Waits until the cluster's status is `ready`. The caller watches for signs that it never will be.
+/// Polls until the cluster's status is `ready`. It has no timeout, so the caller must watch for
+/// failures.
 pub async fn when_ready(
     cluster: &Location,
     ready: impl Fn(&ClusterStatus) -> bool,
@@ -50,7 +51,8 @@ pub async fn when_ready(
     }
 }
 
-/// Pauses that grow from a millisecond, so that a wait is overrun by a fifth at most.
+/// Exponential backoff for polling. Each pause is a fifth of the time waited so far, between 1 and
+/// 500 ms.
 #[derive(Default)]
 pub struct PollBackoff {
     waited: Duration,

@@ -9,8 +9,9 @@ use gridshift_storage::Location;
 
 use crate::output::UsageError;
 
+/// The default of `--patience` for commands that do not follow a job.
 const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
-/// One try gets this long, however little patience there is.
+/// The minimum timeout for one attempt, however short `--patience` is.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -28,25 +29,27 @@ pub struct ClientArgs {
 }
 
 impl ClientArgs {
-    /// A client for one question. It outwaits a change of coordinator.
+    /// Connects for one query. By default it retries for long enough to survive a coordinator
+    /// failover.
     pub async fn connect_for_query(&self, cluster: &Location) -> Result<Client> {
         self.connect(cluster, DEFAULT_QUERY_TIMEOUT).await
     }
 
-    /// A client that follows a job. It outwaits a restart of all nodes.
+    /// Connects to follow a job. By default it retries for long enough to survive a restart of all
+    /// nodes.
     pub async fn connect_for_job(&self, cluster: &Location) -> Result<Client> {
         self.connect(cluster, Duration::from_mins(1)).await
     }
 
-    async fn connect(&self, cluster: &Location, usual_patience: Duration) -> Result<Client> {
-        let (token, patience) = (self.token()?, self.patience_or(usual_patience));
+    async fn connect(&self, cluster: &Location, default_patience: Duration) -> Result<Client> {
+        let (token, patience) = (self.token()?, self.patience_or(default_patience));
         let client = within(patience, cluster, Client::connect(cluster, token)).await??;
         Ok(client.with_patience(patience))
     }
 
-    /// What `--patience` says, if it was given.
-    pub fn patience_or(&self, usual: Duration) -> Duration {
-        self.patience.unwrap_or(usual)
+    /// The value of `--patience`, or `default` if it was not given.
+    pub fn patience_or(&self, default: Duration) -> Duration {
+        self.patience.unwrap_or(default)
     }
 
     /// Awaits `work` in the folder `cluster`, which may hang, for as long as `--patience` allows.

@@ -17,7 +17,7 @@ pub struct NodeArgs {
     /// $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
-    /// The most spill, such as 100GiB [default: its share of 80% of the free space]
+    /// The limit on spill, such as 100GiB [default: its share of 80% of the free space]
     #[arg(long, value_name = "SIZE")]
     pub scratch_budget: Option<ByteSize>,
     /// Threads that read and compute [default: its share of the cores]
@@ -36,7 +36,7 @@ pub struct NodeArgs {
     /// [default: 32GiB]
     #[arg(long, value_name = "SIZE")]
     pub cache: Option<ByteSize>,
-    /// Serve jobs in order of arrival, not short ones first and users alike
+    /// Serve jobs in order of arrival [default: short jobs first, with a fair share for each user]
     #[arg(long)]
     pub first_come_first_served: bool,
 }
@@ -47,27 +47,27 @@ fn memory_budget(text: &str) -> Result<ByteSize, String> {
 }
 
 impl NodeArgs {
-    /// The options of each of so many nodes on this machine.
+    /// The options of each node, when this machine is shared by `nodes` of them.
     pub fn resolve(&self, nodes: usize) -> NodeOptions {
-        let usual = match &self.scratch {
+        let default = match &self.scratch {
             Some(dir) => NodeOptions::defaults_in(dir.clone(), nodes),
             None => NodeOptions::defaults(nodes),
         };
         NodeOptions {
-            memory_bytes: self.memory.map_or(usual.memory_bytes, |size| size.0),
-            scratch_dir: usual.scratch_dir,
-            scratch_bytes: self.scratch_budget.map_or(usual.scratch_bytes, |size| size.0),
-            threads: self.threads.map_or(usual.threads, usize::from),
-            listen: self.listen.unwrap_or(usual.listen),
+            memory_bytes: self.memory.map_or(default.memory_bytes, |size| size.0),
+            scratch_dir: default.scratch_dir,
+            scratch_bytes: self.scratch_budget.map_or(default.scratch_bytes, |size| size.0),
+            threads: self.threads.map_or(default.threads, usize::from),
+            listen: self.listen.unwrap_or(default.listen),
             advertise: self.advertise.clone(),
-            silence: self.silence.unwrap_or(usual.silence),
+            silence: self.silence.unwrap_or(default.silence),
             sharing: Sharing {
                 queueing: if self.first_come_first_served {
                     Queueing::Arrival
                 } else {
                     Queueing::Fair
                 },
-                cache_bytes: self.cache.map_or(usual.sharing.cache_bytes, |size| size.0),
+                cache_bytes: self.cache.map_or(default.sharing.cache_bytes, |size| size.0),
             },
         }
     }

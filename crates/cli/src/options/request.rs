@@ -1,12 +1,50 @@
-//! A request, as it is spelled on the command line.
+//! A request on the command line: flags, or a file that holds a logical plan.
 
+use std::{
+    fs::File,
+    io::Read,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
 use clap::Args;
 use gridshift_grid::{CountRules, Isel, Method, MinCount, Op, Sel};
-use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, Request};
+use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, LogicalPlan, RequestFlags};
+
+use crate::output::UsageError;
 
 #[derive(Args)]
 #[command(next_help_heading = "Request")]
 pub struct RequestArgs {
+    #[command(flatten)]
+    flags: FlagArgs,
+    /// Take the request from a logical plan, such as `gridshift plan --save` writes, in place of
+    /// the options above
+    #[arg(long = "plan", value_name = "FILE", conflicts_with = "FlagArgs")]
+    plan_file: Option<PathBuf>,
+}
+
+impl RequestArgs {
+    /// The logical plan that the flags build, or that the file holds.
+    pub fn into_plan(self) -> Result<LogicalPlan> {
+        Ok(match self.plan_file {
+            Some(path) => LogicalPlan::from_json(&read_plan(&path)?)?,
+            None => RequestFlags::from(self.flags).to_plan()?,
+        })
+    }
+}
+
+/// Reads one byte more than a plan may have, so that an endless file is refused as too long.
+fn read_plan(path: &Path) -> Result<String, UsageError> {
+    let (mut text, max_bytes) = (String::new(), LogicalPlan::MAX_JSON_BYTES as u64 + 1);
+    File::open(path)
+        .and_then(|file| file.take(max_bytes).read_to_string(&mut text))
+        .map_err(|error| UsageError(format!("cannot read {}: {error}", path.display())))?;
+    Ok(text)
+}
+
+#[derive(Args)]
+struct FlagArgs {
     /// A variable; repeatable [default: all that have the dimensions which the request names]
     #[arg(long = "var", value_name = "NAME")]
     vars: Vec<String>,
@@ -33,7 +71,7 @@ pub struct RequestArgs {
     /// A NumPy quantile method
     #[arg(long, value_name = "NAME", default_value_t)]
     method: Method,
-    /// Divide a variance by the count less this
+    /// Divide a variance by the count minus this
     #[arg(long, value_name = "N", default_value_t)]
     ddof: u64,
     /// Give NaN for a cell with fewer valid values. With all, a missing value is never skipped
@@ -46,13 +84,13 @@ pub struct RequestArgs {
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
     layout: Layout,
-    /// How the result is compressed: none, zstd, gzip or blosc, perhaps with a level
+    /// How the result is compressed: none, zstd, gzip or blosc, optionally with a level, as in zstd:3
     #[arg(long, default_value_t)]
     codec: Codec,
 }
 
-impl From<RequestArgs> for Request {
-    fn from(args: RequestArgs) -> Self {
+impl From<FlagArgs> for RequestFlags {
+    fn from(args: FlagArgs) -> Self {
         Self {
             vars: args.vars,
             sel: args.sel,

@@ -1,8 +1,9 @@
-//! Making text safe to print. Names and paths from one user reach other people's terminals.
+//! Prevents terminal escape injection: names and paths from one user reach other people's
+//! terminals.
 
 use std::fmt::Write;
 
-/// `text` without the characters that a terminal obeys, or that reorder what it shows.
+/// Replaces terminal control characters and bidirectional overrides in `text`.
 ///
 /// Each becomes `\uXXXX`. That is JSON's own escape, so JSON keeps its meaning. Line feeds stay.
 pub fn escape(text: &str) -> String {
@@ -17,7 +18,8 @@ pub fn escape(text: &str) -> String {
     escaped
 }
 
-/// `entry` with all its lines but the first indented, so that none can pass for another entry.
+/// Indents all lines of a log `entry` but the first, so that none can be forged to look like
+/// another entry.
 pub fn indent_continuation(entry: &str) -> String {
     entry.trim_end_matches('\n').replace("\n  ", "\n").replace('\n', "\n  ")
 }

@@ -17,7 +17,8 @@ use serde_json::json;
 
 use self::escape::escape;
 
-/// What begins the last words of a command that did not succeed.
+/// The prefix of the error message with which a command ends. Launchers look for it in a node's
+/// log.
 pub const ERROR_PREFIX: &str = "error: ";
 
 /// The exit status.
@@ -36,7 +37,8 @@ impl From<Outcome> for ExitCode {
     }
 }
 
-/// A command that cannot be carried out as it stands, and what to change.
+/// An error in the command line or in what it names. The message says what to change, and the exit
+/// status is 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct UsageError(pub String);
@@ -66,17 +68,18 @@ impl Output {
     /// Prints the command's answer in the form that was asked for.
     pub fn answer(self, data: &impl Serialize, text: impl Display) {
         let answer = if self.json { to_json(data) } else { text.to_string() };
-        // A reader that has gone, such as `head`, changes nothing about what was done.
+        // A closed pipe, as after `| head`, does not make the command a failure.
         let _ = writeln!(stdout(), "{}", escape(answer.trim_end()));
     }
 
-    /// Tells a person who is waiting what is going on.
+    /// Prints a note on stderr, unless progress is off or is shown as JSON.
     pub fn note(self, text: impl Display) {
         if self.progress == ProgressMode::Auto {
             print_stderr(text);
         }
     }
 
+    /// Prints the error with which a command ends, and returns its exit status.
     pub fn error(self, error: &anyhow::Error) -> Outcome {
         let outcome =
             if error.chain().any(is_refusal) { Outcome::Refused } else { Outcome::Failed };
@@ -89,7 +92,7 @@ impl Output {
     }
 }
 
-/// Answers a command line that did not parse, or that asked for help.
+/// Prints the error for a command line that did not parse, or the help that it asked for.
 pub fn report_usage_error(error: &clap::Error) -> Outcome {
     let _ = error.print();
     if !error.use_stderr() {
@@ -121,6 +124,7 @@ pub fn explain(error: &anyhow::Error) -> String {
 
 fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {
     error.is::<UsageError>()
+        || error.is::<gridshift_grid::InvalidRequest>()
         || error.downcast_ref().is_some_and(gridshift_cluster::Error::is_refusal)
         || error.downcast_ref().is_some_and(gridshift_formats::Error::is_refusal)
         || error.downcast_ref().is_some_and(gridshift_storage::Error::is_refusal)

@@ -1,26 +1,26 @@
-//! Numbers as a person reads them.
+//! Formats numbers and tables for people.
 
 use std::{fmt::Display, time::Duration};
 
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 
-/// `12.6 GB`
+/// A size in decimal units, such as `12.6 GB`.
 pub fn size(bytes: u64) -> impl Display {
     ByteSize(bytes).display().si()
 }
 
-/// `2.0 GiB`, as budgets are given.
+/// A size in binary units, as budgets are given, such as `2.0 GiB`.
 pub fn budget(bytes: u64) -> impl Display {
     ByteSize(bytes).display().iec()
 }
 
-/// `1 node`, `1,000 nodes`
+/// A number and its noun, such as `1 node` or `1,000 nodes`.
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
 }
 
-/// `0.8 s`, `4m 10s`
+/// A duration, such as `0.8 s` or `4m 10s`.
 pub fn time(seconds: f64) -> String {
     if seconds < 60.0 {
         return format!("{seconds:.1} s");
@@ -28,7 +28,7 @@ pub fn time(seconds: f64) -> String {
     humantime::format_duration(Duration::from_secs(seconds as u64)).to_string()
 }
 
-/// `99.01%`, rounded down so that only the whole is 100.
+/// A percentage, such as `99.01%`. It is rounded down, so that only the whole is 100%.
 pub fn share(part: u64, whole: u64) -> String {
     let hundredths = u128::from(part) * 10_000 / u128::from(whole.max(1));
     format!("{}.{:02}%", hundredths / 100, hundredths % 100)

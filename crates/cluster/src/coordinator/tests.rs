@@ -6,7 +6,7 @@ mod unequal_nodes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_grid::Period;
-use gridshift_plan::Request;
+use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, Leadership, Outcome, Progress, Reuse, WorkerStatus};
 use gridshift_storage::{Claim, Costs, Counts};
@@ -153,14 +153,16 @@ async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {
 
 async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> Job {
     let source = format!("synth://?years=1980..2024&grid={grid}&seed={variable}").parse().unwrap();
-    let request = Request {
+    let request = RequestFlags {
         sel: vec![format!("time={years}").parse().unwrap()],
         chunks: ["time=year", "lat=75", "lon=75"].map(|rule| rule.parse().unwrap()).into(),
         reduce: vec!["quantile:0.9".parse().unwrap()],
         by: Some(Period::Year.into()),
-        ..Request::default()
-    };
-    let archive = gridshift_formats::Archive::open(&source, &request).await.unwrap();
+        ..RequestFlags::default()
+    }
+    .to_plan()
+    .unwrap();
+    let archive = gridshift_formats::Archive::open(&source, &(&request).into()).await.unwrap();
     let blueprint = Blueprint::new(&archive, &request).unwrap();
     let dest = format!("/results/{id}").parse().unwrap();
     let record = JobRecord {

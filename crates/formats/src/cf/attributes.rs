@@ -1,7 +1,7 @@
 //! What a result's attributes keep of the source's, and what they add by the CF conventions.
 
 use gridshift_grid::{Method, Op};
-use gridshift_plan::{AxisRole, Request};
+use gridshift_plan::{AxisRole, RequestFlags};
 use serde_json::Value;
 
 use crate::{
@@ -29,7 +29,7 @@ const REFERENCES: [&str; 5] =
 
 /// The attributes of a group. The history names no time, place or version, on which a result's
 /// bytes must not depend.
-pub(crate) fn of_group(source: &Attributes, request: &Request) -> Attributes {
+pub(crate) fn of_group(source: &Attributes, request: &RequestFlags) -> Attributes {
     let mut attributes = source.clone();
     append(&mut attributes, "history", "\n", format!("gridshift run {request}").trim_end());
     attributes
@@ -37,11 +37,11 @@ pub(crate) fn of_group(source: &Attributes, request: &Request) -> Attributes {
 
 /// The attributes of `array`, given its variable's. `count` names the array of valid counts.
 pub(crate) fn of_array(source: &Attributes, array: &ResultArray, count: &str) -> Attributes {
-    let request = array.request;
-    if request.reduce.is_empty() {
+    let branch = array.variable.branch();
+    if branch.is_rechunk() {
         return source.clone();
     }
-    let op = request.reduce.iter().find(|op| op.name() == array.field.suffix);
+    let op = branch.reduce.iter().find(|op| op.name() == array.field.suffix);
     let op = op.unwrap_or(&Op::Count);
     let mut attributes = derived(source);
     if *op == Op::Count {
@@ -65,7 +65,7 @@ pub(crate) fn of_array(source: &Attributes, array: &ResultArray, count: &str) ->
     let axes = array.variable.dims.iter().zip(&array.variable.roles);
     let reduced =
         axes.filter(|(_, role)| **role != AxisRole::Kept).map(|(dim, _)| format!("{dim}:"));
-    let words: Vec<_> = reduced.chain([cell_method(op, request.method)]).collect();
+    let words: Vec<_> = reduced.chain([cell_method(op, branch.method)]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
     attributes
 }

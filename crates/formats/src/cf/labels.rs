@@ -1,7 +1,6 @@
 //! Reading a dimension's coordinate as labels.
 
 use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Region, Times};
-use gridshift_plan::{ChunkSize, Request};
 use gridshift_storage::{ObjectReader, with_retries};
 use serde_json::Value;
 use zarrs::{
@@ -27,7 +26,7 @@ pub(crate) async fn read(
     coordinate: &Coordinate,
     objects: &ObjectReader,
     folder: &str,
-    request: &Request,
+    request: &crate::CatalogQuery,
 ) -> Result<(CoordinateDigests, Option<Labels>)> {
     let (array, address) = (&coordinate.array, objects.address(folder));
     let chunk = array.chunk_shape(&[0]).map_or(0, |shape| shape[0].get());
@@ -51,7 +50,7 @@ pub(crate) async fn read(
 fn of_fixed_width(
     coordinate: &Coordinate,
     bytes: &[u8],
-    request: &Request,
+    request: &crate::CatalogQuery,
 ) -> Result<Option<Labels>> {
     let data_type = coordinate.array.data_type();
     let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };
@@ -66,7 +65,7 @@ fn of_fixed_width(
     };
     let numbers = elements.map(|element| decode(encoding, bits_of(element)));
     match numeric(coordinate, encoding, &numbers) {
-        Err(refusal) if needs_times(request, &coordinate.dims[0]) => Err(refusal.into()),
+        Err(refusal) if request.needs_dates(&coordinate.dims[0]) => Err(refusal.into()),
         labels => Ok(labels.ok()),
     }
 }
@@ -107,13 +106,6 @@ fn integers<T: TryFrom<i128>>(
         Number::Float(_) => None,
     }));
     Some(list).filter(|list| list.len() == numbers.len())
-}
-
-fn needs_times(request: &Request, dim: &str) -> bool {
-    let mut rules = request.chunks.iter().filter(|rule| rule.dim == dim);
-    request.by.is_some() && request.grouped_dim().is_none_or(|named| named == dim)
-        || request.sel.iter().any(|sel| sel.dim == dim)
-        || rules.any(|rule| matches!(rule.size, ChunkSize::Period(_)))
 }
 
 /// NumPy's `|S` strings: bytes, padded with zeros.

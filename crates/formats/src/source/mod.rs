@@ -11,6 +11,7 @@
 //! no more than it announced, whatever the store holds.
 
 pub(crate) mod buffers;
+pub(crate) mod query;
 
 mod opener;
 

@@ -1,12 +1,13 @@
-//! One axis cut into consecutive chunks.
+//! The chunk grid of one axis.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// One axis cut into consecutive chunks, kept as runs of equal length: 45 years of hours are one run.
+/// The chunks of one axis, run-length encoded: 45 years of hourly chunks are one run. It describes
+/// regular and rectilinear grids alike.
 ///
-/// The last chunk may reach past the axis's end, as a stored Zarr chunk does.
+/// The last chunk may reach past the end of the axis, as a stored Zarr chunk does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AxisChunks {
     extent: u64,
@@ -14,7 +15,7 @@ pub struct AxisChunks {
     runs: Vec<ChunkRun>,
 }
 
-/// Chunks of one length, from chunk `first` up to the next run.
+/// Chunks of length `step`, from chunk number `first` at index `start` up to the next run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct ChunkRun {
     first: u64,
@@ -31,15 +32,15 @@ impl AxisChunks {
 
     /// An axis made of chunks of these lengths.
     pub fn from_lengths(lengths: impl IntoIterator<Item = u64>) -> Self {
-        let mut cuts = Self { extent: 0, count: 0, runs: Vec::new() };
+        let mut chunks = Self { extent: 0, count: 0, runs: Vec::new() };
         for step in lengths {
-            if cuts.runs.last().is_none_or(|run| run.step != step) {
-                cuts.runs.push(ChunkRun { first: cuts.count, start: cuts.extent, step });
+            if chunks.runs.last().is_none_or(|run| run.step != step) {
+                chunks.runs.push(ChunkRun { first: chunks.count, start: chunks.extent, step });
             }
-            cuts.count += 1;
-            cuts.extent = cuts.extent.saturating_add(step);
+            chunks.count += 1;
+            chunks.extent = chunks.extent.saturating_add(step);
         }
-        cuts
+        chunks
     }
 
     /// The length of the axis.
@@ -88,8 +89,8 @@ impl AxisChunks {
         self.chunk_at(indices.start)..self.chunk_at(indices.end - 1) + 1
     }
 
-    /// The indices that `chunks`, which must not be empty, store between them.
-    pub fn reach(&self, chunks: &Range<u64>) -> Range<u64> {
+    /// The indices that a non-empty range of `chunks` stores.
+    pub fn stored_range(&self, chunks: &Range<u64>) -> Range<u64> {
         self.range(chunks.start).start..self.range(chunks.end - 1).end
     }
 
@@ -98,9 +99,9 @@ impl AxisChunks {
         self.runs.iter().map(|run| run.step).min().unwrap_or(0)
     }
 
-    /// `chunks`, which must not be empty, as an axis of their own that starts at 0.
+    /// A non-empty range of `chunks`, as an axis of its own that starts at index 0.
     pub fn window(&self, chunks: &Range<u64>) -> Self {
-        let reach = self.reach(chunks);
+        let reach = self.stored_range(chunks);
         let from = self.runs.partition_point(|run| run.first <= chunks.start) - 1;
         let runs = self.runs[from..].iter().take_while(|run| run.first < chunks.end);
         let rebased = runs.map(|run| ChunkRun {

@@ -1,4 +1,4 @@
-//! The boxes that a plan is made of.
+//! Boxes of array indices: regions, input chunks, tiles and shards.
 
 mod axis_chunks;
 
@@ -14,17 +14,17 @@ use crate::index::{length, product};
 pub struct Region(pub Vec<Range<u64>>);
 
 impl Region {
-    /// Its length on each axis.
+    /// The length of the region on each axis.
     pub fn shape(&self) -> Vec<u64> {
         self.0.iter().map(length).collect()
     }
 
-    /// How many elements it holds.
+    /// The number of elements in the region.
     pub fn elements(&self) -> u64 {
         product(self.0.iter().map(length))
     }
 
-    /// What both hold, if that is anything.
+    /// The intersection of two regions. `None` if it is empty.
     pub fn intersect(&self, other: &Self) -> Option<Self> {
         let axes = self.0.iter().zip(&other.0).map(|(ours, theirs)| {
             Some(ours.start.max(theirs.start)..ours.end.min(theirs.end)).filter(|r| !r.is_empty())
@@ -32,7 +32,7 @@ impl Region {
         axes.collect::<Option<_>>().map(Self)
     }
 
-    /// The smallest box that holds both.
+    /// The bounding box of two regions.
     #[must_use]
     pub fn hull(&self, other: &Self) -> Self {
         let axes = self.0.iter().zip(&other.0);
@@ -43,7 +43,7 @@ impl Region {
 /// An input chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
-    /// Its place in the source's chunk grid.
+    /// The chunk's coordinates in the source's chunk grid.
     pub index: Vec<u64>,
     /// The whole stored chunk, clipped neither to the array's edge nor to the selection. A
     /// source that can read part of a chunk may narrow it to that part.
@@ -53,20 +53,22 @@ pub struct Input {
 /// The part of the source that makes one Zarr chunk of each result array.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tile {
-    /// The selected elements that go into it.
+    /// The selected source elements that go into the tile.
     pub region: Region,
-    /// For each axis, `None` if it is kept. Otherwise the lengths of the consecutive groups that
-    /// become one element each. They sum to the region's length, and some may be 0.
+    /// For each axis, `None` if the result keeps it. For a reduced axis, the lengths of the
+    /// consecutive groups that become one element each. They sum to the region's length, and some
+    /// may be 0.
     pub groups: Vec<Option<Vec<u64>>>,
-    /// The shape of its result chunk on each source axis, padded as Zarr stores it.
+    /// The shape of the tile's result chunk on each source axis, padded as Zarr stores it.
     pub chunk_shape: Vec<u64>,
 }
 
-/// One file of each result array, and the unit of ownership.
+/// A Zarr shard: the tiles that are stored in one file of each result array. All of them have the
+/// same owner. Without sharding it is a single tile.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shard {
-    /// Its place in the result array's grid of files, on each source axis.
+    /// The shard's coordinates in the result array's grid of files, on each source axis.
     pub index: Vec<u64>,
-    /// Its tiles in ascending order, each with its place in the shard.
+    /// The shard's tiles in ascending order, each with its coordinates inside the shard.
     pub tiles: Vec<(u32, Vec<u64>)>,
 }

@@ -1,4 +1,4 @@
-//! What the planner needs to know of a source.
+//! Variables and their coordinates, in any storage format.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +43,7 @@ pub struct Variable {
     pub shape: Vec<u64>,
     /// The input chunks of each axis: the inner chunks, if the array is sharded.
     pub chunks: Vec<AxisChunks>,
-    /// What its bits mean.
+    /// How the stored bits become values.
     pub encoding: Encoding,
 }
 
@@ -76,7 +76,7 @@ impl Labels {
         }
     }
 
-    /// The label at `index`, as a user would write it.
+    /// The label at `index`, as a user would write it in a selection.
     pub(crate) fn show(&self, index: u64) -> String {
         let at = index as usize;
         match self {

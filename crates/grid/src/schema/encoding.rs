@@ -22,7 +22,7 @@ keyword_enum! {
 }
 
 impl Dtype {
-    /// The size of one element.
+    /// The size of one element, in bytes.
     pub fn bytes(self) -> usize {
         match self {
             Self::I8 | Self::U8 => 1,
@@ -32,17 +32,17 @@ impl Dtype {
         }
     }
 
-    /// Whether it has fractions and NaNs.
+    /// Whether this is a floating-point type.
     pub fn is_float(self) -> bool {
         matches!(self, Self::F16 | Self::F32 | Self::F64)
     }
 
-    /// Whether it has values that `float64` would round.
+    /// Whether this is a 64-bit integer type, whose values `float64` may round.
     pub fn is_wide_integer(self) -> bool {
         matches!(self, Self::I64 | Self::U64)
     }
 
-    /// The type that its bits are read as, under CF's attribute `_Unsigned`.
+    /// The type that the bits are read as, given the NetCDF attribute `_Unsigned`.
     #[must_use]
     pub fn with_unsigned(self, unsigned: Option<bool>) -> Self {
         use Dtype::{I8, I16, I32, I64, U8, U16, U32, U64};
@@ -67,7 +67,7 @@ pub struct Encoding {
     pub scale: Option<f64>,
     /// CF `add_offset`.
     pub offset: Option<f64>,
-    /// The type that xarray decodes to, and so scales in.
+    /// The type that xarray decodes to. The scale and the offset are applied in this type.
     pub decoded: Dtype,
     /// CF `_Unsigned`.
     pub unsigned: Option<bool>,
@@ -77,7 +77,7 @@ pub struct Encoding {
 }
 
 impl Encoding {
-    /// Values stored as they are. The fill value is NaN, or 0 for integers.
+    /// An encoding with no mask and no packing. The fill value is NaN, or 0 for integers.
     pub fn plain(dtype: Dtype) -> Self {
         let fill = match dtype {
             Dtype::F16 => 0x7e00,

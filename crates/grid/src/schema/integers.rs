@@ -3,9 +3,9 @@
 /// The values of an integer coordinate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Integers {
-    /// Of any type but `uint64`.
+    /// Values of any integer type except `uint64`.
     Signed(Vec<i64>),
-    /// Of `uint64`.
+    /// Values of type `uint64`.
     Unsigned(Vec<u64>),
 }
 
@@ -24,8 +24,8 @@ impl Integers {
         }
     }
 
-    /// The label at `index` less `wanted`, in quarters.
-    pub(crate) fn excess(&self, index: u64, wanted: Quarters) -> i128 {
+    /// The label at `index` minus `wanted`, in units of a quarter.
+    pub(crate) fn difference(&self, index: u64, wanted: FixedPointLabel) -> i128 {
         4 * self.get(index) - wanted.0
     }
 }
@@ -35,13 +35,14 @@ impl Integers {
 /// Whatever lies between a whole and a half is rounded to the quarter between them ("round to
 /// odd"). That keeps its order with every integer, and with every midpoint of two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Quarters(i128);
+pub(crate) struct FixedPointLabel(i128);
 
-impl Quarters {
-    /// Beyond every label, and far from overflow.
+impl FixedPointLabel {
+    /// Where parsed numbers are clamped: beyond every 64-bit label, and far from overflow.
     const MAX_WHOLE: i128 = 1 << 80;
 
-    /// Reads the digits before a decimal point exactly. A number with an exponent is a float.
+    /// Parses a decimal number, whose integer part is read exactly. A number with an exponent is
+    /// read as a float.
     pub fn parse(text: &str) -> Option<Self> {
         let float: f64 = text.parse().ok().filter(|float: &f64| !float.is_nan())?;
         let (whole, decimals) = text.split_once('.').unwrap_or((text, ""));
@@ -73,10 +74,10 @@ mod tests {
             ("-2.6", -11),
             ("1.5e1", 60),
             ("9007199254740993.0", 4 * 9_007_199_254_740_993),
-            ("-inf", -4 * Quarters::MAX_WHOLE),
+            ("-inf", -4 * FixedPointLabel::MAX_WHOLE),
         ] {
-            assert_eq!(Quarters::parse(text), Some(Quarters(quarters)), "{text}");
+            assert_eq!(FixedPointLabel::parse(text), Some(FixedPointLabel(quarters)), "{text}");
         }
-        assert_eq!(Quarters::parse("nan"), None);
+        assert_eq!(FixedPointLabel::parse("nan"), None);
     }
 }

@@ -4,7 +4,7 @@ mod dataset;
 mod encoding;
 mod integers;
 
-pub(crate) use self::integers::Quarters;
+pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
     dataset::{Dataset, Labels, Variable},
     encoding::{Dtype, Encoding},

@@ -9,11 +9,12 @@ use crate::{
     InvalidRequest, Labels, Times,
     index::{bisect, length},
     list,
-    schema::Quarters,
-    time::Instant,
+    schema::FixedPointLabel,
+    time::CalendarNanos,
 };
 
-/// The indices that `sels` and then `isels` select of a dimension of `len`. To want none is refused.
+/// The indices of `dim`, which has length `len`, that `sels` and then `isels` select. An empty
+/// selection is refused.
 pub fn select(
     sels: &[Sel],
     isels: &[Isel],
@@ -50,10 +51,11 @@ fn slice(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequest> {
     Ok(indices)
 }
 
-/// How the label at an index compares with a wanted one. A time equals the year that it lies in.
-type Comparison<'a> = Box<dyn Fn(u64) -> Option<Ordering> + 'a>;
+/// Compares the label at an index with a wanted one. A time compares equal to a date that contains
+/// it, such as its year.
+type LabelComparison<'a> = Box<dyn Fn(u64) -> Option<Ordering> + 'a>;
 
-/// One `--sel`, to be found among some `indices` of a coordinate.
+/// The search for one selection by label, among some `indices` of a coordinate.
 struct LabelSearch<'a> {
     sel: &'a Sel,
     labels: &'a Labels,
@@ -70,32 +72,33 @@ impl LabelSearch<'_> {
         let earlier = self.direction();
         let locate = |label| match earlier {
             Some(earlier) => self.in_order(label, earlier),
-            // Without an order there is no "between", but pandas goes from one label to another.
+            // Unsorted labels have no range. As in pandas, both ends must then exist.
             None => self.exactly(label),
         };
         let start = first.map(locate).transpose()?.map_or(self.indices.start, |at| at.start);
         let end = last.map(locate).transpose()?.map_or(self.indices.end, |at| at.end);
         if start >= end {
-            let advice = format!("{}: give FIRST..LAST in that order", self.what_exists());
+            let advice = format!("{}: give FIRST..LAST in that order", self.describe_labels());
             return Err(self.refuse("this selects nothing", &advice));
         }
         Ok(start..end)
     }
 
-    /// Where `label` is, or would be, among sorted labels. `earlier` is their [`Self::direction`].
+    /// The indices of `label` among sorted labels, by binary search. If it is absent, the range is
+    /// empty and lies where it would be. `earlier` is the labels' [`Self::direction`].
     fn in_order(&self, label: &str, earlier: Ordering) -> Result<Range<u64>, InvalidRequest> {
         let compare = self.comparison(label)?;
         let start = bisect(&self.indices, |index| compare(index) == Some(earlier));
         Ok(start..bisect(&self.indices, |index| compare(index) != Some(earlier.reverse())))
     }
 
-    /// Where `label` is, which must be in one place.
+    /// The indices of `label`, by linear search. They must exist and be consecutive.
     fn exactly(&self, label: &str) -> Result<Range<u64>, InvalidRequest> {
         let compare = self.comparison(label)?;
         let mut found =
             self.indices.clone().filter(|index| compare(*index) == Some(Ordering::Equal));
         let Some(start) = found.next() else {
-            return Err(self.refuse(&format!("there is no label {label}"), &self.what_exists()));
+            return Err(self.refuse(&format!("there is no label {label}"), &self.describe_labels()));
         };
         let end = found.try_fold(start + 1, |end, index| (index == end).then_some(end + 1));
         end.map(|end| start..end).ok_or_else(|| {
@@ -108,13 +111,13 @@ impl LabelSearch<'_> {
 
     /// The index of the label that is closest to `label`. A tie goes to the greater, as in pandas.
     fn nearest(&self, label: &str) -> Result<u64, InvalidRequest> {
-        let by_excess = |excess: &dyn Fn(u64) -> i128| {
-            self.indices.clone().min_by_key(|&index| (excess(index).abs(), -excess(index)))
+        let by_difference = |difference: &dyn Fn(u64) -> i128| {
+            self.indices.clone().min_by_key(|&index| (difference(index).abs(), -difference(index)))
         };
         let closest = match self.labels {
             Labels::Integers(values) => {
                 let wanted = self.quarters(label)?;
-                by_excess(&|index| values.excess(index, wanted))
+                by_difference(&|index| values.difference(index, wanted))
             }
             Labels::Floats { values, single_precision } => {
                 let number = self.number(label, *single_precision)?;
@@ -125,37 +128,39 @@ impl LabelSearch<'_> {
             }
             Labels::Times(times) => {
                 let instant = self.instants(label, times)?.start;
-                by_excess(&|index| times.instant(index) - instant)
+                by_difference(&|index| times.instant(index) - instant)
             }
-            Labels::Text(_) => return Err(self.refuse("text has no nearest", &self.what_exists())),
+            Labels::Text(_) => {
+                return Err(self.refuse("text has no nearest", &self.describe_labels()));
+            }
         };
         Ok(closest.unwrap_or(self.indices.start))
     }
 
-    fn quarters(&self, label: &str) -> Result<Quarters, InvalidRequest> {
-        Quarters::parse(label).ok_or_else(|| self.unreadable(label, "a number"))
+    fn quarters(&self, label: &str) -> Result<FixedPointLabel, InvalidRequest> {
+        FixedPointLabel::parse(label).ok_or_else(|| self.unreadable(label, "a number"))
     }
 
     fn number(&self, label: &str, single_precision: bool) -> Result<f64, InvalidRequest> {
         let number = label.parse().ok().filter(|number: &f64| !number.is_nan());
         let number = number.ok_or_else(|| self.unreadable(label, "a number"))?;
-        // Whoever writes 0.1 means the float32 that prints as 0.1.
+        // On a float32 coordinate, 0.1 means the float32 that prints as 0.1.
         Ok(if single_precision { f64::from(number as f32) } else { number })
     }
 
-    fn instants(&self, label: &str, times: &Times) -> Result<Range<Instant>, InvalidRequest> {
+    fn instants(&self, label: &str, times: &Times) -> Result<Range<CalendarNanos>, InvalidRequest> {
         times.parse(label).ok_or_else(|| self.unreadable(label, "a date of this calendar"))
     }
 
     fn unreadable(&self, label: &str, kind: &str) -> InvalidRequest {
-        self.refuse(&format!("`{label}` is not {kind}"), &self.what_exists())
+        self.refuse(&format!("`{label}` is not {kind}"), &self.describe_labels())
     }
 
-    fn comparison<'a>(&'a self, label: &'a str) -> Result<Comparison<'a>, InvalidRequest> {
+    fn comparison<'a>(&'a self, label: &'a str) -> Result<LabelComparison<'a>, InvalidRequest> {
         Ok(match self.labels {
             Labels::Integers(values) => {
                 let wanted = self.quarters(label)?;
-                Box::new(move |index| Some(values.excess(index, wanted).cmp(&0)))
+                Box::new(move |index| Some(values.difference(index, wanted).cmp(&0)))
             }
             Labels::Floats { values, single_precision } => {
                 let number = self.number(label, *single_precision)?;
@@ -174,7 +179,8 @@ impl LabelSearch<'_> {
         })
     }
 
-    /// `Less` if the labels never descend, else `Greater` if they never ascend.
+    /// `Less` if the labels never descend, `Greater` if they never ascend, and `None` if they are
+    /// unsorted.
     fn direction(&self) -> Option<Ordering> {
         let step = |index: u64| {
             let at = index as usize;
@@ -191,7 +197,7 @@ impl LabelSearch<'_> {
         })
     }
 
-    fn what_exists(&self) -> String {
+    fn describe_labels(&self) -> String {
         let Range { start, end } = self.indices;
         let show = |index| self.labels.show(index);
         match (self.labels, self.direction()) {

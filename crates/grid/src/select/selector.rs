@@ -11,16 +11,16 @@ use crate::InvalidRequest;
 pub struct Sel {
     /// The dimension.
     pub dim: String,
-    /// Its labels, which stay text until the coordinate says what they are.
+    /// The labels to select. They stay text until the coordinate's type is known.
     pub wanted: LabelQuery,
 }
 
-/// The labels of a [`Sel`].
+/// The labels that a [`Sel`] selects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LabelQuery {
     /// One label, which must exist. Its dimension is kept.
     Label(String),
-    /// The first and the last, inclusive. Either end may be open.
+    /// The labels from a first to a last, inclusive. Either end may be open.
     Between(Option<String>, Option<String>),
     /// The one label that is closest to this number or time. Its dimension is kept.
     Nearest(String),
@@ -79,9 +79,9 @@ impl FromStr for Isel {
     type Err = InvalidRequest;
 
     fn from_str(text: &str) -> Result<Self, InvalidRequest> {
-        let refusal = || malformed("isel", text, "write DIM=START:STOP, as in lat=0:150");
-        let index = |text| unless_blank(text).map(str::parse).transpose().map_err(|_| refusal());
-        let (dim, indices) = assignment(text).ok_or_else(refusal)?;
+        let invalid = || malformed("isel", text, "write DIM=START:STOP, as in lat=0:150");
+        let index = |text| unless_blank(text).map(str::parse).transpose().map_err(|_| invalid());
+        let (dim, indices) = assignment(text).ok_or_else(invalid)?;
         if let Some((start, stop)) = indices.split_once(':') {
             return Ok(Self { dim, start: index(start)?, stop: index(stop)? });
         }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Period;
 
-/// A day as its calendar names it.
+/// A year, a month and a day in some calendar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Date {
     pub year: i64,
@@ -45,7 +45,7 @@ impl Calendar {
     }
 
     /// Whether xarray tries pandas on times of this calendar, before it turns to cftime.
-    pub fn suits_pandas(self) -> bool {
+    pub fn is_pandas_calendar(self) -> bool {
         matches!(self, Self::Standard | Self::Gregorian)
     }
 
@@ -59,7 +59,7 @@ impl Calendar {
         (self.date(number) == date).then_some(number)
     }
 
-    /// The name of the day with this `number`.
+    /// The date of the day with this `number`.
     pub fn date(self, number: i64) -> Date {
         let date = self.astronomical(number);
         Date { year: date.year - i64::from(date.year <= 0 && self.skips_year_zero()), ..date }
@@ -87,7 +87,7 @@ impl Calendar {
         self.count(Date { year, month, day: 1 })
     }
 
-    /// In these the year before 1 is called -1, as in cftime.
+    /// Whether the year before 1 is called -1, as cftime does in these calendars.
     fn skips_year_zero(self) -> bool {
         matches!(self, Self::Standard | Self::Julian)
     }
@@ -103,14 +103,14 @@ impl Calendar {
             Self::NoLeap => 0,
             Self::AllLeap => februaries,
             Self::Julian => every(4),
-            // Less two, so that 4 October 1582 comes just before the Gregorian 15th.
+            // Minus two days, so that 4 October 1582 comes just before the Gregorian 15th.
             Self::Standard if date < REFORM => every(4) - 2,
             Self::Standard | Self::Gregorian => every(4) - every(100) + every(400),
         };
         year * 365 + DAYS_BEFORE_MONTH[month as usize - 1] + leap_days + day - 1
     }
 
-    /// The inverse of [`Self::count`], by a guess at the month and a few steps from there.
+    /// The inverse of [`Self::count`]: it estimates the month, and corrects that in a few steps.
     fn astronomical(self, number: i64) -> Date {
         let month_start = |month| self.first_day(Period::Month, month);
         let days_in_400_years = month_start(2400 * 12) - month_start(2000 * 12);

@@ -9,11 +9,11 @@ use std::sync::LazyLock;
 
 use regex::Regex;
 
-use super::{Instant, calendar::Calendar, parse};
+use super::{CalendarNanos, calendar::Calendar, parse};
 
 const DATE: &str = "-?[0-9]{1,6}-[0-9]{1,2}-[0-9]{1,2}";
 const CLOCK: &str = "[0-9]{1,2}:[0-9]{1,2}";
-/// Three digits are left out: `+130` is 1:30 to cftime, and 13:00 to pandas.
+/// A time zone. Offsets of three digits are refused: `+130` is 1:30 to cftime, and 13:00 to pandas.
 const ZONE: &str = "( ?(Z|z|UTC|utc|GMT|[+-]([0-9]{1,2}(:[0-9]{2})?|[0-9]{4})))?";
 
 /// A date, and then nothing but zeros: it does not matter how much of that a library reads.
@@ -37,13 +37,13 @@ static READ_BY_PANDAS: LazyLock<Regex> = LazyLock::new(|| {
     whole_text(&format!("{month}|{day}({loose}|{strict}{zone})?"))
 });
 
-/// xarray pads a short year with zeros only if there are no four digits in a row anywhere.
-/// Otherwise pandas may take `1-1-1` for 2001.
+/// A short year that xarray fails to pad with zeros, because the text has four digits in a row.
+/// pandas may then take `1-1-1` for 2001.
 static UNPADDED_YEAR: LazyLock<Regex> = LazyLock::new(|| whole_text("[0-9]{1,3}-.*[0-9]{4}.*"));
 
-/// A reference date.
+/// The reference date of a time coordinate.
 pub(super) struct Epoch {
-    pub instant: Instant,
+    pub instant: CalendarNanos,
     /// Whether cftime would fail on this spelling, or read another time from it.
     pub needs_pandas: bool,
 }
@@ -58,14 +58,14 @@ impl Epoch {
             .start;
         let needs_pandas = midnight.is_none() && !READ_BY_BOTH.is_match(text);
         if needs_pandas && !READ_BY_PANDAS.is_match(text)
-            || calendar.suits_pandas() && UNPADDED_YEAR.is_match(text)
+            || calendar.is_pandas_calendar() && UNPADDED_YEAR.is_match(text)
         {
             return Err(Self::ambiguous(text));
         }
         Ok(Self { instant, needs_pandas })
     }
 
-    /// Why the date `text` is refused, although it can be read.
+    /// The error for a date that can be parsed, but that xarray might read differently.
     pub fn ambiguous(text: &str) -> String {
         let text = text.trim();
         format!("xarray may read another time from `{text}`, which is not YYYY-MM-DD hh:mm:ss")

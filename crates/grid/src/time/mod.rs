@@ -1,4 +1,6 @@
-//! Time coordinates: numbers, in some unit since some date, in some calendar.
+//! Time coordinates of the CF conventions: numbers in a unit, since a date, in a calendar.
+//!
+//! <https://cfconventions.org/cf-conventions/cf-conventions.html#time-coordinate>
 
 mod calendar;
 mod epoch;
@@ -14,34 +16,35 @@ use serde::{Deserialize, Serialize};
 use self::{
     calendar::{Calendar, Date},
     epoch::Epoch,
-    series::{Series, Value},
+    series::{TimeValue, TimeValues},
 };
 pub use self::{period::Period, series::RawTimes};
 use crate::{AxisChunks, InvalidRequest, index::bisect, list};
 
 /// Nanoseconds since the calendar's day 0.
-pub(crate) type Instant = i128;
+pub(crate) type CalendarNanos = i128;
 
-const MICROSECOND: Instant = 1000;
-const SECOND: Instant = 1_000_000_000;
-const MINUTE: Instant = 60 * SECOND;
-const HOUR: Instant = 60 * MINUTE;
-const DAY: Instant = 24 * HOUR;
+const MICROSECOND: CalendarNanos = 1000;
+const SECOND: CalendarNanos = 1_000_000_000;
+const MINUTE: CalendarNanos = 60 * SECOND;
+const HOUR: CalendarNanos = 60 * MINUTE;
+const DAY: CalendarNanos = 24 * HOUR;
 
-/// A million years. Anything further from the epoch is a fill value or a mistake.
-const FURTHEST: f64 = 366e6 * DAY as f64;
+/// A million years. A time further from the epoch is a fill value or a mistake, and is refused.
+const MAX_OFFSET_NANOS: f64 = 366e6 * DAY as f64;
 
 /// The CF units in which periods are labelled and bounded. Every period starts at midnight, so in
 /// these it starts at a small whole number, which every reader decodes exactly.
 pub const PERIOD_UNITS: &str = "days since 1970-01-01";
 
-/// A time coordinate. It may be irregular. Dates are worked out only as they are asked for.
+/// A time coordinate, which may be irregular. It keeps the stored numbers, and computes dates on
+/// demand.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Times {
-    raw: Series,
+    raw: TimeValues,
     calendar: Calendar,
-    epoch: Instant,
-    unit: Instant,
+    epoch: CalendarNanos,
+    unit: CalendarNanos,
     /// Whether xarray would decode to `datetime64[ns]` by itself. It then truncates floats to
     /// nanoseconds; for other dates it calls cftime, which rounds them to microseconds.
     is_datetime64: bool,
@@ -63,11 +66,12 @@ impl Times {
         let Epoch { instant: epoch, needs_pandas } =
             Epoch::parse(date, calendar).map_err(refuse)?;
 
-        let mut times = Self { raw: Series::new(raw), calendar, epoch, unit, is_datetime64: false };
+        let mut times =
+            Self { raw: TimeValues::new(raw), calendar, epoch, unit, is_datetime64: false };
         let mut offsets = 0.0_f64..0.0;
         for index in 0..times.count() {
             let offset = times.rough_offset(index);
-            if offset.is_nan() || offset.abs() > FURTHEST || times.is_not_a_time(index) {
+            if offset.is_nan() || offset.abs() > MAX_OFFSET_NANOS || times.is_not_a_time(index) {
                 return Err(refuse(format!("the value at index {index} is missing or no date")));
             }
             offsets = offsets.start.min(offset)..offsets.end.max(offset);
@@ -113,19 +117,19 @@ impl Times {
         self.instant(first) == self.instant(second)
     }
 
-    pub(crate) fn instant(&self, index: u64) -> Instant {
+    pub(crate) fn instant(&self, index: u64) -> CalendarNanos {
         self.epoch
             + match self.raw.get(index) {
-                Value::Int(value) => Instant::from(value) * self.unit,
-                Value::Float(_) if self.is_datetime64 || self.unit < MICROSECOND => {
-                    self.rough_offset(index) as Instant
+                TimeValue::Int(value) => CalendarNanos::from(value) * self.unit,
+                TimeValue::Float(_) if self.is_datetime64 || self.unit < MICROSECOND => {
+                    self.rough_offset(index) as CalendarNanos
                 }
-                Value::Float(value) => rounding::as_cftime(value, self.unit),
+                TimeValue::Float(value) => rounding::as_cftime(value, self.unit),
             }
     }
 
     /// The instants that a date stands for: `2019` is all those of that year.
-    pub(crate) fn parse(&self, date: &str) -> Option<Range<Instant>> {
+    pub(crate) fn parse(&self, date: &str) -> Option<Range<CalendarNanos>> {
         parse::instants(date, self.calendar)
     }
 
@@ -137,7 +141,8 @@ impl Times {
         ascends.then(|| number(indices.start)..number(indices.end - 1) + 1)
     }
 
-    /// How many of `indices` fall in each of their [`Self::periods`].
+    /// Splits `indices` into one chunk for each of the periods with these `numbers`, which come
+    /// from [`Self::periods`]. A period without times gives an empty chunk.
     pub fn split(&self, period: Period, numbers: Range<i64>, indices: &Range<u64>) -> AxisChunks {
         let mut rest = indices.clone();
         AxisChunks::from_lengths(numbers.map(|number| {
@@ -161,31 +166,32 @@ impl Times {
         (first(number + 1) - first(number)) as u64
     }
 
-    fn start_of(&self, period: Period, number: i64) -> Instant {
-        Instant::from(self.calendar.first_day(period, number)) * DAY
+    fn start_of(&self, period: Period, number: i64) -> CalendarNanos {
+        CalendarNanos::from(self.calendar.first_day(period, number)) * DAY
     }
 
     /// Nanoseconds since the epoch, to the precision of a float.
     fn rough_offset(&self, index: u64) -> f64 {
         let value = match self.raw.get(index) {
-            Value::Int(value) => value as f64,
-            Value::Float(value) => value,
+            TimeValue::Int(value) => value as f64,
+            TimeValue::Float(value) => value,
         };
         value * self.unit as i64 as f64
     }
 
-    /// NumPy's `NaT`, which in nanoseconds would pass for a date.
+    /// Whether the value at `index` is NumPy's `NaT`, which in nanoseconds would look like a valid
+    /// date.
     fn is_not_a_time(&self, index: u64) -> bool {
-        self.raw.get(index) == Value::Int(i64::MIN)
+        self.raw.get(index) == TimeValue::Int(i64::MIN)
     }
 
     fn fits_datetime64(&self, offsets: &Range<f64>) -> bool {
         let epoch = (self.epoch - self.start_of(Period::Year, 1970)) as f64;
         let all = [offsets.start, offsets.end, epoch + offsets.start, epoch + offsets.end];
-        self.calendar.suits_pandas() && all.iter().all(|nanos| nanos.abs() < i64::MAX as f64)
+        self.calendar.is_pandas_calendar() && all.iter().all(|nanos| nanos.abs() < i64::MAX as f64)
     }
 }
 
-fn day_of(instant: Instant) -> i64 {
+fn day_of(instant: CalendarNanos) -> i64 {
     instant.div_euclid(DAY) as i64
 }

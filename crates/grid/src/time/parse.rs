@@ -1,16 +1,16 @@
-//! Dates as people and CF attributes write them.
+//! Parses dates and time units, as selections and CF attributes write them.
 
 use std::ops::Range;
 
 use super::{
-    DAY, HOUR, Instant, MICROSECOND, MINUTE, SECOND,
+    CalendarNanos, DAY, HOUR, MICROSECOND, MINUTE, SECOND,
     calendar::{Calendar, Date},
     day_of,
 };
 use crate::Period;
 
 /// The length of one `unit`, if it has a fixed length in this calendar.
-pub(super) fn unit(name: &str, calendar: Calendar) -> Option<Instant> {
+pub(super) fn unit(name: &str, calendar: Calendar) -> Option<CalendarNanos> {
     let name = name.to_ascii_lowercase();
     let is_plural = name.len() > 2;
     let singular = name.strip_suffix('s').filter(|_| is_plural).unwrap_or(&name);
@@ -36,33 +36,33 @@ pub(super) fn is_spelled_out(unit: &str) -> bool {
 }
 
 /// All the instants, in UTC, that a date stands for: `2019` is a year, `2019-03-01T06` an hour.
-pub(super) fn instants(text: &str, calendar: Calendar) -> Option<Range<Instant>> {
-    let mut rest = Cursor(text.trim());
+pub(super) fn instants(text: &str, calendar: Calendar) -> Option<Range<CalendarNanos>> {
+    let mut rest = DateParser(text.trim());
     let (date, period) = rest.date()?;
     let day = calendar.day_number(date)?;
-    let start = Instant::from(day) * DAY;
+    let start = CalendarNanos::from(day) * DAY;
     let has_clock = period == Period::Day && rest.skip(&['T', 't', ' ', '_']) && rest.at_digit();
     let (start, end) = if has_clock {
         let (time, precision) = rest.clock()?;
         (start + time, start + time + precision)
     } else {
         let next = calendar.period_of(period, day_of(start)) + 1;
-        (start, Instant::from(calendar.first_day(period, next)) * DAY)
+        (start, CalendarNanos::from(calendar.first_day(period, next)) * DAY)
     };
     let zone = rest.zone()?;
     rest.0.is_empty().then_some(start - zone..end - zone)
 }
 
-/// The text that is still to be read.
-struct Cursor<'a>(&'a str);
+/// A parser of dates. It holds the text that is still to be read.
+struct DateParser<'a>(&'a str);
 
-impl<'a> Cursor<'a> {
-    /// `YEAR[-MONTH[-DAY]]` or `YYYYMMDD`, and the last of these that was given.
+impl<'a> DateParser<'a> {
+    /// Reads `YEAR[-MONTH[-DAY]]` or `YYYYMMDD`. Also returns the shortest period that was given.
     fn date(&mut self) -> Option<(Date, Period)> {
-        const MOST_YEAR_DIGITS: usize = 6;
+        const MAX_YEAR_DIGITS: usize = 6;
         let sign = if self.skip(&['-']) { -1 } else { 1 };
         let year =
-            if self.count_digits() == 8 { self.number(4) } else { self.number(MOST_YEAR_DIGITS) };
+            if self.count_digits() == 8 { self.number(4) } else { self.number(MAX_YEAR_DIGITS) };
         let mut date = Date { year: sign * year?, month: 1, day: 1 };
         let mut given = Period::Year;
         for (field, period) in [(&mut date.month, Period::Month), (&mut date.day, Period::Day)] {
@@ -73,27 +73,29 @@ impl<'a> Cursor<'a> {
         Some((date, given))
     }
 
-    /// `HOUR[:MINUTE[:SECOND[.FRACTION]]]` since midnight, and its precision.
-    fn clock(&mut self) -> Option<(Instant, Instant)> {
+    /// Reads `HOUR[:MINUTE[:SECOND[.FRACTION]]]`. Returns the time since midnight, and its
+    /// precision.
+    fn clock(&mut self) -> Option<(CalendarNanos, CalendarNanos)> {
         let (mut time, mut precision) = (0, HOUR);
         for (unit, limit) in [(HOUR, 24), (MINUTE, 60), (SECOND, 60)] {
             if self.skip(&[':']) || self.at_digit() {
-                time += unit * Instant::from(self.number(2).filter(|count| *count < limit)?);
+                time += unit * CalendarNanos::from(self.number(2).filter(|count| *count < limit)?);
                 precision = unit;
             }
         }
         if precision == SECOND && self.skip(&['.']) {
             let digits = self.digits(usize::MAX);
             let digits = &digits[..digits.len().min(9)];
-            time += format!("{digits:0<9}").parse::<Instant>().ok()?;
+            time += format!("{digits:0<9}").parse::<CalendarNanos>().ok()?;
             // pandas knows milli-, micro- and nanoseconds, and nothing between.
-            precision /= Instant::pow(1000, digits.len().div_ceil(3) as u32);
+            precision /= CalendarNanos::pow(1000, digits.len().div_ceil(3) as u32);
         }
         Some((time, precision))
     }
 
-    /// How far the clock is ahead of UTC: nothing, `Z`, `UTC`, `-6`, `+0530`, `+05:30`.
-    fn zone(&mut self) -> Option<Instant> {
+    /// Reads a time zone, and returns its offset from UTC: nothing, `Z`, `UTC`, `-6`, `+0530` or
+    /// `+05:30`.
+    fn zone(&mut self) -> Option<CalendarNanos> {
         self.skip(&[' ']);
         let names = ["UTC", "utc", "GMT", "Z", "z"];
         if self.0.is_empty() || names.contains(&self.0) {
@@ -104,7 +106,8 @@ impl<'a> Cursor<'a> {
         self.0 = self.0.strip_prefix(['-', '+'])?;
         let hours = self.number(if self.count_digits() == 3 { 1 } else { 2 })?;
         let minutes = if self.skip(&[':']) || self.at_digit() { self.number(2)? } else { 0 };
-        (hours < 24 && minutes < 60).then(|| Instant::from(sign * (hours * 60 + minutes)) * MINUTE)
+        (hours < 24 && minutes < 60)
+            .then(|| CalendarNanos::from(sign * (hours * 60 + minutes)) * MINUTE)
     }
 
     fn skip(&mut self, characters: &[char]) -> bool {
@@ -121,13 +124,13 @@ impl<'a> Cursor<'a> {
         self.count_digits() > 0
     }
 
-    fn digits(&mut self, most: usize) -> &'a str {
-        let (digits, rest) = self.0.split_at(self.count_digits().min(most));
+    fn digits(&mut self, max_len: usize) -> &'a str {
+        let (digits, rest) = self.0.split_at(self.count_digits().min(max_len));
         self.0 = rest;
         digits
     }
 
-    fn number(&mut self, most_digits: usize) -> Option<i64> {
-        self.digits(most_digits).parse().ok()
+    fn number(&mut self, max_digits: usize) -> Option<i64> {
+        self.digits(max_digits).parse().ok()
     }
 }

@@ -3,7 +3,8 @@
 use crate::keyword_enum;
 
 keyword_enum! {
-    /// A span of the calendar.
+    /// A calendar period, by which times are grouped or chunked.
+    #[serde(rename_all = "snake_case")]
     Period as "period" {
         Year = "year",
         Month = "month",

@@ -2,16 +2,16 @@
 //!
 //! A microsecond decides the day of a time that lies at midnight, so this is done to the bit.
 
-use super::{Instant, MICROSECOND, SECOND};
+use super::{CalendarNanos, MICROSECOND, SECOND};
 
-/// cftime multiplies in `long double`, which on x86 has so many significant bits.
+/// The significant bits of an x86 `long double`, in which cftime multiplies.
 const LONG_DOUBLE_BITS: i32 = 64;
-/// Shifting a `long double`'s bits right by this or by any more gives the same result.
+/// A cap on right shifts, which avoids overflow. Any longer shift gives the same result.
 const MAX_SHIFT_BITS: i32 = 100;
 
 /// `value` of `unit`, to the nearest microsecond, or to a whole second that is less than a
-/// microsecond away. `unit` is a whole number of microseconds, and the time fits an [`Instant`].
-pub(super) fn as_cftime(value: f64, unit: Instant) -> Instant {
+/// microsecond away. `unit` is a whole number of microseconds, and the time fits [`CalendarNanos`].
+pub(super) fn as_cftime(value: f64, unit: CalendarNanos) -> CalendarNanos {
     let (significand, exponent) = decompose(value);
     let exact = significand * (unit / MICROSECOND);
     let bits = (i128::BITS - exact.unsigned_abs().leading_zeros()) as i32;

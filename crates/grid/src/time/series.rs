@@ -15,20 +15,22 @@ pub enum RawTimes {
     Floats(Vec<f64>),
 }
 
+/// One stored value of a time coordinate.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(super) enum Value {
+pub(super) enum TimeValue {
     Int(i64),
     Float(f64),
 }
 
+/// The stored values: an arithmetic progression if they are exactly one, and otherwise a list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum Series {
+pub(super) enum TimeValues {
     Ints { first: i64, step: i64, count: u64 },
     Floats { first: f64, step: f64, count: u64 },
     Uneven(Arc<RawTimes>),
 }
 
-impl Series {
+impl TimeValues {
     pub fn new(raw: RawTimes) -> Self {
         let even = Self::continuing_first_step(&raw);
         let listed = Self::Uneven(raw.into());
@@ -36,7 +38,7 @@ impl Series {
             .unwrap_or(listed)
     }
 
-    /// What `raw` would be if all its steps were like the first.
+    /// The evenly spaced values that start as `raw` does. `None` if it has fewer than two.
     fn continuing_first_step(raw: &RawTimes) -> Option<Self> {
         Some(match raw {
             RawTimes::Ints(values) => {
@@ -60,15 +62,15 @@ impl Series {
         }
     }
 
-    pub fn get(&self, index: u64) -> Value {
+    pub fn get(&self, index: u64) -> TimeValue {
         match self {
             Self::Ints { first, step, .. } => {
-                Value::Int(first.wrapping_add(step.wrapping_mul(index as i64)))
+                TimeValue::Int(first.wrapping_add(step.wrapping_mul(index as i64)))
             }
-            Self::Floats { first, step, .. } => Value::Float(first + step * index as f64),
+            Self::Floats { first, step, .. } => TimeValue::Float(first + step * index as f64),
             Self::Uneven(raw) => match &**raw {
-                RawTimes::Ints(values) => Value::Int(values[index as usize]),
-                RawTimes::Floats(values) => Value::Float(values[index as usize]),
+                RawTimes::Ints(values) => TimeValue::Int(values[index as usize]),
+                RawTimes::Floats(values) => TimeValue::Float(values[index as usize]),
             },
         }
     }
@@ -80,7 +82,7 @@ mod tests {
 
     #[test]
     fn only_what_is_exactly_even_is_not_listed() {
-        let is_listed = |raw| matches!(Series::new(raw), Series::Uneven(_));
+        let is_listed = |raw| matches!(TimeValues::new(raw), TimeValues::Uneven(_));
         assert!(!is_listed(RawTimes::Ints((0..400_000).map(|hour| 7 + 3600 * hour).collect())));
         assert!(!is_listed(RawTimes::Floats(vec![0.5, 0.75, 1.0])));
         assert!(is_listed(RawTimes::Ints(vec![0, 1, 2, 4])));

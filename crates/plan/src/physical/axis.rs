@@ -1,4 +1,4 @@
-//! Cutting one axis into spans that share no tile.
+//! Cuts one axis into slices that share no tile.
 
 use std::ops::Range;
 
@@ -11,50 +11,61 @@ use serde::{Deserialize, Serialize};
 use super::tiling::Tiling;
 use crate::sub_shuffle::{AxisGroups, AxisSlice};
 
-/// One axis of one variable, planned.
+/// The selection, input chunks, tiles and slices of one axis of a stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct AxisPlan {
     pub selection: Range<u64>,
     /// The source's chunks, counted from the start of the array.
     pub inputs: AxisChunks,
     pub tiling: Tiling,
-    /// The first tile of each span, and last the number of tiles.
+    /// The first tile of each slice, and last the number of tiles.
     bounds: Vec<u64>,
     pub tiles_per_shard: u64,
 }
 
 impl AxisPlan {
-    /// AxisChunks between two tiles wherever an input chunk starts too.
+    /// Starts a new slice at each tile boundary that is also a boundary between input chunks.
     ///
-    /// A cut through an input chunk, a *straddler*, has that chunk read by the spans on both
-    /// sides. It is made if the chunk is no longer than the share `spare` of the span that it ends.
-    pub fn cut(selection: Range<u64>, inputs: AxisChunks, tiling: Tiling, spare: f64) -> Self {
+    /// It may also cut through an input chunk, which the slices on both sides then read. It does so
+    /// if that chunk is no longer than `max_reread_share` of the slice that it ends. Otherwise
+    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002).
+    pub fn cut(
+        selection: Range<u64>,
+        inputs: AxisChunks,
+        tiling: Tiling,
+        max_reread_share: f64,
+    ) -> Self {
         let mut bounds = vec![0];
-        let mut span_start = selection.start;
+        let mut slice_start = selection.start;
         for tile in 1..tiling.tiles.count() {
-            // An empty tile stays with the one before it, so that every span has something to read.
+            // An empty tile stays with the one before it, so that every slice has something to read.
             let indices = tiling.tiles.range(tile);
             let boundary = selection.start + indices.start;
             let input = inputs.range(inputs.chunk_at(boundary));
-            let is_cheap = length(&input) as f64 <= spare * (boundary - span_start) as f64;
-            if !indices.is_empty() && (input.start == boundary || is_cheap || tiling.splits_parts) {
+            let is_cheap =
+                length(&input) as f64 <= max_reread_share * (boundary - slice_start) as f64;
+            if !indices.is_empty()
+                && (input.start == boundary || is_cheap || tiling.has_group_per_tile)
+            {
                 bounds.push(tile);
-                span_start = boundary;
+                slice_start = boundary;
             }
         }
         bounds.push(tiling.tiles.count());
         Self { selection, inputs, tiling, bounds, tiles_per_shard: 1 }
     }
 
-    /// Makes one tile of every so many `tiles`, which must divide each of the [`Self::seams`].
-    pub fn fuse_tiles(&mut self, tiles: u64) {
+    /// Merges each run of `tiles` tiles into one. That number must divide each of the
+    /// [`Self::slice_boundaries`].
+    pub fn coalesce_tiles(&mut self, tiles: u64) {
         if tiles > 1 {
-            self.tiling.fuse(tiles);
+            self.tiling.coalesce(tiles);
             self.bounds.iter_mut().for_each(|bound| *bound = bound.div_ceil(tiles));
         }
     }
 
-    /// All of it, but of the source's chunks only those under the selection.
+    /// What the resume hash covers of this axis: everything except input chunks outside the
+    /// selection, so that appending to the source does not change it.
     pub fn geometry(&self) -> impl Serialize {
         let Self { selection, inputs, tiling, bounds, tiles_per_shard } = self;
         let read = inputs.chunks_in(selection.clone());
@@ -62,25 +73,25 @@ impl AxisPlan {
         (selection, inputs, tiling, bounds, tiles_per_shard)
     }
 
-    pub fn spans(&self) -> u64 {
+    pub fn slices(&self) -> u64 {
         self.bounds.len() as u64 - 1
     }
 
-    pub fn span(&self, span: u64) -> AxisSlice {
-        let (tiles, inputs) = (self.tiles_of(span), self.inputs_of(span));
+    pub fn slice(&self, slice: u64) -> AxisSlice {
+        let (tiles, inputs) = (self.tiles_of(slice), self.inputs_of(slice));
         let groups = self.tiling.groups.as_ref().map(|groups| AxisGroups {
             cuts: groups.cuts.window(&groups.of_tiles(tiles.clone())),
             per_tile: groups.per_tile,
         });
         AxisSlice {
-            indices: self.indices_of(span),
+            indices: self.indices_of(slice),
             inputs: self.inputs.window(&inputs),
             input_origin: self.inputs.range(inputs.start).start,
             first_input: inputs.start,
             tiles: self.tiling.tiles.window(&tiles),
             groups,
             tiles_per_shard: self.tiles_per_shard,
-            first_shard: if self.tiling.splits_parts {
+            first_shard: if self.tiling.has_group_per_tile {
                 0
             } else {
                 tiles.start / self.tiles_per_shard
@@ -88,46 +99,49 @@ impl AxisPlan {
         }
     }
 
-    pub fn indices_of(&self, span: u64) -> Range<u64> {
+    pub fn indices_of(&self, slice: u64) -> Range<u64> {
         let (Range { start, end }, stored) =
-            (&self.selection, self.tiling.tiles.reach(&self.tiles_of(span)));
+            (&self.selection, self.tiling.tiles.stored_range(&self.tiles_of(slice)));
         start + stored.start..(start + stored.end).min(*end)
     }
 
-    pub fn most_tiles(&self) -> u64 {
-        (0..self.spans()).map(|span| length(&self.tiles_of(span))).max().unwrap_or(0)
+    pub fn max_tiles(&self) -> u64 {
+        (0..self.slices()).map(|slice| length(&self.tiles_of(slice))).max().unwrap_or(0)
     }
 
-    pub fn most_inputs(&self) -> u64 {
-        (0..self.spans()).map(|span| length(&self.inputs_of(span))).max().unwrap_or(0)
+    pub fn max_inputs(&self) -> u64 {
+        (0..self.slices()).map(|slice| length(&self.inputs_of(slice))).max().unwrap_or(0)
     }
 
-    /// Input chunks over all spans, a straddler once for each.
+    /// The number of input chunks over all slices. One that two slices share counts twice.
     pub fn inputs_read(&self) -> u64 {
-        total((0..self.spans()).map(|span| length(&self.inputs_of(span))))
+        total((0..self.slices()).map(|slice| length(&self.inputs_of(slice))))
     }
 
-    /// The stored length of all those chunks together.
+    /// The stored length of all the chunks that [`Self::inputs_read`] counts.
     pub fn length_read(&self) -> u64 {
-        total((0..self.spans()).map(|span| length(&self.inputs.reach(&self.inputs_of(span)))))
+        total(
+            (0..self.slices())
+                .map(|slice| length(&self.inputs.stored_range(&self.inputs_of(slice)))),
+        )
     }
 
-    /// The factor by which straddlers multiply the reading.
-    pub fn rereading(&self) -> f64 {
-        let once = self.inputs.reach(&self.inputs.chunks_in(self.selection.clone()));
+    /// The length that is read, divided by the length of reading each input chunk once.
+    pub fn read_amplification(&self) -> f64 {
+        let once = self.inputs.stored_range(&self.inputs.chunks_in(self.selection.clone()));
         self.length_read() as f64 / length(&once) as f64
     }
 
-    /// The tiles at which one span gives way to the next.
-    pub fn seams(&self) -> &[u64] {
+    /// The first tile of each slice but the first.
+    pub fn slice_boundaries(&self) -> &[u64] {
         &self.bounds[1..self.bounds.len() - 1]
     }
 
-    pub fn tiles_of(&self, span: u64) -> Range<u64> {
-        self.bounds[span as usize]..self.bounds[span as usize + 1]
+    pub fn tiles_of(&self, slice: u64) -> Range<u64> {
+        self.bounds[slice as usize]..self.bounds[slice as usize + 1]
     }
 
-    fn inputs_of(&self, span: u64) -> Range<u64> {
-        self.inputs.chunks_in(self.indices_of(span))
+    fn inputs_of(&self, slice: u64) -> Range<u64> {
+        self.inputs.chunks_in(self.indices_of(slice))
     }
 }

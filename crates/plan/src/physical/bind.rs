@@ -1,18 +1,19 @@
-//! Which variables a request means, and whether it makes sense for them.
+//! Binding: looks up the names in a lowered stage in the source's metadata, and checks both.
 
 use std::collections::BTreeSet;
 
-use gridshift_grid::{CountRules, Dataset, InvalidRequest, MinCount, Op, Variable, list};
+use gridshift_grid::{Dataset, InvalidRequest, Op, Variable, list};
 
-use crate::{ChunkSize, Request};
+use crate::{Branch, ChunkSize, logical::LoweredStage, operator::Scan};
 
-/// The variables to plan, in order, once the request has been checked against them.
+/// The variables that `scan` reads, in order. Refuses a stage that does not suit them.
 pub(super) fn variables<'a>(
     dataset: &'a Dataset,
-    request: &Request,
+    scan: &Scan,
+    stage: &LoweredStage,
 ) -> Result<Vec<(&'a String, &'a Variable)>, InvalidRequest> {
-    check_request(request)?;
-    if let Some(name) = repeated(request.vars.iter().map(String::as_str)) {
+    stage.branches.iter().try_for_each(check_branch)?;
+    if let Some(name) = repeated(scan.variables.iter().map(String::as_str)) {
         return Err(InvalidRequest::option(
             format!("--var {name}"),
             "it is given twice",
@@ -23,17 +24,17 @@ pub(super) fn variables<'a>(
         let found = dataset.variables.get_key_value(name);
         found.ok_or_else(|| InvalidRequest::unknown("variable", name, dataset.variables.keys()))
     };
-    let mut chosen: Vec<_> = match &request.vars[..] {
+    let mut chosen: Vec<_> = match &scan.variables[..] {
         [] => dataset.variables.iter().collect(),
         names => names.iter().map(find).collect::<Result<_, _>>()?,
     };
 
     let dims: BTreeSet<_> = chosen.iter().flat_map(|(_, variable)| &variable.dims).collect();
-    if let Some(dim) = named_dims(request).find(|dim| !dims.contains(dim)) {
+    if let Some(dim) = named_dims(stage).find(|dim| !dims.contains(dim)) {
         return Err(InvalidRequest::unknown("dimension", dim, dims));
     }
-    if request.vars.is_empty() {
-        chosen.retain(|(_, variable)| suits(dataset, request, variable));
+    if scan.variables.is_empty() {
+        chosen.retain(|(_, variable)| has_needed_dims(dataset, stage, variable));
     }
     if chosen.is_empty() {
         let shapes =
@@ -51,66 +52,66 @@ pub(super) fn variables<'a>(
     Ok(chosen)
 }
 
-/// The axis that `--by`, periods in `--chunks` and the default of `--over` refer to.
+/// The time axis of `variable`: the one that a grouping, a chunk period and an empty `over` refer
+/// to.
 ///
-/// It is the one that `--by` names, or else the one labelled with dates. Among several, such as a
-/// forecast's start and validity, other options may single one out; failing that, the name decides.
-pub(super) fn time_axis(
-    dataset: &Dataset,
-    request: &Request,
-    variable: &Variable,
-) -> Option<usize> {
-    if let Some(named) = request.grouped_dim() {
+/// It is the dimension that the grouping names, or else the one whose labels are dates. Among
+/// several, such as a forecast's start and validity, one that is chunked by period wins, then one
+/// that is reduced, then one that is named `time`.
+pub(super) fn time_axis(dataset: &Dataset, branch: &Branch, variable: &Variable) -> Option<usize> {
+    if let Some(named) = branch.grouped_dim() {
         return variable.dims.iter().position(|dim| dim == named);
     }
-    let in_periods = |dim: &String| {
-        request
-            .chunks
-            .iter()
-            .any(|rule| rule.dim == *dim && matches!(rule.size, ChunkSize::Period(_)))
-    };
-    let claim = |dim: &String| {
-        (dataset.times(dim).is_some(), in_periods(dim), request.over.contains(dim), dim == "time")
+    let in_periods = |dim: &String| matches!(branch.chunks.get(dim), Some(ChunkSize::Period(_)));
+    let priority = |dim: &String| {
+        (dataset.times(dim).is_some(), in_periods(dim), branch.over.contains(dim), dim == "time")
     };
     let axes = variable.dims.iter().enumerate();
     let candidates = axes.filter(|(_, dim)| dataset.times(dim).is_some() || *dim == "time");
-    candidates.rev().max_by_key(|(_, dim)| claim(dim)).map(|(axis, _)| axis)
+    candidates.rev().max_by_key(|(_, dim)| priority(dim)).map(|(axis, _)| axis)
 }
 
-fn named_dims(request: &Request) -> impl Iterator<Item = &String> {
-    let selected = request.sel.iter().map(|sel| &sel.dim);
-    let sliced = request.isel.iter().map(|isel| &isel.dim);
-    let chunked = request.chunks.iter().map(|rule| &rule.dim);
-    selected.chain(sliced).chain(chunked).chain(&request.over).chain(request.grouped_dim())
+/// Every dimension that a selection or a branch of `stage` names.
+fn named_dims(stage: &LoweredStage) -> impl Iterator<Item = &String> {
+    let by_label = stage.sel.iter().map(|sel| &sel.dim);
+    let by_index = stage.isel.iter().map(|isel| &isel.dim);
+    let of_branches = stage
+        .branches
+        .iter()
+        .flat_map(|branch| branch.chunks.keys().chain(&branch.over).chain(branch.grouped_dim()));
+    by_label.chain(by_index).chain(of_branches)
 }
 
-fn suits(dataset: &Dataset, request: &Request, variable: &Variable) -> bool {
-    let needs_time = request.by.is_some() || !request.reduce.is_empty() && request.over.is_empty();
+/// Whether `variable` has all the dimensions that `stage` needs.
+fn has_needed_dims(dataset: &Dataset, stage: &LoweredStage, variable: &Variable) -> bool {
+    let lacks_time = |branch: &Branch| {
+        let needs_time =
+            branch.grouping.is_some() || !branch.is_rechunk() && branch.over.is_empty();
+        needs_time && time_axis(dataset, branch, variable).is_none()
+    };
     !variable.dims.is_empty()
-        && named_dims(request).all(|dim| variable.dims.contains(dim))
-        && (!needs_time || time_axis(dataset, request, variable).is_some())
+        && named_dims(stage).all(|dim| variable.dims.contains(dim))
+        && !stage.branches.iter().any(lacks_time)
 }
 
-fn check_request(request: &Request) -> Result<(), InvalidRequest> {
-    request.codec.check()?;
-    request.reduce.iter().try_for_each(Op::check)?;
-    if let Some(op) = repeated(request.reduce.iter().map(Op::name)) {
+/// Refuses a branch that makes no sense for any source.
+fn check_branch(branch: &Branch) -> Result<(), InvalidRequest> {
+    branch.codec.check()?;
+    if let Some(name) = repeated(branch.reduce.iter().map(Op::name)) {
         let advice = "give each reduction once, and several quantiles as quantile:0.1,0.9";
-        return Err(InvalidRequest::option(format!("--reduce {op}"), "it is given twice", advice));
-    }
-    if let Some(dim) = repeated(request.chunks.iter().map(|rule| rule.dim.as_str())) {
         return Err(InvalidRequest::option(
-            "--chunks",
-            format!("`{dim}` is given twice"),
-            "give it once",
+            format!("--reduce {name}"),
+            "it is given twice",
+            advice,
         ));
     }
-    if let Some(rule) = request.chunks.iter().find(|rule| rule.size == ChunkSize::Length(0)) {
-        let option = format!("--chunks {rule}");
+    if let Some((dim, _)) = branch.chunks.iter().find(|it| *it.1 == ChunkSize::Length(0)) {
+        let option = format!("--chunks {dim}=0");
         return Err(InvalidRequest::option(option, "a chunk cannot be empty", "give at least 1"));
     }
-    let CountRules { ddof, min_count } = request.count_rules;
-    if ddof > 0 && !request.reduce.iter().any(|op| matches!(op, Op::Var | Op::Std)) {
+    if branch.count_rules.ddof > 0
+        && !branch.reduce.iter().any(|op| matches!(op, Op::Var | Op::Std))
+    {
         let advice = "add --reduce var or std, or leave this out";
         return Err(InvalidRequest::option(
             "--ddof",
@@ -118,19 +119,11 @@ fn check_request(request: &Request) -> Result<(), InvalidRequest> {
             advice,
         ));
     }
-    let given = [
-        ("--by", request.by.is_some()),
-        ("--over", !request.over.is_empty()),
-        ("--min-count", min_count != MinCount::default()),
-    ];
-    if let Some((option, _)) = given.into_iter().find(|it| it.1 && request.reduce.is_empty()) {
-        let advice = "add one, such as --reduce mean, or leave this out";
-        return Err(InvalidRequest::option(option, "there is no reduction to apply it to", advice));
-    }
     Ok(())
 }
 
-/// Metadata comes from outside, and the rest of the planner relies on all of this.
+/// Refuses inconsistent metadata. It is untrusted, and the rest of the planner relies on these
+/// checks.
 fn check_variable(
     dataset: &Dataset,
     name: &str,
@@ -154,8 +147,9 @@ fn check_variable(
     }
     for ((dim, len), cuts) in dims.iter().zip(shape).zip(chunks) {
         let all = 0..cuts.count();
-        let stored = if all.is_empty() || cuts.shortest() == 0 { 0 } else { cuts.reach(&all).end };
-        if !(*len..=super::MOST_BYTES).contains(&stored) {
+        let stored =
+            if all.is_empty() || cuts.shortest() == 0 { 0 } else { cuts.stored_range(&all).end };
+        if !(*len..=super::MAX_TOTAL_BYTES).contains(&stored) {
             return broken(format!("has chunks that do not fit the {len} elements of `{dim}`"));
         }
         if let Some(labels) = dataset.labels.get(dim).filter(|labels| labels.count() != *len) {

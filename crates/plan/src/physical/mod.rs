@@ -1,11 +1,13 @@
-//! From a request to its sub-shuffles.
+//! The physical plan: stages that are bound to a source, and cut into sub-shuffles.
 //!
-//! `scope` finds the variables, `tiling` cuts their selections into tiles, `axis` gathers tiles
-//! into spans, `sharding` gathers them into files, and `variable` multiplies the axes out.
-//! `sheet` lists the maps in a result, for the status page.
+//! `bind` finds the variables. For each, `tiling` cuts the selection into tiles, `axis` groups the
+//! tiles into slices, `sharding` groups them into files, and `stage` forms the product of the axes.
+//! `canonical` and `explain` describe the finished plan.
 
 mod axis;
 mod bind;
+mod canonical;
+mod explain;
 mod result_map;
 mod sharding;
 mod stage;
@@ -14,43 +16,52 @@ mod tiling;
 use std::{collections::BTreeSet, ops::Range};
 
 use gridshift_grid::{
-    Dataset, Input, InvalidRequest,
+    Dataset, Input, InvalidRequest, Isel, Sel,
     index::{length, total},
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    explain::Explain,
     result_map::ResultMap,
     stage::{OutputGroup, Stage},
     tiling::AxisRole,
 };
-use crate::{Request, SubShuffle, sub_shuffle::AxisSlice};
+use crate::{LogicalPlan, SubShuffle, sub_shuffle::AxisSlice};
 
-/// Each has a label and a manifest, which are listed in memory.
-const MOST_SUB_SHUFFLES: u64 = 1 << 24;
-/// 72 PB, which leaves sums and small multiples of any size in a plan far from overflow.
-const MOST_BYTES: u64 = 1 << 56;
+/// The most sub-shuffles in a job. Each has a label and a manifest, which are listed in memory.
+const MAX_SUB_SHUFFLES: u64 = 1 << 24;
+/// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
+/// plan then stay far from overflow.
+const MAX_TOTAL_BYTES: u64 = 1 << 56;
 
-/// A request, cut into independent sub-shuffles: by variable, then by time, then by the other axes.
+/// A logical plan, bound to a source and cut into independent sub-shuffles. They are numbered by
+/// stage, then by time, then by the other axes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
-    request: Request,
-    variables: Vec<Stage>,
-    /// Kept, since it takes a step for every span, and each report of progress asks for it.
+    /// The stages, one for each variable.
+    stages: Vec<Stage>,
+    /// The selections by label, as the logical plan spelled them.
+    sel: Vec<Sel>,
+    /// The selections by index, as the logical plan spelled them.
+    isel: Vec<Isel>,
+    /// The cached value of [`Self::bytes_read`], which every progress report needs and which takes
+    /// a step for each slice.
     bytes_read: u64,
 }
 
 impl PhysicalPlan {
-    /// Plans `request`, or says what to change about it.
-    pub fn new(dataset: &Dataset, request: &Request) -> Result<Self, InvalidRequest> {
-        let variables: Vec<_> = bind::variables(dataset, request)?
+    /// Lowers `logical` and binds it to the source's metadata, or says what to change about it.
+    pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
+        let (scan, lowered) = logical.lower_for_execution()?;
+        let stages: Vec<_> = bind::variables(dataset, &scan, &lowered)?
             .into_iter()
-            .map(|(name, variable)| Stage::new(dataset, request, name, variable))
+            .map(|(name, variable)| Stage::new(dataset, &scan, &lowered, name, variable))
             .collect::<Result<_, _>>()?;
-        let bytes_read = total(variables.iter().map(Stage::bytes_read));
-        let plan = Self { request: request.clone(), variables, bytes_read };
-        if plan.sub_shuffles() > MOST_SUB_SHUFFLES {
-            let problem = format!("the job would have more than {MOST_SUB_SHUFFLES} sub-shuffles");
+        let bytes_read = total(stages.iter().map(Stage::bytes_read));
+        let plan = Self { stages, sel: lowered.sel, isel: lowered.isel, bytes_read };
+        if plan.sub_shuffles() > MAX_SUB_SHUFFLES {
+            let problem = format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
             return Err(InvalidRequest::option(
                 "--chunks",
                 problem,
@@ -60,14 +71,9 @@ impl PhysicalPlan {
         Ok(plan)
     }
 
-    /// What was asked for.
-    pub fn request(&self) -> &Request {
-        &self.request
-    }
-
-    /// What becomes of each variable.
+    /// The stages, one for each variable. None depends on another.
     pub fn stages(&self) -> &[Stage] {
-        &self.variables
+        &self.stages
     }
 
     /// The number of sub-shuffles, at least 1.
@@ -75,56 +81,62 @@ impl PhysicalPlan {
         self.sum(Stage::sub_shuffles)
     }
 
-    /// One sub-shuffle. `index` must be below [`Self::sub_shuffles`].
+    /// The sub-shuffle with this `index`, which must be below [`Self::sub_shuffles`].
     pub fn sub_shuffle(&self, index: u64) -> SubShuffle {
         let (mut variable, mut number) = (0, index);
-        while let Some(rest) = number.checked_sub(self.variables[variable].sub_shuffles()) {
+        while let Some(rest) = number.checked_sub(self.stages[variable].sub_shuffles()) {
             (variable, number) = (variable + 1, rest);
         }
-        let plan = &self.variables[variable];
-        let (part, mut label, spans) = plan.sub_shuffle(number);
-        if self.variables.len() > 1 || label.is_empty() {
-            label = format!("{} {label}", plan.name).trim_end().into();
+        let stage = &self.stages[variable];
+        let (part, mut label, slices) = stage.sub_shuffle(number);
+        if self.stages.len() > 1 || label.is_empty() {
+            label = format!("{} {label}", stage.name).trim_end().into();
         }
-        let period_axis = Some(plan.outer_axis())
-            .filter(|&at| plan.axes[at].tiling.period.is_some() && spans[at].tiles.count() > 1);
-        SubShuffle { index, variable, part, label, spans, period_axis }
+        let period_axis = Some(stage.outer_axis())
+            .filter(|&at| stage.axes[at].tiling.period.is_some() && slices[at].tiles.count() > 1);
+        SubShuffle { index, variable, part, label, slices, period_axis }
     }
 
-    /// The label and the elements of each period of `sub_shuffle`. It has several if its input
-    /// chunks are too long to be cut between them.
+    /// The stage that `sub_shuffle` is part of.
+    pub fn stage_of(&self, sub_shuffle: &SubShuffle) -> &Stage {
+        &self.stages[sub_shuffle.variable]
+    }
+
+    /// The dates and the number of elements of each period in `sub_shuffle`. It has several periods
+    /// if its input chunks are too long to be cut between them. Without dates, the text is empty.
     pub fn periods(&self, sub_shuffle: &SubShuffle) -> Vec<(String, u64)> {
-        let Some(axis) = sub_shuffle.period_axis else {
-            return vec![(sub_shuffle.period(), sub_shuffle.elements())];
-        };
-        let (plan, span) = (&self.variables[sub_shuffle.variable], &sub_shuffle.spans[axis]);
-        let cells = sub_shuffle.elements() / length(&span.indices);
+        let stage = self.stage_of(sub_shuffle);
+        let time = &sub_shuffle.slices[stage.outer_axis()];
+        let cells = sub_shuffle.elements() / length(&time.indices);
         let period = |times: Range<u64>| {
-            let label = (!times.is_empty()).then(|| plan.dates(times.start, times.end - 1));
-            (label.flatten().unwrap_or_default(), cells * length(&times))
+            let dates = (!times.is_empty()).then(|| stage.dates(times.start, times.end - 1));
+            (dates.flatten().unwrap_or_default(), cells * length(&times))
         };
-        (0..span.tiles.count()).map(|tile| period(span.tile(tile))).collect()
+        match sub_shuffle.period_axis {
+            Some(_) => (0..time.tiles.count()).map(|tile| period(time.tile(tile))).collect(),
+            None => vec![period(time.indices.clone())],
+        }
     }
 
-    /// The first time in an `input` of `sub_shuffle`, if its variable has dates.
+    /// The first time in an `input` chunk of `sub_shuffle`, if its variable has dates.
     pub fn time_of(&self, sub_shuffle: &SubShuffle, input: &Input) -> Option<String> {
-        let plan = &self.variables[sub_shuffle.variable];
-        Some(plan.times.as_ref()?.label(input.region.0[plan.outer_axis()].start))
+        let stage = self.stage_of(sub_shuffle);
+        Some(stage.times.as_ref()?.label(input.region.0[stage.outer_axis()].start))
     }
 
-    /// The input chunks to read. One that two sub-shuffles need counts twice.
+    /// The number of input chunks to read. One that two sub-shuffles need counts twice.
     pub fn input_chunks(&self) -> u64 {
         self.sum(Stage::input_chunks)
     }
 
-    /// The size of those chunks, whole and decoded.
+    /// The decoded size of all the input chunks to read, each counted whole.
     pub fn bytes_read(&self) -> u64 {
         self.bytes_read
     }
 
-    /// The selected elements.
+    /// The number of selected elements.
     pub fn elements(&self) -> u64 {
-        self.sum(|variable| variable.selection.elements())
+        self.sum(|stage| stage.selection.elements())
     }
 
     /// The size of all result arrays, before padding and compression.
@@ -132,28 +144,28 @@ impl PhysicalPlan {
         self.sum(Stage::result_bytes)
     }
 
-    /// The chunks, or shards, of all result arrays.
+    /// The number of chunk or shard files in all result arrays.
     pub fn result_files(&self) -> u64 {
         self.sum(Stage::result_files)
     }
 
-    /// The sub-shuffles that ask most of a budget: of each variable, those with the most elements,
-    /// the largest tile and the largest input chunk. If these fit, all do.
+    /// The sub-shuffles that need the largest budgets. For each stage, they are those with the most
+    /// elements, the largest tile and the largest input chunk. If these fit, all do.
     pub fn largest(&self) -> Vec<SubShuffle> {
         let measures: [fn(&AxisSlice) -> u64; 3] = [
-            |span| length(&span.indices),
-            |span| length(&span.tile(span.longest_tile())),
-            |span| span.inputs.longest(),
+            |slice| length(&slice.indices),
+            |slice| length(&slice.tile(slice.longest_tile())),
+            |slice| slice.inputs.longest(),
         ];
         let (mut indices, mut first) = (BTreeSet::new(), 0);
-        for variable in &self.variables {
-            indices.extend(measures.map(|measure| first + variable.greatest(measure)));
-            first += variable.sub_shuffles();
+        for stage in &self.stages {
+            indices.extend(measures.map(|measure| first + stage.argmax(measure)));
+            first += stage.sub_shuffles();
         }
         indices.into_iter().map(|index| self.sub_shuffle(index)).collect()
     }
 
     fn sum(&self, measure: impl Fn(&Stage) -> u64) -> u64 {
-        total(self.variables.iter().map(measure))
+        total(self.stages.iter().map(measure))
     }
 }

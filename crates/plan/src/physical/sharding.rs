@@ -1,83 +1,97 @@
-//! Gathering small result chunks into Zarr shards.
+//! Groups small result chunks into Zarr shards (journals 002 and 029).
 //!
-//! A full-size year has 45,000 result chunks of 45 kB in each field. As files, each would be
+//! A full-size year has 45,000 result chunks of 45 kB in each array. As a file, each would be
 //! created, synced, listed in a manifest and moved, which costs more than its bytes do.
 //!
-//! Usually each chunk is a tile, and a shard is several of them. But chunks of a cell or two would
-//! cut the input into pieces of a few bytes, each with a header and a ledger entry. Then the whole
-//! shard is shuffled as one tile, and is *diced* into its chunks only as it is written.
+//! Usually each chunk is a tile, and a shard is several tiles. But chunks of a cell or two would
+//! cut the input into pieces of a few bytes, each with a header of its own. Then tiles are
+//! *coalesced*: the whole shard is shuffled as one tile, and is split into its chunks only as it is
+//! written.
+//!
+//! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/>
 
 use gridshift_grid::{AxisChunks, Field, index::product};
 
-use super::{axis::AxisPlan, tiling::MOST_TILE_BYTES};
+use super::{axis::AxisPlan, tiling::MAX_AUTO_TILE_BYTES};
 
-/// Over all fields and all sub-shuffles of one span of time. Other spans do not count, so that a
-/// year is the same in every request.
-const MOST_FILES: u64 = 2000;
-/// Chunks of this size or more are worth a file each.
+/// Shards grow until one slice of time has at most this many files, over all arrays. Other slices
+/// do not count, so that a year is stored the same way in every request (journal 002).
+const MAX_FILES_PER_PERIOD: u64 = 2000;
+/// Result chunks of at least this size get a file each, and are not sharded.
 const SMALL_CHUNK_BYTES: u64 = 1 << 20;
-const MOST_SHARD_BYTES: u64 = 64 << 20;
-/// What each tile adds to its shard's index.
+/// The largest shard. A shard has one owner, so larger ones would leave nodes idle (journal 002).
+const MAX_SHARD_BYTES: u64 = 64 << 20;
+/// The size of one chunk's entry in a shard's index.
 const INDEX_ENTRY_BYTES: u64 = 16;
 
-/// A piece that is smaller costs more to account for than to move.
+/// A piece below this size costs more in bookkeeping than in copying, so tiles are coalesced.
 const SMALL_PIECE_BYTES: u64 = 1 << 10;
-/// So few in a span of time cost little, however small they are.
-const FEW_PIECES: u64 = 1 << 20;
-const FEW_TILES: u64 = 1 << 14;
-/// A tile grows to this for the sake of its pieces, and still suits the smallest budgets.
-const MODEST_TILE_BYTES: u64 = 4 << 20;
+/// Tiles are not coalesced while a slice of time has at most this many pieces, and at most
+/// [`MAX_UNCOALESCED_TILES`] tiles.
+const MAX_UNCOALESCED_PIECES: u64 = 1 << 20;
+/// Above this many tiles in a slice of time, tiles with small pieces are coalesced.
+const MAX_UNCOALESCED_TILES: u64 = 1 << 14;
+/// The input size up to which tiles are coalesced to enlarge their pieces. It fits the smallest
+/// memory budget.
+const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 
-/// Grows the shard along its shortest side until no span of the `time` axis has too many files.
-pub(super) fn gather(axes: &mut [AxisPlan], time: usize, fields: &[Field], element_bytes: u64) {
+/// Chooses the shard shape. It grows along its shortest side until no slice of the `time` axis has
+/// too many files.
+pub(super) fn choose_shards(
+    axes: &mut [AxisPlan],
+    time: usize,
+    fields: &[Field],
+    element_bytes: u64,
+) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
     let is_rectilinear = axes
         .iter()
         .zip(&chunks)
-        .any(|(axis, cuts)| cuts.step().is_none() && !axis.tiling.splits_parts);
+        .any(|(axis, cuts)| cuts.step().is_none() && !axis.tiling.has_group_per_tile);
     let cell_bytes = fields.iter().map(Field::cell_bytes).max();
     let chunk_bytes = product(chunks.iter().map(AxisChunks::longest).chain(cell_bytes));
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
     let has_many_files = |shard: &ShardDimensions| {
-        shard.volume(ShardSide::shards) > MOST_FILES / fields.len() as u64
+        shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / fields.len() as u64
     };
     if is_rectilinear || !has_many_files(&shard) {
         return;
     }
 
     let has_small_pieces = |shard: &ShardDimensions| shard.piece_bytes() < SMALL_PIECE_BYTES;
-    let pieces = shard.volume(|side| side.tiles.max(side.inputs).saturating_mul(side.spans));
+    let pieces = shard.volume(|side| side.tiles.max(side.inputs).saturating_mul(side.slices));
     if has_small_pieces(&shard)
-        && (pieces > FEW_PIECES || shard.volume(ShardSide::shards) > FEW_TILES)
+        && (pieces > MAX_UNCOALESCED_PIECES
+            || shard.volume(ShardSide::shards) > MAX_UNCOALESCED_TILES)
     {
-        shard.grow_while(has_small_pieces, MODEST_TILE_BYTES);
-        shard.grow_while(has_many_files, MOST_TILE_BYTES);
-        axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.fuse_tiles(side.len));
+        shard.grow_while(has_small_pieces, MAX_COALESCED_TILE_BYTES);
+        shard.grow_while(has_many_files, MAX_AUTO_TILE_BYTES);
+        axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.coalesce_tiles(side.len));
     } else if chunk_bytes < SMALL_CHUNK_BYTES {
         shard.grow_while(has_many_files, u64::MAX);
         axes.iter_mut().zip(shard.sides).for_each(|(axis, side)| axis.tiles_per_shard = side.len);
     }
 }
 
-/// A shard as it grows.
+/// The shape of a shard while it is being chosen.
 struct ShardDimensions {
     sides: Vec<ShardSide>,
-    /// Of one result chunk.
+    /// The size of one result chunk.
     chunk_bytes: u64,
-    /// Of one input element.
+    /// The size of one input element.
     element_bytes: u64,
 }
 
 impl ShardDimensions {
-    fn grow_while(&mut self, is_too_small: impl Fn(&Self) -> bool, most_input_bytes: u64) {
+    fn grow_while(&mut self, is_too_small: impl Fn(&Self) -> bool, max_input_bytes: u64) {
         let tile_bytes = self.volume(|side| side.tile_length).saturating_mul(self.element_bytes);
-        let most_tiles = (MOST_SHARD_BYTES / self.chunk_bytes.saturating_add(INDEX_ENTRY_BYTES))
-            .min(most_input_bytes / tile_bytes);
+        let max_tiles = (MAX_SHARD_BYTES / self.chunk_bytes.saturating_add(INDEX_ENTRY_BYTES))
+            .min(max_input_bytes / tile_bytes);
         while is_too_small(self) {
             let tiles = self.volume(|side| side.len);
             let can_grow = |side: &&mut ShardSide| {
-                side.next.is_some_and(|next| tiles / side.len * next <= most_tiles)
+                side.next.is_some_and(|next| tiles / side.len * next <= max_tiles)
             };
             match self.sides.iter_mut().rev().filter(can_grow).min_by_key(|side| side.len) {
                 Some(side) => side.grow(),
@@ -86,7 +100,7 @@ impl ShardDimensions {
         }
     }
 
-    /// What an input chunk would owe the shard, were that one tile.
+    /// The size of an input chunk's piece of the shard, if the shard were one tile.
     fn piece_bytes(&self) -> u64 {
         let overlap =
             |side: &ShardSide| side.len.saturating_mul(side.tile_length).min(side.input_length);
@@ -98,19 +112,21 @@ impl ShardDimensions {
     }
 }
 
-/// The shard's length on one axis, in tiles.
+/// One axis of a shard. `len` is the shard's length on it, in tiles.
 struct ShardSide {
     len: u64,
-    /// The next length that it could have.
+    /// The next greater length that is allowed, if there is one.
     next: Option<u64>,
-    /// The most tiles and input chunks in a span.
+    /// The most tiles in a slice of this axis. `inputs` is the same for input chunks.
     tiles: u64,
     inputs: u64,
-    /// The spans that count: all, or one of time.
-    spans: u64,
-    /// What the length must divide, so that no shard spans two sub-shuffles. 0 if there is one span.
-    pitch: u64,
-    /// Of the longest tile and the longest input chunk, in source elements.
+    /// The number of slices whose files are counted together: 1 on the time axis, otherwise all.
+    slices: u64,
+    /// The greatest common divisor of the slice boundaries, or 0 if there is one slice. The length
+    /// must divide it, so that no shard lies in two sub-shuffles.
+    boundary_gcd: u64,
+    /// The length of the longest tile, in source elements. `input_length` is the same for input
+    /// chunks.
     tile_length: u64,
     input_length: u64,
 }
@@ -120,10 +136,10 @@ impl ShardSide {
         let mut side = Self {
             len: 0,
             next: Some(1),
-            tiles: axis.most_tiles(),
-            inputs: axis.most_inputs(),
-            spans: if is_time { 1 } else { axis.spans() },
-            pitch: axis.seams().iter().copied().fold(0, gcd),
+            tiles: axis.max_tiles(),
+            inputs: axis.max_inputs(),
+            slices: if is_time { 1 } else { axis.slices() },
+            boundary_gcd: axis.slice_boundaries().iter().copied().fold(0, gcd),
             tile_length: axis.tiling.tiles.longest(),
             input_length: axis.inputs.longest(),
         };
@@ -133,11 +149,11 @@ impl ShardSide {
 
     fn grow(&mut self) {
         self.len = self.next.unwrap_or(self.len);
-        self.next = (self.len + 1..=self.tiles).find(|len| self.pitch.is_multiple_of(*len));
+        self.next = (self.len + 1..=self.tiles).find(|len| self.boundary_gcd.is_multiple_of(*len));
     }
 
     fn shards(&self) -> u64 {
-        self.tiles.div_ceil(self.len) * self.spans
+        self.tiles.div_ceil(self.len) * self.slices
     }
 }
 

@@ -1,4 +1,4 @@
-//! The plan of one variable: its axes, multiplied out on demand.
+//! A stage: the scan of one variable, and the branch that it feeds.
 
 use std::{cmp::Reverse, ops::Range};
 
@@ -11,22 +11,24 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    MOST_BYTES,
+    MAX_TOTAL_BYTES,
     axis::AxisPlan,
     bind, sharding,
     tiling::{self, AxisRequest, AxisRole, Tiling},
 };
-use crate::{Request, sub_shuffle::AxisSlice};
+use crate::{AbsentChunks, Branch, logical::LoweredStage, operator::Scan, sub_shuffle::AxisSlice};
 
-/// How much more may be read, over all axes, for the sake of smaller sub-shuffles.
-const MOST_REREADING: f64 = 1.05;
+/// The factor by which reading may grow, over all axes, when input chunks are read twice to make
+/// sub-shuffles smaller (journal 002).
+const MAX_READ_AMPLIFICATION: f64 = 1.05;
 
-/// One Zarr group's share of a variable.
+/// The part of a stage's result that lies in one Zarr group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputGroup {
-    /// The period, such as `2019`, if the groups layout splits time. Otherwise nothing: the root.
+    /// The Zarr group's name: a period such as `2019` if the groups layout splits time, and
+    /// otherwise empty, for the root.
     pub group: String,
-    /// The source elements that go into it.
+    /// The source elements that go into this group.
     pub region: Region,
     /// The result's length on each source axis, 1 where that is collapsed.
     pub shape: Vec<u64>,
@@ -34,27 +36,32 @@ pub struct OutputGroup {
     pub chunks: Vec<AxisChunks>,
     /// The shape of a shard, in chunks. All 1 if the result is not sharded.
     pub chunks_per_shard: Vec<u64>,
-    /// Whether a shard is one tile, diced into chunks. Otherwise each chunk is a tile.
+    /// Whether tiles are coalesced: a shard is then one tile, which is split into chunks as it is
+    /// written. Otherwise each chunk is a tile.
     pub is_diced: bool,
 }
 
-/// What a request makes of one variable.
+/// The scan of one variable and what is computed from it, cut into sub-shuffles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    /// Its name in the source.
+    /// The variable's name in the source.
     pub name: String,
-    /// Its dimensions in the source.
+    /// The variable's dimensions, in the source's order.
     pub dims: Vec<String>,
-    /// The elements that are wanted.
+    /// The selected elements.
     pub selection: Region,
-    /// What its stored bits mean.
+    /// How the variable's stored bits become values.
     pub encoding: Encoding,
-    /// What becomes of each axis.
+    /// What a missing input chunk means.
+    pub absent_chunks: AbsentChunks,
+    /// What is computed from the scan. The executor runs one branch, so there is exactly one.
+    pub branches: Vec<Branch>,
+    /// Whether each axis is kept, grouped or reduced away.
     pub roles: Vec<AxisRole>,
     /// If an axis is grouped, the start of each period and then the end of the last, in
     /// [`gridshift_grid::PERIOD_UNITS`]. Periods without times are included, as in xarray's `resample`.
     pub period_edges: Option<Vec<i64>>,
-    /// Its share of each Zarr group.
+    /// The Zarr groups that the result lies in. There is at least one.
     pub parts: Vec<OutputGroup>,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
@@ -64,52 +71,56 @@ pub struct Stage {
     order: Vec<usize>,
     /// The dates of the time axis, if it has any.
     pub(super) times: Option<Times>,
-    /// What a cell takes in each result array.
-    field_bytes: Vec<u64>,
+    /// The size of one cell in each result array.
+    cell_bytes_by_array: Vec<u64>,
 }
 
 impl Stage {
     pub(super) fn new(
         dataset: &Dataset,
-        request: &Request,
+        scan: &Scan,
+        lowered: &LoweredStage,
         name: &str,
         variable: &Variable,
     ) -> Result<Self, InvalidRequest> {
-        let time = bind::time_axis(dataset, request, variable);
+        let branch = &lowered.branches[0];
+        let time = bind::time_axis(dataset, branch, variable);
         let times = time.and_then(|axis| dataset.times(&variable.dims[axis]));
-        let roles = roles(request, name, &variable.dims, time)?;
-        let mut asks = Vec::new();
+        let roles = roles(branch, name, &variable.dims, time)?;
+        let mut requests = Vec::new();
         for (axis, dim) in variable.dims.iter().enumerate() {
-            asks.push(AxisRequest {
+            requests.push(AxisRequest {
                 dim,
                 selection: select(
-                    &request.sel,
-                    &request.isel,
+                    &lowered.sel,
+                    &lowered.isel,
                     dim,
                     variable.shape[axis],
                     dataset.labels.get(dim),
                 )?,
                 role: roles[axis],
-                size: request.chunks.iter().find(|rule| rule.dim == *dim).map(|rule| rule.size),
+                size: branch.chunks.get(dim).copied(),
                 times: times.filter(|_| time == Some(axis)),
                 stored_length: variable.chunks[axis].longest(),
             });
         }
         let element_bytes = variable.encoding.dtype.bytes() as u64;
-        let tilings = tiling::tile(&asks, request, element_bytes)?;
+        let tilings = tiling::tile(&requests, branch, element_bytes)?;
 
-        let mut order: Vec<_> = (0..asks.len()).collect();
+        let mut order: Vec<_> = (0..requests.len()).collect();
         order.sort_by_key(|axis| time != Some(*axis));
-        let mut axes = cut_axes(&asks, &variable.chunks, &tilings, &order);
-        let encoding = encoding_for(&variable.encoding, request, &tilings);
-        let fields = fields(&request.reduce, &encoding);
-        sharding::gather(&mut axes, order[0], &fields, element_bytes);
+        let mut axes = cut_axes(&requests, &variable.chunks, &tilings, &order);
+        let encoding = encoding_for(&variable.encoding, branch, &tilings);
+        let fields = fields(&branch.reduce, &encoding);
+        sharding::choose_shards(&mut axes, order[0], &fields, element_bytes);
 
         let mut plan = Self {
             name: name.into(),
             dims: variable.dims.clone(),
             selection: Region(axes.iter().map(|axis| axis.selection.clone()).collect()),
             encoding,
+            absent_chunks: scan.absent_chunks,
+            branches: lowered.branches.clone(),
             roles,
             period_edges: axes[order[0]].tiling.period_edges.take(),
             parts: Vec::new(),
@@ -117,15 +128,20 @@ impl Stage {
             axes,
             order,
             times: times.cloned(),
-            field_bytes: fields.iter().map(Field::cell_bytes).collect(),
+            cell_bytes_by_array: fields.iter().map(Field::cell_bytes).collect(),
         };
         plan.check_size()?;
-        plan.parts = plan.split_into_parts();
+        plan.parts = plan.split_into_output_groups();
         Ok(plan)
     }
 
-    /// Which input chunks are read, and how their elements are gathered into tiles, periods and
-    /// sub-shuffles. It says nothing of what lies outside the selection.
+    /// The stage's only branch.
+    pub fn branch(&self) -> &Branch {
+        &self.branches[0]
+    }
+
+    /// What the resume hash covers of the stage: which input chunks are read, and how their
+    /// elements form tiles, periods and sub-shuffles. It leaves out all that is not selected.
     pub fn geometry(&self) -> impl Serialize {
         (&self.order, self.axes.iter().map(AxisPlan::geometry).collect::<Vec<_>>())
     }
@@ -136,7 +152,7 @@ impl Stage {
     }
 
     pub(super) fn sub_shuffles(&self) -> u64 {
-        self.volume(AxisPlan::spans)
+        self.volume(AxisPlan::slices)
     }
 
     pub(super) fn input_chunks(&self) -> u64 {
@@ -148,47 +164,49 @@ impl Stage {
     }
 
     pub(super) fn result_bytes(&self) -> u64 {
-        let cell_bytes = total(self.field_bytes.iter().copied());
+        let cell_bytes = total(self.cell_bytes_by_array.iter().copied());
         self.volume(|axis| axis.tiling.result_chunks().extent()).saturating_mul(cell_bytes)
     }
 
     pub(super) fn result_files(&self) -> u64 {
         let shards = self.volume(|axis| axis.tiling.tiles.count().div_ceil(axis.tiles_per_shard));
-        shards.saturating_mul(self.field_bytes.len() as u64)
+        shards.saturating_mul(self.cell_bytes_by_array.len() as u64)
     }
 
-    /// The part, label and spans of this variable's sub-shuffle `number`.
+    /// The output group, the label and the slices of the sub-shuffle with this `number` in the
+    /// stage.
     pub(super) fn sub_shuffle(&self, number: u64) -> (usize, String, Vec<AxisSlice>) {
-        let point = unravel(number, self.order.iter().map(|axis| self.axes[*axis].spans()));
+        let point = unravel(number, self.order.iter().map(|axis| self.axes[*axis].slices()));
         let part = if self.parts.len() > 1 { point[0] as usize } else { 0 };
         let point = in_source_order(point, &self.order);
-        let spans: Vec<_> =
-            self.axes.iter().zip(point).map(|(axis, span)| axis.span(span)).collect();
-        (part, self.label(&spans), spans)
+        let slices: Vec<_> =
+            self.axes.iter().zip(point).map(|(axis, slice)| axis.slice(slice)).collect();
+        (part, self.label(&slices), slices)
     }
 
-    /// The number of the first sub-shuffle that has, on every axis, the greatest span by `measure`.
-    pub(super) fn greatest(&self, measure: fn(&AxisSlice) -> u64) -> u64 {
+    /// The number of the first sub-shuffle whose slice is, on every axis, the greatest by
+    /// `measure`.
+    pub(super) fn argmax(&self, measure: fn(&AxisSlice) -> u64) -> u64 {
         ravel(self.order.iter().map(|axis| &self.axes[*axis]).map(|axis| {
-            let best = (0..axis.spans()).min_by_key(|span| Reverse(measure(&axis.span(*span))));
-            (best.unwrap_or(0), axis.spans())
+            let best = (0..axis.slices()).min_by_key(|slice| Reverse(measure(&axis.slice(*slice))));
+            (best.unwrap_or(0), axis.slices())
         }))
     }
 
     /// A sub-shuffle's name, such as `2019 lat=0:150`: its dates, and its indices on each other
     /// axis that is cut.
-    fn label(&self, spans: &[AxisSlice]) -> String {
+    fn label(&self, slices: &[AxisSlice]) -> String {
         let words = self.order.iter().filter_map(|&at| {
-            let Range { start, end } = spans[at].indices;
+            let Range { start, end } = slices[at].indices;
             let dates = if at == self.outer_axis() { self.dates(start, end - 1) } else { None };
             let indices = || format!("{}={start}:{end}", self.dims[at]);
-            dates.or_else(|| (self.axes[at].spans() > 1).then(indices))
+            dates.or_else(|| (self.axes[at].slices() > 1).then(indices))
         });
         words.collect::<Vec<_>>().join(" ")
     }
 
     /// The dates from index `first` to `last`, such as `2019..2020`. `None` if there are none, or
-    /// if the time before `first` is the same one, so that dates would not tell two spans apart.
+    /// if the time before `first` is the same one, so that dates would not tell two slices apart.
     pub(super) fn dates(&self, first: u64, last: u64) -> Option<String> {
         let (times, axis) = (self.times.as_ref()?, &self.axes[self.outer_axis()]);
         if first > axis.selection.start && times.are_equal(first - 1, first) {
@@ -201,7 +219,7 @@ impl Stage {
         Some(if first == last { first } else { format!("{first}..{last}") })
     }
 
-    fn split_into_parts(&self) -> Vec<OutputGroup> {
+    fn split_into_output_groups(&self) -> Vec<OutputGroup> {
         let chunks: Vec<_> = self.axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
         let chunks_per_shard = |axis: &AxisPlan| axis.tiles_per_shard * axis.tiling.chunks_per_tile;
         let mut whole = OutputGroup {
@@ -214,37 +232,34 @@ impl Stage {
         };
         let (at, time) = (self.outer_axis(), &self.axes[self.outer_axis()]);
         let (true, Some(period), Some(times)) =
-            (time.tiling.splits_parts, time.tiling.period, &self.times)
+            (time.tiling.has_group_per_tile, time.tiling.period, &self.times)
         else {
             return vec![whole];
         };
-        let part = |span| {
-            let indices = time.indices_of(span);
+        let part = |slice| {
+            let indices = time.indices_of(slice);
             whole.group = times.period_label(period, indices.start);
             whole.shape[at] = length(&indices);
             whole.chunks[at] = AxisChunks::from_lengths([length(&indices)]);
             whole.region.0[at] = indices;
             whole.clone()
         };
-        (0..time.spans()).map(part).collect()
+        (0..time.slices()).map(part).collect()
     }
 
-    /// Past this check, nothing about a sub-shuffle can overflow.
+    /// Refuses a stage that is too large. After this check, no count within a sub-shuffle can
+    /// overflow.
     fn check_size(&self) -> Result<(), InvalidRequest> {
         let limits = [
-            (self.volume(AxisPlan::most_tiles), u32::MAX.into(), "tiles in one sub-shuffle"),
-            (
-                self.volume(AxisPlan::most_inputs),
-                u32::MAX.into(),
-                "input chunks in one sub-shuffle",
-            ),
-            (self.bytes_read(), MOST_BYTES, "bytes to read"),
-            (self.result_bytes(), MOST_BYTES, "bytes to write"),
+            (self.volume(AxisPlan::max_tiles), u32::MAX.into(), "tiles in one sub-shuffle"),
+            (self.volume(AxisPlan::max_inputs), u32::MAX.into(), "input chunks in one sub-shuffle"),
+            (self.bytes_read(), MAX_TOTAL_BYTES, "bytes to read"),
+            (self.result_bytes(), MAX_TOTAL_BYTES, "bytes to write"),
         ];
-        match limits.into_iter().find(|(count, most, _)| count > most) {
-            Some((_, most, what)) => Err(InvalidRequest::variable(
+        match limits.into_iter().find(|(count, max, _)| count > max) {
+            Some((_, max, what)) => Err(InvalidRequest::variable(
                 &self.name,
-                format!("would have more than {most} {what}"),
+                format!("would have more than {max} {what}"),
                 "select less, or change --chunks",
             )),
             None => Ok(()),
@@ -257,30 +272,33 @@ impl Stage {
     }
 }
 
-/// The source's encoding, but with extremes in `float64` if the result needs NaN for an empty cell.
-/// Masked 64-bit integers are times, which have `NaT` for that. Plain integers have nothing.
-fn encoding_for(source: &Encoding, request: &Request, tilings: &[Tiling]) -> Encoding {
+/// The source's encoding, but with `min` and `max` in `float64` if the result needs NaN for an
+/// empty cell. Masked 64-bit integers are times, which use `NaT`. Plain integers have no such value
+/// (journal 042).
+fn encoding_for(source: &Encoding, branch: &Branch, tilings: &[Tiling]) -> Encoding {
     let mut groups = tilings.iter().filter_map(|tiling| tiling.groups.as_ref());
     let may_have_empty_cells = groups.any(|groups| groups.cuts.lengths().any(|len| len == 0))
-        || matches!(request.count_rules.min_count, MinCount::AtLeast(2..));
+        || matches!(branch.count_rules.min_count, MinCount::AtLeast(2..));
     let needs_nan = may_have_empty_cells && source.missing.is_empty();
     let extreme_type = if needs_nan { Dtype::F64 } else { source.extreme_type };
     Encoding { extreme_type, ..source.clone() }
 }
 
-/// AxisChunks the axes into spans. Each in `order` may use what those before it have left of
-/// [`MOST_REREADING`].
+/// Cuts the axes into slices. Each axis in `order` may use the part of [`MAX_READ_AMPLIFICATION`]
+/// that those before it have left.
 fn cut_axes(
-    asks: &[AxisRequest],
+    requests: &[AxisRequest],
     inputs: &[AxisChunks],
     tilings: &[Tiling],
     order: &[usize],
 ) -> Vec<AxisPlan> {
-    let mut allowance = MOST_REREADING;
+    let mut amplification_left = MAX_READ_AMPLIFICATION;
     let cut = |&at: &usize| {
-        let (selection, spare) = (asks[at].selection.clone(), allowance - 1.0);
-        let axis = AxisPlan::cut(selection, inputs[at].clone(), tilings[at].clone(), spare);
-        allowance /= axis.rereading();
+        let (selection, max_reread_share) =
+            (requests[at].selection.clone(), amplification_left - 1.0);
+        let axis =
+            AxisPlan::cut(selection, inputs[at].clone(), tilings[at].clone(), max_reread_share);
+        amplification_left /= axis.read_amplification();
         axis
     };
     in_source_order(order.iter().map(cut).collect(), order)
@@ -292,27 +310,28 @@ fn in_source_order<T>(mut items: Vec<T>, order: &[usize]) -> Vec<T> {
     items
 }
 
+/// The role of each of the `dims` of the variable `name`, whose time axis is `time`.
 fn roles(
-    request: &Request,
+    branch: &Branch,
     name: &str,
     dims: &[String],
     time: Option<usize>,
 ) -> Result<Vec<AxisRole>, InvalidRequest> {
     let mut roles = vec![AxisRole::Kept; dims.len()];
-    if request.reduce.is_empty() {
+    if branch.is_rechunk() {
         return Ok(roles);
     }
     let lacks = |what: &str| {
         let advice = format!("its dimensions, for --over, are {}", list(dims));
         InvalidRequest::variable(name, format!("has no {what}"), advice)
     };
-    for dim in &request.over {
+    for dim in &branch.over {
         let axis = dims.iter().position(|known| known == dim);
         roles[axis.ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] = AxisRole::Collapsed;
     }
-    if request.over.is_empty() || request.by.is_some() {
+    if branch.over.is_empty() || branch.grouping.is_some() {
         let time = time.ok_or_else(|| lacks("time dimension"))?;
-        if !request.over.is_empty() && roles[time] == AxisRole::Kept {
+        if !branch.over.is_empty() && roles[time] == AxisRole::Kept {
             let advice = format!("add {} to --over, or leave out --by", dims[time]);
             return Err(InvalidRequest::option(
                 "--by",
@@ -320,7 +339,8 @@ fn roles(
                 advice,
             ));
         }
-        roles[time] = if request.by.is_some() { AxisRole::Grouped } else { AxisRole::Collapsed };
+        roles[time] =
+            if branch.grouping.is_some() { AxisRole::Grouped } else { AxisRole::Collapsed };
     }
     Ok(roles)
 }

@@ -1,7 +1,7 @@
-//! Cutting the selection of each axis into tiles.
+//! Cuts the selection of each axis into tiles.
 //!
-//! A kept axis is cut as `--chunks` says. A reduced axis is first cut into *groups*, each of which
-//! becomes one element of the result, and a tile then takes whole groups.
+//! A kept axis is cut as the branch's `chunks` say. A reduced axis is first cut into *groups*, each
+//! of which becomes one element of the result. A tile then takes whole groups.
 
 use std::ops::Range;
 
@@ -11,34 +11,36 @@ use gridshift_grid::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, Layout, Request, sub_shuffle::AxisGroups};
+use crate::{Branch, ChunkSize, Layout, sub_shuffle::AxisGroups};
 
-/// Tiles or periods on one axis. Planning takes time in proportion to them.
-const MOST_CUTS: u64 = 1 << 22;
-/// The input and the cells of a tile whose size the planner chooses.
-pub(super) const MOST_TILE_BYTES: u64 = 256_000_000;
-const USUAL_CELLS: u64 = 75 * 75;
+/// The most tiles or periods on one axis. Planning takes time in proportion to their number.
+const MAX_TILES_PER_AXIS: u64 = 1 << 22;
+/// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
+/// values, 197 MB, fits.
+pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
+/// The number of cells in a tile whose size the planner chooses: that of the main job.
+const DEFAULT_TILE_CELLS: u64 = 75 * 75;
 
-/// What becomes of an axis.
+/// Whether the result keeps an axis, groups it, or reduces it away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AxisRole {
-    /// The result has each selected element of it.
+    /// The result has each selected element of the axis.
     Kept,
     /// The result has one element for each period.
     Grouped,
-    /// The result lacks it.
+    /// The axis is reduced to one value, and the result does not have it.
     Collapsed,
 }
 
-/// What a request asks of one axis.
+/// What a branch asks of one axis.
 pub(super) struct AxisRequest<'a> {
     pub dim: &'a str,
     pub selection: Range<u64>,
     pub role: AxisRole,
     pub size: Option<ChunkSize>,
-    /// Its dates, if it is the time axis and has them.
+    /// The dates of the axis, if it is the time axis and has them.
     pub times: Option<&'a Times>,
-    /// The length of its longest input chunk, which tiles keep unless `size` says otherwise.
+    /// The length of the longest input chunk, which tiles keep unless `size` says otherwise.
     pub stored_length: u64,
 }
 
@@ -46,55 +48,57 @@ pub(super) struct AxisRequest<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Tiling {
     pub tiles: AxisChunks,
-    /// `None` if the axis is kept.
+    /// The groups of a reduced axis. `None` if the axis is kept.
     pub groups: Option<AxisGroups>,
-    /// The period that its groups, or else its tiles, follow.
+    /// The calendar period that the groups follow, or on a kept axis the tiles.
     pub period: Option<Period>,
     /// The start of each group and the end of the last, if they are periods.
     pub period_edges: Option<Vec<i64>>,
     /// Whether each tile goes to a Zarr group of its own.
-    pub splits_parts: bool,
-    /// Result chunks in a tile: 1, unless tiles have been fused.
+    pub has_group_per_tile: bool,
+    /// The number of result chunks in a tile: 1, unless tiles are coalesced.
     pub chunks_per_tile: u64,
 }
 
 /// The tiles of all axes of a variable whose elements take `element_bytes`.
 pub(super) fn tile(
-    asks: &[AxisRequest],
-    request: &Request,
+    requests: &[AxisRequest],
+    branch: &Branch,
     element_bytes: u64,
 ) -> Result<Vec<Tiling>, InvalidRequest> {
-    let mut tilings: Vec<_> = asks.iter().map(|ask| ask.tile(request)).collect::<Result<_, _>>()?;
-    if !request.reduce.is_empty() {
-        shrink_for_reduction(asks, &mut tilings, &request.reduce, element_bytes);
-        lengthen_series(asks, &mut tilings, element_bytes);
+    let mut tilings: Vec<_> =
+        requests.iter().map(|axis_request| axis_request.tile(branch)).collect::<Result<_, _>>()?;
+    if !branch.is_rechunk() {
+        shrink_for_reduction(requests, &mut tilings, &branch.reduce, element_bytes);
+        lengthen_series(requests, &mut tilings, element_bytes);
     }
-    for (ask, tiling) in asks.iter().zip(&tilings) {
-        ask.check_count("tiles", tiling.tiles.count())?;
+    for (axis_request, tiling) in requests.iter().zip(&tilings) {
+        axis_request.check_count("tiles", tiling.tiles.count())?;
     }
     Ok(tilings)
 }
 
-/// A year of the source's whole globe would be one tile, with one owner. Where the request leaves
-/// the choice, make large tiles about 75 x 75.
+/// Cuts large tiles to about 75 x 75 cells, along the axes for which the request gives no length.
+/// Otherwise a year of the whole globe would be one tile, with one owner.
 fn shrink_for_reduction(
-    asks: &[AxisRequest],
+    requests: &[AxisRequest],
     tilings: &mut [Tiling],
     reduce: &[Op],
     element_bytes: u64,
 ) {
     let volume = |axes: &[usize]| product(axes.iter().map(|axis| tilings[*axis].tiles.longest()));
-    let (free, fixed): (Vec<_>, Vec<_>) = (0..asks.len())
-        .partition(|axis| asks[*axis].role == AxisRole::Kept && asks[*axis].size.is_none());
-    let most_cells = MOST_TILE_BYTES / element_bytes / volume(&fixed);
-    if volume(&free) <= most_cells {
+    let (free, fixed): (Vec<_>, Vec<_>) = (0..requests.len())
+        .partition(|axis| requests[*axis].role == AxisRole::Kept && requests[*axis].size.is_none());
+    let max_cells = MAX_AUTO_TILE_BYTES / element_bytes / volume(&fixed);
+    if volume(&free) <= max_cells {
         return;
     }
     // A quantile needs all of a cell's values in one place, so its tiles may have to be smaller
     // still. The other reductions keep only an accumulator for each cell.
     let keeps_values = reduce.iter().any(|op| matches!(op, Op::Quantile(_) | Op::Median));
     // The last two axes come first, so that a piece is made of long rows.
-    let mut cells = if keeps_values { most_cells.clamp(1, USUAL_CELLS) } else { USUAL_CELLS };
+    let mut cells =
+        if keeps_values { max_cells.clamp(1, DEFAULT_TILE_CELLS) } else { DEFAULT_TILE_CELLS };
     for pair in free.rchunks(2) {
         let mut pair = pair.to_vec();
         pair.sort_by_key(|axis| tilings[*axis].tiles.longest());
@@ -107,32 +111,35 @@ fn shrink_for_reduction(
     }
 }
 
-/// The global mean of each hour would be a tile, a sub-shuffle and a file of its own. Where the
-/// request leaves the choice, make a long series of few tiles.
-fn lengthen_series(asks: &[AxisRequest], tilings: &mut [Tiling], element_bytes: u64) {
-    const FEW_TILES: u64 = 1000;
+/// Lengthens tiles in time for a reduction over space, if the request gives no length for time.
+/// Otherwise the global mean of each hour would be a tile, a sub-shuffle and a file of its own
+/// (journal 029).
+fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_bytes: u64) {
+    /// A series with no more tiles than this is left as it is.
+    const MAX_SERIES_TILES: u64 = 1000;
 
-    let is_free =
-        |ask: &AxisRequest| ask.times.is_some() && ask.role == AxisRole::Kept && ask.size.is_none();
-    let Some(time) = asks.iter().position(is_free) else { return };
+    let is_free = |axis_request: &AxisRequest| {
+        axis_request.times.is_some()
+            && axis_request.role == AxisRole::Kept
+            && axis_request.size.is_none()
+    };
+    let Some(time) = requests.iter().position(is_free) else { return };
     let elements = product(tilings.iter().map(|tiling| tiling.tiles.longest()));
     let cells = product(tilings.iter().map(|tiling| tiling.result_chunks().longest()));
-    let factor = (MOST_TILE_BYTES / element_bytes / elements).min(USUAL_CELLS / cells);
+    let factor = (MAX_AUTO_TILE_BYTES / element_bytes / elements).min(DEFAULT_TILE_CELLS / cells);
     let tiles = &mut tilings[time].tiles;
-    if tiles.count() > FEW_TILES && factor > 1 {
+    if tiles.count() > MAX_SERIES_TILES && factor > 1 {
         *tiles =
             AxisChunks::regular(tiles.extent(), (factor * tiles.longest()).min(tiles.extent()));
     }
 }
 
 impl AxisRequest<'_> {
-    fn tile(&self, request: &Request) -> Result<Tiling, InvalidRequest> {
+    fn tile(&self, branch: &Branch) -> Result<Tiling, InvalidRequest> {
         let len = length(&self.selection);
-        match (self.role, &request.by, self.size) {
+        match (self.role, &branch.grouping, self.size) {
             (AxisRole::Grouped, Some(by), _) => self.grouped(by.period),
-            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => {
-                self.in_periods(period, request)
-            }
+            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, branch),
             (AxisRole::Kept, _, size) => {
                 let step = match size {
                     None => self.stored_length,
@@ -148,7 +155,7 @@ impl AxisRequest<'_> {
     }
 
     /// A tile for each period that holds any times.
-    fn in_periods(&self, period: Period, request: &Request) -> Result<Tiling, InvalidRequest> {
+    fn in_periods(&self, period: Period, branch: &Branch) -> Result<Tiling, InvalidRequest> {
         let (times, numbers) = self.periods(period)?;
         let periods = times.split(period, numbers, &self.selection);
         let unequal = AxisChunks::from_lengths(periods.lengths().filter(|len| *len > 0));
@@ -157,14 +164,14 @@ impl AxisRequest<'_> {
         let is_regular = regular.count() == unequal.count()
             && (0..regular.count())
                 .all(|tile| regular.range(tile).start == unequal.range(tile).start);
-        let splits_parts = !is_regular && request.layout == Layout::Groups;
-        if splits_parts && !request.reduce.is_empty() {
+        let has_group_per_tile = !is_regular && branch.layout == Layout::Groups;
+        if has_group_per_tile && !branch.is_rechunk() {
             // Only a rechunk is split into groups. Here chunks are as long as the longest period.
             return Ok(Tiling::kept(regular));
         }
         Ok(Tiling {
             period: Some(period),
-            splits_parts,
+            has_group_per_tile,
             ..Tiling::kept(if is_regular { regular } else { unequal })
         })
     }
@@ -176,7 +183,7 @@ impl AxisRequest<'_> {
         let per_tile = match self.size {
             None => 1,
             Some(ChunkSize::All) => cuts.count(),
-            Some(ChunkSize::Length(step)) => most_whole_groups(&cuts, step),
+            Some(ChunkSize::Length(step)) => max_whole_groups(&cuts, step),
             Some(ChunkSize::Period(outer)) => {
                 let outers = self.periods(outer)?.1;
                 outers.map(|number| times.periods_within(outer, number, by)).max().unwrap_or(1)
@@ -210,23 +217,25 @@ impl AxisRequest<'_> {
     }
 
     fn check_count(&self, what: &str, count: u64) -> Result<(), InvalidRequest> {
-        if count <= MOST_CUTS {
+        if count <= MAX_TILES_PER_AXIS {
             return Ok(());
         }
-        let problem =
-            format!("`{}` would have {count} {what}, above the limit of {MOST_CUTS}", self.dim);
+        let problem = format!(
+            "`{}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}",
+            self.dim
+        );
         Err(InvalidRequest::option("--chunks", problem, "make them longer, or select less"))
     }
 }
 
 /// The most groups that lie wholly within any one chunk of `step`.
-fn most_whole_groups(groups: &AxisChunks, step: u64) -> u64 {
-    let homes: Vec<_> = (0..groups.count())
+fn max_whole_groups(groups: &AxisChunks, step: u64) -> u64 {
+    let chunk_of_group: Vec<_> = (0..groups.count())
         .map(|group| groups.range(group))
         .filter(|group| group.is_empty() || group.start / step == (group.end - 1) / step)
         .map(|group| group.start / step)
         .collect();
-    homes.chunk_by(u64::eq).map(|groups| groups.len() as u64).max().unwrap_or(0)
+    chunk_of_group.chunk_by(u64::eq).map(|groups| groups.len() as u64).max().unwrap_or(0)
 }
 
 impl Tiling {
@@ -236,7 +245,7 @@ impl Tiling {
             groups: None,
             period: None,
             period_edges: None,
-            splits_parts: false,
+            has_group_per_tile: false,
             chunks_per_tile: 1,
         }
     }
@@ -244,23 +253,25 @@ impl Tiling {
     fn reduced(groups: AxisGroups) -> Self {
         let tiles = 0..groups.cuts.count().div_ceil(groups.per_tile);
         let lengths =
-            tiles.map(|tile| length(&groups.cuts.reach(&groups.of_tiles(tile..tile + 1))));
+            tiles.map(|tile| length(&groups.cuts.stored_range(&groups.of_tiles(tile..tile + 1))));
         let tiles = AxisChunks::from_lengths(lengths);
         Self { groups: Some(groups), ..Self::kept(tiles) }
     }
 
-    /// Makes one tile of every so many `tiles`, which must have result chunks of one length.
-    pub fn fuse(&mut self, tiles: u64) {
+    /// Merges each run of `tiles` tiles into one. Their result chunks must all have the same
+    /// length.
+    pub fn coalesce(&mut self, tiles: u64) {
         if let Some(groups) = self.groups.take() {
-            let fused = Self::reduced(AxisGroups { per_tile: groups.per_tile * tiles, ..groups });
-            (self.tiles, self.groups) = (fused.tiles, fused.groups);
+            let coalesced =
+                Self::reduced(AxisGroups { per_tile: groups.per_tile * tiles, ..groups });
+            (self.tiles, self.groups) = (coalesced.tiles, coalesced.groups);
         } else {
             self.tiles = AxisChunks::regular(self.tiles.extent(), self.tiles.longest() * tiles);
         }
         self.chunks_per_tile = tiles;
     }
 
-    /// The result's chunks along this axis, were it all one array.
+    /// The result's chunks along this axis, as if all its Zarr groups were one array.
     pub fn result_chunks(&self) -> AxisChunks {
         let (extent, step) = match (&self.groups, self.chunks_per_tile) {
             (Some(groups), _) => (groups.cuts.count(), groups.per_tile),

@@ -19,7 +19,7 @@ pub enum Codec {
 }
 
 keyword_enum! {
-    /// What Blosc compresses its blocks with.
+    /// The compressor that Blosc applies to its blocks.
     BloscCompressor as "blosc compressor" {
         Lz4 = "lz4",
         Lz4Hc = "lz4hc",

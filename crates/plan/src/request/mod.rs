@@ -1,51 +1,127 @@
-//! What a user asks for, and how it is spelled on the command line.
+//! A request as command-line flags, and the values that flags and operators share.
 
+mod chunks;
 mod codec;
+mod grouping;
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt};
 
-use gridshift_grid::{CountRules, InvalidRequest, Isel, Method, Op, Period, Sel, keyword_enum};
-use serde::{Deserialize, Serialize};
+use gridshift_grid::{
+    CountRules, InvalidRequest, Isel, LabelQuery, Method, MinCount, Op, Sel, keyword_enum,
+};
 
-pub use self::codec::{BloscCompressor, Codec};
+pub use self::{
+    chunks::{ChunkRule, ChunkSize},
+    codec::{BloscCompressor, Codec},
+    grouping::Grouping,
+};
+use crate::{
+    LogicalPlan,
+    operator::{Aggregate, FunctionCall, Operator, Rechunk, Scan, Select, Selector, Write},
+};
 
-/// A selection, a chunking and, perhaps, reductions. It prints as its command-line options.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Request {
+/// The request flags of `gridshift run`: a shorthand for a [`LogicalPlan`] that is one chain of
+/// operators. It prints as those flags.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RequestFlags {
     /// The variables. If empty, all that have the dimensions which the request names.
     pub vars: Vec<String>,
     /// Selections by label.
     pub sel: Vec<Sel>,
-    /// Selections by index, made after those by label.
+    /// Selections by index, applied after those by label.
     pub isel: Vec<Isel>,
     /// The shape of a tile.
     pub chunks: Vec<ChunkRule>,
-    /// The reductions. If empty, a plain rechunk.
+    /// The reductions. If empty, the request is a plain rechunk.
     pub reduce: Vec<Op>,
-    /// The periods to reduce. If `None`, the whole selection.
+    /// The periods that are reduced one by one. If `None`, the whole selection is one group.
     pub by: Option<Grouping>,
     /// The dimensions to reduce. If empty, time.
     pub over: Vec<String>,
-    /// How quantiles are estimated.
+    /// How quantiles interpolate between two values.
     pub method: Method,
-    /// What a cell's count does to its answers.
+    /// How a cell's count of valid values affects its results.
     pub count_rules: CountRules,
     /// What a missing input chunk means.
     pub absent_chunks: AbsentChunks,
-    /// How a rechunk into unequal periods is stored.
+    /// How a rechunk into periods of unequal length is stored.
     pub layout: Layout,
     /// How result chunks are compressed.
     pub codec: Codec,
 }
 
-impl Request {
-    /// The dimension that `--by` names, if it names one.
-    pub fn grouped_dim(&self) -> Option<&String> {
-        self.by.as_ref()?.dim.as_ref()
+impl RequestFlags {
+    /// Builds the chain Scan, Select..., Rechunk, Aggregate, Write, without the operators that have
+    /// nothing to do. Refuses flags that contradict each other.
+    pub fn to_plan(&self) -> Result<LogicalPlan, InvalidRequest> {
+        let scan = Scan { variables: self.vars.clone(), absent_chunks: self.absent_chunks };
+        let mut operators = vec![Operator::Scan(scan)];
+        for (dim, by) in self.selectors() {
+            operators.push(Operator::Select(Select {
+                input: operators.len() - 1,
+                dim: dim.clone(),
+                by,
+            }));
+        }
+        if !self.chunks.is_empty() {
+            let chunks = self.chunk_sizes()?;
+            operators.push(Operator::Rechunk(Rechunk { input: operators.len() - 1, chunks }));
+        }
+        if self.reduce.is_empty() {
+            self.check_rechunk()?;
+        } else {
+            operators.push(Operator::Aggregate(Aggregate {
+                input: operators.len() - 1,
+                grouping: self.by.clone(),
+                over: self.over.clone(),
+                functions: self.reduce.iter().map(FunctionCall::from).collect(),
+                method: self.method,
+                ddof: self.count_rules.ddof,
+                min_count: self.count_rules.min_count,
+            }));
+        }
+        let inputs = vec![operators.len() - 1];
+        operators.push(Operator::Write(Write { inputs, layout: self.layout, codec: self.codec }));
+        LogicalPlan::new(operators)
+    }
+
+    fn selectors(&self) -> impl Iterator<Item = (&String, Selector)> {
+        let by_label = self.sel.iter().map(|Sel { dim, wanted }| match wanted.clone() {
+            LabelQuery::Label(label) => (dim, Selector::Label(label)),
+            LabelQuery::Between(first, last) => (dim, Selector::Between(first, last)),
+            LabelQuery::Nearest(label) => (dim, Selector::Nearest(label)),
+        });
+        by_label.chain(self.isel.iter().map(|it| (&it.dim, Selector::Indices(it.start, it.stop))))
+    }
+
+    fn chunk_sizes(&self) -> Result<BTreeMap<String, ChunkSize>, InvalidRequest> {
+        let mut sizes = BTreeMap::new();
+        for ChunkRule { dim, size } in &self.chunks {
+            if sizes.insert(dim.clone(), *size).is_some() {
+                let problem = format!("`{dim}` is given twice");
+                return Err(InvalidRequest::option("--chunks", problem, "give it once"));
+            }
+        }
+        Ok(sizes)
+    }
+
+    /// Refuses the flags that mean nothing without a reduction.
+    fn check_rechunk(&self) -> Result<(), InvalidRequest> {
+        let given = [
+            ("--by", self.by.is_some()),
+            ("--over", !self.over.is_empty()),
+            ("--ddof", self.count_rules.ddof > 0),
+            ("--min-count", self.count_rules.min_count != MinCount::default()),
+        ];
+        given.into_iter().find(|(_, is_given)| *is_given).map_or(Ok(()), |(flag, _)| {
+            let advice = "add one, such as --reduce mean, or leave this out";
+            Err(InvalidRequest::option(flag, "there is no reduction to apply it to", advice))
+        })
     }
 }
 
-impl fmt::Display for Request {
+/// A result's `history` attribute holds this text, so a change here changes result bytes.
+impl fmt::Display for RequestFlags {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fn changed<T: Default + PartialEq>(value: T) -> Option<T> {
             (value != T::default()).then_some(value)
@@ -76,7 +152,7 @@ impl fmt::Display for Request {
     }
 }
 
-/// `word`, as a shell would need it.
+/// Quotes `word` for a POSIX shell, if it needs that.
 fn quoted(word: String) -> String {
     if word.chars().all(|c| c.is_alphanumeric() || "=.,:_-+/".contains(c)) {
         return word;
@@ -102,104 +178,5 @@ keyword_enum! {
         #[default]
         Error = "error",
         Fill = "fill",
-    }
-}
-
-/// The periods that are reduced one by one: `PERIOD` or `DIM=PERIOD`.
-///
-/// It is stored as that text, in any case, so that the `"Year"` of a 0.1.0 job record still reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub struct Grouping {
-    /// The dimension whose dates are grouped. If `None`, each variable's time axis.
-    pub dim: Option<String>,
-    /// The length of a group.
-    pub period: Period,
-}
-
-impl From<Period> for Grouping {
-    fn from(period: Period) -> Self {
-        Self { dim: None, period }
-    }
-}
-
-impl fmt::Display for Grouping {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.dim {
-            Some(dim) => write!(f, "{dim}={}", self.period),
-            None => write!(f, "{}", self.period),
-        }
-    }
-}
-
-impl FromStr for Grouping {
-    type Err = InvalidRequest;
-
-    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
-        let (dim, period) = text.rsplit_once('=').map_or((None, text), |it| (Some(it.0), it.1));
-        Ok(Self { dim: dim.map(String::from), period: period.to_ascii_lowercase().parse()? })
-    }
-}
-
-impl From<Grouping> for String {
-    fn from(grouping: Grouping) -> Self {
-        grouping.to_string()
-    }
-}
-
-impl TryFrom<String> for Grouping {
-    type Error = InvalidRequest;
-
-    fn try_from(text: String) -> Result<Self, InvalidRequest> {
-        text.parse()
-    }
-}
-
-/// The length of a tile along one dimension: `DIM=N`, `DIM=all` or `DIM=PERIOD`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChunkRule {
-    /// The dimension.
-    pub dim: String,
-    /// The length.
-    pub size: ChunkSize,
-}
-
-/// The length in a [`ChunkRule`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChunkSize {
-    /// So many source elements, counted from the start of the selection.
-    Length(u64),
-    /// The whole selection.
-    All,
-    /// A period of the calendar.
-    Period(Period),
-}
-
-impl fmt::Display for ChunkRule {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.size {
-            ChunkSize::Length(length) => write!(f, "{}={length}", self.dim),
-            ChunkSize::All => write!(f, "{}=all", self.dim),
-            ChunkSize::Period(period) => write!(f, "{}={period}", self.dim),
-        }
-    }
-}
-
-impl FromStr for ChunkRule {
-    type Err = InvalidRequest;
-
-    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
-        let form = "write DIM=N, where N is a length of at least 1, all, year, month or day";
-        let refusal =
-            || InvalidRequest::option(format!("--chunks {text}"), "this cannot be read", form);
-        let (dim, size) = text.split_once('=').ok_or_else(refusal)?;
-        let dim = Some(dim.trim()).filter(|dim| !dim.is_empty()).ok_or_else(refusal)?.into();
-        let size = size.trim();
-        let size = match (size, size.parse()) {
-            ("all" | "-1", _) => ChunkSize::All,
-            (_, Ok(length @ 1..)) => ChunkSize::Length(length),
-            _ => ChunkSize::Period(size.parse().map_err(|_| refusal())?),
-        };
-        Ok(Self { dim, size })
     }
 }

@@ -5,27 +5,29 @@ use std::ops::Range;
 use gridshift_grid::{AxisChunks, index::length};
 use serde::{Deserialize, Serialize};
 
-/// A stretch of whole tiles on one axis, and the input chunks under it. Both are numbered from 0.
+/// Consecutive whole tiles on one axis, and the input chunks that they overlap. Both are numbered
+/// from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AxisSlice {
-    /// Its source indices. Never empty.
+    /// The slice's source indices. Never empty.
     pub indices: Range<u64>,
-    /// Its input chunks, with indices counted from `input_origin`.
+    /// The input chunks, with indices counted from `input_origin`.
     pub inputs: AxisChunks,
-    /// The source index at which the first input chunk starts, perhaps before the span does.
+    /// The source index at which the first input chunk starts, perhaps before the slice does.
     pub input_origin: u64,
-    /// That chunk's place on the source's axis.
+    /// The number of the first input chunk on the source's axis.
     pub first_input: u64,
-    /// Its tiles, with indices counted from the span's start.
+    /// The tiles, with indices counted from the start of the slice.
     pub tiles: AxisChunks,
-    /// `None` if the axis is kept.
+    /// The groups of a reduced axis. `None` if the axis is kept.
     pub groups: Option<AxisGroups>,
     pub tiles_per_shard: u64,
-    /// The first shard's place on the result array's axis.
+    /// The number of the first shard on the result array's axis.
     pub first_shard: u64,
 }
 
-/// The stretches of a reduced axis that become one element each.
+/// The groups of a reduced axis: consecutive ranges, each of which becomes one element of the
+/// result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AxisGroups {
     pub cuts: AxisChunks,

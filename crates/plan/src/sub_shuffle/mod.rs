@@ -13,32 +13,28 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::axis_slice::{AxisGroups, AxisSlice};
 
-/// Some tiles and all the input chunks that they need. It is complete without its plan, and small
-/// enough to send to every node.
+/// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
+/// it a partial rechunk. It is complete without its plan, and small enough to send to every node.
 ///
-/// Inputs, tiles and shards are each numbered from 0 in C order. A tile whose periods hold no
-/// times has an empty region and no inputs, but its result is written like any other.
+/// Inputs, tiles and shards are each numbered from 0 in C order. A tile whose periods hold no times
+/// has an empty region and no inputs, but its result is written like any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubShuffle {
-    /// Its place in the plan.
+    /// The sub-shuffle's number in the plan.
     pub index: u64,
-    /// Its variable's place in the plan.
+    /// The index of its stage in the plan.
     pub variable: usize,
-    /// Its part's place in that variable.
+    /// The index of its output group in its stage.
     pub part: usize,
-    /// Its name for users, such as `2019`.
+    /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,
-    pub(crate) spans: Vec<AxisSlice>,
+    /// Its slice of each source axis.
+    pub(crate) slices: Vec<AxisSlice>,
     /// The time axis, if it has several tiles along it and they follow the calendar.
     pub(crate) period_axis: Option<usize>,
 }
 
 impl SubShuffle {
-    /// Its label without the `dim=start:stop` words that tell it from its neighbours in space.
-    pub(crate) fn period(&self) -> String {
-        self.label.split(' ').filter(|word| !word.contains('=')).collect::<Vec<_>>().join(" ")
-    }
-
     /// Which of its periods `tile` lies in. See [`PhysicalPlan::periods`].
     ///
     /// [`PhysicalPlan::periods`]: crate::PhysicalPlan::periods
@@ -46,18 +42,18 @@ impl SubShuffle {
         self.period_axis.map_or(0, |axis| self.tile_point(tile)[axis] as usize)
     }
 
-    /// The elements that its tiles hold between them.
+    /// The source elements of all its tiles.
     pub fn region(&self) -> Region {
-        Region(self.spans.iter().map(|span| span.indices.clone()).collect())
+        Region(self.slices.iter().map(|slice| slice.indices.clone()).collect())
     }
 
     /// The number of elements in its region.
     pub fn elements(&self) -> u64 {
-        self.volume(|span| length(&span.indices))
+        self.volume(|slice| length(&slice.indices))
     }
 
-    /// A hash of what it computes, but not of where in the result that goes: the same year has the
-    /// same hash in two requests.
+    /// A hash of its tiles and groups, for the result cache. It leaves out their position in the
+    /// result, so that the same year has the same hash in two requests.
     pub fn geometry_hash(&self) -> u128 {
         let mut hash = Xxh3Default::new();
         let mut add = |numbers: &[u64]| {
@@ -65,11 +61,11 @@ impl SubShuffle {
                 hash.update(&number.to_le_bytes());
             }
         };
-        for span in &self.spans {
-            add(&[span.indices.start, span.tiles.count(), span.tiles_per_shard]);
-            for tile in 0..span.tiles.count() {
-                add(&[span.tile(tile).end, span.chunk_length(tile)]);
-                add(&span.group_lengths(tile).unwrap_or_default());
+        for slice in &self.slices {
+            add(&[slice.indices.start, slice.tiles.count(), slice.tiles_per_shard]);
+            for tile in 0..slice.tiles.count() {
+                add(&[slice.tile(tile).end, slice.chunk_length(tile)]);
+                add(&slice.group_lengths(tile).unwrap_or_default());
             }
         }
         hash.digest128()
@@ -77,30 +73,32 @@ impl SubShuffle {
 
     /// The indices and the extents of its input chunks.
     pub fn input_grid(&self) -> impl Serialize {
-        let spans = self.spans.iter();
-        spans.map(|span| (span.first_input, span.input_origin, &span.inputs)).collect::<Vec<_>>()
+        let slices = self.slices.iter();
+        slices
+            .map(|slice| (slice.first_input, slice.input_origin, &slice.inputs))
+            .collect::<Vec<_>>()
     }
 
     /// The number of input chunks.
     pub fn inputs(&self) -> u32 {
-        self.volume(|span| span.inputs.count()) as u32
+        self.volume(|slice| slice.inputs.count()) as u32
     }
 
-    /// One input chunk.
+    /// The input chunk with this number.
     pub fn input(&self, input: u32) -> Input {
         let point = self.input_point(input);
         Input {
-            index: self.along(&point, |span, at| span.first_input + at).collect(),
+            index: self.along(&point, |slice, at| slice.first_input + at).collect(),
             region: Region(self.along(&point, AxisSlice::input).collect()),
         }
     }
 
     /// The number of tiles.
     pub fn tiles(&self) -> u32 {
-        self.volume(|span| span.tiles.count()) as u32
+        self.volume(|slice| slice.tiles.count()) as u32
     }
 
-    /// One tile.
+    /// The tile with this number.
     pub fn tile(&self, tile: u32) -> Tile {
         let point = self.tile_point(tile);
         Tile {
@@ -115,16 +113,17 @@ impl SubShuffle {
         self.volume(AxisSlice::shards) as u32
     }
 
-    /// One shard.
+    /// The shard with this number.
     pub fn shard(&self, shard: u32) -> Shard {
-        let point = unravel(shard.into(), self.spans.iter().map(AxisSlice::shards));
-        let tiles =
-            BoxPoints::new(self.along(&point, |span, at| (span.tiles_in(at), span.tiles.count())));
+        let point = unravel(shard.into(), self.slices.iter().map(AxisSlice::shards));
+        let tiles = BoxPoints::new(
+            self.along(&point, |slice, at| (slice.tiles_in(at), slice.tiles.count())),
+        );
         let place = |tile| {
-            self.along(&self.tile_point(tile), |span, at| at % span.tiles_per_shard).collect()
+            self.along(&self.tile_point(tile), |slice, at| at % slice.tiles_per_shard).collect()
         };
         Shard {
-            index: self.along(&point, |span, at| span.first_shard + at).collect(),
+            index: self.along(&point, |slice, at| slice.first_shard + at).collect(),
             tiles: tiles.map(|tile| (tile, place(tile))).collect(),
         }
     }
@@ -132,22 +131,23 @@ impl SubShuffle {
     /// The shard that holds `tile`.
     pub fn shard_of(&self, tile: u32) -> u32 {
         let point = self.tile_point(tile);
-        ravel(self.along(&point, |span, at| (at / span.tiles_per_shard, span.shards()))) as u32
+        ravel(self.along(&point, |slice, at| (at / slice.tiles_per_shard, slice.shards()))) as u32
     }
 
-    /// The tiles that `input` owes a piece, ascending.
+    /// The tiles that `input` overlaps, ascending.
     pub fn tiles_of(&self, input: u32) -> impl Iterator<Item = u32> {
         let point = self.input_point(input);
-        let tiles =
-            BoxPoints::new(self.along(&point, |span, at| (span.tiles_of(at), span.tiles.count())));
-        let none_empty = self.spans.iter().all(|span| span.tiles.shortest() > 0);
+        let tiles = BoxPoints::new(
+            self.along(&point, |slice, at| (slice.tiles_of(at), slice.tiles.count())),
+        );
+        let none_empty = self.slices.iter().all(|slice| slice.tiles.shortest() > 0);
         tiles.filter(move |tile| none_empty || self.inputs_of(*tile).next().is_some())
     }
 
-    /// The inputs that owe `tile` a piece, ascending.
+    /// The inputs that overlap `tile`, ascending.
     pub fn inputs_of(&self, tile: u32) -> impl Iterator<Item = u32> + use<> {
         let point = self.tile_point(tile);
-        BoxPoints::new(self.along(&point, |span, at| (span.inputs_of(at), span.inputs.count())))
+        BoxPoints::new(self.along(&point, |slice, at| (slice.inputs_of(at), slice.inputs.count())))
     }
 
     /// The inputs of `tile`, as a box in this sub-shuffle's grid of inputs. Tiles with equal boxes
@@ -156,63 +156,63 @@ impl SubShuffle {
         Region(self.along(&self.tile_point(tile), AxisSlice::inputs_of).collect())
     }
 
-    /// The elements of its largest input chunk, as stored.
+    /// The number of elements in the largest input chunk, as it is stored.
     pub fn largest_input_elements(&self) -> u64 {
-        self.volume(|span| span.inputs.longest())
+        self.volume(|slice| slice.inputs.longest())
     }
 
-    /// The elements of its largest piece.
+    /// The number of elements in the largest overlap of an input chunk with a tile.
     pub fn largest_piece_elements(&self) -> u64 {
         self.volume(AxisSlice::longest_piece)
     }
 
-    /// An upper bound on its tiles, for sizing. On every axis it is as long as the longest, and
-    /// has as many groups and as long ones. No real tile need be like it.
+    /// An upper bound on all tiles, for sizing memory. On every axis it has the longest extent, the
+    /// most groups and the longest groups of any tile. It may be larger than every real tile.
     pub fn largest_tile(&self) -> Tile {
-        let groups: Vec<_> = self.spans.iter().map(largest_groups).collect();
-        let indices = |(span, groups): (&AxisSlice, &Option<Vec<u64>>)| -> Range<u64> {
-            let start = span.indices.start;
+        let groups: Vec<_> = self.slices.iter().map(largest_groups).collect();
+        let indices = |(slice, groups): (&AxisSlice, &Option<Vec<u64>>)| -> Range<u64> {
+            let start = slice.indices.start;
             groups.as_ref().map_or_else(
-                || span.tile(span.longest_tile()),
+                || slice.tile(slice.longest_tile()),
                 |groups| start..start + groups.iter().sum::<u64>(),
             )
         };
         Tile {
-            region: Region(self.spans.iter().zip(&groups).map(indices).collect()),
+            region: Region(self.slices.iter().zip(&groups).map(indices).collect()),
             groups,
             chunk_shape: self
-                .spans
+                .slices
                 .iter()
-                .map(|span| span.chunk_length(span.longest_tile()))
+                .map(|slice| slice.chunk_length(slice.longest_tile()))
                 .collect(),
         }
     }
 
     fn volume(&self, measure: impl Fn(&AxisSlice) -> u64) -> u64 {
-        product(self.spans.iter().map(measure))
+        product(self.slices.iter().map(measure))
     }
 
     fn input_point(&self, input: u32) -> Vec<u64> {
-        unravel(input.into(), self.spans.iter().map(|span| span.inputs.count()))
+        unravel(input.into(), self.slices.iter().map(|slice| slice.inputs.count()))
     }
 
     fn tile_point(&self, tile: u32) -> Vec<u64> {
-        unravel(tile.into(), self.spans.iter().map(|span| span.tiles.count()))
+        unravel(tile.into(), self.slices.iter().map(|slice| slice.tiles.count()))
     }
 
-    /// Calls `ask` with each axis's span and its coordinate of `point`.
+    /// Calls `measure` with each axis's slice and its coordinate of `point`.
     fn along<T>(
         &self,
         point: &[u64],
-        ask: impl Fn(&AxisSlice, u64) -> T,
+        measure: impl Fn(&AxisSlice, u64) -> T,
     ) -> impl DoubleEndedIterator<Item = T> {
-        self.spans.iter().zip(point).map(move |(span, at)| ask(span, *at))
+        self.slices.iter().zip(point).map(move |(slice, at)| measure(slice, *at))
     }
 }
 
 /// For each place in a tile, the longest group that any tile has there.
-fn largest_groups(span: &AxisSlice) -> Option<Vec<u64>> {
-    let groups = span.groups.as_ref()?;
+fn largest_groups(slice: &AxisSlice) -> Option<Vec<u64>> {
+    let groups = slice.groups.as_ref()?;
     let mut longest = vec![0; groups.per_tile.min(groups.cuts.count()) as usize];
     for (group, len) in groups.cuts.lengths().enumerate() {
         let place = &mut longest[group % groups.per_tile as usize];

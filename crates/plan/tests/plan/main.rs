@@ -3,6 +3,8 @@
 #![cfg(test)]
 
 mod calendars;
+mod explain;
+mod logical;
 mod properties;
 mod refusals;
 mod snapshots;

@@ -134,7 +134,7 @@ fn check_result_grid(plan: &PhysicalPlan) {
         .iter()
         .map(|part| part.chunks.iter().map(AxisChunks::count).product::<u64>());
     assert_eq!(written.len() as u64, chunks.sum::<u64>());
-    let fields = fields(&plan.request().reduce, &variable.encoding);
+    let fields = fields(&variable.branch().reduce, &variable.encoding);
     assert_eq!(plan.result_files(), (files.len() * fields.len()) as u64);
 }
 
@@ -229,7 +229,7 @@ proptest! {
         let Some(axis) = variable.roles.iter().position(|role| *role == AxisRole::Grouped) else {
             return Ok(());
         };
-        let name = |index| dataset.times("time").unwrap().period_label(plan.request().by.as_ref().unwrap().period, index);
+        let name = |index| dataset.times("time").unwrap().period_label(variable.branch().grouping.as_ref().unwrap().period, index);
         for sub in sub_shuffles(&plan) {
             for tile in (0..sub.tiles()).map(|tile| sub.tile(tile)) {
                 let (mut start, all) = (tile.region.0[axis].start, &variable.selection.0[axis]);

@@ -1,7 +1,7 @@
 //! A bad request is refused with what to change, and a hostile one never panics.
 
 use gridshift_grid::{Dataset, Op, RawTimes, Times};
-use gridshift_plan::{PhysicalPlan, Request};
+use gridshift_plan::{PhysicalPlan, RequestFlags};
 use proptest::{prelude::*, sample::select};
 
 use crate::sources::{archive, labelled, plan, request, source, times};
@@ -43,8 +43,9 @@ fn bad_requests_say_what_to_change() {
     ] {
         assert_refused(&archive, options, expected);
     }
-    let unparsed = Request { reduce: vec![Op::Quantile(vec![1.5])], ..Request::default() };
-    assert!(PhysicalPlan::new(&archive, &unparsed).is_err());
+    let unparsed =
+        RequestFlags { reduce: vec![Op::Quantile(vec![1.5])], ..RequestFlags::default() };
+    assert!(PhysicalPlan::new(&archive, &unparsed.to_plan().unwrap()).is_err());
 }
 
 #[test]
@@ -106,6 +107,7 @@ fn a_request_survives_printing_and_the_wire() {
         --reduce std --method hazen --absent-chunks fill --layout rectilinear --codec blosc:zstd:3";
     let request = request(options).unwrap();
     assert_eq!(request.to_string(), options);
-    assert_eq!(request, serde_json::from_str(&serde_json::to_string(&request).unwrap()).unwrap());
-    assert_eq!(request, postcard::from_bytes(&postcard::to_stdvec(&request).unwrap()).unwrap());
+    let plan = request.to_plan().unwrap();
+    assert_eq!(plan, serde_json::from_str(&serde_json::to_string(&plan).unwrap()).unwrap());
+    assert_eq!(plan, postcard::from_bytes(&postcard::to_stdvec(&plan).unwrap()).unwrap());
 }

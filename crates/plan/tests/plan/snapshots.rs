@@ -1,7 +1,7 @@
 //! Whole plans, whose numbers were checked by hand.
 
-use gridshift_grid::{AxisChunks, Dataset, Period};
-use gridshift_plan::{Grouping, PhysicalPlan};
+use gridshift_grid::{AxisChunks, Dataset};
+use gridshift_plan::PhysicalPlan;
 
 use crate::sources::{archive, labelled, plan, source, times};
 
@@ -30,7 +30,7 @@ fn assert_plan(dataset: &Dataset, options: &str, expected: &str) {
 }
 
 #[test]
-fn two_years_cost_two_years() {
+fn two_of_45_years_read_only_those_two() {
     assert_plan(
         &archive(1),
         &format!("--sel time=2019..2020 {MAIN_JOB}"),
@@ -150,9 +150,11 @@ fn without_var_all_that_have_the_dimensions_are_planned() {
 }
 
 #[test]
-fn a_grouping_is_stored_as_text_and_an_older_record_still_reads() {
-    let named: Grouping = "valid_time=month".parse().unwrap();
-    assert_eq!(serde_json::to_value(&named).unwrap(), "valid_time=month");
-    let older = serde_json::to_value(Period::Year).unwrap();
-    assert_eq!(serde_json::from_value::<Grouping>(older).unwrap(), Period::Year.into());
+fn a_period_is_labelled_by_its_dates_whatever_the_variables_are_called() {
+    let days = times(0..720, "days since 2000-01-01", "360_day");
+    let mut dataset = labelled(source(&[("time", 720, 30), ("x y", 4, 2)]), "time", days);
+    dataset.variables.insert("a=b c".into(), dataset.variables["t2m"].clone());
+    let plan = plan(&dataset, "--by year --reduce mean").unwrap();
+    assert_eq!(plan.sub_shuffle(1).label, "a=b c 2000 x y=2:4");
+    assert_eq!(plan.periods(&plan.sub_shuffle(1)), [("2000".into(), 720)]);
 }

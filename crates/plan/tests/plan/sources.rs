@@ -5,7 +5,7 @@ use std::ops::Range;
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times, Variable,
 };
-use gridshift_plan::{PhysicalPlan, Request};
+use gridshift_plan::{PhysicalPlan, RequestFlags};
 
 /// Hours from 1980 to 2024.
 const HOURS: u64 = 394_488;
@@ -37,8 +37,8 @@ pub fn archive(hours: u64) -> Dataset {
     labelled(dataset, "time", times(0..HOURS as i64, "hours since 1980-01-01", "standard"))
 }
 
-pub fn request(options: &str) -> Result<Request, InvalidRequest> {
-    let mut request = Request::default();
+pub fn request(options: &str) -> Result<RequestFlags, InvalidRequest> {
+    let mut request = RequestFlags::default();
     for option in options.split_whitespace().collect::<Vec<_>>().chunks(2) {
         let (value, items) = (option[1], option[1].split(','));
         match option[0] {
@@ -62,7 +62,7 @@ pub fn request(options: &str) -> Result<Request, InvalidRequest> {
 }
 
 pub fn plan(dataset: &Dataset, options: &str) -> Result<PhysicalPlan, InvalidRequest> {
-    PhysicalPlan::new(dataset, &request(options)?)
+    PhysicalPlan::new(dataset, &request(options)?.to_plan()?)
 }
 
 /// Every point of a box, in C order.

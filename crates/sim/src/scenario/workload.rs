@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridshift_cluster::Submission;
 use gridshift_grid::{Isel, Op, Period};
-use gridshift_plan::{ChunkRule, ChunkSize, Codec, Request};
+use gridshift_plan::{ChunkRule, ChunkSize, Codec, RequestFlags};
 use rand::{Rng, RngExt};
 
 use crate::{host::locations, scenario::random::pick};
@@ -114,14 +114,16 @@ impl Workload {
         if self.reduce.is_none() {
             chunks.push(rule("time", self.periods()[0]));
         }
-        let request = Request {
+        let request = RequestFlags {
             isel: vec![Isel { dim: "time".into(), start: None, stop: Some(self.hours as i64) }],
             chunks,
             reduce: self.reduce.iter().cloned().collect(),
             by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),
             codec: self.codec,
-            ..Request::default()
-        };
+            ..RequestFlags::default()
+        }
+        .to_plan()
+        .expect("the flags are consistent");
         Submission {
             source: self.source(index).parse().expect("a synthetic source"),
             dest: locations::location(dest),

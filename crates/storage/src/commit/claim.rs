@@ -30,7 +30,7 @@ const CONTENTS_LEEWAY_BYTES: u64 = 64;
 
 /// Raise this with any change that alters the bytes of a result. A DEST that was begun in another
 /// format is not resumed, and a cached result in another format is not reused.
-pub const RESULT_FORMAT: u32 = 3;
+pub const RESULT_FORMAT: u32 = 4;
 
 /// A job's right to write to a DEST.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

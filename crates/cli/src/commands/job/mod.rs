@@ -24,7 +24,8 @@ use crate::{
     signals::stop_requested,
 };
 
-/// The status page's address is only a courtesy, and must not add a whole `--patience` to a wait.
+/// The timeout for looking up the status page's address. That is optional, so it must not add a
+/// whole `--patience` to a wait.
 const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -73,7 +74,7 @@ impl RunCommand {
     pub async fn execute(self, output: Output) -> Result<Outcome> {
         let stop = stop_requested(self.exit_with_stdin)?;
         let Self { source, dest, user, sink, .. } = self;
-        let (request, cutoffs) = (self.request.into(), !self.no_cutoffs);
+        let (request, cutoffs) = (self.request.into_plan()?, !self.no_cutoffs);
         // Local nodes end with the job, and their cache with them.
         let reuse = !self.no_reuse && self.cluster.is_some();
         let trace_file = self.trace.as_deref().map(trace::create).transpose()?;
@@ -91,7 +92,8 @@ impl RunCommand {
         }
         let client = unless_stopped(&stop, self.client.connect_for_job(&cluster)).await?;
         let dest = submission.dest.clone();
-        // Not cut short by `stop`: a job that is recorded but unknown here could not be cancelled.
+        // `stop` does not interrupt this: a job that was recorded without our knowing its id could
+        // not be cancelled.
         let submitted @ Submitted { job, .. } = client.submit(submission).await?;
         announce(&client, job, output).await;
         if self.detach {
@@ -133,7 +135,8 @@ async fn run_locally(
             announce(&client, job, output).await;
             follow(&client, submitted, stop, output).await
         };
-        // Inside the recording, so that the trace is completed even if every node is lost.
+        // This runs inside `trace::record`, so that the trace is completed even if every node is
+        // lost.
         let following = async {
             tokio::select! {
                 ending = following => ending,
@@ -162,7 +165,7 @@ impl WaitCommand {
         let client = self.client.connect_for_job(&self.cluster).await?;
         let status = client.watch(self.job).await?;
         if status.state.has_ended() && status.dest.is_empty() {
-            // Its record was lost, and with it the name of its DEST.
+            // The job's record was lost, and with it the name of its DEST.
             print_job(&status, output);
             return Ok(Outcome::Failed);
         }
@@ -249,7 +252,7 @@ async fn unless_stopped<T>(
     done.unwrap_or_else(|| Err(anyhow!("stopped before the job was submitted")))
 }
 
-/// The cluster can no longer say what is safe, but DEST can.
+/// Adds to `error` what DEST says is committed, for when the cluster can no longer be asked.
 async fn with_what_is_committed(error: &anyhow::Error, dest: &Location) -> anyhow::Error {
     let verdict = async {
         Destination::new(dest.open()?, dest.clone())

@@ -1,4 +1,4 @@
-//! A running job, on stderr.
+//! Shows a running job's progress on stderr.
 
 use std::{
     io::{IsTerminal, stderr},
@@ -15,12 +15,13 @@ use crate::output::{
     units::{count, share, size, time},
 };
 
-/// In a log, the first line comes after this long, and the pauses double up to a minute.
+/// When stderr is not a terminal, the delay before the first line of progress. Later delays double,
+/// up to a minute.
 const FIRST_LINE_DELAY: Duration = Duration::from_secs(2);
 
 pub struct ProgressDisplay {
     mode: ProgressMode,
-    /// It keeps the rate and the time left, also when it is not drawn.
+    /// The bar estimates the rate and the time left, even when it is hidden.
     bar: ProgressBar,
     last_line: Instant,
     pause: Duration,
@@ -79,7 +80,7 @@ pub fn bytes_bar(mode: ProgressMode) -> ProgressBar {
         .with_finish(ProgressFinish::AndClear)
 }
 
-/// Where the job stands, and what holds it up.
+/// The job's place in the queue or its committed sub-shuffles, and what it is waiting for.
 pub fn progress_text(status: &JobStatus) -> String {
     let standing = if let (JobState::Queued, Some(place)) = (status.state, status.queue_place) {
         format!("number {place} in the queue")

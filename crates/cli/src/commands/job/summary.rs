@@ -13,7 +13,7 @@ use crate::output::{
 #[derive(Serialize)]
 pub struct JobOutput<'a> {
     job: JobId,
-    /// For `cancel --submission`.
+    /// The id that `cancel --submission` takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     submission: Option<JobId>,
     #[serde(flatten)]

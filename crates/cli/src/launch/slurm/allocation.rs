@@ -1,5 +1,6 @@
-//! What Slurm has given a node on its machine. Not every site enforces that with cgroups, and
-//! those that do set one limit for all tasks of a step.
+//! The cores, memory and disk that Slurm has allocated on this machine. They are read from Slurm's
+//! environment variables, because not every site enforces them with cgroups, and those that do set
+//! one limit for all tasks of a step.
 
 use std::path::PathBuf;
 
@@ -10,7 +11,7 @@ use crate::options::NodeArgs;
 
 #[derive(Debug, PartialEq)]
 pub struct Allocation {
-    /// The nodes that share it.
+    /// The number of Gridshift nodes that share the allocation on this machine.
     tasks: usize,
     cores: Option<u64>,
     memory_mib: Option<u64>,

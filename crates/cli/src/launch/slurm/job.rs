@@ -17,7 +17,7 @@ pub enum SlurmJob {
 }
 
 pub enum SlurmJobState {
-    /// With Slurm's reason.
+    /// In the queue, for the reason that Slurm gives.
     Pending(String),
     Running,
     Cancelled,
@@ -77,7 +77,8 @@ pub async fn cancel(launch: &Launch) {
     let name = job_name(launch);
     let cancelled = async {
         run_slurm_command("scancel", &["--quiet", "--name", &name]).await?;
-        // A name selects no step, and the allocation around one is not ours to end.
+        // `scancel --name` does not match steps, and the allocation around a step is not ours to
+        // cancel.
         let steps =
             run_slurm_command("squeue", &["--steps", "--me", "--noheader", "--format=%i %j"])
                 .await?;

@@ -26,7 +26,8 @@ use crate::{
     signals::stop_requested,
 };
 
-/// From the job's start. The wait in the queue has no limit, but is shown.
+/// How long the nodes have to join, from the start of the Slurm job. The wait in the queue has no
+/// limit, but is shown.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Starts the nodes and waits for them. If that fails or is interrupted, the job is cancelled.
@@ -69,11 +70,11 @@ pub async fn up(
     started
 }
 
-/// Ends only if the nodes will not all come, with the reason.
+/// Polls Slurm, and resolves with the reason once it is clear that the nodes will not all join.
 async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error {
     let (began, mut deadline, mut shown) = (Instant::now(), None, String::new());
     loop {
-        // Soon at first, and then seldom enough for a busy controller.
+        // Back off, so as not to load a busy Slurm controller.
         let pause = began.elapsed() / 4;
         sleep(pause.clamp(Duration::from_millis(250), Duration::from_secs(10))).await;
         let state = job.state().await;
@@ -104,14 +105,15 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
     }
 }
 
-/// Many sites accept a job that breaks a limit, and then leave it in the queue for good.
+/// Whether Slurm's `reason` for a pending job is permanent. Many sites accept a job that breaks a
+/// limit, and then leave it in the queue for good.
 fn will_never_start(reason: &str) -> bool {
     ["PartitionTimeLimit", "PartitionNodeLimit", "PartitionConfig", "InvalidAccount", "PerJobLimit"]
         .iter()
         .any(|permanent| reason.contains(permanent))
 }
 
-/// As in `srun: error: n3: task 2: Exited with exit code 2`.
+/// Whether the log has a line such as `srun: error: n3: task 2: Exited with exit code 2`.
 fn a_task_has_ended(log: &Path) -> bool {
     let text = std::fs::read_to_string(log).unwrap_or_default();
     text.lines().any(|line| line.starts_with("srun: error: ") && line.contains(": task"))

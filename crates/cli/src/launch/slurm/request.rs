@@ -1,4 +1,4 @@
-//! What is asked of Slurm, in the words of `sbatch` and `srun`.
+//! Builds the arguments of `sbatch` and `srun`.
 
 use std::path::Path;
 
@@ -7,7 +7,7 @@ use clap::Args;
 
 use crate::{launch::Launch, options::NodeArgs};
 
-/// What Slurm must allow a node beyond its budget, which is counted above an idle node's memory.
+/// The memory that is requested beyond a node's budget, which does not count an idle node's memory.
 const HEADROOM_MIB: u64 = 256;
 
 #[derive(Args, Default, PartialEq)]
@@ -37,7 +37,7 @@ impl SlurmArgs {
     }
 }
 
-/// One task for each node.
+/// The Slurm tasks of a launch, one for each node.
 pub struct SlurmTasks<'a> {
     pub launch: &'a Launch,
     pub nodes: usize,
@@ -64,12 +64,14 @@ impl SlurmTasks<'_> {
             .concat()
     }
 
-    /// Whatever the site's defaults, the end of one node or machine must not end the others.
+    /// The options of `srun`. They override the site's defaults, so that losing one node or machine
+    /// does not end the others.
     fn step_options(&self) -> Vec<String> {
         [words("--no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL"), self.placement()].concat()
     }
 
-    /// With `--threads`, nodes go wherever Slurm finds the cores. Without, each gets a machine.
+    /// The options that place the tasks. With `--threads`, nodes go wherever Slurm finds the cores.
+    /// Without, each gets a machine.
     fn placement(&self) -> Vec<String> {
         let (name, nodes) = (job_name(self.launch), self.nodes);
         let shape = match self.node.threads {
@@ -91,7 +93,8 @@ impl SlurmTasks<'_> {
     }
 }
 
-/// `down` finds the job by this name, so Slurm's id for it need not be recorded.
+/// The name of a launch's Slurm job. `down` finds the job by it, so Slurm's id need not be
+/// recorded.
 pub fn job_name(launch: &Launch) -> String {
     format!("gridshift-{launch}")
 }

@@ -7,7 +7,6 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Dataset, Encoding, InvalidRequest, Region, Variable};
-use gridshift_plan::Request;
 use gridshift_storage::{Location, ObjectReader, with_retries};
 use object_store::ObjectStore;
 use xxhash_rust::xxh3::Xxh3;
@@ -24,7 +23,7 @@ use super::{
     metadata::{self, ArrayDescription},
 };
 use crate::{
-    Attributes, Copied, Error, Result, SourceArray, SourceError, Synthetic,
+    Attributes, CatalogQuery, Copied, Error, Result, SourceArray, SourceError, Synthetic,
     cf::{decode, labels},
 };
 
@@ -66,7 +65,7 @@ enum Member {
 impl Archive {
     /// Reads the metadata at `location`, and the labels of the dimensions that `request` may touch.
     /// A faulty array is an error only if the request may need it.
-    pub async fn open(location: &Location, request: &Request) -> Result<Self> {
+    pub async fn open(location: &Location, request: &CatalogQuery) -> Result<Self> {
         let store = match Synthetic::at(location)? {
             Some(spec) => spec.metadata_store().await?,
             None => location.open()?,
@@ -84,7 +83,7 @@ impl Archive {
         location: &Location,
         store: Arc<dyn ObjectStore>,
         objects: ObjectReader,
-        request: &Request,
+        request: &CatalogQuery,
     ) -> Result<Self> {
         let listing = metadata::list(&objects, &store).await?;
         let described = listing.arrays.values().flatten().map(|array| &array.attributes);
@@ -127,11 +126,17 @@ impl Archive {
     /// Reads the metadata at `location` and no labels. No faulty array is an error.
     pub async fn survey(location: &Location) -> Result<Self> {
         // No array has this name, so the request needs none.
-        Self::open(location, &Request { vars: vec![String::new()], ..Request::default() }).await
+        Self::open(location, &CatalogQuery::of_variables(&[""])).await
     }
 
-    fn admit(&mut self, at: &Location, request: &Request, name: String, it: Member) -> Result<()> {
-        let named = request.vars.contains(&name);
+    fn admit(
+        &mut self,
+        at: &Location,
+        request: &CatalogQuery,
+        name: String,
+        it: Member,
+    ) -> Result<()> {
+        let named = request.variables.contains(&name);
         match it {
             Member::Data(variable, array, attributes) => {
                 self.dataset.variables.insert(name.clone(), *variable);
@@ -148,7 +153,7 @@ impl Archive {
                 return Err(SourceError::unsupported(at.join(&name), problem));
             }
             Member::Foreign(problem) => {
-                if request.vars.is_empty() {
+                if request.variables.is_empty() {
                     tracing::warn!("leaving out {name}: {problem}");
                 }
                 self.left_out.insert(name, problem);
@@ -158,14 +163,14 @@ impl Archive {
     }
 
     /// Each dimension of the requested variables, with each length that it has among them.
-    fn requested_dims(&self, request: &Request) -> BTreeSet<(String, u64)> {
+    fn requested_dims(&self, request: &CatalogQuery) -> BTreeSet<(String, u64)> {
         let requested = self.dataset.variables.iter().filter(|it| is_requested(request, it.0));
         requested.flat_map(|(_, it)| it.dims.iter().cloned().zip(it.shape.clone())).collect()
     }
 
     async fn read_labels(
         &mut self,
-        request: &Request,
+        request: &CatalogQuery,
         dims: BTreeSet<(String, u64)>,
     ) -> Result<()> {
         let (objects, mut reads) = (&self.objects, Vec::new());
@@ -193,7 +198,7 @@ impl Archive {
         Ok(())
     }
 
-    fn hash_requested(&self, request: &Request) -> u128 {
+    fn hash_requested(&self, request: &CatalogQuery) -> u128 {
         let mut hash = Xxh3::new();
         for (name, (array, attributes)) in &self.variables {
             if is_requested(request, name) {
@@ -279,8 +284,8 @@ impl Archive {
     }
 }
 
-fn is_requested(request: &Request, name: &str) -> bool {
-    request.vars.is_empty() || request.vars.iter().any(|var| var == name)
+fn is_requested(request: &CatalogQuery, name: &str) -> bool {
+    request.variables.is_empty() || request.variables.iter().any(|var| var == name)
 }
 
 impl Member {

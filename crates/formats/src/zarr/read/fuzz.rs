@@ -8,7 +8,7 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 use bytes::Bytes;
 use gridshift_fuzz::for_each_mutation;
 use gridshift_grid::{Op, Period};
-use gridshift_plan::{PhysicalPlan, Request};
+use gridshift_plan::{PhysicalPlan, RequestFlags};
 use gridshift_storage::ObjectReader;
 use object_store::ObjectStore;
 use serde_json::{Value, json};
@@ -128,10 +128,12 @@ async fn plan(input: &[u8]) -> Result<()> {
     let store: Arc<dyn ObjectStore> = Arc::new(unpack(input, Bytes::copy_from_slice).await);
     let (location, reduce) = (location(), vec![Op::Mean]);
     let sel = vec!["time=0001..2100-02-03T04".parse().unwrap()];
-    let monthly = Request { sel, reduce, by: Some(Period::Month.into()), ..Request::default() };
-    for request in [Request::default(), monthly] {
+    let monthly =
+        RequestFlags { sel, reduce, by: Some(Period::Month.into()), ..RequestFlags::default() };
+    for request in [RequestFlags::default(), monthly] {
+        let request = request.to_plan()?;
         let objects = ObjectReader::in_store(&location, store.clone());
-        let archive = Archive::read(&location, store.clone(), objects, &request).await?;
+        let archive = Archive::read(&location, store.clone(), objects, &(&request).into()).await?;
         let plan = PhysicalPlan::new(archive.dataset(), &request)?;
         outline(&archive, &plan, &location).await?;
         request_hash(&archive, &plan, &location);

@@ -1,7 +1,7 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
 use gridshift_grid::{Dtype, Field, fields};
-use gridshift_plan::{AxisRole, OutputGroup, Request, Stage};
+use gridshift_plan::{AxisRole, OutputGroup, Stage};
 use gridshift_storage::key_in;
 use serde_json::{Value, json};
 
@@ -10,7 +10,6 @@ use crate::{Attributes, codec::compress};
 
 /// One field of one variable, in one group.
 pub(crate) struct ResultArray<'a> {
-    pub request: &'a Request,
     pub variable: &'a Stage,
     pub part: &'a OutputGroup,
     pub field: Field,
@@ -18,14 +17,14 @@ pub(crate) struct ResultArray<'a> {
 
 impl<'a> ResultArray<'a> {
     /// The arrays of `part`, in the order of [`fields`].
-    pub fn all(request: &'a Request, variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
-        let fields = fields(&request.reduce, &variable.encoding);
-        fields.into_iter().map(|field| Self { request, variable, part, field }).collect()
+    pub fn all(variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
+        let fields = fields(&variable.branch().reduce, &variable.encoding);
+        fields.into_iter().map(|field| Self { variable, part, field }).collect()
     }
 
     /// `t2m` if this is the one thing that was asked of that variable, and otherwise `t2m_mean`.
     pub fn name(&self) -> String {
-        match &self.request.reduce[..] {
+        match &self.variable.branch().reduce[..] {
             [] => self.variable.name.clone(),
             [op] if op.name() == self.field.suffix => self.variable.name.clone(),
             _ => format!("{}_{}", self.variable.name, self.field.suffix),
@@ -87,7 +86,7 @@ impl<'a> ResultArray<'a> {
     }
 
     fn codecs(&self) -> Value {
-        let compressor = compress::metadata(self.request.codec, self.field.dtype);
+        let compressor = compress::metadata(self.variable.branch().codec, self.field.dtype);
         let of_a_chunk: Value = [little_endian()].into_iter().chain(compressor).collect();
         if !self.is_sharded() {
             return of_a_chunk;
@@ -116,7 +115,7 @@ impl<'a> ResultArray<'a> {
         if dtype.is_float() {
             return json!("NaN");
         }
-        let is_rechunk = self.request.reduce.is_empty();
+        let is_rechunk = self.variable.branch().is_rechunk();
         let masks = self.variable.encoding.missing.iter().filter(|_| is_rechunk);
         let declared_first = |mask: &Value| Some(mask) != attributes.get("_FillValue");
         masks.copied().map(integer).min_by_key(declared_first).unwrap_or_else(|| integer(fill))

@@ -42,7 +42,7 @@ impl ResultEncoder {
     /// The encoder for one of the plan's sub-shuffles.
     pub fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
         let variable = &plan.stages()[sub_shuffle.variable];
-        let arrays = ResultArray::all(plan.request(), variable, &variable.parts[sub_shuffle.part]);
+        let arrays = ResultArray::all(variable, &variable.parts[sub_shuffle.part]);
         let target = |array: &ResultArray| Target {
             path: array.path(),
             dtype: array.field.dtype,
@@ -50,7 +50,7 @@ impl ResultEncoder {
         };
         let shape = ShardShape(arrays[0].part.chunks_per_shard.clone());
         Self {
-            codec: plan.request().codec,
+            codec: variable.branch().codec,
             targets: arrays.iter().map(target).collect(),
             axes: arrays[0].axes().collect(),
             files: match arrays[0].part.is_diced {

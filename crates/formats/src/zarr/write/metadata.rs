@@ -9,7 +9,6 @@ use gridshift_storage::{Location, ManifestLimits, ResultMetadata};
 use super::{
     QUANTILE, SPLIT,
     array::ResultArray,
-    canonical_request,
     coordinates::{self, Extent, Selected, failed},
     hierarchy::Hierarchy,
     periods,
@@ -23,7 +22,7 @@ pub async fn outline(
     plan: &PhysicalPlan,
     source: &Location,
 ) -> Result<(ResultMetadata, Copied)> {
-    let request = canonical_request(plan);
+    let request = plan.canonical_flags();
     let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
     let mut inherited = attributes::of_group(archive.attributes(), &request);
     let auxiliary = auxiliary_coordinates(archive);
@@ -72,7 +71,7 @@ fn labels_and_limits<'a>(
     let mut labels = Vec::new();
     for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
         let encoding = &plan.stages()[sub_shuffle.variable].encoding;
-        let arrays = fields(&plan.request().reduce, encoding).len() as u64;
+        let arrays = fields(&plan.stage_of(&sub_shuffle).branch().reduce, encoding).len() as u64;
         let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
         limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
         limits.max_periods = limits.max_periods.max(periods);
@@ -145,7 +144,7 @@ impl<'a> Group<'a> {
     fn add_arrays(&self, tree: &mut Hierarchy) -> Result<()> {
         for (variable, part) in &self.members {
             let source = &self.attributes_of(variable);
-            let arrays = ResultArray::all(self.plan.request(), variable, part);
+            let arrays = ResultArray::all(variable, part);
             let count = arrays.last().map(ResultArray::name).unwrap_or_default();
             for array in &arrays {
                 let metadata = array.metadata(attributes::of_array(source, array, &count));
@@ -171,7 +170,7 @@ impl<'a> Group<'a> {
     }
 
     fn quantiles(&self) -> Option<&'a [f64]> {
-        self.plan.request().reduce.iter().find_map(|op| match op {
+        self.plan.stages().iter().flat_map(|stage| &stage.branch().reduce).find_map(|op| match op {
             Op::Quantile(levels) => Some(levels.as_slice()),
             _ => None,
         })

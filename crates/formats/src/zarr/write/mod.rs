@@ -25,9 +25,7 @@ pub(crate) mod shard;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
-
-use gridshift_plan::{AbsentChunks, AxisRole, PhysicalPlan, Request};
+use gridshift_plan::PhysicalPlan;
 use gridshift_storage::Location;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -51,38 +49,9 @@ pub fn request_hash(archive: &Archive, plan: &PhysicalPlan, source: &Location) -
         })
         .collect();
     let fingerprint = archive.fingerprint().to_string();
-    let request = canonical_request(plan).to_string();
+    let request = plan.canonical();
     // As text, which is the same whether or not the job is confined, and so whoever submits it.
     let source = source.to_string();
     let all = serde_json::json!([source, fingerprint, request, plan.sub_shuffles(), variables]);
     xxh3_128(all.to_string().as_bytes())
-}
-
-/// The request, in one spelling for all that give the same result: defaults are written out, and
-/// dimensions sorted. `--absent-chunks` is left out, so that a job which failed on a missing chunk
-/// can resume with `fill`.
-fn canonical_request(plan: &PhysicalPlan) -> Request {
-    let axes = plan.stages().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
-    let reduced = axes.filter(|(_, role)| **role != AxisRole::Kept).map(|(dim, _)| dim.clone());
-    let mut request = Request {
-        vars: plan.stages().iter().map(|variable| variable.name.clone()).collect(),
-        over: reduced.collect::<BTreeSet<_>>().into_iter().collect(),
-        absent_chunks: AbsentChunks::default(),
-        ..plan.request().clone()
-    };
-    if let Some(by) = &mut request.by {
-        by.dim = grouped_dim(plan);
-    }
-    request.sel.sort_by(|a, b| a.dim.cmp(&b.dim));
-    request.isel.sort_by(|a, b| a.dim.cmp(&b.dim));
-    request.chunks.sort_by(|a, b| a.dim.cmp(&b.dim));
-    request
-}
-
-/// The dimension that is grouped into periods, if it is the same in all variables.
-fn grouped_dim(plan: &PhysicalPlan) -> Option<String> {
-    let axes = plan.stages().iter().flat_map(|it| it.dims.iter().zip(&it.roles));
-    let mut grouped = axes.filter(|(_, role)| **role == AxisRole::Grouped).map(|(dim, _)| dim);
-    let first = grouped.next()?;
-    grouped.all(|dim| dim == first).then(|| first.clone())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use gridshift_grid::{Field, Period, Tile, fields};
-use gridshift_plan::{Codec, Layout};
+use gridshift_plan::{AbsentChunks, Codec, Layout, RequestFlags};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArrayBytes, ArraySubset},
@@ -16,18 +16,19 @@ use crate::{ResultEncoder, outline};
 
 const SOURCE: &str = "synth://?years=2018..2021&grid=41x53&seed=7";
 
-fn request(sel: &str, chunks: &str, reduce: &str) -> Request {
-    Request {
+fn request(sel: &str, chunks: &str, reduce: &str) -> RequestFlags {
+    RequestFlags {
         sel: sel.split_whitespace().map(|it| it.parse().unwrap()).collect(),
         chunks: chunks.split_whitespace().map(|it| it.parse().unwrap()).collect(),
         reduce: reduce.split_whitespace().map(|it| it.parse().unwrap()).collect(),
-        ..Request::default()
+        ..RequestFlags::default()
     }
 }
 
-async fn planned(request: &Request) -> (Archive, PhysicalPlan, Location) {
+async fn planned(request: &RequestFlags) -> (Archive, PhysicalPlan, Location) {
+    let request = &request.to_plan().unwrap();
     let source = SOURCE.parse().unwrap();
-    let archive = Archive::open(&source, request).await.unwrap();
+    let archive = Archive::open(&source, &request.into()).await.unwrap();
     let plan = PhysicalPlan::new(archive.dataset(), request).unwrap();
     (archive, plan, source)
 }
@@ -39,7 +40,7 @@ struct Written {
 }
 
 impl Written {
-    async fn new(request: &Request) -> Self {
+    async fn new(request: &RequestFlags) -> Self {
         let (archive, plan, source) = planned(request).await;
         let written = Self { store: Arc::default(), plan };
         // Boxed, as a coordinator needs it to be, which holds only if it is `Send`.
@@ -59,7 +60,7 @@ impl Written {
         let variable = &self.plan.stages()[0];
         let part = &variable.parts[sub_shuffle.part];
         for (number, field) in
-            fields(&self.plan.request().reduce, &variable.encoding).iter().enumerate()
+            fields(&variable.branch().reduce, &variable.encoding).iter().enumerate()
         {
             for shard in (0..sub_shuffle.shards()).map(|shard| sub_shuffle.shard(shard)) {
                 let (mut file, mut lengths) = (Vec::new(), Vec::new());
@@ -120,7 +121,8 @@ async fn ragged_shards_read_back_in_every_codec() {
     for codec in ["none", "zstd", "gzip", "blosc", "blosc:zstd:9"] {
         let request = request("time=2019-11..2020-01", "lat=2 lon=1", "mean quantile:0.1,0.5,0.9");
         let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
-        let written = Written::new(&Request { by: by.map(Into::into), codec, ..request }).await;
+        let written =
+            Written::new(&RequestFlags { by: by.map(Into::into), codec, ..request }).await;
         assert!(!written.plan.stages()[0].parts[0].is_diced);
         assert_eq!(written.metadata("t2m_mean")["codecs"][0]["name"], "sharding_indexed");
         written.assert_in_place("t2m_mean", &[3, 41, 53]);
@@ -131,7 +133,7 @@ async fn ragged_shards_read_back_in_every_codec() {
 
 #[tokio::test]
 async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
-    let diced = async |request: Request, chunk: &[u64]| {
+    let diced = async |request: RequestFlags, chunk: &[u64]| {
         let written = Written::new(&request).await;
         assert!(written.plan.stages()[0].parts[0].is_diced);
         let sharding = &written.metadata("t2m")["codecs"][0]["configuration"];
@@ -141,7 +143,8 @@ async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
     for codec in ["none", "zstd", "gzip", "blosc"].map(|it| it.parse().unwrap()) {
         let request = request("time=2019..2020", "lat=2 lon=1", "quantile:0.1,0.5,0.9");
         let written =
-            diced(Request { by: Some(Period::Year.into()), codec, ..request }, &[3, 1, 2, 1]).await;
+            diced(RequestFlags { by: Some(Period::Year.into()), codec, ..request }, &[3, 1, 2, 1])
+                .await;
         written.assert_in_place("t2m", &[3, 2, 41, 53]);
         written.assert_in_place("t2m_count", &[2, 41, 53]);
     }
@@ -157,14 +160,14 @@ async fn unequal_months_read_back_in_both_layouts() {
         groups.assert_in_place(&format!("{month}/t2m"), &[hours, 41, 53]);
         assert_eq!(groups.array(&format!("{month}/time")).shape(), [hours]);
     }
-    let rectilinear = Written::new(&Request { layout: Layout::Rectilinear, ..request }).await;
+    let rectilinear = Written::new(&RequestFlags { layout: Layout::Rectilinear, ..request }).await;
     rectilinear.assert_in_place("t2m", &[61 * 24, 41, 53]);
 }
 
 #[tokio::test]
 async fn collapsed_dimensions_vanish() {
     let over = ["time", "lat", "lon"].map(String::from).to_vec();
-    let written = Written::new(&Request { over, ..request("", "", "quantile:0.9") }).await;
+    let written = Written::new(&RequestFlags { over, ..request("", "", "quantile:0.9") }).await;
     written.assert_in_place("t2m", &[]);
     written.assert_in_place("t2m_count", &[]);
     assert_eq!(written.array("quantile").retrieve_chunk::<Vec<f64>>(&[]).unwrap(), [0.9]);
@@ -181,15 +184,15 @@ async fn a_lone_count_keeps_the_name() {
 
 #[tokio::test]
 async fn only_the_same_result_has_the_same_hash() {
-    let hash = async |request: Request| {
+    let hash = async |request: RequestFlags| {
         let (archive, plan, source) = planned(&request).await;
         request_hash(&archive, &plan, &source)
     };
     let base = || request("time=2019", "lat=3 lon=4", "mean");
     let ours = hash(base()).await;
     assert_eq!(ours, hash(request("time=2019", "lon=4 lat=3", "mean")).await);
-    assert_eq!(ours, hash(Request { absent_chunks: AbsentChunks::Fill, ..base() }).await);
+    assert_eq!(ours, hash(RequestFlags { absent_chunks: AbsentChunks::Fill, ..base() }).await);
     assert_ne!(ours, hash(request("time=2018", "lat=3 lon=4", "mean")).await);
     assert_ne!(ours, hash(request("time=2019", "lat=3 lon=4", "sum")).await);
-    assert_ne!(ours, hash(Request { codec: Codec::None, ..base() }).await);
+    assert_ne!(ours, hash(RequestFlags { codec: Codec::None, ..base() }).await);
 }

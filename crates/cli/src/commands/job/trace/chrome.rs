@@ -18,9 +18,10 @@ use crate::output::units::count;
 /// Perfetto takes process and thread ids for the kernel's, so each process has a range of its own.
 const IDS_PER_PROCESS: u32 = 1000;
 
-/// A timeline that is being written. It keeps a few words for each track, and no events.
+/// A timeline that is being written. Events are streamed to the file, so its memory grows only with
+/// the number of tracks.
 pub struct TraceFile {
-    /// After an error nothing more is written.
+    /// The file, or the first write error, after which nothing more is written.
     out: io::Result<BufWriter<File>>,
     is_empty: bool,
     processes: BTreeMap<NodeId, u32>,
@@ -44,7 +45,8 @@ impl TraceFile {
         })
     }
 
-    /// Adds `events`, before which so many were `dropped`, moved in time by `offset_us`.
+    /// Writes a node's `events`, shifted in time by `offset_us`. `dropped` is the number of events
+    /// that were lost before them.
     pub fn add(&mut self, node: &NodeStatus, dropped: u64, events: &[TraceEvent], offset_us: i64) {
         if dropped > 0 {
             self.dropped_events += dropped;
@@ -70,13 +72,13 @@ impl TraceFile {
         }
     }
 
-    /// Says that `node` may have had more events than were fetched.
+    /// Marks that `node` stopped answering, so that its last events may be missing.
     pub fn note_lost_node(&mut self, node: &NodeStatus) {
         self.lost_nodes.push(node.id);
         self.mark(node, "the node stopped answering; later events are missing", None, &json!({}));
     }
 
-    /// Completes the file, and returns what its user should know.
+    /// Completes the file, and returns warnings for the user.
     pub fn finish(self, job: JobId) -> Vec<String> {
         let Self { out, is_empty, dropped_events, lost_nodes, .. } = self;
         let about = json!({"job": job, "dropped_events": dropped_events, "lost_nodes": lost_nodes});

@@ -5,10 +5,11 @@
 pub struct ClockOffset(Option<i64>);
 
 impl ClockOffset {
-    /// The offset, now that the node's clock said `theirs_us` between two times of ours.
+    /// Updates and returns the offset, given that the node's clock read `theirs_us` between our
+    /// `asked_us` and `answered_us`.
     ///
     /// The estimate moves only when a round trip proves it wrong. So it is right to within the
-    /// fastest round trip, a slow one does it no harm, and it follows a clock that drifts.
+    /// fastest round trip, a slow one does no harm, and it follows a clock that drifts.
     pub fn update(&mut self, asked_us: i64, theirs_us: u64, answered_us: i64) -> i64 {
         let [least, most] = [asked_us, answered_us].map(|ours| ours - theirs_us as i64);
         *self.0.insert(self.0.unwrap_or(most).clamp(least, most))

@@ -82,7 +82,7 @@ struct TraceCollector<'a> {
 struct TraceCursor {
     next_event: u64,
     offset: ClockOffset,
-    /// When it last answered, the node had nothing more for the job.
+    /// Whether the node had no more events for the job when it last answered.
     is_complete: bool,
 }
 
@@ -133,7 +133,8 @@ impl TraceCollector<'_> {
         };
         self.job_ended.run_until_cancelled(polling).await;
 
-        // Nodes hear of the job's end a moment after its client, and only then end their last spans.
+        // Nodes learn of the job's end just after its client does, and only then close their last
+        // spans.
         cursor.is_complete &= !self.is_live(node.id);
         let draining = async {
             while self.is_live(node.id) && self.fetch(&node, &mut cursor).await {

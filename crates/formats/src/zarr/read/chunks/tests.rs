@@ -3,7 +3,6 @@
 use std::{cell::Cell, fs, path::PathBuf};
 
 use gridshift_grid::{AxisChunks, Region};
-use gridshift_plan::Request;
 use gridshift_storage::with_retries;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -74,7 +73,10 @@ impl Fixture {
     /// A source on each backend, and all the inputs.
     fn open(&self, absent: AbsentChunks) -> ([ZarrSource; 2], Vec<Input>) {
         let location: Location = self.dir.path().to_str().unwrap().parse().unwrap();
-        let archive = self.runtime.block_on(Archive::open(&location, &Request::default())).unwrap();
+        let archive = self
+            .runtime
+            .block_on(Archive::open(&location, &crate::CatalogQuery::of_variables(&[])))
+            .unwrap();
         let array = postcard::from_bytes(&postcard::to_allocvec(&archive.array("v")).unwrap());
         let array = array.unwrap();
         let _inside = self.runtime.enter();

@@ -1,0 +1,159 @@
+//! A logical plan as JSON, which is its only serialised form.
+//!
+//! Inside a binary message the plan travels as JSON text. So there is one parser, with one version
+//! check and one set of limits, whether a plan comes from a file, a client or a job record.
+
+use std::fmt;
+
+use gridshift_grid::InvalidRequest;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use serde_json::{Value, value::RawValue};
+
+use super::{LogicalPlan, check_operator_count, invalid_operator, operator::Operator};
+
+/// The part of the format that every version has.
+#[derive(Deserialize)]
+struct PlanHeader {
+    version: Option<u64>,
+}
+
+/// The top level of the format. Operators are parsed one by one, so that an error can name one.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlanDocument<Operators> {
+    version: u32,
+    operators: Operators,
+}
+
+impl LogicalPlan {
+    /// Parses and checks a plan, which may come from anybody.
+    pub fn from_json(text: &str) -> Result<Self, InvalidRequest> {
+        if text.len() > Self::MAX_JSON_BYTES {
+            let problem = format!("it is longer than {} bytes", Self::MAX_JSON_BYTES);
+            return Err(InvalidRequest::Plan(problem));
+        }
+        // The version comes first, because another version may have any shape.
+        let PlanHeader { version } = serde_json::from_str(text)
+            .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))?;
+        if version != Some(Self::VERSION.into()) {
+            let found = version.map_or("no version number".into(), |it| format!("version {it}"));
+            let problem =
+                format!("it has {found}, and this release reads version {}", Self::VERSION);
+            return Err(InvalidRequest::Plan(problem));
+        }
+        let PlanDocument::<Vec<&RawValue>> { operators, .. } =
+            serde_json::from_str(text).map_err(|error| InvalidRequest::Plan(error.to_string()))?;
+        check_operator_count(operators.len())?;
+        // `serde_json` refuses nesting deeper than 128 levels, so the stack is bounded too.
+        let parse = |(id, raw): (_, &RawValue)| {
+            serde_json::from_str(raw.get()).map_err(|error| invalid_operator(id, error))
+        };
+        Self::new(operators.into_iter().enumerate().map(parse).collect::<Result<_, _>>()?)
+    }
+
+    /// The plan as JSON with one operator to a line, for a file that people read and edit.
+    pub fn to_json_lines(&self) -> String {
+        let line = |operator| serde_json::to_string(operator).expect("operators are plain data");
+        let lines: Vec<_> = self.operators.iter().map(line).collect();
+        let (version, operators) = (Self::VERSION, lines.join(",\n  "));
+        format!("{{\"version\":{version},\"operators\":[\n  {operators}\n]}}\n")
+    }
+
+    fn document(&self) -> PlanDocument<&[Operator]> {
+        PlanDocument { version: Self::VERSION, operators: &self.operators }
+    }
+}
+
+/// Prints the plan as compact JSON.
+impl fmt::Display for LogicalPlan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(&self.document()).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl Serialize for LogicalPlan {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            self.document().serialize(serializer)
+        } else {
+            serializer.serialize_str(&self.to_string())
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for LogicalPlan {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = if deserializer.is_human_readable() {
+            Value::deserialize(deserializer)?.to_string()
+        } else {
+            String::deserialize(deserializer)?
+        };
+        Self::from_json(&text).map_err(D::Error::custom)
+    }
+}
+
+/// A value that is spelled as on the command line: a JSON number if it is a whole number, such as
+/// a chunk length, and otherwise a string, such as `"all"` or `"zstd:1"`.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a string, or a whole number that is not negative")]
+enum JsonScalar {
+    Number(u64),
+    Text(String),
+}
+
+impl JsonScalar {
+    fn of(value: &impl fmt::Display) -> Self {
+        let text = value.to_string();
+        text.parse().map_or(Self::Text(text), Self::Number)
+    }
+
+    fn parse<T: std::str::FromStr<Err: fmt::Display>, E: serde::de::Error>(self) -> Result<T, E> {
+        match self {
+            Self::Number(number) => number.to_string().parse(),
+            Self::Text(text) => text.parse(),
+        }
+        .map_err(E::custom)
+    }
+}
+
+/// For `#[serde(with)]`: stores a field as a [`JsonScalar`].
+pub(super) mod scalar {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::JsonScalar;
+
+    pub fn serialize<S: Serializer>(value: &impl Display, to: S) -> Result<S::Ok, S::Error> {
+        JsonScalar::of(value).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        JsonScalar::deserialize(from)?.parse()
+    }
+}
+
+/// For `#[serde(with)]`: stores each value of a map as a [`JsonScalar`].
+pub(super) mod scalar_map {
+    use std::{collections::BTreeMap, fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::JsonScalar;
+
+    pub fn serialize<S: Serializer>(
+        map: &BTreeMap<String, impl Display>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_map(map.iter().map(|(key, value)| (key, JsonScalar::of(value))))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+        from: D,
+    ) -> Result<BTreeMap<String, T>, D::Error> {
+        let scalars = BTreeMap::<String, JsonScalar>::deserialize(from)?;
+        scalars.into_iter().map(|(key, value)| Ok((key, value.parse()?))).collect()
+    }
+}

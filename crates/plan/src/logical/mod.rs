@@ -1,0 +1,129 @@
+//! The logical plan: what a request computes, as a graph of operators (journal 057).
+//!
+//! To add an operator, declare it in [`operator`], say in `lower` what it does to a stage, describe
+//! it in `docs/reference.md`, and raise [`LogicalPlan::VERSION`].
+
+mod json;
+mod lower;
+pub mod operator;
+
+use gridshift_grid::InvalidRequest;
+
+pub use self::lower::Branch;
+pub(crate) use self::lower::LoweredStage;
+use self::operator::{Aggregate, Operator, OperatorId, Rechunk, Scan, Select, Selector};
+use crate::ChunkSize;
+
+/// What a request computes: a directed acyclic graph of operators, which ends in one `Write`.
+///
+/// Clients submit it, and job records keep it. It names no location: the source and DEST are given
+/// beside it, like the parameters of a prepared statement, so one plan runs on any archive.
+///
+/// The operators are in topological order: each reads only from earlier ones. Every way to make a
+/// plan checks that, so a value of this type is always a well-formed graph within the limits.
+///
+/// ```
+/// use gridshift_plan::LogicalPlan;
+///
+/// let plan = LogicalPlan::from_json(r#"{"version": 1, "operators": [
+///     {"op": "scan", "variables": ["t2m"]},
+///     {"op": "aggregate", "input": 0, "grouping": {"period": "year"},
+///      "functions": [{"name": "quantile", "parameters": [0.9]}]},
+///     {"op": "write", "inputs": [1]}
+/// ]}"#)?;
+/// assert_eq!(plan.variables(), Some(vec!["t2m"]));
+/// # Ok::<(), gridshift_grid::InvalidRequest>(())
+/// ```
+#[derive(Clone, Debug, PartialEq)]
+pub struct LogicalPlan {
+    operators: Vec<Operator>,
+}
+
+impl LogicalPlan {
+    /// The version of the JSON format. A plan with another version is refused.
+    pub const VERSION: u32 = 1;
+    /// The longest JSON text that is parsed. It has room for some 50,000 variable names.
+    pub const MAX_JSON_BYTES: usize = 1 << 20;
+    /// The most operators in a plan. Lowering takes time in proportion to their square.
+    pub const MAX_OPERATORS: usize = 256;
+
+    /// Makes a plan of `operators`, or says why they are not a well-formed graph.
+    pub fn new(operators: Vec<Operator>) -> Result<Self, InvalidRequest> {
+        check_operator_count(operators.len())?;
+        let mut last_reader = vec![None; operators.len()];
+        for (id, operator) in operators.iter().enumerate() {
+            if matches!(operator, Operator::Write(_)) != (id + 1 == operators.len()) {
+                return Err(invalid_operator(id, "a plan must have one write, and end with it"));
+            }
+            for &input in operator.inputs() {
+                if input >= id {
+                    let problem = format!("its input {input} is not an earlier operator");
+                    return Err(invalid_operator(id, problem));
+                }
+                if last_reader[input].replace(id) == Some(id) {
+                    return Err(invalid_operator(id, format!("its input {input} is given twice")));
+                }
+            }
+        }
+        match last_reader.iter().position(Option::is_none) {
+            Some(id) if id + 1 < operators.len() => {
+                Err(invalid_operator(id, "no other operator has it as an input"))
+            }
+            Some(0) => Err(invalid_operator(0, "it has no input to write")),
+            _ => Ok(Self { operators }),
+        }
+    }
+
+    /// The operators, in topological order. An [`OperatorId`] is an index into them.
+    pub fn operators(&self) -> &[Operator] {
+        &self.operators
+    }
+
+    /// The variables that the plan scans. `None` if it leaves the choice to the source.
+    pub fn variables(&self) -> Option<Vec<&str>> {
+        let mut names = Vec::new();
+        for operator in &self.operators {
+            match operator {
+                Operator::Scan(Scan { variables, .. }) if variables.is_empty() => return None,
+                Operator::Scan(scan) => names.extend(scan.variables.iter().map(String::as_str)),
+                _ => {}
+            }
+        }
+        Some(names)
+    }
+
+    /// The dimensions whose labels planning needs, so that undecodable dates on them are an error.
+    /// `None` if it may need any, because a grouping names no dimension.
+    pub fn labelled_dims(&self) -> Option<Vec<&str>> {
+        let mut dims = Vec::new();
+        for operator in &self.operators {
+            match operator {
+                Operator::Select(Select { by: Selector::Indices(..), .. })
+                | Operator::Aggregate(Aggregate { grouping: None, .. })
+                | Operator::Scan(_)
+                | Operator::Write(_) => {}
+                Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
+                Operator::Rechunk(Rechunk { chunks, .. }) => {
+                    let periods = chunks.iter().filter(|it| matches!(it.1, ChunkSize::Period(_)));
+                    dims.extend(periods.map(|(dim, _)| dim.as_str()));
+                }
+                Operator::Aggregate(Aggregate { grouping: Some(grouping), .. }) => {
+                    dims.push(grouping.dim.as_deref()?);
+                }
+            }
+        }
+        Some(dims)
+    }
+}
+
+fn check_operator_count(count: usize) -> Result<(), InvalidRequest> {
+    if (1..=LogicalPlan::MAX_OPERATORS).contains(&count) {
+        return Ok(());
+    }
+    let max = LogicalPlan::MAX_OPERATORS;
+    Err(InvalidRequest::Plan(format!("it has {count} operators, and may have 1 to {max}")))
+}
+
+fn invalid_operator(id: OperatorId, problem: impl std::fmt::Display) -> InvalidRequest {
+    InvalidRequest::Plan(format!("operator {id}: {problem}"))
+}

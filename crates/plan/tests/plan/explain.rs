@@ -1,0 +1,70 @@
+//! Snapshots of `gridshift plan`'s stages, whose numbers were checked by hand.
+
+use serde_json::json;
+
+use crate::sources::{archive, plan};
+
+const MAIN_JOB: &str =
+    "--sel time=2019..2020 --chunks time=year,lat=75,lon=75 --by year --reduce quantile:0.9";
+
+#[test]
+fn the_main_job_is_one_stage_with_one_branch() {
+    let explain = plan(&archive(1), MAIN_JOB).unwrap().explain();
+    let expected = "\
+Stage 0: sub_shuffles=2
+  Scan: t2m float32 [time=341880:359424, lat=0:11250, lon=0:22500] input_chunks=17544
+  Branch 0
+    Shuffle: tile=[8784, 75, 75]
+    Aggregate: quantile:0.9 over=[time] by=year
+    Write: shape=[2, 11250, 22500] chunks=[1, 75, 75] zarr_groups=1 files=3784 codec=zstd:1
+";
+    assert_eq!(explain.to_string(), expected);
+
+    let scan = json!({
+        "variable": "t2m", "dtype": "float32", "dims": ["time", "lat", "lon"],
+        "indices": [[341_880, 359_424], [0, 11250], [0, 22500]], "input_chunks": 17544,
+    });
+    let branch = json!({
+        "shuffle": {"tile": [8784, 75, 75]},
+        "aggregate": {"functions": ["quantile:0.9"], "over": ["time"], "by": "year"},
+        "write": {
+            "shape": [2, 11250, 22500], "chunks": [1, 75, 75],
+            "zarr_groups": 1, "files": 3784, "codec": "zstd:1",
+        },
+    });
+    assert_eq!(json!(explain), json!([{"sub_shuffles": 2, "scan": scan, "branches": [branch]}]));
+}
+
+#[test]
+fn a_rechunk_of_two_variables_is_two_stages_without_an_aggregate() {
+    let mut dataset = archive(1);
+    dataset.variables.insert("tp".into(), dataset.variables["t2m"].clone());
+    let flags = "--sel time=2019..2020 --isel lat=:100 --isel lon=-50: --chunks time=year,lat=60";
+    let stage = |index, name| {
+        format!(
+            "\
+Stage {index}: sub_shuffles=2
+  Scan: {name} float32 [time=341880:359424, lat=0:100, lon=22450:22500] input_chunks=17544
+  Branch 0
+    Shuffle: tile=[8784, 60, 50]
+    Write: shape=[17544, 100, 50] chunks=[8784, 60, 50] zarr_groups=2 files=4 codec=zstd:1
+"
+        )
+    };
+    let explain = plan(&dataset, flags).unwrap().explain();
+    assert_eq!(explain.to_string(), stage(0, "t2m") + &stage(1, "tp"));
+}
+
+#[test]
+fn a_reduction_over_space_keeps_time() {
+    let flags = "--isel time=:48 --chunks time=24 --over lat,lon --reduce mean --reduce max";
+    let expected = "\
+Stage 0: sub_shuffles=2
+  Scan: t2m float32 [time=0:48, lat=0:11250, lon=0:22500] input_chunks=48
+  Branch 0
+    Shuffle: tile=[24, 11250, 22500]
+    Aggregate: mean max over=[lat, lon]
+    Write: shape=[48, 1, 1] chunks=[24, 1, 1] zarr_groups=1 files=6 codec=zstd:1
+";
+    assert_eq!(plan(&archive(1), flags).unwrap().explain().to_string(), expected);
+}
