@@ -1,12 +1,15 @@
 """A queueing model of the forty users' day, without overheads or faults, under several orders.
 
-It serves one sub-shuffle at a time, with preemption, so it shows the cost of the order alone. The
-rules are those of the coordinator's fair queue, with bytes counted in whole years.
+It serves one sub-shuffle at a time, with preemption, so it shows the cost of the order alone.
+"fair" has the rules of the coordinator's `FairQueue`, with bytes counted
+in whole years. The other orders are those that it was compared with (journals 035 and 065).
 """
 
 import argparse
+import collections
 import dataclasses
 import functools
+import itertools
 import random
 from concurrent.futures import ProcessPoolExecutor
 
@@ -16,7 +19,9 @@ import workload
 from hindsight import least_p95
 
 STEP_YEARS = 0.04
-USAGE_WEIGHT, USAGE_HALF_LIFE, AGEING = 0.25, 16, 4
+AGEING_RATE, AGEING_DELAY, MAX_AGEING_JOBS_PER_USER = 4, 16, 3
+USAGE_WEIGHT, USAGE_HALF_LIFE = 0.25, 16
+FLOODER = "flooder"
 MIXED_SIZES = (0.25, 0.5, 1, 1, 1, 2.25)
 
 
@@ -29,6 +34,9 @@ class Job:
     ahead: float = 0
     """What its user's shorter jobs have left, and what counts of the user's past."""
     passed_over: float = 0
+    ageing_since: tuple[float, int] | None = None
+    """The years served, and the model's step, when it became one of its user's oldest jobs."""
+    age: float = 0
     waited: float = 0
 
     @property
@@ -36,10 +44,17 @@ class Job:
         return len(self.request.years) * self.request.kind.share
 
 
-def fair(job: Job, free_years: float, patience: float) -> float:
+def fair(job: Job) -> tuple[float, float]:
+    """Shortest remaining processing time (SRPT) first. Only a user's oldest few jobs age."""
+    overdue = max(0, job.age - AGEING_DELAY * job.request.kind.share)
+    return job.left - AGEING_RATE * overdue, job.ageing_since[1] if job.ageing_since else np.inf
+
+
+def usage_penalty(job: Job, free_years: float) -> float:
+    """The order before journal 065: a user's other jobs and past usage count against a job."""
     year = job.request.kind.share
     penalty = max(0, job.ahead - free_years * year)
-    return job.left + penalty - AGEING * max(0, job.passed_over - patience * year)
+    return job.left + penalty - AGEING_RATE * max(0, job.passed_over - AGEING_DELAY * year)
 
 
 def least(cost, **settings):
@@ -66,12 +81,19 @@ ORDERS = {
     "least left times size first": least(lambda job: job.left * job.size),
     "greatest slowdown first": least(lambda job: -(job.waited + job.left) / job.size),
     **{f"most within {it}": functools.partial(most_on_time, limit=it) for it in (2.4, 3, 3.3)},
-    "fair, with no free years": least(fair, free_years=0, patience=8),
-    "fair": least(fair, free_years=4, patience=16),
+    "usage penalty, no free years": least(usage_penalty, free_years=0),
+    "usage penalty": least(usage_penalty, free_years=4),
+    "fair": least(fair),
 }
 
 
-def first_in_line(jobs: list[Job], order, usage: dict, served: float) -> Job:
+def first_in_line(jobs: list[Job], order, usage: dict, served: float, step: int) -> Job:
+    open_jobs = collections.Counter()
+    for job in jobs:
+        open_jobs[job.request.user] += 1
+        if open_jobs[job.request.user] <= MAX_AGEING_JOBS_PER_USER:
+            job.ageing_since = job.ageing_since or (served, step)
+            job.age = served - max(job.served_at, job.ageing_since[0])
     ahead = {user: USAGE_WEIGHT * used for user, used in usage.items()}
     for job in sorted(jobs, key=lambda job: job.left):
         job.ahead, job.passed_over = ahead.get(job.request.user, 0), served - job.served_at
@@ -82,7 +104,7 @@ def first_in_line(jobs: list[Job], order, usage: dict, served: float) -> Job:
 def play(requests: list[workload.Request], order) -> dict[int, float]:
     """When each request ends."""
     coming, jobs, ends = list(enumerate(requests)), [], {}
-    now, served, usage = 0, 0, {}
+    now, served, usage, steps = 0, 0, {}, itertools.count()
     unread = {part: r.kind.share for r in requests for part in r.sub_shuffles}
     while coming or jobs:
         now = now if jobs else max(now, coming[0][1].at)
@@ -95,7 +117,7 @@ def play(requests: list[workload.Request], order) -> dict[int, float]:
                 ends[job.number] = now
         if not (jobs := [job for job in jobs if job.number not in ends]):
             continue
-        job = first_in_line(jobs, order, usage, served)
+        job = first_in_line(jobs, order, usage, served, next(steps))
         part = min((it for it in job.request.sub_shuffles if unread[it]), key=lambda it: it[-1])
         step = min(unread[part], STEP_YEARS)
         unread[part] -= step
@@ -108,8 +130,23 @@ def play(requests: list[workload.Request], order) -> dict[int, float]:
     return ends
 
 
+def with_flood(requests: list[workload.Request], share: float) -> list[workload.Request]:
+    """Adds 30 requests that one more user makes at once, each `share` times the usual size."""
+    model = requests[len(requests) // 4]
+    kind = dataclasses.replace(model.kind, share=share)
+    flood = [
+        dataclasses.replace(
+            model, user=FLOODER, kind=kind, variable=-n, years=range(2), cancel_after=None
+        )
+        for n in range(1, 31)
+    ]
+    return sorted(requests + flood, key=lambda request: request.at)
+
+
 def a_day(options, seed: int) -> list[workload.Request]:
     requests = workload.draw(seed, 100, options.burst, options.cold_per_long)
+    if options.flood:
+        requests = with_flood(requests, options.flood)
     chance = random.Random(seed)
 
     def resized(request):
@@ -123,7 +160,8 @@ def a_day(options, seed: int) -> list[workload.Request]:
 
 def cold(requests: list[workload.Request]) -> dict[int, workload.Request]:
     numbered = enumerate(zip(requests, workload.work(requests), strict=True))
-    return {n: it for n, (it, work) in numbered if work == 1 and it.cancel_after is None}
+    uncached = {n: it for n, (it, work) in numbered if work == 1 and it.cancel_after is None}
+    return {n: it for n, it in uncached.items() if it.user != FLOODER}
 
 
 def figures(order: str, requests: list[workload.Request]) -> list[float]:
@@ -142,10 +180,12 @@ def main():
     parser.add_argument("--cold-per-long", type=int, default=50, help="for each 45-year job")
     parser.add_argument("--mixed", action="store_true", help=f"sizes of {MIXED_SIZES}")
     parser.add_argument("--bound", action="store_true", help="also what hindsight gives; slow")
+    parser.add_argument("--flood", type=float, help="add one user's burst of jobs of this size")
+    parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
     parser.add_argument("--seeds", type=int, default=100)
     options = parser.parse_args()
     days = [a_day(options, seed) for seed in range(1, options.seeds + 1)]
-    rows = {order: functools.partial(figures, order) for order in ORDERS}
+    rows = {order: functools.partial(figures, order) for order in options.orders}
     if options.bound:
         rows["no order is better than"] = bound
     print(f"{'cold p50, p95, p99, max, mean':31}{'seed 1':32}{'median of all seeds':32}mean p95")
