@@ -50,7 +50,7 @@ MUTANTS = {
         ),
     ],
     "clean-exit-charged-to-the-job": [
-        ("cluster/src/coordinator/scheduler.rs", "if how != Departure::Left {", "if true {"),
+        ("cluster/src/coordinator/scheduler/mod.rs", "if how != Departure::Left {", "if true {"),
     ],
     "clean-exit-charged-to-the-input": [
         (

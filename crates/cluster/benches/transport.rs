@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use gridshift_cluster::{Caller, Machine, NodeOptions, Service};
+use gridshift_cluster::{Caller, NodeOptions, OsHost, Service};
 use gridshift_runtime::{Host, Stream};
 use gridshift_storage::Location;
 use tokio::{
@@ -28,7 +28,7 @@ struct Sink;
 
 #[async_trait]
 impl Service for Sink {
-    async fn answer(&self, _: Caller, request: Bytes) -> Bytes {
+    async fn handle_call(&self, _: Caller, request: Bytes) -> Bytes {
         tokio::time::sleep(Duration::from_secs(1)).await;
         request
     }
@@ -46,7 +46,7 @@ impl Service for Sink {
     }
 
     /// The page's connection is plain TCP, which makes it the yardstick.
-    async fn serve_page(&self, link: Box<dyn Stream>) {
+    async fn serve_http(&self, link: Box<dyn Stream>) {
         self.serve_frames(link).await;
     }
 }
@@ -97,7 +97,7 @@ impl Bench {
         Ok(())
     }
 
-    async fn quiet_links(&self, machine: &Machine) -> Result<()> {
+    async fn quiet_links(&self, machine: &OsHost) -> Result<()> {
         let before_kb = resident_kb()?;
         let mut links = Vec::new();
         for _ in 0..LINKS {
@@ -113,7 +113,7 @@ impl Bench {
     async fn heartbeats(&self) -> Result<()> {
         let before_kb = resident_kb()?;
         let nodes =
-            try_join_all((0..NODES).map(|_| Machine::for_client(&self.cluster, None))).await?;
+            try_join_all((0..NODES).map(|_| OsHost::for_client(&self.cluster, None))).await?;
         let beat = async |times| {
             let start_s = self.node_cpu_s().await?;
             try_join_all(nodes.iter().zip(0..).map(async |(node, place)| {
@@ -140,7 +140,7 @@ impl Bench {
 
     async fn run(&self) -> Result<()> {
         println!("an idle node and this program: {:.1} MB", resident_kb()? / 1e3);
-        let machine = Machine::for_client(&self.cluster, None).await?;
+        let machine = OsHost::for_client(&self.cluster, None).await?;
         for _ in 0..3 {
             self.throughput("TCP", Box::new(TcpStream::connect(&self.address).await?)).await?;
             self.throughput("TLS", machine.connect(&self.address).await?).await?;
@@ -155,7 +155,7 @@ fn main() -> Result<()> {
     let cluster: Location = folder.path().to_string_lossy().parse()?;
     let node = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let options = NodeOptions::defaults_in(folder.path().into(), 1);
-    let (_machine, listener) = node.block_on(Machine::for_node(&cluster, &options))?;
+    let (_machine, listener) = node.block_on(OsHost::for_node(&cluster, &options))?;
     let address = listener.address();
     node.spawn(listener.serve(Arc::new(Sink)));
     let bench = Bench { node, cluster, address };

@@ -8,8 +8,8 @@ use gridshift_storage::Location;
 
 use crate::{
     JobId, NodeOptions,
+    protocol::versions::{PROTOCOL_VERSION, RELEASE},
     transport::USER_MESSAGE_BYTES,
-    versions::{PROTOCOL_VERSION, RELEASE},
 };
 
 /// An error of a node, a client or an operator's command.
@@ -74,14 +74,14 @@ pub enum Error {
          Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory.",
         ByteSize(node.memory_bytes),
         ByteSize(node.scratch_bytes),
-        least_memory_bytes.max(&NodeOptions::LEAST_MEMORY_BYTES) >> 20,
+        min_memory_bytes.max(&NodeOptions::MIN_MEMORY_BYTES) >> 20,
         ByteSize(*shard_bytes),
     )]
     NoPlanFits {
         /// The largest node.
         node: Capacity,
         /// A budget that would do.
-        least_memory_bytes: u64,
+        min_memory_bytes: u64,
         /// The room that the largest shard needs.
         shard_bytes: u64,
     },
@@ -113,7 +113,7 @@ pub enum Error {
     #[error(
         "a node cannot keep within {} of memory\n  Give it --memory {}MiB or more.",
         ByteSize(*.0),
-        NodeOptions::LEAST_MEMORY_BYTES >> 20
+        NodeOptions::MIN_MEMORY_BYTES >> 20
     )]
     TooLittleMemory(u64),
 
@@ -122,13 +122,13 @@ pub enum Error {
         "this job's plan and coordinates take {}, which the coordinator cannot spare\n  \
          Give the nodes --memory {}MiB, select less, or ask for longer --chunks.",
         ByteSize(*bytes),
-        least_memory_bytes.div_ceil(1 << 20)
+        min_memory_bytes.div_ceil(1 << 20)
     )]
     PlanTooLarge {
         /// What they take.
         bytes: u64,
         /// A budget that would do.
-        least_memory_bytes: u64,
+        min_memory_bytes: u64,
     },
 
     /// The coordinator has no record of the job.

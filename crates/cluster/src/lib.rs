@@ -1,55 +1,49 @@
-//! Nodes, the coordinator, admission and the client.
+//! Nodes, the coordinator and the client.
 //!
 //! ```text
 //!   client ── submit, watch, cancel ──► coordinator ◄── heartbeats ── nodes ═ frames ═ nodes
-//!      │                                 (any node)  ── directives ──►
+//!      │                                 (any node)  ── assignments ─►
 //!      └── who coordinates? ──► CLUSTER ◄──┘ lease, job records
 //! ```
 //!
-//! **Invariant.** All that must last is in a store, written by put-if-absent. A job that was
+//! **Invariant.** All durable state is in a store, written by put-if-absent. A job that was
 //! acknowledged survives the loss of every node, and is reported committed only when each of its
 //! manifests is there and published.
+//!
+//! | Module | Its part | In Dask or Spark |
+//! |---|---|---|
+//! | `node` | One process: a worker and its heartbeat loop | worker, executor |
+//! | `election` | Which node coordinates: a lease in CLUSTER | |
+//! | `coordinator` | The jobs, the queue, gang scheduling and the failure detector | scheduler, driver |
+//! | `client` | Submits, watches and cancels jobs | client |
+//! | `protocol` | The messages between those, and all format versions | |
+//! | `meta_store` | The records in CLUSTER | |
+//! | `transport`, `auth` | TLS, gRPC, tokens and the access policy | comms |
+//! | `dashboard` | The status page and the metrics | dashboard, web UI |
 
-mod access;
-mod blueprint;
+mod auth;
 mod client;
 mod coordinator;
-mod drafting;
-mod envelope;
+mod dashboard;
+mod election;
 mod error;
-mod folder;
-#[cfg(test)]
-mod fuzz;
-mod lease;
-mod limit;
-mod machine;
+mod meta_store;
 mod node;
-mod options;
-mod page;
 mod protocol;
-mod quota;
-mod records;
-mod retry_budget;
-#[cfg(test)]
-mod schemas;
-mod status;
 mod subprocess;
-mod subscribers;
 mod transport;
-mod versions;
-mod width;
 
-pub use access::{Caller, Permitted, Policy, Token, Tokens};
-pub use blueprint::{Estimate, estimate};
+pub use auth::{Caller, Permitted, Policy, Token, Tokens};
 pub use client::{Client, Submitted};
+pub use coordinator::jobs::{Estimate, estimate};
 pub use error::Error;
 pub use gridshift_runtime::NodeId;
 pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
-pub use limit::Limit;
-pub use machine::Machine;
-pub use node::{Node, run_node};
-pub use options::{NodeOptions, Queueing, Sharing};
-pub use protocol::Nameplate;
-pub use status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Submission};
+pub use node::{Node, NodeOptions, OsHost, Queueing, Sharing, run_node};
+pub use protocol::{
+    NodeInfo,
+    limit::Limit,
+    status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Submission},
+};
 pub use subprocess::run_subprocess;
 pub use transport::{Listener, Service};

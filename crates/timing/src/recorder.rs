@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::{
     Activity, Breakdown, Timer, TracePage,
     attribution::OpenSpans,
-    trace::{TrackNumbers, TraceBuffers},
+    trace::{TraceBuffers, TrackNumbers},
 };
 
 /// Records what one node's cores do for each job.

@@ -46,7 +46,7 @@ impl PlanCommand {
         let budgets = limited.then_some((nodes, &options));
         let mut estimate = estimate(&self.source, &logical_plan, budgets).await?;
         estimate.least_memory_bytes =
-            estimate.least_memory_bytes.max(NodeOptions::LEAST_MEMORY_BYTES);
+            estimate.least_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
         if let Some(path) = &self.save {
             std::fs::write(path, logical_plan.to_json_lines())
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;

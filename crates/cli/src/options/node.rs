@@ -60,7 +60,7 @@ impl NodeArgs {
             threads: self.threads.map_or(default.threads, usize::from),
             listen: self.listen.unwrap_or(default.listen),
             advertise: self.advertise.clone(),
-            silence: self.silence.unwrap_or(default.silence),
+            peer_timeout: self.silence.unwrap_or(default.peer_timeout),
             sharing: Sharing {
                 queueing: if self.first_come_first_served {
                     Queueing::Arrival
@@ -102,7 +102,7 @@ impl From<&NodeOptions> for NodeArgs {
             threads: NonZeroUsize::new(options.threads),
             listen: Some(options.listen),
             advertise: options.advertise.clone(),
-            silence: Some(options.silence),
+            silence: Some(options.peer_timeout),
             cache: Some(ByteSize(options.sharing.cache_bytes)),
             first_come_first_served: options.sharing.queueing == Queueing::Arrival,
         }

@@ -1,298 +1,269 @@
-//! The coordinator: which nodes live, which jobs there are, and which gang runs which sub-shuffle.
+//! The coordinator: tracks the live nodes and the open jobs, and assigns sub-shuffles to gangs.
 //!
 //! ```text
-//!   heartbeats ─┐                ┌─► directives, bells
-//!   wishes ─────┼─► scheduler ───┼─► probes
-//!   ticks ──────┘                └─► closing a job: fence DEST, record the ending
+//!   clients ──► api ────────┐                  ┌─► replies to heartbeats, long-poll wake-ups
+//!   heartbeats ─────────────┼─► scheduler ─────┼─► probes of suspected nodes
+//!   ticks ──────────────────┤   (no I/O)       ├─► sizings and cache keys, on compute threads
+//!   jobs::recovery ─────────┘                  └─► jobs: save a record, or fence DEST and end
 //! ```
 //!
-//! All that it knows is in the job records, the manifests and the nodes, so any node can succeed it.
+//! **Invariant.** All its state can be rebuilt from the job records, the manifests and the nodes'
+//! heartbeats, so any node can take over.
 //!
-//! `scheduler` is a pure state machine, and this file does the I/O around it. A job goes through:
-//!
-//! | | |
+//! | Module | Its part |
 //! |---|---|
-//! | `wishes` | A client's submission is checked, planned and recorded. |
-//! | `priority` | The job gets its place in line. |
-//! | `dispatch` | Its next sub-shuffle follows another job's, is copied, or waits for a gang. |
-//! | `fitting` | It is sized for as many nodes as [`crate::width`] advises, on another thread (`sizings`). |
-//! | `admission` | Those nodes are chosen. |
-//! | `outcomes` | The leader reports a commit, or is replaced. |
-//! | `retries` | A failure is charged to the job's retry budget. |
-//! | `closing` | DEST is fenced, and the ending recorded. |
+//! | [`api`] | Answers clients. Checks, plans and records a submission. |
+//! | [`jobs`] | One job's plan, record and state; recovery after a failover; ending a job. |
+//! | [`scheduler`] | A state machine that orders the jobs, chooses gangs and handles failures. |
+//! | [`membership`] | The failure detector, and the table of live nodes. |
 //!
-//! Meanwhile `census` keeps track of nodes and attempts, `job` of one job, and `shelf` of the cache.
-//! `office` holds the lease. A new holder reads the open jobs in `recovery`, and learns in `takeover`
-//! what is still running. `upgrade` deals with records that it cannot read, and `offline_cancel` with
-//! a cancel that finds no coordinator.
+//! [`Coordinator`] connects these parts, and carries out the actions that the scheduler asks for.
 
-mod admission;
-mod atlas;
-mod budget_check;
-mod census;
-mod closing;
-mod denial;
-mod departures;
-mod dispatch;
-mod fitting;
-mod history;
-mod job;
-mod job_clock;
-mod joining;
-mod machines;
-mod office;
-mod offline_cancel;
-mod open_jobs;
-mod outcomes;
-mod pace;
-mod priority;
-mod record_budgets;
-mod recovery;
-mod retries;
+mod api;
+mod context;
+pub(crate) mod faults;
+pub(crate) mod jobs;
+mod membership;
 mod scheduler;
-mod shelf;
-mod sizings;
-mod submissions;
-mod takeover;
-#[cfg(test)]
-mod tests;
-mod upgrade;
-mod wishes;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
     io,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
-use gridshift_runtime::{LongPolls, NodeId, Peer, Probe, Rpc, Scope};
-use gridshift_shuffle::Worker;
-use gridshift_storage::{Destination, Location, panics};
+use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
+use gridshift_storage::panics;
 use gridshift_tuning::Timeouts;
-use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep, timeout},
-};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use self::{atlas::Map, offline_cancel::cancel_offline};
+pub(crate) use self::api::ClusterSnapshot;
 use self::{
-    departures::Departure,
-    fitting::SizingRequest,
-    scheduler::{Action, Scheduler},
-    wishes::Intake,
+    api::ClientApi,
+    context::CoordinatorContext,
+    jobs::{
+        CacheKeyRequest, EndReason, Finalizer, JobDirectory, JobOutput, JobRecovery,
+        OutputObserver, Planner, Quota, records,
+    },
+    membership::Departure,
+    scheduler::{Scheduler, SchedulerAction, SchedulerHandle, SizingRequest},
 };
 use crate::{
-    Error, JobId, JobState, JobStatus, Sharing,
-    folder::Folder,
-    lease::Lease,
-    protocol::{Directive, Heartbeat},
-    quota::Quota,
-    records,
+    Caller, JobId, Sharing,
+    election::{Lease, LeaseHolder},
+    meta_store::MetaStore,
+    protocol::{ClientRequest, ClientResponse, Heartbeat, NodeCommand},
 };
 
+/// What a node gives to each coordinator that it starts.
+#[derive(Clone)]
+pub(crate) struct CoordinatorConfig {
+    pub store: MetaStore,
+    pub timeouts: Timeouts,
+    pub sharing: Sharing,
+    pub quota: Quota,
+    /// Runs the planner's subprocesses.
+    pub sandbox: Sandbox,
+    /// Opens a source as the workers will, for sizing.
+    pub sources: Arc<dyn SourceOpener>,
+    pub on_job_end: OutputObserver,
+}
+
+/// The coordinator of one lease term. Its tasks end when it loses the lease.
 pub(crate) struct Coordinator {
-    scope: Scope,
-    /// Dropped when it leaves office, which ends its tasks.
-    office: Mutex<Option<DropGuard>>,
-    folder: Folder,
-    term: u64,
-    me: Peer,
-    timeouts: Timeouts,
-    /// When it took office.
-    started: Instant,
-    /// Set once the job records are read.
-    scheduler: OnceLock<Mutex<Scheduler>>,
-    ready: CancellationToken,
-    /// Jobs whose recovery is slow, and goes on while the others are served.
-    recovering: Mutex<BTreeSet<JobId>>,
-    retiring: CancellationToken,
-    /// When it resigned because most nodes could not reach it, or a store denied it alone.
-    cut_off: Mutex<Option<Instant>>,
-    long_polls: LongPolls,
+    context: Arc<CoordinatorContext>,
+    api: ClientApi,
+    finalizer: Arc<Finalizer>,
     sources: Arc<dyn SourceOpener>,
-    intake: Intake,
-    /// The last jobs that ended, newest first.
-    ended: Mutex<VecDeque<JobStatus>>,
-    job_ended: Notify,
-    atlas: atlas::Atlas,
-    record_budgets: record_budgets::RecordBudgets,
 }
 
 impl Coordinator {
-    pub fn start(
-        node: &Scope,
-        folder: Folder,
-        lease: Lease,
-        timeouts: Timeouts,
-        sharing: Sharing,
-        quota: Quota,
-        worker: &Worker,
-    ) -> Arc<Self> {
+    /// Starts coordinating under `lease`, which this node has just won.
+    pub fn start(node: &Scope, lease: Lease, config: CoordinatorConfig) -> Arc<Self> {
         Event::CoordinatorElected { term: lease.term }.emit();
-        let (scope, office) = node.child();
-        let coordinator = Arc::new(Self {
-            scope,
-            office: Mutex::new(Some(office)),
-            folder,
-            term: lease.term,
-            me: lease.holder.clone(),
-            timeouts,
-            started: Instant::now(),
-            scheduler: OnceLock::new(),
-            ready: CancellationToken::new(),
-            recovering: Mutex::default(),
-            retiring: CancellationToken::new(),
-            cut_off: Mutex::default(),
-            long_polls: LongPolls::default(),
-            intake: Intake::new(quota, worker.sandbox()),
-            sources: worker.sources(),
-            ended: Mutex::default(),
-            job_ended: Notify::new(),
-            atlas: atlas::Atlas::default(),
-            record_budgets: record_budgets::RecordBudgets::default(),
+        let CoordinatorConfig { store, timeouts, sharing, quota, sandbox, sources, on_job_end } =
+            config;
+        let planner = Arc::new(Planner::new(quota, sandbox));
+        let (scope, guard) = node.child();
+        let coordinator = Arc::new_cyclic(|this: &Weak<Self>| {
+            let this = this.clone();
+            let execute = move |action| this.upgrade().map_or((), |this| this.execute(action));
+            let context = Arc::new(CoordinatorContext {
+                lease: LeaseHolder::new(&lease, guard, store.clone(), timeouts),
+                scheduler: SchedulerHandle::new(store.clone(), execute),
+                scope,
+                store,
+                timeouts,
+            });
+            let directory = Arc::new(JobDirectory::new(context.clone()));
+            Self {
+                api: ClientApi::new(context.clone(), directory.clone(), planner.clone()),
+                finalizer: Arc::new(Finalizer::new(context.clone(), directory, on_job_end)),
+                context,
+                sources,
+            }
         });
-        coordinator.scope.spawn(coordinator.clone().keep_time(lease.clone(), sharing));
-        coordinator.scope.spawn(coordinator.clone().keep_tidy(lease.clone()));
-        coordinator.scope.spawn(coordinator.clone().keep_lease(lease));
+        let Self { context, api, finalizer, .. } = &*coordinator;
+        let recovery =
+            JobRecovery::new(context.clone(), api.directory(), planner, finalizer.clone());
+        context.scope.spawn(coordinator.clone().run_scheduler(recovery, lease.clone(), sharing));
+        context.scope.spawn(coordinator.clone().clean_up_periodically(lease.clone()));
+        context.scope.spawn(coordinator.clone().renew_lease(lease));
         coordinator
     }
 
-    pub fn term(&self) -> u64 {
-        self.term
+    /// This coordinator's hold on its lease.
+    pub fn lease(&self) -> &LeaseHolder {
+        &self.context.lease
     }
 
-    pub async fn hear(self: Arc<Self>, heartbeat: Heartbeat) -> (Directive, Duration) {
-        timeout(self.timeouts.coordinator_startup_wait(), self.ready.cancelled()).await.ok();
-        let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.standing.attempts.is_empty());
-        let answer = self.decide(|scheduler, now| {
-            (scheduler.on_heartbeat(now, heartbeat), scheduler.grant_respite(now, id, was_busy))
+    /// Gives up the lease, so that the next coordinator need not wait for it to expire. During a
+    /// shutdown, first waits for all nodes to leave.
+    pub async fn resign(&self) {
+        let CoordinatorContext { scope, scheduler, timeouts, lease, .. } = &*self.context;
+        while scheduler.read(|it| it.is_shutting_down() && !it.members().is_empty()) == Some(true) {
+            sleep(timeouts.coordinator_poll_interval()).await;
+        }
+        lease.resign();
+        scope.within(std::future::pending::<()>()).await;
+    }
+
+    /// Returns the node's command, and how much longer than usual its next heartbeat may wait.
+    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> (NodeCommand, Duration) {
+        let CoordinatorContext { scheduler, timeouts, .. } = &*self.context;
+        timeout(timeouts.coordinator_startup_wait(), scheduler.ready()).await.ok();
+        let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.status.attempts.is_empty());
+        let response = scheduler.update(|it, now| {
+            (it.on_heartbeat(now, heartbeat), it.extend_heartbeat_interval(now, id, was_busy))
         });
-        answer.unwrap_or((Directive::CarryOn, Duration::ZERO))
+        response.unwrap_or((NodeCommand::Continue, Duration::ZERO))
     }
 
-    pub async fn listen(&self, node: NodeId) -> Option<bool> {
-        self.scope.within(self.long_polls.wait(node)).await
+    /// Answers a node's long poll. `None` if the lease is lost meanwhile.
+    pub async fn long_poll(&self, node: NodeId) -> Option<bool> {
+        self.context.scope.within(self.context.scheduler.long_poll(node)).await
     }
 
-    fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
-        Ok(Destination::new(self.scope.host().store(dest)?, dest.clone()))
+    /// Answers a client. `None` if the lease is lost meanwhile.
+    pub async fn handle(&self, caller: Caller, request: ClientRequest) -> Option<ClientResponse> {
+        self.api.handle(caller, request).await
     }
 
-    fn view<T>(&self, look: impl FnOnce(&Scheduler) -> T) -> Option<T> {
-        Some(look(&self.scheduler.get()?.lock()))
+    /// The nodes, jobs and faults, with nothing hidden.
+    pub fn snapshot(&self) -> ClusterSnapshot {
+        self.api.snapshot()
     }
 
-    /// Gives the state machine an event, and carries out what it decides.
-    fn decide<T>(self: &Arc<Self>, event: impl FnOnce(&mut Scheduler, Instant) -> T) -> Option<T> {
-        let mut scheduler = self.scheduler.get()?.lock();
-        for fault in self.folder.faults.lock().drain(..) {
-            scheduler.census.note_fault(fault);
-        }
-        let answer = panics::outside_boundary(|| event(&mut scheduler, Instant::now()));
-        for node in std::mem::take(&mut scheduler.census.to_ring) {
-            if scheduler.census.nodes.contains_key(&node) {
-                self.long_polls.notify(node);
+    /// What the job `id` has committed so far, if it is open.
+    pub fn output(&self, id: JobId) -> Option<JobOutput> {
+        self.context.scheduler.read(|it| Some(it.jobs().get(id)?.output()))?
+    }
+
+    /// Starts a task for `action`. The scheduler's lock is held, so this must not wait.
+    fn execute(self: Arc<Self>, action: SchedulerAction) {
+        let context = self.context.clone();
+        let scope = &context.scope;
+        match action {
+            SchedulerAction::Probe(peer) => scope.spawn(self.probe(peer)),
+            SchedulerAction::Finalize(job) => scope.spawn(self.finalizer.clone().finalize(job)),
+            SchedulerAction::SaveRecord(job) => scope.spawn(context.clone().save_record(job)),
+            SchedulerAction::Size(request) => scope.spawn(self.size(request)),
+            SchedulerAction::ComputeCacheKeys(batch) => scope.spawn(self.compute_cache_keys(batch)),
+            SchedulerAction::Evict(key) => {
+                scope.spawn(async move { self.context.store.cache.evict(key).await });
             }
         }
-        for action in scheduler.actions.drain(..) {
-            match action {
-                Action::Probe(peer) => self.scope.spawn(self.clone().probe(peer)),
-                Action::Close(job) => self.scope.spawn(self.clone().close(job)),
-                Action::Refile(job) => self.scope.spawn(self.clone().refile(job)),
-            }
-        }
-        for request in scheduler.sizings.to_start.drain(..) {
-            self.scope.spawn(self.clone().size(request));
-        }
-        for key in scheduler.shelf.evicted.drain(..) {
-            let cache = self.folder.cache.clone();
-            self.scope.spawn(async move { cache.evict(key).await });
-        }
-        Some(answer)
     }
 
     /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
     async fn size(self: Arc<Self>, request: SizingRequest) {
         let (job, sources) = (request.job, self.sources.clone());
         let size = move || request.run(|task| sources.source(&task.source, task.absent_chunks));
-        let fitting = self.scope.blocking(|| panics::catch(size)).await;
-        let fitting =
-            fitting.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
-        let fitting = fitting.map_err(|error| error.to_string());
-        self.decide(|scheduler, now| scheduler.on_sized(now, job, fitting));
+        let sized = self.context.scope.blocking(|| panics::catch(size)).await;
+        let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
+        let sized = sized.map_err(|error| error.to_string());
+        self.context.scheduler.update(|it, now| it.on_sized(now, job, sized));
     }
 
-    /// A node whose port refuses, or is now another's, is not waited for.
+    /// Hashes the next sub-shuffles of some jobs on a compute thread, and gives the scheduler the keys.
+    async fn compute_cache_keys(self: Arc<Self>, batch: Vec<CacheKeyRequest>) {
+        let compute = move || batch.iter().map(CacheKeyRequest::run).collect();
+        let keys = self.context.scope.blocking(compute).await;
+        self.context.scheduler.update(|it, now| it.on_cache_keys(now, keys));
+    }
+
+    /// Removes a suspected node at once if its port is closed, or now belongs to another node.
     async fn probe(self: Arc<Self>, peer: Peer) {
-        let is_gone = match Probe.call(self.scope.host(), &peer.address, self.timeouts.peer()).await
-        {
+        let CoordinatorContext { scope, scheduler, timeouts, .. } = &*self.context;
+        let is_gone = match Probe.call(scope.host(), &peer.address, timeouts.peer()).await {
             Ok(id) => id != peer.id,
             Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
         };
         if is_gone {
-            self.decide(|scheduler, now| scheduler.on_loss(now, peer.id, Departure::Gone));
+            scheduler.update(|it, now| it.on_node_lost(now, peer.id, Departure::Gone));
         }
     }
 
-    /// Repeats a step in the cluster folder until it succeeds. That ends, since a coordinator
-    /// that cannot use the folder soon leaves office.
-    async fn insist<T, F: Future<Output = Result<T, Error>>>(&self, step: impl Fn() -> F) -> T {
-        loop {
-            match step().await {
-                Ok(done) => return done,
-                Err(error) => tracing::warn!(%error, "trying the cluster folder again"),
-            }
-            sleep(self.timeouts.store_retry_interval()).await;
-        }
-    }
+    /// Recovers the open jobs, starts the scheduler with them, and then drives its clock.
+    async fn run_scheduler(self: Arc<Self>, recovery: JobRecovery, lease: Lease, sharing: Sharing) {
+        let context = &self.context;
+        let (store, timeouts) = (&context.store, context.timeouts);
+        let jobs = recovery.recover_all().await;
+        // Both listings are repeated periodically, so a slow one is not waited for.
+        let closing = context.retry(|| records::closing_jobs(store));
+        let closing = timeout(timeouts.peer(), closing).await.unwrap_or_default();
+        let cached = timeout(timeouts.optional_listing(), store.cache.stock()).await;
 
-    async fn keep_time(self: Arc<Self>, lease: Lease, sharing: Sharing) {
-        let jobs = self.insist(|| self.recover_jobs()).await;
-        // If this is too slow, `follow_closings` will bring it.
-        let closing = self.insist(|| records::closing_jobs(&self.folder));
-        let closing = timeout(self.timeouts.peer(), closing).await.unwrap_or_default();
-        // If this is too slow, the next tidying will bring it.
-        let stock = timeout(self.timeouts.optional_listing(), self.folder.cache.stock()).await;
-        let (now, seed) = (Instant::now(), self.scope.host().random());
+        let (now, seed) = (Instant::now(), context.scope.host().random());
         let mut scheduler =
-            Scheduler::new(now, self.me.id, self.term, self.timeouts, sharing, seed);
-        scheduler.departures.expect(now, lease.largest_nodes);
-        scheduler.on_stock(stock.ok().flatten().unwrap_or_default());
-        scheduler.take_over(now, jobs, lease.nodes);
+            Scheduler::new(now, lease.holder.id, lease.term, timeouts, sharing, seed);
+        scheduler.on_cache_listed(cached.ok().flatten().unwrap_or_default());
+        scheduler.take_over(now, jobs, lease.nodes, lease.largest_nodes);
         for id in closing {
-            // The reason that is recorded stands, whatever is given here.
-            scheduler.end(id, JobState::Cancelled, None);
+            // The finalizer will replace this reason with the one in `closing/`.
+            scheduler.end_job(id, EndReason::CANCELLED);
         }
-        self.scheduler.get_or_init(|| Mutex::new(scheduler));
-        self.ready.cancel();
-        self.scope.spawn(self.clone().follow_closings(self.timeouts.closing_poll_interval()));
+        context.scheduler.start(scheduler);
+        context.scope.spawn(self.clone().poll_closing_jobs());
         loop {
-            self.decide(Scheduler::on_tick);
-            sleep(self.timeouts.coordinator_tick()).await;
+            context.scheduler.update(Scheduler::on_tick);
+            sleep(timeouts.coordinator_tick()).await;
         }
     }
 
-    async fn keep_tidy(self: Arc<Self>, lease: Lease) {
+    /// Ends the open jobs that a client has cancelled without a coordinator.
+    async fn poll_closing_jobs(self: Arc<Self>) {
+        let CoordinatorContext { store, scheduler, timeouts, .. } = &*self.context;
         loop {
-            sleep(self.timeouts.cleanup_interval()).await;
-            self.view(|scheduler| {
-                self.long_polls.retain(|node| scheduler.census.nodes.contains_key(&node));
-            });
-            let tidied = futures::try_join!(lease.tidy(&self.folder), history::tidy(&self.folder));
-            tracing::debug!(?tidied, "tidied the cluster folder");
-            let is_open = |job| self.view(|s| s.jobs.contains_key(&JobId(job))) != Some(false);
-            timeout(self.timeouts.cleanup_interval(), self.folder.crash_markers.tidy(is_open))
-                .await
-                .ok();
-            if let Ok(Some(stock)) =
-                timeout(self.timeouts.cleanup_interval(), self.folder.cache.stock()).await
-            {
-                self.decide(|scheduler, _| scheduler.on_stock(stock));
+            sleep(timeouts.closing_poll_interval()).await;
+            for id in records::closing_jobs(store).await.unwrap_or_default() {
+                scheduler.update(|it, _| it.end_job(id, EndReason::CANCELLED));
+            }
+        }
+    }
+
+    async fn renew_lease(self: Arc<Self>, lease: Lease) {
+        let CoordinatorContext { scheduler, lease: holder, .. } = &*self.context;
+        let update = |votes: &[NodeId]| scheduler.read(|it| it.lease_update(Instant::now(), votes));
+        holder.renew_until_lost(lease, update).await;
+    }
+
+    /// Removes old leases, endings and crash markers from CLUSTER, and lists the result cache.
+    async fn clean_up_periodically(self: Arc<Self>, lease: Lease) {
+        let CoordinatorContext { store, scheduler, timeouts, .. } = &*self.context;
+        let interval = timeouts.cleanup_interval();
+        loop {
+            sleep(interval).await;
+            scheduler.drop_stale_long_polls();
+            let result = futures::try_join!(lease.clean_up(store), jobs::history::clean_up(store));
+            tracing::debug!(?result, "removed old files from CLUSTER");
+            let is_open =
+                |job| scheduler.read(|it| it.jobs().get(JobId(job)).is_some()) != Some(false);
+            timeout(interval, store.crash_markers.tidy(is_open)).await.ok();
+            if let Ok(Some(cached)) = timeout(interval, store.cache.stock()).await {
+                scheduler.update(|it, _| it.on_cache_listed(cached));
             }
         }
     }

@@ -18,10 +18,10 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::{HANDSHAKE, Protocol, grpc::Channel, socket::Socket, tls};
+use super::{AlpnProtocol, HANDSHAKE, grpc::Channel, socket::Socket, tls};
 use crate::{
     Token,
-    access::{Credentials, Identity},
+    auth::{Credentials, Identity},
 };
 
 /// TCP repeats its first packet after 1 s and 3 s, and then not until 7 s: better to start afresh.
@@ -38,10 +38,10 @@ pub(crate) struct Dialer {
     channels: Arc<Channels>,
 }
 
-type Channels = Mutex<BTreeMap<String, Cached>>;
+type Channels = Mutex<BTreeMap<String, CachedChannel>>;
 type Opening = Shared<BoxFuture<'static, Result<Channel, Arc<io::Error>>>>;
 
-struct Cached {
+struct CachedChannel {
     channel: Opening,
     used: Instant,
 }
@@ -51,8 +51,8 @@ impl Dialer {
         let channels = Arc::default();
         tokio::spawn(close_idle(Arc::downgrade(&channels)));
         Self {
-            calls: tls::connector(credentials, Protocol::Calls),
-            frames: tls::connector(credentials, Protocol::Frames),
+            calls: tls::connector(credentials, AlpnProtocol::Calls),
+            frames: tls::connector(credentials, AlpnProtocol::Frames),
             token: match credentials {
                 Credentials::Operator(_) => None,
                 Credentials::User { token, .. } => Some(token.clone()),
@@ -62,7 +62,7 @@ impl Dialer {
     }
 
     pub(crate) async fn link(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        dial(&self.frames, address, Protocol::Frames).await
+        dial(&self.frames, address, AlpnProtocol::Frames).await
     }
 
     /// Never repeats a request: only the caller knows whether that is safe.
@@ -81,12 +81,15 @@ impl Dialer {
         let channel = open(self.calls.clone(), address.to_owned()).boxed().shared();
         // Callers come and go with their deadlines, and a slow handshake must outlast them.
         tokio::spawn(channel.clone().map(drop));
-        channels.insert(address.into(), Cached { channel: channel.clone(), used: Instant::now() });
+        channels.insert(
+            address.into(),
+            CachedChannel { channel: channel.clone(), used: Instant::now() },
+        );
         channel
     }
 }
 
-impl Cached {
+impl CachedChannel {
     fn is_broken(&self) -> bool {
         self.channel.peek().is_some_and(|opened| opened.as_ref().map_or(true, Channel::is_closed))
     }
@@ -102,7 +105,7 @@ async fn close_idle(channels: Weak<Channels>) {
 }
 
 async fn open(connector: TlsConnector, address: String) -> Result<Channel, Arc<io::Error>> {
-    let link = dial(&connector, &address, Protocol::Calls).await?;
+    let link = dial(&connector, &address, AlpnProtocol::Calls).await?;
     let (channel, connection) = Channel::over(link).await?;
     tokio::spawn(connection.map(drop));
     Ok(channel)
@@ -111,7 +114,7 @@ async fn open(connector: TlsConnector, address: String) -> Result<Channel, Arc<i
 async fn dial(
     connector: &TlsConnector,
     address: &str,
-    protocol: Protocol,
+    protocol: AlpnProtocol,
 ) -> io::Result<Box<dyn Stream>> {
     let socket = Socket::new(timeout(CONNECT, TcpStream::connect(address)).await??)?;
     socket.break_on_silence(protocol)?;

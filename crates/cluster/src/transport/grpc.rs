@@ -27,7 +27,7 @@ use tonic::{
 use super::Service;
 use crate::{
     Caller, Token,
-    versions::{PROTOCOL_VERSION, RELEASE},
+    protocol::versions::{PROTOCOL_VERSION, RELEASE},
 };
 
 const ORIGIN: &str = "https://gridshift";
@@ -84,7 +84,7 @@ impl Channel {
         let send = tower::service_fn(move |request| self.0.send_request(request));
         let mut client = tonic::client::Grpc::with_origin(send, Uri::from_static(ORIGIN))
             .max_decoding_message_size(OPERATOR_MESSAGE_BYTES);
-        let answer = client.unary(request, PathAndQuery::from_static(&METHOD), Verbatim).await;
+        let answer = client.unary(request, PathAndQuery::from_static(&METHOD), BytesCodec).await;
         answer.map(tonic::Response::into_inner).map_err(|status| {
             let kind = match status.code() {
                 Code::Unauthenticated => ErrorKind::PermissionDenied,
@@ -98,7 +98,7 @@ impl Channel {
 }
 
 /// A call that may go ahead.
-pub(super) struct Admitted {
+pub(super) struct AdmittedCall {
     pub(super) caller: Caller,
     /// A user's calls take turns, which bounds the memory and the tasks that one user can hold.
     pub(super) turn: Option<OwnedSemaphorePermit>,
@@ -113,7 +113,7 @@ pub(super) async fn serve<Admission>(
     admit: impl Fn(Option<Token>) -> Admission + Clone + Send + 'static,
 ) -> io::Result<()>
 where
-    Admission: Future<Output = Result<Admitted, Status>> + Send + 'static,
+    Admission: Future<Output = Result<AdmittedCall, Status>> + Send + 'static,
 {
     let calls = tower::service_fn(move |request: http::Request<Incoming>| {
         let (admission, service) = (admit(token_of(&request)), service.clone());
@@ -142,7 +142,7 @@ where
 
 async fn answer(
     service: Arc<dyn Service>,
-    Admitted { caller, mut turn }: Admitted,
+    AdmittedCall { caller, mut turn }: AdmittedCall,
     request: http::Request<Incoming>,
 ) -> http::Response<Body> {
     if request.uri().path() != *METHOD {
@@ -155,13 +155,13 @@ async fn answer(
         Caller::Operator => OPERATOR_MESSAGE_BYTES,
         Caller::User(_) => USER_MESSAGE_BYTES,
     };
-    let mut server = tonic::server::Grpc::new(Verbatim).max_decoding_message_size(message_bytes);
+    let mut server = tonic::server::Grpc::new(BytesCodec).max_decoding_message_size(message_bytes);
     let method = tower::service_fn(move |request: tonic::Request<Bytes>| {
         let (service, caller, turn) = (service.clone(), caller.clone(), turn.take());
         // In a task of its own, so that a caller who hangs up cannot leave a request half done.
         let answering = tokio::spawn(async move {
             let _turn = turn;
-            tonic::Response::new(service.answer(caller, request.into_inner()).await)
+            tonic::Response::new(service.handle_call(caller, request.into_inner()).await)
         });
         async { answering.await.map_err(|_| Status::unavailable("the node is stopping")) }
     });
@@ -174,16 +174,16 @@ fn token_of(request: &http::Request<Incoming>) -> Option<Token> {
 }
 
 /// The codec that leaves bytes as they are.
-struct Verbatim;
+struct BytesCodec;
 
-impl Verbatim {
+impl BytesCodec {
     /// Most messages are heartbeats, and a thousand calls may be open at once.
     fn small_buffers() -> BufferSettings {
         BufferSettings::new(512, 32 << 10)
     }
 }
 
-impl Codec for Verbatim {
+impl Codec for BytesCodec {
     type Encode = Bytes;
     type Decode = Bytes;
     type Encoder = Self;
@@ -198,7 +198,7 @@ impl Codec for Verbatim {
     }
 }
 
-impl Encoder for Verbatim {
+impl Encoder for BytesCodec {
     type Item = Bytes;
     type Error = Status;
 
@@ -212,7 +212,7 @@ impl Encoder for Verbatim {
     }
 }
 
-impl Decoder for Verbatim {
+impl Decoder for BytesCodec {
     type Item = Bytes;
     type Error = Status;
 

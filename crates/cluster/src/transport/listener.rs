@@ -20,13 +20,13 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::{
-    HANDSHAKE, Protocol, Service, address,
-    grpc::{self, Admitted},
-    lobby::{Lobby, Seat},
+    AlpnProtocol, HANDSHAKE, Service, address,
+    grpc::{self, AdmittedCall},
+    limiter::{ConnectionLimiter, ConnectionSlot},
     socket::Socket,
     tls,
 };
-use crate::{Caller, Error, NodeOptions, Token, Tokens, access::Identity};
+use crate::{Caller, Error, NodeOptions, Token, Tokens, auth::Identity};
 
 /// Room for every node of the largest cluster to greet a new coordinator at once.
 pub(super) const STRANGERS: usize = 1024;
@@ -43,7 +43,7 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 pub struct Listener {
     tcp: TcpListener,
     address: String,
-    door: Arc<Door>,
+    door: Arc<ListenerState>,
 }
 
 impl Listener {
@@ -57,12 +57,12 @@ impl Listener {
         let failed = |cause| Error::Listen { address: options.listen, cause };
         let tcp = listen(options.listen).map_err(failed)?;
         let bound = tcp.local_addr().map_err(failed)?;
-        let door = Door {
+        let door = ListenerState {
             tls: tls::acceptor(identity),
             tokens,
-            strangers: Lobby::new(STRANGERS.min(2 * most_seats)),
-            users: Lobby::new(USER_CONNECTIONS.min(most_seats)),
-            pages: Lobby::new(PAGE_CONNECTIONS.min(most_seats)),
+            strangers: ConnectionLimiter::new(STRANGERS.min(2 * most_seats)),
+            users: ConnectionLimiter::new(USER_CONNECTIONS.min(most_seats)),
+            pages: ConnectionLimiter::new(PAGE_CONNECTIONS.min(most_seats)),
             turns: Mutex::default(),
         };
         let address = address::advertised(options.advertise.as_deref(), bound).await;
@@ -81,7 +81,7 @@ impl Listener {
         loop {
             match self.tcp.accept().await {
                 Ok((tcp, peer)) => {
-                    let visit = Visit::begin(&self.door, peer.ip(), stopped.child_token());
+                    let visit = Connection::begin(&self.door, peer.ip(), stopped.child_token());
                     tokio::spawn(visit.run(tcp, service.clone()));
                     // A flood of arrivals must not run ahead of the handshakes that it evicts.
                     tokio::task::yield_now().await;
@@ -112,27 +112,27 @@ fn raise_open_files_limit() -> usize {
 }
 
 /// What all connections share.
-struct Door {
+struct ListenerState {
     tls: TlsAcceptor,
     tokens: Tokens,
-    strangers: Lobby<IpAddr>,
-    users: Lobby<String>,
-    pages: Lobby<IpAddr>,
+    strangers: ConnectionLimiter<IpAddr>,
+    users: ConnectionLimiter<String>,
+    pages: ConnectionLimiter<IpAddr>,
     turns: Mutex<BTreeMap<String, Arc<Semaphore>>>,
 }
 
 /// One connection.
-struct Visit {
-    door: Arc<Door>,
+struct Connection {
+    door: Arc<ListenerState>,
     peer: IpAddr,
     hang_up: CancellationToken,
     /// Held until the connection has shown what it is.
-    stranger: Mutex<Option<Seat<IpAddr>>>,
-    user: Mutex<Option<Seat<String>>>,
+    stranger: Mutex<Option<ConnectionSlot<IpAddr>>>,
+    user: Mutex<Option<ConnectionSlot<String>>>,
 }
 
-impl Visit {
-    fn begin(door: &Arc<Door>, peer: IpAddr, hang_up: CancellationToken) -> Arc<Self> {
+impl Connection {
+    fn begin(door: &Arc<ListenerState>, peer: IpAddr, hang_up: CancellationToken) -> Arc<Self> {
         let stranger = Mutex::new(Some(door.strangers.enter(peer, &hang_up)));
         Arc::new(Self { door: door.clone(), peer, hang_up, stranger, user: Mutex::default() })
     }
@@ -162,7 +162,7 @@ impl Visit {
             b'A'..=b'Z' => {
                 let _seat = self.door.pages.enter(self.peer, &self.hang_up);
                 self.stranger.lock().take();
-                Ok(timeout(PAGE_LIFETIME, service.serve_page(Box::new(tcp))).await?)
+                Ok(timeout(PAGE_LIFETIME, service.serve_http(Box::new(tcp))).await?)
             }
             _ => Err(io::Error::other("it speaks neither TLS nor HTTP")),
         }
@@ -175,8 +175,8 @@ impl Visit {
     ) -> io::Result<()> {
         let link = Box::new(self.door.tls.accept(Socket::new(tcp)?).await?);
         let (socket, session) = link.get_ref();
-        let chosen = |protocol: &Protocol| Some(&*protocol.alpn()) == session.alpn_protocol();
-        let protocol = Protocol::ALL.into_iter().find(chosen);
+        let chosen = |protocol: &AlpnProtocol| Some(&*protocol.alpn()) == session.alpn_protocol();
+        let protocol = AlpnProtocol::ALL.into_iter().find(chosen);
         let protocol = protocol.ok_or_else(|| io::Error::other("it names no protocol"))?;
         socket.break_on_silence(protocol)?;
         // The handshake fails for any certificate but the cluster's.
@@ -185,16 +185,16 @@ impl Visit {
             self.stranger.lock().take();
         }
         match protocol {
-            Protocol::Calls => {
+            AlpnProtocol::Calls => {
                 let visit = self.clone();
                 let admit = move |token| visit.clone().admit(is_operator, token);
                 grpc::serve(link, is_operator, service, admit).await
             }
-            Protocol::Frames if is_operator => {
+            AlpnProtocol::Frames if is_operator => {
                 service.serve_frames(link).await;
                 Ok(())
             }
-            Protocol::Frames => Err(io::Error::other("only nodes may send frames")),
+            AlpnProtocol::Frames => Err(io::Error::other("only nodes may send frames")),
         }
     }
 
@@ -203,9 +203,9 @@ impl Visit {
         self: Arc<Self>,
         is_operator: bool,
         token: Option<Token>,
-    ) -> Result<Admitted, Status> {
+    ) -> Result<AdmittedCall, Status> {
         if is_operator {
-            return Ok(Admitted { caller: Caller::Operator, turn: None });
+            return Ok(AdmittedCall { caller: Caller::Operator, turn: None });
         }
         let user = self.user_of(token).await?;
         if self.stranger.lock().take().is_some() {
@@ -213,7 +213,7 @@ impl Visit {
         }
         let new_turns = || Arc::new(Semaphore::new(TURNS_OF_A_USER));
         let turns = self.door.turns.lock().entry(user.clone()).or_insert_with(new_turns).clone();
-        Ok(Admitted { caller: Caller::User(user), turn: turns.acquire_owned().await.ok() })
+        Ok(AdmittedCall { caller: Caller::User(user), turn: turns.acquire_owned().await.ok() })
     }
 
     async fn user_of(&self, token: Option<Token>) -> Result<String, Status> {

@@ -13,7 +13,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::Protocol;
+use super::AlpnProtocol;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
@@ -37,10 +37,10 @@ impl Socket {
     /// TCP doubles its pauses for as long as a partition lasts, so an old connection may sleep
     /// for minutes after it heals, while a new one works at once. A peer that is merely busy is
     /// safe, because its kernel answers for it, unless it leaves its socket full for this long.
-    pub(super) fn break_on_silence(&self, protocol: Protocol) -> io::Result<()> {
+    pub(super) fn break_on_silence(&self, protocol: AlpnProtocol) -> io::Result<()> {
         let patience = Duration::from_secs(match protocol {
-            Protocol::Calls => 5,
-            Protocol::Frames => 20,
+            AlpnProtocol::Calls => 5,
+            AlpnProtocol::Frames => 20,
         });
         let probes = TcpKeepalive::new()
             .with_time(Duration::from_secs(10))

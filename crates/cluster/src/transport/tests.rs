@@ -18,8 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::*;
 use crate::{
-    Machine, NodeOptions, Tokens,
-    access::{Credentials, Identity},
+    NodeOptions, OsHost, Tokens,
+    auth::{Credentials, Identity},
 };
 
 /// Only turns a hang into a failure.
@@ -35,7 +35,7 @@ struct Echo {
 
 #[async_trait]
 impl Service for Echo {
-    async fn answer(&self, caller: Caller, request: Bytes) -> Bytes {
+    async fn handle_call(&self, caller: Caller, request: Bytes) -> Bytes {
         if request == "wait" {
             self.begun.notify_one();
             self.resume.notified().await;
@@ -49,7 +49,7 @@ impl Service for Echo {
         tokio::io::copy(&mut from, &mut to).await.ok();
     }
 
-    async fn serve_page(&self, mut link: Box<dyn Stream>) {
+    async fn serve_http(&self, mut link: Box<dyn Stream>) {
         let mut method = [0; 3];
         if link.read_exact(&mut method).await.is_ok() {
             link.write_all(&method).await.ok();
@@ -74,22 +74,22 @@ impl Node {
         let cluster = folder.path().join("cluster").to_str().unwrap().parse().unwrap();
         let defaults = NodeOptions::defaults_in(folder.path().join("scratch"), 1);
         let options = NodeOptions { listen: listen.parse().unwrap(), ..defaults };
-        let (_, listener) = Machine::for_node(&cluster, &options).await.unwrap();
+        let (_, listener) = OsHost::for_node(&cluster, &options).await.unwrap();
         let (address, echo) = (listener.address(), Arc::new(Echo::default()));
         let serving = AbortOnDropHandle::new(tokio::spawn(listener.serve(echo.clone())));
         Self { folder, cluster, address, echo, serving }
     }
 
-    async fn operator(&self) -> Arc<Machine> {
-        Machine::for_client(&self.cluster, None).await.unwrap()
+    async fn operator(&self) -> Arc<OsHost> {
+        OsHost::for_client(&self.cluster, None).await.unwrap()
     }
 
-    async fn user(&self, name: &str) -> Arc<Machine> {
+    async fn user(&self, name: &str) -> Arc<OsHost> {
         let token = Tokens::of(&self.cluster).unwrap().create(name).await.unwrap();
-        Machine::for_client(&self.cluster, Some(token.reveal())).await.unwrap()
+        OsHost::for_client(&self.cluster, Some(token.reveal())).await.unwrap()
     }
 
-    async fn called_by(&self, caller: &Machine, len: usize) -> Result<Bytes, ErrorKind> {
+    async fn called_by(&self, caller: &OsHost, len: usize) -> Result<Bytes, ErrorKind> {
         caller.call(&self.address, vec![0; len].into()).await.map_err(|error| error.kind())
     }
 
@@ -166,7 +166,7 @@ async fn every_call_needs_its_own_token() {
     let token = Tokens::of(&node.cluster).unwrap().create("ada").await.unwrap();
     let credentials = Credentials::load(&node.cluster, Some(token.clone())).await.unwrap();
     let name = Identity::NAME.try_into().unwrap();
-    let link = tls::connector(&credentials, Protocol::Calls).connect(name, node.raw().await);
+    let link = tls::connector(&credentials, AlpnProtocol::Calls).connect(name, node.raw().await);
     let (channel, connection) = grpc::Channel::over(Box::new(link.await.unwrap())).await.unwrap();
     tokio::spawn(futures::FutureExt::map(connection, drop));
     let call = async |token, len| {
@@ -317,7 +317,7 @@ async fn garbage_outside_and_inside_tls_harms_no_other_connection() {
     let node = Node::start().await;
     let link = node.operator().await.connect(&node.address).await;
     let stranger = Credentials::load(&node.cluster, format!("gst_{:064}", 0).parse().ok()).await;
-    let connector = tls::connector(&stranger.unwrap(), Protocol::Calls);
+    let connector = tls::connector(&stranger.unwrap(), AlpnProtocol::Calls);
     let http2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     for seed in 0..50 {
         let secured = connector.connect(Identity::NAME.try_into().unwrap(), node.raw().await);

@@ -25,24 +25,24 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::Protocol;
-use crate::access::{Credentials, Identity};
+use super::AlpnProtocol;
+use crate::auth::{Credentials, Identity};
 
 pub(super) fn acceptor(identity: &Identity) -> TlsAcceptor {
     let mut config = only_tls13(ServerConfig::builder_with_provider(provider()))
-        .with_client_cert_verifier(Pinned::to(&identity.certificate))
+        .with_client_cert_verifier(PinnedCertificate::to(&identity.certificate))
         .with_cert_resolver(Arc::new(SingleCertAndKey::from(identity.key.clone())));
-    config.alpn_protocols = Protocol::ALL.map(Protocol::alpn).into();
+    config.alpn_protocols = AlpnProtocol::ALL.map(AlpnProtocol::alpn).into();
     // A ticket left unread by a peer that only writes would turn its close into a reset.
     config.send_tls13_tickets = 0;
     Arc::new(config).into()
 }
 
-pub(super) fn connector(credentials: &Credentials, protocol: Protocol) -> TlsConnector {
+pub(super) fn connector(credentials: &Credentials, protocol: AlpnProtocol) -> TlsConnector {
     let trusting = |certificate| {
         only_tls13(ClientConfig::builder_with_provider(provider()))
             .dangerous()
-            .with_custom_certificate_verifier(Pinned::to(certificate))
+            .with_custom_certificate_verifier(PinnedCertificate::to(certificate))
     };
     let mut config = match credentials {
         Credentials::Operator(identity) => trusting(&identity.certificate)
@@ -73,12 +73,12 @@ fn only_tls13<Side: ConfigSide>(
 }
 
 #[derive(Debug)]
-struct Pinned {
+struct PinnedCertificate {
     certificate: CertificateDer<'static>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl Pinned {
+impl PinnedCertificate {
     fn to(certificate: &CertificateDer<'static>) -> Arc<Self> {
         let algorithms = default_provider().signature_verification_algorithms;
         Arc::new(Self { certificate: certificate.clone(), algorithms })
@@ -120,7 +120,7 @@ macro_rules! verify_signatures {
     };
 }
 
-impl ServerCertVerifier for Pinned {
+impl ServerCertVerifier for PinnedCertificate {
     fn verify_server_cert(
         &self,
         shown: &CertificateDer<'_>,
@@ -135,7 +135,7 @@ impl ServerCertVerifier for Pinned {
     verify_signatures!();
 }
 
-impl ClientCertVerifier for Pinned {
+impl ClientCertVerifier for PinnedCertificate {
     /// Users show no certificate, but a token with each call.
     fn client_auth_mandatory(&self) -> bool {
         false

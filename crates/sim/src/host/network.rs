@@ -84,7 +84,7 @@ impl SimNetwork {
         let (network, address) = (self.clone(), address.to_owned());
         let exchange = async move {
             let (wire, node) = network.reach(from, &address).await?;
-            let answer = async move { node.answer(Caller::Operator, request).await };
+            let answer = async move { node.handle_call(Caller::Operator, request).await };
             let answer = network.world.detach(wire.to, answer).await;
             wire.reversed().deliver().await?;
             answer.map_err(|_| ErrorKind::ConnectionReset.into())

@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_cluster::{Nameplate, Node, Sharing};
+use gridshift_cluster::{Node, NodeInfo, Sharing};
 use gridshift_formats::{Source, SourceArray, SourceOpener, Synthetic};
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
@@ -97,10 +97,8 @@ impl SimProcess {
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
-        let cores = size.threads;
-        let nameplate = Nameplate { peer, host: address.to_string(), cores, pid };
-        let node =
-            Node::new(process.clone(), &cluster(), nameplate, size, SILENCE, Sharing::default());
+        let info = NodeInfo { peer, host: address.to_string(), pid };
+        let node = Node::new(process.clone(), &cluster(), info, size, SILENCE, Sharing::default());
         let node = node.expect("the simulated store always opens");
         sim.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {

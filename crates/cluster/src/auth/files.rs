@@ -1,0 +1,105 @@
+//! Writes the files that decide who may do what.
+//!
+//! An object store on a file system leaves a file's permissions to the umask, which may let a
+//! whole group read a key or add a token. On S3 it is the bucket's policy that must keep them out.
+
+use std::{
+    fs::{DirBuilder, File, Permissions},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::Path,
+};
+
+use gridshift_storage::Location;
+use object_store::PutMode;
+use tempfile::NamedTempFile;
+
+use crate::Error;
+
+/// Only the operator may change either kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FileKind {
+    /// Only the operator may read it. It is written if absent, and to lose that race is no error.
+    Secret,
+    /// Anyone may read it. It replaces what is there.
+    Public,
+}
+
+/// The folders of CLUSTER, and the rights that others do not get in each. Users must read the
+/// lease to find the coordinator. Records and logs would show them each other's work.
+const FOLDERS: [(&str, u32); 9] = [
+    ("", 0o022),
+    ("lease", 0o022),
+    ("pleas", 0o077),
+    ("launches", 0o022),
+    ("jobs", 0o077),
+    ("closing", 0o077),
+    ("ended", 0o077),
+    ("damaged", 0o077),
+    ("logs", 0o077),
+];
+const STICKY: u32 = 0o1000;
+
+/// Makes the cluster's folders before the store can, and closes those that are open. Where that
+/// fails the node goes on: some file systems have no permissions to set.
+pub(crate) async fn guard_folders(cluster: &Location) {
+    let Some(root) = cluster.as_path() else { return };
+    for (name, withheld) in FOLDERS {
+        let path = root.join(name);
+        let guarded = async {
+            tokio::fs::DirBuilder::new()
+                .recursive(true)
+                .mode(0o777 & !withheld)
+                .create(&path)
+                .await?;
+            let mode = tokio::fs::metadata(&path).await?.permissions().mode();
+            // A sticky folder is shared on purpose, and keeps others from replacing what is in it.
+            if mode & withheld != 0 && mode & STICKY == 0 {
+                tokio::fs::set_permissions(&path, Permissions::from_mode(mode & !withheld)).await?;
+            }
+            io::Result::Ok(())
+        };
+        if let Err(error) = guarded.await {
+            tracing::warn!(folder = %path.display(), %error, "cannot keep other accounts out");
+        }
+    }
+}
+
+/// Writes the file `name` of the cluster, whole and synced.
+pub(super) async fn write(
+    cluster: &Location,
+    name: &str,
+    kind: FileKind,
+    text: String,
+) -> Result<(), Error> {
+    let outcome = if let Some(path) = cluster.as_path().map(|folder| folder.join(name)) {
+        async { tokio::task::spawn_blocking(move || write_file(&path, kind, &text)).await? }.await
+    } else {
+        let mode = if kind == FileKind::Secret { PutMode::Create } else { PutMode::Overwrite };
+        match cluster.open()?.put_opts(&name.into(), text.into(), mode.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    };
+    outcome.map_err(|error| Error::cluster_file(cluster, name, &error))
+}
+
+/// A temporary file is its owner's alone from the moment that it exists.
+fn write_file(path: &Path, kind: FileKind, text: &str) -> io::Result<()> {
+    let folder = path.parent().ok_or(ErrorKind::InvalidInput)?;
+    DirBuilder::new().recursive(true).mode(0o755).create(folder)?;
+    let mut file = NamedTempFile::with_prefix_in(".new-", folder)?;
+    file.write_all(text.as_bytes())?;
+    if kind == FileKind::Public {
+        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
+    }
+    file.as_file().sync_all()?;
+    let named = match kind {
+        FileKind::Secret => file.persist_noclobber(path),
+        FileKind::Public => file.persist(path),
+    };
+    match named {
+        Err(failed) if failed.error.kind() != ErrorKind::AlreadyExists => Err(failed.error),
+        _ => File::open(folder)?.sync_all(),
+    }
+}

@@ -1,0 +1,319 @@
+//! What users may have the nodes read and write, since nodes act with the operator's rights.
+//!
+//! Places are compared with their symbolic links resolved: those of a granted folder when it is
+//! granted, and those of a job when it is submitted. The job is then given the resolved places,
+//! confined, so that a link inside them, or one swapped in later, is not followed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use gridshift_storage::Location;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    check_user_name,
+    files::{self, FileKind},
+};
+use crate::{
+    Caller, Error,
+    protocol::versions::{POLICY_FORMAT, RELEASE},
+};
+
+const FILE: &str = "policy.json";
+
+/// The operator's lists. With none, users may only read synthetic data, and write nowhere.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    cluster: Location,
+    grants: Grants,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Grants {
+    read: BTreeSet<Location>,
+    write: BTreeMap<String, BTreeSet<Location>>,
+}
+
+impl Grants {
+    /// The file has no checksum, since the operator may edit it. Without a version it has format 1.
+    fn parse(json: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json)?;
+        let format = fields.remove("format").unwrap_or(1.into());
+        if format != POLICY_FORMAT {
+            return Err(
+                format!("it has format {format}, which gridshift {RELEASE} cannot read").into()
+            );
+        }
+        Ok(serde_json::from_value(fields.into())?)
+    }
+}
+
+/// The places that a job must use, instead of those that it asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "only these locations keep a user's job from following links"]
+pub struct Permitted {
+    /// What it reads.
+    pub source: Location,
+    /// Where it writes.
+    pub dest: Location,
+    /// The same with its links resolved, which is equal for all paths to one DEST.
+    pub real_dest: Location,
+}
+
+impl Policy {
+    /// Reads the policy of `cluster`, whose store is `store`.
+    pub async fn load(store: &dyn ObjectStore, cluster: &Location) -> Result<Self, Error> {
+        let grants = match async { store.get(&FILE.into()).await?.bytes().await }.await {
+            Ok(json) => {
+                Grants::parse(&json).map_err(|error| Error::cluster_file(cluster, FILE, &error))?
+            }
+            Err(object_store::Error::NotFound { .. }) => Grants::default(),
+            Err(error) => return Err(Error::cluster_file(cluster, FILE, &error)),
+        };
+        Ok(Self { cluster: cluster.clone(), grants })
+    }
+
+    /// A policy that allows users nothing.
+    pub(crate) fn empty(cluster: &Location) -> Self {
+        Self { cluster: cluster.clone(), grants: Grants::default() }
+    }
+
+    /// Replaces the cluster's policy with this one, for the jobs that are submitted from now on.
+    pub async fn save(&self) -> Result<(), Error> {
+        let mut fields = serde_json::json!(self.grants);
+        fields["format"] = POLICY_FORMAT.into();
+        let json = serde_json::to_string_pretty(&fields)
+            .map_err(|error| Error::cluster_file(&self.cluster, FILE, &error))?;
+        files::write(&self.cluster, FILE, FileKind::Public, json + "\n").await
+    }
+
+    /// The folders that every user may read.
+    pub fn readable(&self) -> &BTreeSet<Location> {
+        &self.grants.read
+    }
+
+    /// The folders in which each user may write, and also read.
+    pub fn writable(&self) -> &BTreeMap<String, BTreeSet<Location>> {
+        &self.grants.write
+    }
+
+    /// Lets every user read all that is under `folder`.
+    pub async fn allow_read(&mut self, folder: &Location) -> Result<(), Error> {
+        self.grants.read.insert(resolve(folder).await?);
+        Ok(())
+    }
+
+    /// Lets `user` write and read all that is under `folder`.
+    pub async fn allow_write(&mut self, user: &str, folder: &Location) -> Result<(), Error> {
+        check_user_name(user)?;
+        let folder = resolve(folder).await?;
+        self.grants.write.entry(user.to_owned()).or_default().insert(folder);
+        Ok(())
+    }
+
+    /// Undoes [`Self::allow_read`], and says whether there was such a grant.
+    pub async fn withdraw_read(&mut self, folder: &Location) -> Result<bool, Error> {
+        withdraw(&mut self.grants.read, folder).await
+    }
+
+    /// Undoes [`Self::allow_write`], and says whether there was such a grant.
+    pub async fn withdraw_write(&mut self, user: &str, folder: &Location) -> Result<bool, Error> {
+        let Some(theirs) = self.grants.write.get_mut(user) else { return Ok(false) };
+        let withdrawn = withdraw(theirs, folder).await?;
+        self.grants.write.retain(|_, folders| !folders.is_empty());
+        Ok(withdrawn)
+    }
+
+    /// Decides whether `caller` may run a job from `source` to `dest`. Call it before either is
+    /// opened. It touches the file system only for places that lie on it.
+    pub async fn permit(
+        &self,
+        caller: &Caller,
+        source: &Location,
+        dest: &Location,
+    ) -> Result<Permitted, Error> {
+        let real_dest = self.resolve_outside_cluster(dest).await?;
+        let Caller::User(user) = caller else {
+            return Ok(Permitted { source: source.clone(), dest: dest.clone(), real_dest });
+        };
+        let real_source = self.resolve_outside_cluster(source).await?;
+        let forbidden = |action, location: &Location| {
+            Err(Error::Forbidden { user: user.clone(), action, location: location.clone() })
+        };
+        let theirs = || self.grants.write.get(user).into_iter().flatten();
+        if source.as_synthetic().is_none()
+            && !theirs().chain(&self.grants.read).any(|folder| is_within(&real_source, folder))
+        {
+            return forbidden("read", source);
+        }
+        // `status` prints it on the operator's terminal, which would obey a control character.
+        let is_printable = !real_dest.to_string().contains(char::is_control);
+        if !is_printable || !theirs().any(|folder| is_within(&real_dest, folder)) {
+            return forbidden("write to", dest);
+        }
+        Ok(Permitted {
+            source: real_source.confined(),
+            dest: real_dest.clone().confined(),
+            real_dest,
+        })
+    }
+
+    /// A place that holds the cluster's folder is as bad as one in it: a name would lead there.
+    async fn resolve_outside_cluster(&self, place: &Location) -> Result<Location, Error> {
+        let (real, cluster) = (resolve(place).await?, resolve(&self.cluster).await?);
+        if is_within(&real, &cluster) || is_within(&cluster, &real) {
+            return Err(Error::InCluster(place.clone()));
+        }
+        Ok(real)
+    }
+}
+
+/// The folder as it is listed comes first, because it may have become a link since.
+async fn withdraw(grants: &mut BTreeSet<Location>, folder: &Location) -> Result<bool, Error> {
+    Ok(grants.remove(folder) || grants.remove(&resolve(folder).await?))
+}
+
+/// Compares whole names, so `/data` does not hold `/database`, nor `s3://a` `s3://a.example.org`.
+fn is_within(place: &Location, folder: &Location) -> bool {
+    Path::new(&place.to_string()).starts_with(folder.to_string())
+}
+
+/// Resolves the links in as much of a path as exists.
+async fn resolve(place: &Location) -> Result<Location, Error> {
+    // Parsing removes any `..` that was joined on.
+    let place: Location = place.to_string().parse()?;
+    let Some(path) = place.as_path() else { return Ok(place) };
+    for (missing, ancestor) in path.ancestors().enumerate() {
+        if let Ok(mut real) = tokio::fs::canonicalize(ancestor).await {
+            real.extend(path.components().skip(path.components().count() - missing));
+            return Ok(real.to_string_lossy().parse()?);
+        }
+    }
+    Ok(place)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// All may read `data` and `s3://era/open`, and ada may write in `ada`.
+    struct Institute(tempfile::TempDir);
+
+    impl Institute {
+        async fn new() -> Self {
+            let institute = Self(tempfile::tempdir().unwrap());
+            for folder in ["data", "ada", "private"] {
+                std::fs::create_dir(institute.0.path().join(folder)).unwrap();
+            }
+            let mut policy = institute.policy().await;
+            policy.allow_read(&institute.at("data")).await.unwrap();
+            policy.allow_read(&institute.at("s3://era/open")).await.unwrap();
+            policy.allow_write("ada", &institute.at("ada")).await.unwrap();
+            policy.save().await.unwrap();
+            institute
+        }
+
+        fn at(&self, name: &str) -> Location {
+            let root: Location = self.0.path().to_str().unwrap().parse().unwrap();
+            if name.contains("://") { name.parse().unwrap() } else { root.join(name) }
+        }
+
+        fn link(&self, name: &str, target: &str) {
+            symlink(self.0.path().join(target), self.0.path().join(name)).unwrap();
+        }
+
+        async fn policy(&self) -> Policy {
+            let cluster = self.at("service/cluster");
+            Policy::load(&cluster.open().unwrap(), &cluster).await.unwrap()
+        }
+
+        async fn ask(&self, user: &str, source: &str, dest: &str) -> Result<Permitted, Error> {
+            let caller =
+                if user == "operator" { Caller::Operator } else { Caller::User(user.into()) };
+            self.policy().await.permit(&caller, &self.at(source), &self.at(dest)).await
+        }
+    }
+
+    #[tokio::test]
+    async fn a_user_gets_what_is_listed_resolved_and_confined() {
+        let institute = Institute::new().await;
+        institute.link("shortcut", "data");
+        for (source, real) in [
+            ("shortcut/era.zarr", "data/era.zarr"),
+            ("ada/earlier.zarr", "ada/earlier.zarr"),
+            ("s3://era/open/t2m", "s3://era/open/t2m"),
+            ("synth://?seed=1", "synth://?seed=1"),
+        ] {
+            let permitted = institute.ask("ada", source, "ada/new/p90.zarr").await.unwrap();
+            assert_eq!(permitted.source, institute.at(real).confined());
+            assert_eq!(permitted.dest, institute.at("ada/new/p90.zarr").confined());
+        }
+    }
+
+    #[tokio::test]
+    async fn no_spelling_leads_a_user_elsewhere() {
+        let institute = Institute::new().await;
+        institute.link("ada/out", "private");
+        for place in [
+            "private/x",
+            "ada/../private/x",
+            "ada/out/x",
+            "ada/out/../private",
+            "adam",
+            "database",
+            "s3://era/opened",
+            "s3://era.example.org/open",
+            "s3://era@example.org:9000/open",
+            "s3://era/open?endpoint=example.org",
+        ] {
+            for (source, dest) in [(place, "ada/p90"), ("data", place)] {
+                let refusal = institute.ask("ada", source, dest).await;
+                assert!(matches!(refusal, Err(Error::Forbidden { .. })), "{source} to {dest}");
+            }
+        }
+        assert!(institute.ask("ada", "data", "data/p90").await.is_err());
+        assert!(institute.ask("bo", "data", "ada/p90").await.is_err());
+
+        // To turn the granted folder itself into a link moves no grant.
+        std::fs::remove_dir_all(institute.0.path().join("ada")).unwrap();
+        institute.link("ada", "private");
+        assert!(institute.ask("ada", "data", "ada/p90").await.is_err());
+    }
+
+    #[tokio::test]
+    async fn nobody_writes_into_the_cluster_and_no_user_reads_it() {
+        let institute = Institute::new().await;
+        institute.link("ada/in", "service/cluster");
+        let mut policy = institute.policy().await;
+        policy.allow_write("ada", &institute.at("")).await.unwrap();
+        policy.save().await.unwrap();
+        for place in ["service", "service/cluster", "service/cluster/tokens", "ada/in/x"] {
+            for (user, source, dest) in
+                [("operator", "data", place), ("ada", "data", place), ("ada", place, "ada/p90")]
+            {
+                let refusal = institute.ask(user, source, dest).await;
+                assert!(matches!(refusal, Err(Error::InCluster(_))), "{user}: {source} to {dest}");
+            }
+        }
+        let anywhere = institute.ask("operator", "private/a", "s3://b/c").await.unwrap();
+        assert_eq!(anywhere.source, institute.at("private/a"));
+    }
+
+    #[tokio::test]
+    async fn a_withdrawn_grant_is_gone() {
+        let institute = Institute::new().await;
+        let mut policy = institute.policy().await;
+        assert!(policy.withdraw_read(&institute.at("data")).await.unwrap());
+        assert!(!policy.withdraw_write("bo", &institute.at("ada")).await.unwrap());
+        assert!(policy.withdraw_write("ada", &institute.at("ada")).await.unwrap());
+        policy.save().await.unwrap();
+        let policy = institute.policy().await;
+        assert_eq!((policy.readable().len(), policy.writable().len()), (1, 0));
+    }
+}

@@ -1,0 +1,203 @@
+//! Users' tokens. The cluster keeps only their hashes, as the names of empty files, so that one
+//! listing reads them all, and making or revoking one never races with another.
+
+use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use futures::TryStreamExt;
+use gridshift_storage::Location;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{
+    check_user_name,
+    files::{self, FileKind},
+};
+use crate::Error;
+
+const FOLDER: &str = "tokens";
+/// Lets people and secret scanners tell what they have found.
+const PREFIX: &str = "gst_";
+/// How long a revoked token may go on working.
+const TRUST: Duration = Duration::from_secs(1);
+/// However many wrong tokens are tried, the store is listed no more often than this.
+const LEAST_GAP: Duration = Duration::from_millis(100);
+
+/// A user's secret: 256 random bits. Only [`Token::reveal`] shows it.
+#[derive(Clone)]
+pub struct Token([u8; 32]);
+
+impl Token {
+    /// The text to hand to its user.
+    pub fn reveal(&self) -> String {
+        format!("{PREFIX}{}", hex::encode(self.0))
+    }
+
+    /// No salt or stretching: unlike a password, the secret is too large to search for.
+    fn hash(&self) -> String {
+        hex::encode(digest(&SHA256, &self.0))
+    }
+}
+
+impl FromStr for Token {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let digits = text.trim().strip_prefix(PREFIX).ok_or(Error::MalformedToken)?;
+        hex::FromHex::from_hex(digits).map(Self).map_err(|_| Error::MalformedToken)
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(..)")
+    }
+}
+
+/// The tokens of one cluster.
+pub struct Tokens {
+    cluster: Location,
+    store: Arc<dyn ObjectStore>,
+    latest: Mutex<Option<Arc<TokenListing>>>,
+    /// Held while the store is listed, so that all who wait share one listing.
+    listing: tokio::sync::Mutex<()>,
+}
+
+struct TokenListing {
+    begun: Instant,
+    users_by_hash: BTreeMap<String, String>,
+}
+
+impl Tokens {
+    /// The tokens in the folder `cluster`, whether or not its nodes are running.
+    pub fn of(cluster: &Location) -> Result<Self, Error> {
+        Ok(Self {
+            cluster: cluster.clone(),
+            store: cluster.open()?,
+            latest: Mutex::default(),
+            listing: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Makes one more token for `user`. It cannot be shown again.
+    pub async fn create(&self, user: &str) -> Result<Token, Error> {
+        check_user_name(user)?;
+        let token = Token(rand::random());
+        let file = file_of(user, &token.hash());
+        files::write(&self.cluster, &file, FileKind::Public, String::new()).await?;
+        Ok(token)
+    }
+
+    /// Revokes all tokens of `user`, within a second, and says how many there were.
+    pub async fn revoke(&self, user: &str) -> Result<usize, Error> {
+        let mut theirs = self.read().await?;
+        theirs.retain(|_, holder| holder == user);
+        for hash in theirs.keys() {
+            self.store
+                .delete(&file_of(user, hash).into())
+                .await
+                .map_err(|error| self.failed(&error))?;
+        }
+        Ok(theirs.len())
+    }
+
+    /// The users who have tokens, and how many each has.
+    pub async fn list(&self) -> Result<BTreeMap<String, usize>, Error> {
+        let mut counts = BTreeMap::new();
+        for user in self.read().await?.into_values() {
+            *counts.entry(user).or_default() += 1;
+        }
+        Ok(counts)
+    }
+
+    /// Whose token this is. A "nobody" always comes from a listing begun after the question, so
+    /// a new token works at once.
+    pub(crate) async fn user_of(&self, token: &Token) -> Result<Option<String>, Error> {
+        let hash = token.hash();
+        self.look_up(|listing| listing.users_by_hash.get(&hash).cloned()).await
+    }
+
+    /// The hashes of the tokens of `user`.
+    pub(super) async fn hashes_of(&self, user: &str) -> Result<Vec<String>, Error> {
+        let hashes = self.look_up(|listing| {
+            let theirs = listing.users_by_hash.iter().filter(|(_, holder)| *holder == user);
+            let hashes: Vec<_> = theirs.map(|(hash, _)| hash.clone()).collect();
+            (!hashes.is_empty()).then_some(hashes)
+        });
+        Ok(hashes.await?.unwrap_or_default())
+    }
+
+    async fn look_up<T>(
+        &self,
+        find: impl Fn(&TokenListing) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let asked = Instant::now();
+        let trusted = self.latest.lock().clone().filter(|latest| asked < latest.begun + TRUST);
+        if let Some(found) = trusted.and_then(|latest| find(&latest)) {
+            return Ok(Some(found));
+        }
+        Ok(find(&*self.listing_since(asked).await?))
+    }
+
+    async fn listing_since(&self, asked: Instant) -> Result<Arc<TokenListing>, Error> {
+        let _turn = self.listing.lock().await;
+        let latest = self.latest.lock().clone();
+        match latest {
+            Some(latest) if latest.begun > asked => return Ok(latest),
+            Some(latest) => tokio::time::sleep_until(latest.begun + LEAST_GAP).await,
+            None => {}
+        }
+        let fresh =
+            Arc::new(TokenListing { begun: Instant::now(), users_by_hash: self.read().await? });
+        *self.latest.lock() = Some(fresh.clone());
+        Ok(fresh)
+    }
+
+    async fn read(&self) -> Result<BTreeMap<String, String>, Error> {
+        let files = self.store.list(Some(&FOLDER.into())).try_collect::<Vec<_>>().await;
+        let files = files.map_err(|error| self.failed(&error))?;
+        let names = files.iter().filter_map(|file| file.location.filename()?.split_once('+'));
+        Ok(names.map(|(user, hash)| (hash.to_owned(), user.to_owned())).collect())
+    }
+
+    fn failed(&self, error: &object_store::Error) -> Error {
+        Error::cluster_file(&self.cluster, FOLDER, error)
+    }
+}
+
+fn file_of(user: &str, hash: &str) -> String {
+    format!("{FOLDER}/{user}+{hash}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn tokens_work_at_once_are_kept_as_hashes_and_stop_working_when_revoked() {
+        let folder = tempfile::tempdir().unwrap();
+        let tokens = Tokens::of(&folder.path().to_str().unwrap().parse().unwrap()).unwrap();
+        let mut made = Vec::new();
+        for user in ["ada", "ada", "bo.ek@example.org"] {
+            let token = tokens.create(user).await.unwrap();
+            assert_eq!(tokens.user_of(&token).await.unwrap().as_deref(), Some(user));
+            made.push(token);
+        }
+        assert_eq!(tokens.list().await.unwrap().into_values().collect::<Vec<_>>(), [2, 1]);
+
+        let secret = hex::encode(made[0].0);
+        assert_eq!(format!("{:?}", made[0]), "Token(..)");
+        for file in std::fs::read_dir(folder.path().join(FOLDER)).unwrap().flatten() {
+            assert!(!file.file_name().to_str().unwrap().contains(&secret));
+            assert_eq!(file.metadata().unwrap().len(), 0);
+        }
+
+        assert_eq!(tokens.revoke("ada").await.unwrap(), 2);
+        tokio::time::sleep(TRUST).await;
+        for (token, works) in made.iter().zip([false, false, true]) {
+            assert_eq!(tokens.user_of(token).await.unwrap().is_some(), works);
+        }
+        assert!(matches!(tokens.create("../ada").await, Err(Error::UserName(_))));
+    }
+}

@@ -1,0 +1,312 @@
+//! Talking to whichever node coordinates.
+
+mod offline_cancel;
+
+use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
+
+use gridshift_runtime::{Host, Rpc};
+use gridshift_storage::Location;
+use gridshift_timing::TracePage;
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::offline_cancel::cancel_offline;
+use crate::{
+    Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus, OsHost, Submission,
+    coordinator::jobs::records::{self, StoredJob},
+    election::{Lease, LeaseState, UnusableLeaseWatcher},
+    meta_store::MetaStore,
+    protocol::{ClientRequest, ClientResponse, FetchTrace},
+    transport::USER_MESSAGE_BYTES,
+};
+
+const STORE_TIMED_OUT: &str = "its folder does not answer";
+
+/// A submission that the cluster has accepted.
+#[derive(Clone, Copy, Debug)]
+pub struct Submitted {
+    /// The job that carries it out, which identical submissions for one DEST share.
+    pub job: JobId,
+    /// Its own id. It equals `job` if the job is new.
+    pub submission: JobId,
+}
+
+/// A cluster, as its users see it. Every call outlives a change of coordinator.
+pub struct Client {
+    host: Arc<dyn Host>,
+    store: MetaStore,
+    patience: Duration,
+    has_token: bool,
+    coordinator: Mutex<Option<Arc<str>>>,
+}
+
+impl Client {
+    /// A client for the token's user, or without a token for the operator.
+    pub async fn connect(cluster: &Location, token: Option<String>) -> Result<Self, Error> {
+        let has_token = token.is_some();
+        Ok(Self { has_token, ..Self::on(OsHost::for_client(cluster, token).await?, cluster)? })
+    }
+
+    /// The operator's client on any [`Host`], real or simulated.
+    pub fn on(host: Arc<dyn Host>, cluster: &Location) -> Result<Self, Error> {
+        let store = MetaStore::open(&*host, cluster)?;
+        let patience = Duration::from_mins(1);
+        Ok(Self { host, store, patience, has_token: false, coordinator: Mutex::default() })
+    }
+
+    /// Sets how long a call waits for its answer. Only a submission waits longer, and only while
+    /// the coordinator says that it is planning it.
+    #[must_use]
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Returns once the job is recorded, after which it survives the loss of every node. If the
+    /// same request is running into the same DEST, that job is returned instead.
+    pub async fn submit(&self, submission: Submission) -> Result<Submitted, Error> {
+        let id = JobId(self.host.random());
+        let request = ClientRequest::Submit(id, submission.into());
+        let bytes = request.encode().map_or(0, |message| message.len());
+        if self.has_token && bytes > USER_MESSAGE_BYTES {
+            return Err(Error::RequestTooLarge(bytes as u64));
+        }
+        match self.call(request).await? {
+            ClientResponse::Accepted(job) => Ok(Submitted { job, submission: id }),
+            _ => Err(Error::Misunderstood),
+        }
+    }
+
+    /// How `job` stands, at its end or after a quarter of a second.
+    pub async fn watch(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.call_for_job(ClientRequest::Watch(job)).await
+    }
+
+    /// Ends `job`. Once this returns, nothing more of it can be committed. The operator needs no
+    /// node for that.
+    pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
+        self.end(job, None).await
+    }
+
+    /// Takes a submission back. Its job is cancelled, unless another submission still wants it.
+    pub async fn withdraw(&self, submitted: Submitted) -> Result<JobStatus, Error> {
+        self.end(submitted.job, Some(submitted.submission)).await
+    }
+
+    /// Cancels `job` outright, or withdraws one `submission` of it.
+    async fn end(&self, job: JobId, submission: Option<JobId>) -> Result<JobStatus, Error> {
+        let no_nodes = async {
+            sleep(tuning().cluster.lease_poll_interval).await;
+            while !self.is_deserted().await.unwrap_or(false) {
+                sleep(tuning().cluster.lease_poll_interval).await;
+            }
+        };
+        let request = submission.map_or(ClientRequest::Cancel(job), |submission| {
+            ClientRequest::Withdraw { job, submission }
+        });
+        let mut calling = pin!(self.call_for_job(request));
+        let offline = || async {
+            if let Some(submission) = submission {
+                self.check_is_last(job, submission).await?;
+            }
+            Box::pin(cancel_offline(&*self.host, &self.store, job, self.store_deadline())).await
+        };
+        tokio::select! {
+            biased;
+            answer = &mut calling => match answer {
+                Err(Error::NoCoordinator { reason, .. }) if self.has_token => {
+                    Err(Error::CancelNeedsNodes { job, reason })
+                }
+                Err(Error::NoCoordinator { .. }) => offline().await,
+                answer => answer,
+            },
+            () = no_nodes, if !self.has_token => match offline().await {
+                // A node may yet come, and reach a DEST that this machine cannot.
+                Err(error) if !error.is_refusal() => match calling.await {
+                    Err(Error::NoCoordinator { .. }) => Err(error),
+                    answer => answer,
+                },
+                outcome => outcome,
+            },
+        }
+    }
+
+    /// Refuses to cancel `job` without nodes if another submission than this one wants it.
+    async fn check_is_last(&self, job: JobId, submission: JobId) -> Result<(), Error> {
+        let stored = self.store.read::<StoredJob>(&records::job_key(job)).await?;
+        let Some(Ok(StoredJob { mut record, .. })) = stored else { return Ok(()) };
+        record.subscribers.withdraw(&Caller::Operator, submission, (job, &record.user));
+        if record.subscribers.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "job {job} stays, because an identical request wants it\n  `gridshift cancel` ends it."
+        )))
+    }
+
+    /// The nodes and the jobs.
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        match self.call(ClientRequest::Status).await? {
+            ClientResponse::Cluster(status) => Ok(status),
+            _ => Err(Error::Misunderstood),
+        }
+    }
+
+    /// The timeline of a traced `job` on `node`, from the event numbered `from` on. The node then
+    /// frees the earlier events. `None` if it does not answer. Another user's job has no events.
+    pub async fn trace(&self, node: &NodeStatus, job: JobId, from: u64) -> Option<TracePage> {
+        let request = FetchTrace { node: node.id, job, from };
+        request.call(&*self.host, &node.address, tuning().cluster.trace_timeout).await.ok()?
+    }
+
+    /// Tells every node to leave. Jobs stay recorded, and go on when nodes come back.
+    pub async fn shut_down(&self) -> Result<(), Error> {
+        self.call(ClientRequest::ShutDown).await.map(drop)
+    }
+
+    /// Whether the nodes were told to leave, and none has started since.
+    pub async fn is_shut_down(&self) -> Result<bool, Error> {
+        Ok(match self.within_patience(Lease::newest(&self.store)).await? {
+            Some(Ok(lease)) => lease.state == LeaseState::ShutDown,
+            Some(Err(unusable)) => unusable.is_shut_down,
+            None => false,
+        })
+    }
+
+    /// Whether no node runs at all, as opposed to none that can be reached from here. Any node
+    /// would soon renew the lease or take it over, so this may take some seconds.
+    pub async fn is_deserted(&self) -> Result<bool, Error> {
+        let look = async || {
+            let newest = self.within_patience(Lease::newest(&self.store)).await?;
+            Ok::<_, Error>(newest.map(|lease| lease.map_err(|unusable| unusable.file)))
+        };
+        let (first, since) = (look().await?, Instant::now());
+        if first.is_none() || self.is_shut_down().await? {
+            return Ok(true);
+        }
+        while since.elapsed() < tuning().cluster.stale_lease_age {
+            sleep(tuning().cluster.lease_poll_interval).await;
+            if look().await? != first {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// How long a store is waited for.
+    fn store_deadline(&self) -> Duration {
+        self.patience.max(tuning().cluster.client_rpc_timeout)
+    }
+
+    /// Bounds `work` that needs only the cluster's folder, and no node.
+    async fn within_patience<T>(
+        &self,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let done = timeout(self.store_deadline(), work).await;
+        done.map_err(|_| self.no_coordinator(STORE_TIMED_OUT.into()))?
+    }
+
+    fn no_coordinator(&self, reason: String) -> Error {
+        Error::NoCoordinator { cluster: self.store.location.clone(), reason }
+    }
+
+    async fn call_for_job(&self, request: ClientRequest) -> Result<JobStatus, Error> {
+        match self.call(request).await? {
+            ClientResponse::Job(status) => Ok(*status),
+            _ => Err(Error::Misunderstood),
+        }
+    }
+
+    async fn call(&self, request: ClientRequest) -> Result<ClientResponse, Error> {
+        let (mut since, mut backoff) = (Instant::now(), tuning().cluster.min_client_backoff);
+        let mut watcher = UnusableLeaseWatcher::default();
+        loop {
+            let left = self
+                .patience
+                .saturating_sub(since.elapsed())
+                .max(tuning().cluster.client_rpc_timeout);
+            let error = match timeout(left, self.call_once(&request, &mut watcher)).await {
+                // To give up on a submission that is being planned would leave a job unwatched.
+                Ok(Ok(ClientResponse::Pending)) if matches!(request, ClientRequest::Submit(..)) => {
+                    since = Instant::now();
+                    continue;
+                }
+                Ok(Ok(ClientResponse::Pending)) => {
+                    Error::Unavailable("it has not finished yet".into())
+                }
+                Ok(Ok(ClientResponse::Unavailable(reason))) => Error::Unavailable(reason),
+                Ok(Ok(ClientResponse::Refused(message))) => return Err(Error::Refused(message)),
+                Ok(Ok(ClientResponse::Failed(message))) => return Err(Error::Failed(message)),
+                Ok(Ok(response)) => return Ok(response),
+                Ok(Err(error @ Error::NoCoordinator { .. })) => {
+                    if let Ok(Some(status)) =
+                        timeout(tuning().cluster.client_rpc_timeout, self.ending(&request)).await
+                    {
+                        return Ok(ClientResponse::Job(status.into()));
+                    }
+                    error
+                }
+                Ok(Err(error)) => return Err(error),
+                Err(_) => self.no_coordinator(STORE_TIMED_OUT.into()),
+            };
+            if since.elapsed() >= self.patience {
+                return Err(error);
+            }
+            sleep(backoff).await;
+            backoff = (2 * backoff).min(tuning().cluster.max_client_backoff);
+        }
+    }
+
+    /// The ending of the job that `request` is about, which can be read without any node.
+    async fn ending(&self, request: &ClientRequest) -> Option<JobStatus> {
+        let (ClientRequest::Watch(job)
+        | ClientRequest::Cancel(job)
+        | ClientRequest::Withdraw { job, .. }) = request
+        else {
+            return None;
+        };
+        records::peek_at_ending(&self.store, *job).await
+    }
+
+    /// Of its errors, only [`Error::NoCoordinator`] is worth another try.
+    async fn call_once(
+        &self,
+        request: &ClientRequest,
+        watcher: &mut UnusableLeaseWatcher,
+    ) -> Result<ClientResponse, Error> {
+        let known = self.coordinator.lock().take();
+        let address = match known {
+            Some(address) => address,
+            None => self.find_coordinator(watcher).await?,
+        };
+        match request.call(&*self.host, &address, tuning().cluster.client_rpc_timeout).await {
+            Ok(Some(response)) => {
+                *self.coordinator.lock() = Some(address);
+                Ok(response)
+            }
+            Ok(None) => Err(self.no_coordinator(format!("{address} no longer coordinates"))),
+            Err(error) => Err(match error.kind() {
+                ErrorKind::PermissionDenied => Error::Refused(error.to_string()),
+                ErrorKind::Unsupported => Error::Incompatible(format!("{address}: {error}")),
+                _ => self.no_coordinator(format!("{address}: {error}")),
+            }),
+        }
+    }
+
+    async fn find_coordinator(
+        &self,
+        watcher: &mut UnusableLeaseWatcher,
+    ) -> Result<Arc<str>, Error> {
+        let reason = match Lease::newest(&self.store).await {
+            Ok(Some(Ok(lease))) => return Ok(lease.holder.address),
+            Ok(Some(Err(unusable))) => {
+                watcher.observe(&unusable)?;
+                unusable.to_string()
+            }
+            Ok(None) => "no node has started".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Err(self.no_coordinator(reason))
+    }
+}

@@ -1,0 +1,95 @@
+//! Cancels a job without a coordinator, as the operator's client does when no node answers.
+//!
+//! It takes a coordinator's steps in the same order: record the reason in `closing/`, fence DEST,
+//! record the ending. Each may be repeated and the first record stands, so it is safe beside a
+//! coordinator, which ends every job that it finds in `closing/` (journal 047).
+
+use std::time::Duration;
+
+use gridshift_runtime::Host;
+use gridshift_storage::Destination;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    Error, JobId, JobStatus,
+    coordinator::jobs::{
+        EndReason, FenceResult, Job, JobPlan,
+        records::{self, StableFields, StoredJob},
+    },
+    meta_store::MetaStore,
+};
+
+/// Returns the job's final status, once nothing more of it can commit. Gives up after `deadline`.
+pub(super) async fn cancel_offline(
+    host: &dyn Host,
+    store: &MetaStore,
+    id: JobId,
+    deadline: Duration,
+) -> Result<JobStatus, Error> {
+    let mut is_recorded = false;
+    let outcome = timeout(deadline, cancel(host, store, id, &mut is_recorded)).await;
+    outcome.unwrap_or_else(|_| {
+        let reason = "a store does not answer".to_owned();
+        Err(if is_recorded {
+            Error::CancelUnconfirmed { job: id, reason }
+        } else {
+            Error::NoCoordinator { cluster: store.location.clone(), reason }
+        })
+    })
+}
+
+/// Sets `is_recorded` once the cancel is durable, even if DEST cannot be fenced after that.
+async fn cancel(
+    host: &dyn Host,
+    store: &MetaStore,
+    id: JobId,
+    is_recorded: &mut bool,
+) -> Result<JobStatus, Error> {
+    // In this order, since a job's record is removed only after its ending is written.
+    let stored = store.read::<StoredJob>(&records::job_key(id)).await?;
+    if let Some(status) = records::read_ending(store, id).await? {
+        return Ok(status);
+    }
+    let stored = stored.ok_or(Error::NoSuchJob(id))?;
+    let earlier = records::begin_closing(store, id, &EndReason::CANCELLED).await?;
+    let reason = earlier.unwrap_or(EndReason::CANCELLED);
+    *is_recorded = true;
+
+    let unconfirmed = |reason: &dyn ToString| {
+        let reason = reason.to_string().lines().next().unwrap_or_default().to_owned();
+        Error::CancelUnconfirmed { job: id, reason }
+    };
+    let (dest, claim, blank) = match &stored {
+        Ok(StoredJob { record, .. }) => {
+            (record.submission.dest.clone(), record.claim, record.blank_status())
+        }
+        Err(problem) => {
+            let stable = StableFields::of(problem).ok_or_else(|| unconfirmed(problem))?;
+            (stable.submission.dest.clone(), stable.claim, stable.blank_status(id))
+        }
+    };
+    let fencing = async {
+        let Some(claim) = claim else { return Ok(Vec::new()) };
+        Destination::new(host.store(&dest)?, dest.clone()).close(claim).await
+    };
+    let manifests = fencing.await.map_err(|error| unconfirmed(&error))?;
+    let fence = FenceResult { manifests, error: None };
+
+    let status = match stored.ok().and_then(restore) {
+        Some(mut job) => {
+            let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
+            job.add_manifests(&fence.manifests, |manifest| manifest.costs);
+            job.final_status(Instant::now(), &reason)
+        }
+        None => fence.status_without_plan(&reason.after_fence(&fence, false), blank),
+    };
+    let earlier = records::write_ending(store, &status).await?;
+    records::remove_job(store, id).await;
+    Ok(earlier.unwrap_or(status))
+}
+
+/// `None` if the job's plan cannot be read.
+fn restore(stored: StoredJob) -> Option<Job> {
+    let plan = JobPlan::decode(&stored.plan).ok()?;
+    Some(Job::new(Instant::now(), stored.age, stored.record, plan.into()))
+}

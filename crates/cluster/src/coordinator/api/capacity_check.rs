@@ -1,0 +1,49 @@
+//! Refuses a job that no node is large enough for (journal 045).
+
+use std::sync::Arc;
+
+use gridshift_tuning::tuning;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{
+    Error,
+    coordinator::{context::CoordinatorContext, jobs::JobPlan, membership::largest_nodes},
+};
+
+/// Refuses `plan` if not even the largest nodes can take part in it. Nodes that have gone recently
+/// count, since they may only be restarting. A new coordinator first gives all nodes time to report.
+pub(super) async fn check_capacity(
+    context: &CoordinatorContext,
+    plan: &Arc<JobPlan>,
+) -> Result<(), Error> {
+    let nodes_known_at = context.lease.acquired_at() + tuning().cluster.node_discovery_wait;
+    if Instant::now() < nodes_known_at {
+        if check_known_nodes(context, plan).await.is_ok() {
+            return Ok(());
+        }
+        sleep_until(nodes_known_at).await;
+    }
+    check_known_nodes(context, plan).await
+}
+
+async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) -> Result<(), Error> {
+    let (nodes, failed_disks) = loop {
+        let known = context.scheduler.read(|scheduler| {
+            let members = Some(scheduler.members()).filter(|members| !members.is_empty())?;
+            Some((members.expected_capacities(), members.failed_disks()))
+        });
+        match known.flatten() {
+            Some(known) => break known,
+            None => sleep(context.timeouts.coordinator_poll_interval()).await,
+        }
+    };
+    let plan = plan.clone();
+    let check = move || {
+        let fits = |node| plan.estimate(nodes.len(), node).map(drop);
+        largest_nodes(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
+    };
+    context.scope.blocking(check).await.map_err(|error| match error {
+        Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => failed_disks.unwrap_or(error),
+        error => error,
+    })
+}

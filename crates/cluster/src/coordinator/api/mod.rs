@@ -1,0 +1,168 @@
+//! Answers clients' requests. Every request is idempotent, so a client may repeat it.
+//!
+//! A submission passes through [`dedup`], the policy, the planner, [`open_job_limits`] and
+//! [`capacity_check`], and [`submit`] then claims its DEST and records it.
+
+mod capacity_check;
+mod dedup;
+mod keyed_mutex;
+mod open_job_limits;
+mod submit;
+
+use std::sync::Arc;
+
+use gridshift_runtime::NodeId;
+use gridshift_tuning::tuning;
+use tokio::time::timeout;
+
+use self::submit::SubmissionPipeline;
+use super::{
+    context::CoordinatorContext,
+    faults::FaultLog,
+    jobs::{EndReason, JobDirectory, Planner},
+};
+use crate::{
+    Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus,
+    protocol::{ClientRequest, ClientResponse},
+};
+
+/// The whole cluster at one moment, with nothing hidden.
+pub(crate) struct ClusterSnapshot {
+    pub coordinator: NodeId,
+    pub nodes: Vec<NodeStatus>,
+    /// The open jobs in queue order, and then those that ended last.
+    pub jobs: Vec<JobStatus>,
+    pub faults: FaultLog,
+}
+
+impl ClusterSnapshot {
+    /// As much of it as `caller` may see.
+    fn redacted_for(self, caller: &Caller) -> ClusterStatus {
+        ClusterStatus {
+            coordinator: self.coordinator,
+            nodes: self.nodes,
+            jobs: self.jobs.into_iter().map(|job| job.redacted_for(caller)).collect(),
+            faults: self.faults.visible_to(caller).map(|fault| fault.message.clone()).collect(),
+            page: None,
+        }
+    }
+}
+
+/// The coordinator's side of [`crate::Client`].
+pub(super) struct ClientApi {
+    context: Arc<CoordinatorContext>,
+    directory: Arc<JobDirectory>,
+    submissions: Arc<SubmissionPipeline>,
+}
+
+impl ClientApi {
+    pub fn new(
+        context: Arc<CoordinatorContext>,
+        directory: Arc<JobDirectory>,
+        planner: Arc<Planner>,
+    ) -> Self {
+        let submissions = SubmissionPipeline::new(context.clone(), directory.clone(), planner);
+        Self { context, directory, submissions: Arc::new(submissions) }
+    }
+
+    pub fn directory(&self) -> Arc<JobDirectory> {
+        self.directory.clone()
+    }
+
+    /// Answers `request`, or after a second tells the client to ask again. `None` if the lease is
+    /// lost meanwhile.
+    pub async fn handle(&self, caller: Caller, request: ClientRequest) -> Option<ClientResponse> {
+        let CoordinatorContext { scope, scheduler, .. } = &*self.context;
+        let handling = async {
+            scheduler.ready().await;
+            match request {
+                ClientRequest::Submit(id, submission) => {
+                    Ok(self.submissions.submit(caller, id, *submission).await)
+                }
+                ClientRequest::Watch(id) => self.watch(&caller, id).await,
+                ClientRequest::Cancel(id) => self.cancel(&caller, id).await,
+                ClientRequest::Withdraw { job, submission } => {
+                    self.withdraw(&caller, job, submission).await
+                }
+                ClientRequest::Status => {
+                    Ok(ClientResponse::Cluster(self.snapshot().redacted_for(&caller)))
+                }
+                ClientRequest::ShutDown => self.shut_down(&caller),
+            }
+        };
+        Some(match scope.within(timeout(tuning().cluster.max_request_wait, handling)).await? {
+            Ok(response) => response.unwrap_or_else(ClientResponse::from),
+            Err(_) if scheduler.is_ready() => ClientResponse::Pending,
+            Err(_) => ClientResponse::Unavailable(
+                "its coordinator is still reading the jobs' records".into(),
+            ),
+        })
+    }
+
+    pub fn snapshot(&self) -> ClusterSnapshot {
+        let state = self.context.scheduler.update(|scheduler, now| {
+            (scheduler.members().statuses(), scheduler.statuses(now), scheduler.faults().clone())
+        });
+        let (nodes, mut jobs, faults) = state.unwrap_or_default();
+        // For a moment, a job that has ended is still in the scheduler.
+        let ended = self.directory.recently_ended();
+        jobs.retain(|open| ended.iter().all(|job| job.id != open.id));
+        jobs.extend(ended);
+        ClusterSnapshot { coordinator: self.context.lease.holder(), nodes, jobs, faults }
+    }
+
+    fn shut_down(&self, caller: &Caller) -> Result<ClientResponse, Error> {
+        if *caller != Caller::Operator {
+            return Err(Error::Refused("only the operator may shut the cluster down".into()));
+        }
+        self.context.scheduler.update(|scheduler, _| scheduler.shut_down());
+        Ok(ClientResponse::Done)
+    }
+
+    /// A long poll: answers when the job `id` ends, or else after a short wait.
+    async fn watch(&self, caller: &Caller, id: JobId) -> Result<ClientResponse, Error> {
+        let end = timeout(tuning().cluster.watch_interval, self.directory.wait_for_end(id));
+        let status = match end.await {
+            Ok(status) => status?,
+            Err(_) => self.directory.get(id).await?,
+        };
+        Ok(ClientResponse::Job(status.redacted_for(caller).into()))
+    }
+
+    async fn cancel(&self, caller: &Caller, id: JobId) -> Result<ClientResponse, Error> {
+        let user = self.directory.get(id).await?.user;
+        if !caller.may_act_for(&user) {
+            let refusal = format!("job {id} is {user}'s, and only they may cancel it");
+            return Err(Error::Refused(refusal));
+        }
+        self.context.scheduler.update(|scheduler, _| scheduler.end_job(id, EndReason::CANCELLED));
+        Ok(ClientResponse::Job(self.directory.wait_for_end(id).await?.into()))
+    }
+
+    /// Takes a `submission` back, and cancels the job `id` if no other submission wants it.
+    async fn withdraw(
+        &self,
+        caller: &Caller,
+        id: JobId,
+        submission: JobId,
+    ) -> Result<ClientResponse, Error> {
+        let goes_on = self.context.scheduler.update(|scheduler, _| {
+            let job = scheduler.active_job_mut(id)?;
+            let user = job.record().user.clone();
+            let has_changed = job.subscribers_mut().withdraw(caller, submission, (id, &user));
+            if job.record().subscribers.is_empty() {
+                scheduler.end_job(id, EndReason::CANCELLED);
+                return None;
+            }
+            Some(has_changed)
+        });
+        let Some(has_changed) = goes_on.flatten() else {
+            let status = self.directory.wait_for_end(id).await?;
+            return Ok(ClientResponse::Job(status.redacted_for(caller).into()));
+        };
+        if has_changed {
+            self.context.scope.spawn(self.context.clone().save_record(id));
+        }
+        self.watch(caller, id).await
+    }
+}

@@ -1,0 +1,84 @@
+//! How many jobs a caller may have open, and how much memory their plans may take.
+//!
+//! Half of each limit is reserved, in equal parts, for the operator and for each user who may write
+//! somewhere. The other half goes to whoever comes first. So however many users flood the cluster,
+//! each of the others still has room for some jobs (journal 050).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Caller, coordinator::jobs::Quota};
+
+const MAX_JOBS: u64 = 2000;
+const MAX_JOBS_OF_A_USER: u64 = 200;
+
+/// The limits for one submission.
+pub(super) struct OpenJobLimits<'a> {
+    pub quota: Quota,
+    pub caller: &'a Caller,
+    /// Those with a reserved part. Jobs under any other name count as the operator's.
+    pub users: &'a BTreeSet<String>,
+}
+
+impl OpenJobLimits<'_> {
+    /// Whether a job of `bytes` may be added to the `open` ones, each given by its user and bytes.
+    pub fn admit<'j>(
+        &self,
+        open: impl Iterator<Item = (&'j str, u64)> + Clone,
+        bytes: u64,
+    ) -> bool {
+        let own_bytes = self.quota.share_of(self.caller).bytes;
+        self.fits(open.clone().map(|(user, _)| (user, 1)), 1, MAX_JOBS_OF_A_USER, MAX_JOBS)
+            && self.fits(open, bytes, own_bytes, self.quota.bytes)
+    }
+
+    fn fits<'j>(
+        &self,
+        open: impl Iterator<Item = (&'j str, u64)>,
+        wanted: u64,
+        max_of_a_user: u64,
+        max: u64,
+    ) -> bool {
+        let mut used: BTreeMap<Option<&str>, u64> = BTreeMap::new();
+        for (user, amount) in open {
+            *used.entry(self.users.contains(user).then_some(user)).or_default() += amount;
+        }
+        let Some(free) = max.checked_sub(used.values().sum::<u64>() + wanted) else { return false };
+        let Caller::User(caller) = self.caller else { return true };
+
+        let used_by = |holder| used.get(&holder).copied().unwrap_or(0);
+        let part = max / 2 / (self.users.len() as u64 + 1);
+        let others = self.users.iter().filter(|user| *user != caller).map(|it| Some(it.as_str()));
+        let kept: u64 = others.chain([None]).map(|it| part.saturating_sub(used_by(it))).sum();
+        let own = used_by(Some(caller)) + wanted;
+        own <= max_of_a_user && (own <= part || free >= kept)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridshift_runtime::Capacity;
+
+    use super::*;
+
+    #[test]
+    fn however_many_users_flood_each_of_the_others_has_room() {
+        let quota = Quota::of(Capacity { memory_bytes: 8 << 30, scratch_bytes: 0, threads: 1 });
+        let users: BTreeSet<_> = (0..15).map(|number| format!("user{number:02}")).collect();
+        // First the number of jobs is the limit, and then their memory.
+        for (bytes, least) in [(1, 62), (1 << 20, 8)] {
+            let (mut open, mut counts) = (Vec::new(), Vec::new());
+            let callers = users.iter().map(|user| (Caller::User(user.clone()), user.as_str()));
+            for (caller, name) in callers.chain([(Caller::Operator, "operator")]) {
+                let (limits, before) =
+                    (OpenJobLimits { quota, caller: &caller, users: &users }, open.len());
+                while limits.admit(open.iter().copied(), bytes) {
+                    open.push((name, bytes));
+                }
+                counts.push(open.len() - before);
+            }
+            assert!(counts.iter().all(|&count| count >= least), "{counts:?}");
+            assert!(counts[0] > 3 * least, "one user may take what others leave: {counts:?}");
+            assert!(open.len() as u64 <= MAX_JOBS.min(quota.bytes / bytes));
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Turns a submission into a job: authorise, plan, check the limits, claim DEST, record.
+//!
+//! **Invariant.** Nothing is written until nothing can be refused any more.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::TryFutureExt;
+use gridshift_events::Event;
+use gridshift_storage::{Destination, Location, panics};
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::{
+    capacity_check::check_capacity, dedup::SubmissionDeduplicator, keyed_mutex::KeyedMutex,
+    open_job_limits::OpenJobLimits,
+};
+use crate::{
+    Caller, Error, JobId, Permitted, Policy, Submission,
+    auth::OPERATOR,
+    coordinator::{
+        context::CoordinatorContext,
+        jobs::{
+            Job, JobDirectory, JobPlan, PlannedJob, Planner,
+            records::{JobRecord, RetryBudget, Subscribers},
+        },
+    },
+    protocol::ClientResponse,
+};
+
+/// A submission that the policy allows.
+struct AuthorizedSubmission {
+    id: JobId,
+    caller: Caller,
+    /// With the locations that the policy has resolved.
+    submission: Submission,
+    received_at: Instant,
+    /// DEST with its links resolved.
+    real_dest: Location,
+    /// All users who may write somewhere, and so share the limits on open jobs.
+    users: BTreeSet<String>,
+}
+
+/// Accepts or refuses submissions, a few at a time.
+pub(super) struct SubmissionPipeline {
+    context: Arc<CoordinatorContext>,
+    directory: Arc<JobDirectory>,
+    planner: Arc<Planner>,
+    dedup: SubmissionDeduplicator,
+    /// Submissions for one DEST go one at a time, so that the second finds the first one's job.
+    dest_locks: KeyedMutex<Location>,
+    /// One user's submissions go one at a time, so that no user takes all the planning permits.
+    user_locks: KeyedMutex<String>,
+    user_permits: Semaphore,
+    operator_permits: Semaphore,
+    /// The user and the bytes of each job that has passed the limits, and is still being recorded.
+    reserved: Mutex<BTreeMap<JobId, (String, u64)>>,
+    /// How many jobs this coordinator has accepted.
+    arrivals: AtomicU64,
+}
+
+impl SubmissionPipeline {
+    pub fn new(
+        context: Arc<CoordinatorContext>,
+        directory: Arc<JobDirectory>,
+        planner: Arc<Planner>,
+    ) -> Self {
+        Self {
+            context,
+            directory,
+            planner,
+            dedup: SubmissionDeduplicator::default(),
+            dest_locks: KeyedMutex::new(),
+            user_locks: KeyedMutex::new(),
+            user_permits: Semaphore::new(tuning().cluster.concurrent_submissions),
+            operator_permits: Semaphore::new(tuning().cluster.concurrent_submissions),
+            reserved: Mutex::default(),
+            arrivals: AtomicU64::default(),
+        }
+    }
+
+    /// Waits for the response to a submission. The work is done once, in a task of its own, so a
+    /// client that disconnects or asks again cannot stop it halfway.
+    pub async fn submit(
+        self: &Arc<Self>,
+        caller: Caller,
+        id: JobId,
+        submission: Submission,
+    ) -> ClientResponse {
+        let (mut response, ticket) = self.dedup.begin(&caller, id).await;
+        if let Some(ticket) = ticket {
+            let this = self.clone();
+            self.context.scope.spawn(async move {
+                let job = this.process(caller, id, submission).await;
+                let response = job.map_or_else(ClientResponse::from, ClientResponse::Accepted);
+                this.dedup.finish(ticket, response);
+            });
+        }
+        let response = response.wait_for(|it| !matches!(it, ClientResponse::Pending)).await;
+        response.map_or(ClientResponse::Pending, |response| response.clone())
+    }
+
+    /// Returns the job that carries out `submission`. Steps down instead, and never returns, if
+    /// another node could accept it and this one cannot.
+    async fn process(
+        &self,
+        caller: Caller,
+        id: JobId,
+        submission: Submission,
+    ) -> Result<JobId, Error> {
+        let received_at = Instant::now();
+        let is_known = self.directory.find(id).map_ok(|job| job.is_some());
+        let (policy, is_known) = futures::join!(self.load_policy(&caller), is_known);
+        let policy = policy?;
+        let Permitted { source, dest, real_dest } =
+            policy.permit(&caller, &submission.source, &submission.dest).await?;
+        if is_known? {
+            return Ok(id);
+        }
+        let locations = [source.clone(), dest.clone()];
+        let (_user_lock, permits) = match &caller {
+            Caller::User(user) => (Some(self.user_locks.lock(user).await), &self.user_permits),
+            Caller::Operator => (None, &self.operator_permits),
+        };
+        let _dest_lock = self.dest_locks.lock(&real_dest).await;
+        let _permit = permits.acquire().await;
+        let submission = Submission { source, dest, ..submission };
+        let users = policy.writable().keys().cloned().collect();
+        let authorized =
+            AuthorizedSubmission { id, caller, submission, received_at, real_dest, users };
+        // Boxed, so that a waiting submission does not hold this future's many kilobytes.
+        let accepting = Box::pin(self.accept(authorized));
+        let job = panics::as_error(accepting, || "accepting the job".into()).await;
+        self.reserved.lock().remove(&id);
+        if job.as_ref().is_err_and(|error| !error.is_refusal()) {
+            self.context.step_down_if_denied(&locations).await;
+        }
+        job
+    }
+
+    /// The policy binds only users, so one that cannot be read does not stop the operator.
+    async fn load_policy(&self, caller: &Caller) -> Result<Policy, Error> {
+        let store = &self.context.store;
+        let error = match Policy::load(&*store.objects, &store.location).await {
+            Ok(policy) => return Ok(policy),
+            Err(error) => error,
+        };
+        self.context.step_down_if_denied(std::slice::from_ref(&store.location)).await;
+        if *caller != Caller::Operator {
+            return Err(error);
+        }
+        store.report_fault(format!("users cannot submit jobs: {error}"));
+        Ok(Policy::empty(&store.location))
+    }
+
+    /// Plans the submission. Then joins an identical job that is running, or records a new one.
+    async fn accept(&self, authorized: AuthorizedSubmission) -> Result<JobId, Error> {
+        let AuthorizedSubmission { id, caller, submission, received_at, real_dest, users } =
+            authorized;
+        let context = &self.context;
+        let PlannedJob { plan, metadata, request_hash: hash } =
+            self.planner.plan(context.scope.host(), &caller, &submission).await?;
+        let (plan, request_hash) = (Arc::new(JobPlan::decode(&plan)?), format!("{hash:032x}"));
+        let user = match &caller {
+            Caller::User(user) => user.clone(),
+            Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),
+        };
+        let dest = context.destination(&submission.dest)?;
+        if !submission.sink
+            && let Some(job) = self.join(&dest, &real_dest, &request_hash, id, &user).await?
+        {
+            return Ok(job);
+        }
+        let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
+        self.reserve(&limits, id, &user, plan.memory_bytes)?;
+        check_capacity(context, &plan).await?;
+
+        let claim = if submission.sink {
+            None
+        } else {
+            Some(dest.claim(hash, &metadata, id.0, gridshift_formats::metadata_format()).await?)
+        };
+        let term = context.lease.term();
+        let record = JobRecord {
+            id,
+            user,
+            submission,
+            request_hash,
+            claim,
+            arrival: (term, self.arrivals.fetch_add(1, Relaxed)),
+            real_dest: Some(real_dest),
+            subscribers: Subscribers::default(),
+            retries: RetryBudget::default(),
+            running_in_term: self.would_start_at_once().then_some(term),
+        };
+        self.record(Job::new(received_at, Duration::ZERO, record, plan)).await.map(|()| id)
+    }
+
+    /// Saves a new `job`, and gives it to the scheduler.
+    async fn record(&self, job: Job) -> Result<(), Error> {
+        let (context, record) = (&self.context, job.record());
+        record.save(&context.store, job.plan(), job.age(Instant::now())).await?;
+        // A successor that started before the save has not seen the record. The client will ask it.
+        context.lease.confirm().await?;
+        Event::JobAccepted {
+            job: record.id.to_string(),
+            user: record.user.clone(),
+            source: record.submission.source.to_string(),
+            dest: record.submission.dest.to_string(),
+            request: record.submission.request.to_string(),
+            sub_shuffles: job.plan().physical.sub_shuffles(),
+        }
+        .emit();
+        context.scheduler.update(|scheduler, now| scheduler.on_new_jobs(now, [job]));
+        Ok(())
+    }
+
+    /// Durably subscribes `submission` to an active job that runs the same request into the same
+    /// DEST, and returns that job. `None` if there is none.
+    async fn join(
+        &self,
+        dest: &Destination,
+        real_dest: &Location,
+        request_hash: &str,
+        submission: JobId,
+        user: &str,
+    ) -> Result<Option<JobId>, Error> {
+        let scheduler = &self.context.scheduler;
+        let identical = scheduler.read(|scheduler| {
+            let active = scheduler.jobs().iter().filter(|job| !job.is_ending()).map(Job::record);
+            let identical = active.filter(|it| {
+                it.real_dest.as_ref().unwrap_or(&it.submission.dest) == real_dest
+                    && it.request_hash == request_hash
+            });
+            identical.filter_map(|record| Some((record.id, record.claim?))).collect::<Vec<_>>()
+        });
+        for (id, claim) in identical.unwrap_or_default() {
+            // A job that has lost its claim is about to fail, and has just not found out yet.
+            if !dest.is_open_to(claim).await? {
+                continue;
+            }
+            let joined = scheduler.update(|scheduler, _| {
+                scheduler.active_job_mut(id).map(|job| job.subscribers_mut().join(submission, user))
+            });
+            if joined.flatten().is_some() {
+                self.context.clone().save_record(id).await;
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Counts the job `id`, whose plan takes `bytes`, against the `limits` from now on. Refuses it
+    /// if there are too many open jobs, or they take too much memory.
+    fn reserve(
+        &self,
+        limits: &OpenJobLimits<'_>,
+        id: JobId,
+        user: &str,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        let mut reserved = self.reserved.lock();
+        let mut jobs = reserved.clone();
+        self.context.scheduler.read(|scheduler| {
+            jobs.extend(scheduler.jobs().iter().map(|job| {
+                let bytes = if job.is_ending() { 0 } else { job.plan().memory_bytes };
+                (job.id(), (job.record().user.clone(), bytes))
+            }));
+        });
+        if !limits.admit(jobs.values().map(|(user, bytes)| (user.as_str(), *bytes)), bytes) {
+            return Err(Error::Overloaded);
+        }
+        reserved.insert(id, (user.to_owned(), bytes));
+        Ok(())
+    }
+
+    /// Whether a new job would wait for nothing. Its first record can then say that it is running,
+    /// which saves a second write before its work begins.
+    fn would_start_at_once(&self) -> bool {
+        let is_idle = self.context.scheduler.read(|scheduler| {
+            scheduler.jobs().order().is_empty() && !scheduler.members().expects_larger_node()
+        });
+        is_idle == Some(true)
+    }
+}

@@ -1,0 +1,84 @@
+//! The services that all parts of one coordinator share.
+
+use std::sync::Arc;
+
+use gridshift_runtime::Scope;
+use gridshift_storage::{Destination, Location};
+use gridshift_tuning::Timeouts;
+use tokio::time::{Instant, sleep};
+
+use super::scheduler::SchedulerHandle;
+use crate::{
+    Error, JobId,
+    election::{LeaseHolder, is_denied_only_here},
+    meta_store::MetaStore,
+};
+
+/// The services of one coordinator. Each keeps its own state private.
+pub(crate) struct CoordinatorContext {
+    /// Ends, with all its tasks, when the lease is lost.
+    pub scope: Scope,
+    pub store: MetaStore,
+    pub timeouts: Timeouts,
+    pub lease: LeaseHolder,
+    pub scheduler: SchedulerHandle,
+}
+
+impl CoordinatorContext {
+    pub fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
+        Ok(Destination::new(self.scope.host().store(dest)?, dest.clone()))
+    }
+
+    /// Repeats a `request` to CLUSTER until it succeeds. This needs no deadline: a coordinator that
+    /// cannot use CLUSTER soon loses its lease, which ends its tasks.
+    pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> T {
+        loop {
+            match request().await {
+                Ok(value) => return value,
+                Err(error) => tracing::warn!(%error, "a request to CLUSTER failed; retrying"),
+            }
+            sleep(self.timeouts.store_retry_interval()).await;
+        }
+    }
+
+    /// Saves the current record of the job `id`, unless the job is ending.
+    pub async fn save_record(self: Arc<Self>, id: JobId) {
+        let lock = self.scheduler.read(|it| Some(it.jobs().get(id)?.save_lock()));
+        let Some(lock) = lock.flatten() else { return };
+        let _guard = lock.lock().await;
+        let save = || async {
+            let job = self.scheduler.read(|it| {
+                let job = it.jobs().active(id)?;
+                Some((job.record().clone(), job.plan().clone(), job.age(Instant::now())))
+            });
+            let Some((record, plan, age)) = job.flatten() else { return Ok(()) };
+            record.save(&self.store, &plan, age).await?;
+            if record.running_in_term.is_some() {
+                self.scheduler.update(|it, _| it.on_saved_as_running(id));
+            }
+            Ok(())
+        };
+        self.retry(save).await;
+    }
+
+    /// Steps down, and never returns, if the store at one of these `locations` denies this node
+    /// and admits another.
+    pub async fn step_down_if_denied(&self, locations: &[Location]) {
+        let others = || {
+            let others = self.scheduler.read(|it| {
+                let peers = it.members().peers().filter(|peer| peer.id != self.lease.holder());
+                peers.cloned().collect()
+            });
+            others.unwrap_or_default()
+        };
+        for location in locations {
+            if is_denied_only_here(self.scope.host(), location, self.timeouts, others).await {
+                tracing::warn!(%location, "the store denies this node, and admits others");
+                self.lease.step_down().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Looks up a job's status, whether the job is being recovered, is open, or has ended.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    pin::pin,
+    sync::Arc,
+};
+
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{history::truncate_fairly, records};
+use crate::{Error, JobId, JobStatus, coordinator::context::CoordinatorContext};
+
+/// Finds any job by its id. It keeps the jobs that the scheduler does not know.
+pub(crate) struct JobDirectory {
+    context: Arc<CoordinatorContext>,
+    /// The jobs whose recovery is slow, and goes on in the background.
+    recovering: Mutex<BTreeSet<JobId>>,
+    /// The jobs that ended last, newest first. Older ones are looked up in CLUSTER.
+    ended: Mutex<VecDeque<JobStatus>>,
+    on_end: Notify,
+}
+
+impl JobDirectory {
+    pub fn new(context: Arc<CoordinatorContext>) -> Self {
+        let (recovering, ended, on_end) = Default::default();
+        Self { context, recovering, ended, on_end }
+    }
+
+    /// While a job `is_recovering`, clients that ask about it are told to try again.
+    pub fn set_recovering(&self, id: JobId, is_recovering: bool) {
+        let mut recovering = self.recovering.lock();
+        if is_recovering {
+            recovering.insert(id);
+        } else {
+            recovering.remove(&id);
+        }
+    }
+
+    /// Announces an ending that has been recorded in CLUSTER.
+    pub fn add_ended(&self, status: JobStatus) {
+        let mut ended = self.ended.lock();
+        ended.push_front(status);
+        truncate_fairly(&mut ended, tuning().cluster.recent_endings, |job| &job.user);
+        drop(ended);
+        self.on_end.notify_waiters();
+    }
+
+    /// The jobs that ended last, newest first.
+    pub fn recently_ended(&self) -> VecDeque<JobStatus> {
+        self.ended.lock().clone()
+    }
+
+    /// `None` if there is no such job.
+    pub async fn find(&self, id: JobId) -> Result<Option<JobStatus>, Error> {
+        if self.recovering.lock().contains(&id) {
+            return Err(Error::Unavailable(format!(
+                "job {id} is not recovered yet; the coordinator's log says why"
+            )));
+        }
+        // In this order, since a job leaves the scheduler only after it is added to `ended`.
+        let open = self.context.scheduler.update(|it, now| it.status(now, id)).flatten();
+        let ended = self.ended.lock().iter().find(|job| job.id == id).cloned();
+        match ended.or(open) {
+            Some(status) => Ok(Some(status)),
+            None => records::read_ending(&self.context.store, id).await,
+        }
+    }
+
+    /// Like [`Self::find`], but an unknown job is an error.
+    pub async fn get(&self, id: JobId) -> Result<JobStatus, Error> {
+        self.find(id).await?.ok_or(Error::NoSuchJob(id))
+    }
+
+    /// Waits for the job `id` to end, and returns its final status.
+    pub async fn wait_for_end(&self, id: JobId) -> Result<JobStatus, Error> {
+        loop {
+            let mut some_job_ended = pin!(self.on_end.notified());
+            some_job_ended.as_mut().enable();
+            match self.get(id).await? {
+                status if status.state.has_ended() => return Ok(status),
+                _ => some_job_ended.await,
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Ends a job in three steps: record the reason, fence DEST, record the final status.
+//!
+//! Each step may be repeated, and the first record stands, so a successor can finish what a crashed
+//! coordinator began. Clients learn of the end only after the fence, so nothing commits after it
+//! (promise 10 in `docs/guarantees.md`).
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use gridshift_events::Event;
+use gridshift_storage::{Claim, Costs, Location, RecordBudget, panics};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{EndReason, FenceResult, Job, JobDirectory, JobOutput, records};
+use crate::{JobId, JobState, JobStatus, coordinator::context::CoordinatorContext};
+
+/// Is given the output of each job that ends, just before clients learn of the end.
+pub(crate) type OutputObserver = Arc<dyn Fn(&JobOutput) + Send + Sync>;
+
+/// Ends jobs.
+pub(crate) struct Finalizer {
+    context: Arc<CoordinatorContext>,
+    directory: Arc<JobDirectory>,
+    on_job_end: OutputObserver,
+    /// Memory for the manifests that are read from each user's folders. So ending many jobs at once
+    /// takes no more than ending one, and no user waits for another's slow store (journal 044).
+    manifest_budgets: Mutex<BTreeMap<String, Weak<RecordBudget>>>,
+}
+
+impl Finalizer {
+    pub fn new(
+        context: Arc<CoordinatorContext>,
+        directory: Arc<JobDirectory>,
+        on_job_end: OutputObserver,
+    ) -> Self {
+        Self { context, directory, on_job_end, manifest_budgets: Mutex::default() }
+    }
+
+    /// Ends the job `id`, whose end the scheduler has decided.
+    pub async fn finalize(self: Arc<Self>, id: JobId) {
+        let Some(job) = self.snapshot(id) else { return };
+        let Some(reason) = self.record_reason(&job).await else { return };
+        let record = job.record();
+        let fence = self.fence(&record.user, &record.submission.dest, record.claim).await;
+
+        // A new snapshot, since the job's clock has run on.
+        let Some(job) = self.snapshot(id) else { return };
+        let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
+        let job = self.add_manifests(job, fence).await;
+        let status = job.final_status(Instant::now(), &reason);
+        (self.on_job_end)(&job.output());
+        // A save that is still under way would bring the record back after its removal.
+        let _no_save = job.save_lock().lock_owned().await;
+        self.record_ending(status).await;
+        self.context.scheduler.update(|it, _| it.on_finalized(id));
+    }
+
+    fn snapshot(&self, id: JobId) -> Option<Job> {
+        self.context.scheduler.read(|it| it.jobs().get(id).cloned())?
+    }
+
+    /// Records why `job` ends early. Returns the reason that stands, which may be an earlier one.
+    async fn record_reason(&self, job: &Job) -> Option<EndReason> {
+        let (context, mut reason) = (&self.context, job.end_reason()?.clone());
+        if let Some(error) = reason.error.take() {
+            reason.error = Some(self.add_chunk_time(job, error).await);
+        }
+        if reason.state == JobState::Committed {
+            return Some(reason);
+        }
+        // A coordinator that was replaced while it was paused must not fence its successor's job.
+        context.retry(|| context.lease.confirm()).await;
+        let record = || records::begin_closing(&context.store, job.id(), &reason);
+        let earlier = context.retry(record).await;
+        Some(earlier.unwrap_or(reason))
+    }
+
+    /// Adds its time to the input chunk that `error` names. The search goes through all inputs, so
+    /// it runs on a compute thread.
+    async fn add_chunk_time(&self, job: &Job, error: String) -> String {
+        let Some(attempt) = job.failed_attempt().cloned() else { return error };
+        let plan = job.plan().clone();
+        let add = move || {
+            panics::catch(|| plan.add_chunk_time(&attempt.task, error.clone())).unwrap_or(error)
+        };
+        self.context.scope.blocking(add).await
+    }
+
+    /// Counts in the manifests that the fence has found. If leaders had not reported them all, there
+    /// may be thousands to look up in the plan, so that runs on a compute thread.
+    async fn add_manifests(&self, mut job: Job, fence: FenceResult) -> Job {
+        let is_quick = job.knows_all(&fence.manifests);
+        let add = move || {
+            // What the job spent on these is counted already, from its leaders' progress.
+            job.add_manifests(&fence.manifests, |_| Costs::default());
+            job
+        };
+        if is_quick { add() } else { self.context.scope.blocking(add).await }
+    }
+
+    /// Makes sure that nothing more can commit under `claim`, and publishes what has committed. A
+    /// job without a claim never touches DEST.
+    pub async fn fence(
+        &self,
+        user: &str,
+        location: &Location,
+        claim: Option<Claim>,
+    ) -> FenceResult {
+        let Some(claim) = claim else { return FenceResult::default() };
+        let dest = match self.context.destination(location) {
+            Ok(dest) if location.is_confined() => dest.closing_within(self.manifest_budget(user)),
+            Ok(dest) => dest,
+            Err(error) => return FenceResult { manifests: Vec::new(), error: Some(error) },
+        };
+        let doing = || format!("reading the records in {location}");
+        let error: gridshift_storage::Error = match panics::as_error(dest.close(claim), doing).await
+        {
+            Ok(manifests) => return FenceResult { manifests, error: None },
+            Err(error) => error,
+        };
+        self.context.step_down_if_denied(std::slice::from_ref(location)).await;
+        // A sub-shuffle that cannot be published is committed all the same.
+        let manifests = if error.is_transient() {
+            Vec::new()
+        } else {
+            panics::as_error(dest.manifests_of(claim), doing).await.unwrap_or_default()
+        };
+        FenceResult { manifests, error: Some(error) }
+    }
+
+    fn manifest_budget(&self, user: &str) -> Arc<RecordBudget> {
+        let mut budgets = self.manifest_budgets.lock();
+        budgets.retain(|_, budget| budget.strong_count() > 0);
+        let budget =
+            budgets.get(user).and_then(Weak::upgrade).unwrap_or_else(RecordBudget::of_user);
+        budgets.insert(user.to_owned(), Arc::downgrade(&budget));
+        budget
+    }
+
+    /// Records the final `status` of a job that is fenced, tells its clients, and removes its record.
+    pub async fn record_ending(&self, status: JobStatus) {
+        Event::JobEnded {
+            job: status.id.to_string(),
+            user: status.user.clone(),
+            state: format!("{:?}", status.state),
+            wall_s: status.wall_s,
+            bytes_read: status.bytes_read,
+            error: status.error.clone(),
+        }
+        .emit();
+        let (id, store) = (status.id, &self.context.store);
+        let earlier = self.context.retry(|| records::write_ending(store, &status)).await;
+        self.directory.add_ended(earlier.unwrap_or(status));
+        records::remove_job(store, id).await;
+    }
+}

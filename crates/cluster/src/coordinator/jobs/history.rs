@@ -1,0 +1,69 @@
+//! Which ended jobs are remembered. One user's burst of jobs displaces only that user's own.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::{StreamExt, stream};
+use gridshift_tuning::tuning;
+
+use super::records;
+use crate::{Error, meta_store::MetaStore};
+
+const MAX_STORED_ENDINGS: usize = 1000;
+const MAX_DAMAGED_RECORDS: usize = 1000;
+
+/// Shortens a list, which has its newest first, to `max_len`, and returns what is removed: always
+/// the oldest item of the user who has the most.
+pub(crate) fn truncate_fairly<T>(
+    items: &mut VecDeque<T>,
+    max_len: usize,
+    user_of: impl Fn(&T) -> &str,
+) -> Vec<T> {
+    let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
+    let numbered = items.iter().enumerate().map(|(at, item)| {
+        let count = counts.entry(user_of(item)).or_default();
+        *count += 1;
+        (*count, at)
+    });
+    let mut numbered: Vec<_> = numbered.collect();
+    numbered.sort_unstable();
+    let mut removed: Vec<_> = numbered.into_iter().skip(max_len).map(|(_, at)| at).collect();
+    removed.sort_unstable();
+    removed.into_iter().rev().filter_map(|at| items.remove(at)).collect()
+}
+
+/// Removes the endings that are too many from the cluster folder, and the oldest damaged records.
+pub(crate) async fn clean_up(store: &MetaStore) -> Result<(), Error> {
+    for name in store.names("damaged").await?.iter().rev().skip(MAX_DAMAGED_RECORDS) {
+        store.remove(&format!("damaged/{name}")).await;
+    }
+    let names = store.names("ended").await?;
+    if names.len() <= MAX_STORED_ENDINGS {
+        return Ok(());
+    }
+    // Those that cannot be read count as one user's.
+    let with_user = |name: String| async move {
+        let ending = async { records::peek_at_ending(store, name.parse().ok()?).await }.await;
+        (name, ending.map(|job| job.user).unwrap_or_default())
+    };
+    let endings = stream::iter(names.into_iter().rev()).map(with_user);
+    let mut endings: VecDeque<_> =
+        endings.buffered(tuning().cluster.concurrent_ending_reads).collect().await;
+    for (name, _) in truncate_fairly(&mut endings, MAX_STORED_ENDINGS, |(_, user)| user) {
+        store.remove(&format!("ended/{name}")).await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_displaces_its_own_oldest_and_among_equals_the_oldest_goes() {
+        let mut jobs = VecDeque::from(["a4", "a3", "a2", "b2", "a1", "b1", "c1"]);
+        truncate_fairly(&mut jobs, 5, |job| &job[..1]);
+        assert_eq!(jobs, ["a4", "a3", "b2", "b1", "c1"]);
+        truncate_fairly(&mut jobs, 2, |job| &job[..1]);
+        assert_eq!(jobs, ["a4", "b2"]);
+    }
+}

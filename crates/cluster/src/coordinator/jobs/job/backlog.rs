@@ -1,0 +1,73 @@
+//! The sub-shuffles of a job that have yet to start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_storage::CacheKey;
+
+/// A cursor into the plan, and the exceptions to it. So a queued job takes no space for each of its
+/// sub-shuffles.
+#[derive(Clone, Default)]
+pub(super) struct Backlog {
+    /// The sub-shuffles from here on were never started, unless they are running or committed.
+    cursor: u64,
+    /// Sub-shuffles that must be started again.
+    requeued: BTreeSet<u64>,
+    /// Sub-shuffles that another job is computing for the cache.
+    awaited: BTreeMap<u64, CacheKey>,
+    /// Sub-shuffles whose manifests a new coordinator has listed, until a leader confirms them.
+    listed: BTreeSet<u64>,
+}
+
+impl Backlog {
+    pub fn has_begun(&self) -> bool {
+        self.cursor > 0 || !self.listed.is_empty()
+    }
+
+    /// The next of `len` sub-shuffles to start, passing over those that are taken: running or
+    /// committed. Those with a listed manifest come first, since they need no gang.
+    pub fn next(&mut self, len: u64, is_taken: impl Fn(u64) -> bool) -> Option<u64> {
+        if let Some(&listed) = self.listed.iter().find(|&&index| !is_taken(index)) {
+            return Some(listed);
+        }
+        let is_taken = |index| self.awaited.contains_key(&index) || is_taken(index);
+        self.requeued.retain(|&index| !is_taken(index));
+        while is_taken(self.cursor) {
+            self.cursor += 1;
+        }
+        self.requeued.first().copied().or(Some(self.cursor).filter(|&index| index < len))
+    }
+
+    pub fn requeue(&mut self, index: u64) {
+        self.requeued.insert(index);
+    }
+
+    pub fn listed(&self) -> &BTreeSet<u64> {
+        &self.listed
+    }
+
+    pub fn set_listed(&mut self, indices: BTreeSet<u64>) {
+        self.listed = indices;
+    }
+
+    pub fn unlist(&mut self, index: u64) {
+        self.listed.remove(&index);
+    }
+
+    pub fn await_other_job(&mut self, index: u64, key: CacheKey) {
+        self.awaited.insert(index, key);
+    }
+
+    pub fn awaits_other_jobs(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn is_awaited(&self, index: u64) -> bool {
+        self.awaited.contains_key(&index)
+    }
+
+    /// Requeues the awaited sub-shuffles that no other job is computing any more.
+    pub fn retain_awaited(&mut self, mut is_computed: impl FnMut(CacheKey) -> bool) {
+        let ended = self.awaited.extract_if(.., |_, key| !is_computed(*key));
+        self.requeued.extend(ended.map(|(index, _)| index));
+    }
+}

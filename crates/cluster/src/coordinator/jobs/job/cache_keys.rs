@@ -1,0 +1,97 @@
+//! The keys under which a job's sub-shuffles are found in the result cache (journal 013).
+//!
+//! A key hashes the tiles along each axis, which may be millions. So it is computed on a compute
+//! thread, a few sub-shuffles ahead, and the scheduler only looks it up (journal 065).
+
+use std::{ops::Range, sync::Arc};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use gridshift_shuffle::Task;
+use gridshift_storage::{CacheKey, panics};
+use gridshift_tuning::tuning;
+
+use super::Job;
+use crate::{JobId, coordinator::jobs::JobPlan};
+
+/// A result that is worth caching.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CacheCandidate {
+    pub key: CacheKey,
+    /// An upper bound on its size.
+    pub max_bytes: u64,
+}
+
+/// Whether a sub-shuffle is shared with other jobs through the cache.
+#[derive(Clone, Copy)]
+pub(crate) enum Cacheability {
+    CachedChannel(CacheCandidate),
+    NotCached,
+}
+
+impl Cacheability {
+    /// Writing a result twice costs little only if it is much smaller than its input, or small.
+    fn of(task: &Task, limit_bytes: u64) -> Self {
+        let settings = &tuning().scheduler;
+        let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
+        let worthwhile_bytes =
+            (input_bytes / settings.cached_input_divisor).max(settings.small_result_bytes);
+        let max_bytes = task.most_result_bytes();
+        if max_bytes > worthwhile_bytes.min(limit_bytes) {
+            return Self::NotCached;
+        }
+        // Users choose much of what is hashed, so the hash must resist deliberate collisions.
+        let hash = digest(&SHA256, &task.recipe());
+        let key = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        Self::CachedChannel(CacheCandidate { key: CacheKey(u128::from_be_bytes(*key)), max_bytes })
+    }
+
+    pub fn candidate(self) -> Option<CacheCandidate> {
+        match self {
+            Self::CachedChannel(candidate) => Some(candidate),
+            Self::NotCached => None,
+        }
+    }
+}
+
+/// The cache keys of some consecutive sub-shuffles of one job.
+#[derive(Clone, Default)]
+pub(crate) struct CacheKeys {
+    first_index: u64,
+    keys: Vec<Cacheability>,
+}
+
+impl CacheKeys {
+    /// `None` if sub-shuffle `index` is not among them.
+    pub(super) fn get(&self, index: u64) -> Option<Cacheability> {
+        self.keys.get(index.checked_sub(self.first_index)? as usize).copied()
+    }
+}
+
+/// All that is needed to compute [`CacheKeys`] outside the scheduler's lock.
+#[derive(Clone)]
+pub(crate) struct CacheKeyRequest {
+    job: JobId,
+    plan: Arc<JobPlan>,
+    indices: Range<u64>,
+    /// Larger results are not cached.
+    limit_bytes: u64,
+}
+
+impl CacheKeyRequest {
+    /// A request for the keys from sub-shuffle `index` on. A queued job gets only one, since
+    /// thousands of them may ask at once after a failover.
+    pub(super) fn new(job: &Job, index: u64, limit_bytes: u64) -> Self {
+        let count = if job.has_begun() { tuning().scheduler.cache_key_lookahead } else { 1 };
+        let indices = index..(index + count).min(job.plan().physical.sub_shuffles());
+        Self { job: job.id(), plan: job.plan().clone(), indices, limit_bytes }
+    }
+
+    /// Computes the keys. A sub-shuffle on which that panics is not cached.
+    pub fn run(&self) -> (JobId, CacheKeys) {
+        let keys = self.indices.clone().map(|index| {
+            panics::catch(|| Cacheability::of(&self.plan.task_at(index), self.limit_bytes))
+                .unwrap_or(Cacheability::NotCached)
+        });
+        (self.job, CacheKeys { first_index: self.indices.start, keys: keys.collect() })
+    }
+}

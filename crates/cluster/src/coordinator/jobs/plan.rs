@@ -1,0 +1,259 @@
+//! A request, planned against its source: where sub-shuffles and their costs come from.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use gridshift_formats::{Archive, Copied, ResultEncoder, Source, SourceArray};
+use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Gang, Sizing, Task};
+use gridshift_storage::Location;
+use serde::Serialize;
+
+use crate::{
+    Error, NodeOptions, coordinator::scheduler::GangDemand, protocol::versions::PLAN_FORMAT,
+};
+
+/// Where nobody says how many nodes there are, one is assumed for this much of a sub-shuffle.
+const ASSUMED_NODE_BYTES: u64 = 64 << 30;
+
+/// What the coordinator holds for any open job, for each group of its result, and for each
+/// sub-shuffle. A plan also takes up to so many times the length of its encoding.
+const JOB_BYTES: u64 = 12 << 10;
+const OUTPUT_GROUP_BYTES: u64 = 512;
+const SUB_SHUFFLE_BYTES: u64 = 64;
+const DECODED_SIZE_FACTOR: u64 = 4;
+
+/// What an encoded plan holds, after its format's version.
+pub(crate) type StoredPlan = (PhysicalPlan, Vec<SourceArray>);
+
+/// What is kept of a planned request while its job runs. Nothing in it grows with the chunks.
+pub(crate) struct JobPlan {
+    pub physical: PhysicalPlan,
+    /// The most that the coordinator holds for a job with this plan.
+    pub memory_bytes: u64,
+    /// For each variable.
+    arrays: Vec<(SourceArray, Arc<dyn Source>)>,
+}
+
+impl JobPlan {
+    pub fn new(archive: &Archive, request: &LogicalPlan) -> Result<Self, Error> {
+        let plan = PhysicalPlan::new(archive.dataset(), request)
+            .map_err(gridshift_formats::Error::from)?;
+        let array = |it: &Stage| archive.array(&it.name).within(&it.selection);
+        let arrays = plan.stages().iter().map(array).collect();
+        Self::open(plan, arrays)
+    }
+
+    /// The same, for a result that holds the `copied` coordinates.
+    pub fn beside(self, copied: &Copied) -> Result<Self, Error> {
+        let arrays = self.arrays.into_iter().zip(self.physical.stages());
+        let arrays = arrays.map(|((array, _), it)| array.beside(copied, &it.dims)).collect();
+        Self::open(self.physical, arrays)
+    }
+
+    /// Touches no source.
+    fn open(plan: PhysicalPlan, arrays: Vec<SourceArray>) -> Result<Self, Error> {
+        let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
+        let parts: usize = plan.stages().iter().map(|variable| variable.parts.len()).sum();
+        let memory_bytes = JOB_BYTES
+            + DECODED_SIZE_FACTOR * encoded_bytes.expect("plans are plain data") as u64
+            + OUTPUT_GROUP_BYTES * parts as u64
+            + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
+        let open = |(it, stage): (SourceArray, &Stage)| {
+            it.open(stage.absent_chunks).map(|open| (it, open))
+        };
+        let arrays = arrays.into_iter().zip(plan.stages()).map(open).collect::<Result<_, _>>()?;
+        Ok(Self { physical: plan, memory_bytes, arrays })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let arrays: Vec<_> = self.arrays.iter().map(|(array, _)| array).collect();
+        let version = PLAN_FORMAT.to_le_bytes().to_vec();
+        postcard::to_extend(&(&self.physical, arrays), version).expect("plans are plain data")
+    }
+
+    /// Whether `bytes` begin with the version of the format that [`Self::decode`] reads.
+    pub fn has_current_format(bytes: &[u8]) -> bool {
+        bytes.starts_with(&PLAN_FORMAT.to_le_bytes())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
+        let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
+        let (plan, arrays) =
+            decoded.ok_or_else(|| Error::Failed("the job's plan cannot be read".into()))?;
+        Self::open(plan, arrays)
+    }
+
+    pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
+        let stage = self.physical.stage_of(&sub_shuffle);
+        let branch = stage.branch();
+        Task {
+            source: self.arrays[sub_shuffle.variable].0.clone().within(&sub_shuffle.region()),
+            absent_chunks: stage.absent_chunks,
+            encoding: stage.encoding.clone(),
+            reduce: branch.reduce.clone(),
+            method: branch.method,
+            count_rules: branch.count_rules,
+            encoder: ResultEncoder::new(&self.physical, &sub_shuffle),
+            sub_shuffle,
+        }
+    }
+
+    /// The task of sub-shuffle `index`.
+    pub fn task_at(&self, index: u64) -> Task {
+        self.task(self.physical.sub_shuffle(index))
+    }
+
+    /// The mean decoded input of a sub-shuffle.
+    pub fn mean_input_bytes(&self) -> f64 {
+        self.physical.bytes_read() as f64 / self.physical.sub_shuffles().max(1) as f64
+    }
+
+    /// The mean work of a sub-shuffle: halfway between what it reads and what it selects. Chunks are
+    /// read whole, but only the selection is shuffled, and either may take the time (journal 014).
+    pub fn mean_work_bytes(&self) -> f64 {
+        let selected =
+            self.physical.stages().iter().map(|stage| {
+                stage.selection.elements() as f64 * stage.encoding.dtype.bytes() as f64
+            });
+        let sub_shuffles = self.physical.sub_shuffles().max(1) as f64;
+        self.mean_input_bytes().midpoint(selected.sum::<f64>() / sub_shuffles)
+    }
+
+    /// The names of the result's groups, in the `groups` layout.
+    pub fn output_groups(&self) -> Vec<String> {
+        let groups = self.physical.stages().iter().flat_map(|stage| &stage.parts);
+        let names: BTreeSet<_> = groups.map(|it| &it.group).filter(|it| !it.is_empty()).collect();
+        names.into_iter().cloned().collect()
+    }
+
+    fn source(&self, task: &Task) -> &dyn Source {
+        &*self.arrays[task.sub_shuffle.variable].1
+    }
+
+    /// Adds its time to the input chunk that `error` names. Nodes know chunks only by their keys.
+    pub fn add_chunk_time(&self, task: &Task, mut error: String) -> String {
+        let (sub_shuffle, source) = (&task.sub_shuffle, self.source(task));
+        let named = (0..sub_shuffle.inputs()).find_map(|input| {
+            let input = sub_shuffle.input(input);
+            let name = source.name(&input);
+            let (at, _) = (error.match_indices(&format!("{name} ")))
+                .find(|&(at, _)| error[..at].ends_with(['/', ' ']))?;
+            Some((at + name.len(), self.physical.time_of(sub_shuffle, &input)))
+        });
+        if let Some((end, Some(time))) = named {
+            error.insert_str(end, &format!(" ({time})"));
+        }
+        error
+    }
+
+    fn largest(&self) -> impl Iterator<Item = Task> {
+        self.physical.largest().into_iter().map(|sub_shuffle| self.task(sub_shuffle))
+    }
+
+    /// What the job would cost on so many nodes like `node`. Refuses if it cannot run on them.
+    pub fn estimate(&self, nodes: usize, node: Capacity) -> Result<Estimate, Error> {
+        let plan = &self.physical;
+        let (mut least_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
+        let (mut read, mut sent, mut spilled, mut tiles) = (0, 0, 0, 0);
+        for task in self.largest() {
+            let sub_shuffles = plan.sub_shuffles();
+            let demand =
+                GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
+            let width = demand.desired_width(&task).min(nodes as u32);
+            let (source, gang) =
+                (self.source(&task), Gang { width, node, cutoffs: true, is_on_one_machine: false });
+            let sizing = Sizing::new(&task, source, gang);
+            least_memory_bytes =
+                least_memory_bytes.max(Sizing::least_memory_bytes(&task, source, gang));
+            shard_bytes = shard_bytes.max(sizing.shard_bytes);
+            passes = passes.zip(sizing.passes(gang)).map(|(a, b): (u64, u64)| a.max(b));
+
+            read += task.sub_shuffle.elements();
+            sent += sizing.sent_bytes;
+            let held_bytes = sizing.total_bytes.min(sizing.sent_bytes);
+            spilled += held_bytes.saturating_sub(u64::from(width) * node.usable_bytes() / 2);
+            tiles = tiles.max(task.sub_shuffle.tiles().into());
+        }
+        let passes = passes.ok_or(Error::NoPlanFits {
+            node,
+            min_memory_bytes: least_memory_bytes,
+            shard_bytes,
+        })?;
+        let in_all =
+            |bytes: u64| (bytes as f64 * plan.elements() as f64 / read.max(1) as f64) as u64;
+        Ok(Estimate {
+            stages: plan.explain(),
+            sub_shuffles: plan.sub_shuffles(),
+            input_chunks: plan.input_chunks(),
+            bytes_read: plan.bytes_read() * passes,
+            bytes_sent: in_all(sent),
+            bytes_spilled: if node.scratch_bytes < shard_bytes { 0 } else { in_all(spilled) },
+            bytes_written: plan.result_bytes(),
+            elements: plan.elements(),
+            tiles,
+            result_files: plan.result_files(),
+            passes,
+            nodes,
+            least_memory_bytes,
+        })
+    }
+}
+
+/// What a job will cost.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Estimate {
+    /// What each stage of the plan does.
+    pub stages: Explain,
+    /// Exactly.
+    pub sub_shuffles: u64,
+    /// Exactly, in one pass. A chunk that straddles two sub-shuffles counts twice.
+    pub input_chunks: u64,
+    /// Decoded, over all passes.
+    pub bytes_read: u64,
+    /// Roughly: it depends on the data.
+    pub bytes_sent: u64,
+    /// Roughly.
+    pub bytes_spilled: u64,
+    /// Before compression.
+    pub bytes_written: u64,
+    /// Selected input elements.
+    pub elements: u64,
+    /// In the largest sub-shuffle.
+    pub tiles: u64,
+    /// Chunks or shards.
+    pub result_files: u64,
+    /// How often the largest sub-shuffle's input is read, for want of room.
+    pub passes: u64,
+    /// How many nodes this was worked out for.
+    pub nodes: usize,
+    /// The least `--memory` that would do, with these nodes and this scratch budget.
+    pub least_memory_bytes: u64,
+}
+
+/// Plans `request` without reading a data chunk, for so many nodes with these budgets. Without
+/// budgets, for as many nodes as its size calls for, with all the room that they could want.
+pub async fn estimate(
+    source: &Location,
+    request: &LogicalPlan,
+    budgets: Option<(usize, &NodeOptions)>,
+) -> Result<Estimate, Error> {
+    let plan = JobPlan::new(&Archive::open(source, &request.into()).await?, request)?;
+    if let Some((nodes, options)) = budgets {
+        return plan.estimate(nodes.max(1), options.capacity());
+    }
+    let node = Capacity { scratch_bytes: 1 << 60, ..NodeOptions::defaults(1).capacity() };
+    let nodes = plan.largest().map(|task| {
+        let bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
+        bytes.div_ceil(ASSUMED_NODE_BYTES).min(GangDemand::alone(node).desired_width(&task).into())
+            as usize
+    });
+    let nodes = nodes.max().unwrap_or(1).max(1);
+    match plan.estimate(nodes, node) {
+        Err(Error::NoPlanFits { min_memory_bytes, .. }) => {
+            plan.estimate(nodes, Capacity { memory_bytes: min_memory_bytes, ..node })
+        }
+        estimate => estimate,
+    }
+}

@@ -1,0 +1,154 @@
+//! Planning a job in a process of its own, where that can do the coordinator no harm.
+//!
+//! ```text
+//!   coordinator ── source, request ──► child: reads metadata and coordinates, and plans
+//!        ▲                               │     or is killed by the kernel, and the job is refused
+//!        └──── plan and outline ─────────┘     if they are small enough to keep
+//! ```
+//!
+//! The hours of 45 years take 10 MB to read, for a plan of a few kilobytes.
+
+use bytes::Bytes;
+use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
+use gridshift_plan::LogicalPlan;
+use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
+use gridshift_storage::{Location, ResultMetadata};
+use gridshift_tuning::tuning;
+use serde::{Deserialize, Serialize};
+
+use super::{JobPlan, Quota};
+use crate::{Caller, Error, NodeOptions, Submission};
+
+/// What is to be planned.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanRequest {
+    pub source: Location,
+    pub request: LogicalPlan,
+    pub quota: Quota,
+}
+
+/// All that the coordinator needs of a source.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlannedJob {
+    /// For [`JobPlan::decode`].
+    pub plan: Bytes,
+    pub metadata: ResultMetadata,
+    pub request_hash: u128,
+}
+
+/// What kind of error it was that the child has put into words.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PlanErrorKind {
+    Refused,
+    Corrupt,
+    Failed,
+}
+
+impl PlanErrorKind {
+    fn of(error: &Error) -> Self {
+        match error {
+            Error::Store(StoreError::Source(SourceError::Corrupt { .. })) => Self::Corrupt,
+            error if error.is_refusal() => Self::Refused,
+            _ => Self::Failed,
+        }
+    }
+}
+
+impl Rpc for PlanRequest {
+    const METHOD: u8 = 20;
+    type Response = Result<PlannedJob, (PlanErrorKind, String)>;
+}
+
+impl SandboxCall for PlanRequest {
+    fn is_confined(&self) -> bool {
+        self.source.is_confined()
+    }
+
+    async fn execute(&self) -> Self::Response {
+        self.plan().await.map_err(|error| (PlanErrorKind::of(&error), error.to_string()))
+    }
+
+    fn may_be_out_of_memory(answer: &Self::Response) -> bool {
+        matches!(answer, Err((PlanErrorKind::Corrupt, _)))
+    }
+}
+
+/// Plans submissions in sandboxed subprocesses.
+pub(crate) struct Planner {
+    quota: Quota,
+    sandbox: Sandbox,
+}
+
+impl Planner {
+    pub fn new(quota: Quota, sandbox: Sandbox) -> Self {
+        Self { quota, sandbox }
+    }
+
+    /// The memory that the plans of all open jobs may take together.
+    pub fn quota(&self) -> Quota {
+        self.quota
+    }
+
+    /// Plans `submission`, or refuses it if its plan would exceed the quota of `caller`.
+    pub async fn plan(
+        &self,
+        host: &dyn Host,
+        caller: &Caller,
+        submission: &Submission,
+    ) -> Result<PlannedJob, Error> {
+        let Submission { source, request, .. } = submission;
+        let quota = self.quota.share_of(caller);
+        let call = PlanRequest { source: source.clone(), request: request.clone(), quota };
+        let mut outcome = self.sandbox.run(host, &call).await;
+        for _ in 1..tuning().cluster.planner_memory_waits {
+            if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
+                outcome = self.sandbox.run(host, &call).await;
+            }
+        }
+        match outcome {
+            Ok(Ok(planned)) => Ok(planned),
+            Ok(Err((PlanErrorKind::Refused, refusal))) => Err(Error::Refused(refusal)),
+            Ok(Err((_, failure))) => Err(Error::Failed(failure)),
+            Err(SandboxError::NoFreeMemory) => Err(Error::Overloaded),
+            Err(SandboxError::Process(error)) => {
+                Err(Error::Failed(format!("cannot plan {source}: {error}")))
+            }
+            Err(too_large @ SandboxError::TooLarge(_)) => {
+                let remedy = if source.is_confined() {
+                    "have the operator run it"
+                } else {
+                    "give the nodes more --memory"
+                };
+                Err(Error::Refused(format!(
+                    "{source} cannot be planned: {too_large}\n  \
+                     SubmissionTicket its metadata, ask for fewer and larger chunks, or {remedy}."
+                )))
+            }
+        }
+    }
+}
+
+impl PlanRequest {
+    /// Runs in the subprocess.
+    async fn plan(&self) -> Result<PlannedJob, Error> {
+        let Self { source, request, quota } = self;
+        let archive = Archive::open(source, &request.into()).await?;
+        let plan = JobPlan::new(&archive, request)?;
+        quota.check(plan.memory_bytes)?;
+        if source.is_confined() {
+            // The coordinator will size this plan too, so if that can kill a process, let it be
+            // this one. The answer is dropped: only the coordinator knows the nodes.
+            plan.estimate(1, NodeOptions::defaults(1).capacity()).ok();
+        }
+        let (metadata, copied) = outline(&archive, &plan.physical, source).await?;
+        let plan = plan.beside(&copied)?;
+        let metadata_bytes = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        quota.check(plan.memory_bytes.max(metadata_bytes))?;
+        if source.is_confined() {
+            // The coordinator reads manifests when the job ends, and a user can forge the largest.
+            quota.check(metadata.limits.max_manifest_bytes())?;
+        }
+        let request_hash = request_hash(&archive, &plan.physical, source);
+        Ok(PlannedJob { plan: plan.encode().into(), metadata, request_hash })
+    }
+}

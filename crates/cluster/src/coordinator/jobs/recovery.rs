@@ -1,0 +1,203 @@
+//! Recovers the jobs that an earlier coordinator did not end (journals 026 and 047).
+//!
+//! A job that another release recorded is planned again from its request. It goes on only if the
+//! new plan has the hash under which DEST was claimed, so that what is committed still fits
+//! (journal 046).
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future, stream};
+use gridshift_events::{Event, RetryCause};
+use gridshift_storage::panics;
+use gridshift_tuning::tuning;
+use tokio::time::{Instant, timeout};
+
+use super::{
+    EndReason, Finalizer, Job, JobDirectory, JobPlan, PlannedJob, Planner,
+    records::{self, COORDINATORS_LOST, JobRecord, StableFields, StoredJob},
+};
+use crate::{
+    Caller, Error, JobId, JobStatus, auth::OPERATOR, coordinator::context::CoordinatorContext,
+    election::Lease, meta_store::UnreadableRecord, protocol::versions::RELEASE,
+};
+
+/// Turns the job records in CLUSTER back into open jobs.
+#[derive(Clone)]
+pub(crate) struct JobRecovery {
+    context: Arc<CoordinatorContext>,
+    directory: Arc<JobDirectory>,
+    planner: Arc<Planner>,
+    finalizer: Arc<Finalizer>,
+}
+
+impl JobRecovery {
+    pub fn new(
+        context: Arc<CoordinatorContext>,
+        directory: Arc<JobDirectory>,
+        planner: Arc<Planner>,
+        finalizer: Arc<Finalizer>,
+    ) -> Self {
+        Self { context, directory, planner, finalizer }
+    }
+
+    /// The open jobs, oldest first. Those that cannot go on are failed, and those that are slow to
+    /// read are given to the scheduler later.
+    pub async fn recover_all(&self) -> Vec<Job> {
+        let stored = self.context.retry(|| records::list_jobs(&self.context.store)).await;
+        let now = Instant::now();
+        let jobs = stream::iter(stored).map(|(id, since)| self.recover_or_defer(now, id, since));
+        let jobs = jobs.buffered(tuning().cluster.concurrent_job_recoveries);
+        let mut jobs: Vec<Job> = jobs.filter_map(future::ready).collect().await;
+        jobs.sort_by_key(|job| job.record().arrival);
+        jobs
+    }
+
+    /// A store's error says nothing about a record, so a job is tried for as long as it takes. After
+    /// a while that goes on in the background, so that one job cannot hold up all others.
+    async fn recover_or_defer(
+        &self,
+        now: Instant,
+        id: JobId,
+        since_saved: Duration,
+    ) -> Option<Job> {
+        let this = self.clone();
+        let mut recovery =
+            Box::pin(
+                async move { this.context.retry(|| this.recover(now, id, since_saved)).await },
+            );
+        if let Ok(job) = timeout(self.context.timeouts.job_recovery(), &mut recovery).await {
+            return job;
+        }
+        self.directory.set_recovering(id, true);
+        let fault = format!("job {id} is not recovered yet, and is still being tried");
+        self.context.store.report_fault(fault);
+        let Self { context, directory, .. } = self.clone();
+        self.context.scope.spawn(async move {
+            let job = recovery.await;
+            context.scheduler.ready().await;
+            context.scheduler.update(|it, now| it.on_new_jobs(now, job));
+            directory.set_recovering(id, false);
+        });
+        None
+    }
+
+    /// `None` if the job has ended, or has been failed here. An error is worth another try.
+    async fn recover(
+        &self,
+        now: Instant,
+        id: JobId,
+        since_saved: Duration,
+    ) -> Result<Option<Job>, Error> {
+        let store = &self.context.store;
+        let stored = match records::read_open_job(store, id).await?.transpose() {
+            Ok(stored) => stored,
+            Err(problem) => self.convert_or_fail(id, problem).await,
+        };
+        let Some(StoredJob { mut record, age, plan }) = stored else { return Ok(None) };
+        self.charge_for_failover(&mut record).await?;
+        let plan = if record.retries.is_far_overspent() {
+            Err(Error::Failed(COORDINATORS_LOST.to_owned()))
+        } else if JobPlan::has_current_format(&plan) {
+            JobPlan::decode(&plan)
+        } else {
+            self.plan_again(&record).await
+        };
+        let mut job = match plan {
+            Ok(plan) => Job::new(now, age + since_saved, record, plan.into()),
+            Err(error) => {
+                self.fail_without_plan(&record, &error).await;
+                return Ok(None);
+            }
+        };
+        let saving = job.record().save(store, job.plan(), job.age(Instant::now()));
+        let (saved, listed) = futures::join!(saving, self.list_manifests(job.record()));
+        job.set_listed_manifests(listed.unwrap_or_default());
+        saved.map(|()| Some(job))
+    }
+
+    /// Charges the retry budget of a job that was running under a coordinator which crashed. A
+    /// coordinator that released its lease, as on a clean exit, costs nothing.
+    async fn charge_for_failover(&self, record: &mut JobRecord) -> Result<(), Error> {
+        let CoordinatorContext { store, timeouts, lease, .. } = &*self.context;
+        // The record names this coordinator's own term if this is not its first try at recovery.
+        if let Some(term) = record.running_in_term.filter(|&term| term != lease.term())
+            && !Lease::was_released(store, term, lease.term(), *timeouts).await?
+        {
+            let (job, cause) = (record.id.to_string(), RetryCause::CoordinatorLost);
+            Event::RetryCharged { job, sub_shuffle: None, cause }.emit();
+            record.retries.charge_coordinator_crash();
+        }
+        // A job with no budget left is about to be ended, and even that may crash this coordinator.
+        record.running_in_term = record.retries.is_exhausted().then_some(lease.term());
+        Ok(())
+    }
+
+    /// The sub-shuffles that seem to be committed. This is only a hint, so a slow DEST is not waited
+    /// for: leaders would find the manifests too, in their turn.
+    async fn list_manifests(&self, record: &JobRecord) -> Option<BTreeSet<u64>> {
+        let dest = self.context.destination(&record.submission.dest).ok()?;
+        let listing = panics::catch_async(dest.committed_sub_shuffles(record.claim?));
+        timeout(self.context.timeouts.optional_listing(), listing).await.ok()?.ok()?.ok()
+    }
+
+    async fn fail_without_plan(&self, record: &JobRecord, error: &Error) {
+        let fence = self.finalizer.fence(&record.user, &record.submission.dest, record.claim).await;
+        let reason = EndReason::failed(error.to_string());
+        let status = fence.status_without_plan(&reason, record.blank_status());
+        self.finalizer.record_ending(status).await;
+    }
+
+    /// Converts a record of another format into one without a plan. If that cannot be done, or the
+    /// record is damaged, keeps a copy of it and fails the job.
+    async fn convert_or_fail(&self, id: JobId, problem: UnreadableRecord) -> Option<StoredJob> {
+        let stable = StableFields::of(&problem);
+        if let Some(record) = stable.as_ref().and_then(|stable| stable.to_record(id)) {
+            return Some(StoredJob { record, age: Duration::ZERO, plan: Vec::new() });
+        }
+        self.context.store.keep_damaged_copy(&records::job_key(id), &problem).await;
+        let reason = EndReason::failed(format!("the job's record cannot be used: {problem}"));
+        let status = if let Some(stable) = stable {
+            let (user, dest) = (&stable.user, &stable.submission.dest);
+            let fence = self.finalizer.fence(user, dest, stable.claim).await;
+            fence.status_without_plan(&reason, stable.blank_status(id))
+        } else {
+            let error =
+                reason.explain("Its DEST could not be reached, since only that record names it.");
+            let (state, user) = (reason.state, OPERATOR.into());
+            JobStatus { id, user, state, error, ..JobStatus::default() }
+        };
+        self.finalizer.record_ending(status).await;
+        None
+    }
+
+    /// Makes a plan in place of one that another release made.
+    async fn plan_again(&self, record: &JobRecord) -> Result<JobPlan, Error> {
+        let planning = async {
+            let JobRecord { id, user, submission, claim, .. } = record;
+            let is_user = submission.dest.is_confined();
+            let caller = if is_user { Caller::User(user.clone()) } else { Caller::Operator };
+            let PlannedJob { plan, metadata, request_hash } =
+                self.planner.plan(self.context.scope.host(), &caller, submission).await?;
+            let dest = self.context.destination(&submission.dest)?;
+            let format = gridshift_formats::metadata_format();
+            // Claiming again checks DEST's coordinates against the source's, and changes nothing.
+            if let Some(claim) = *claim
+                && (format!("{request_hash:032x}") != record.request_hash
+                    || !dest.is_open_to(claim).await?
+                    || dest.claim(request_hash, &metadata, id.0, format).await? != claim)
+            {
+                let advice = "Run the same command again, with a new DEST if this one is refused.";
+                return Err(Error::Failed(format!("the new plan does not fit DEST\n  {advice}")));
+            }
+            tracing::info!(job = %id, "a job of another release was planned again");
+            JobPlan::decode(&plan)
+        };
+        let doing = || "planning the job again".into();
+        Box::pin(panics::as_error(planning, doing)).await.map_err(|error| {
+            Error::Failed(format!(
+                "another version of gridshift planned this job, and gridshift {RELEASE} cannot \
+                 go on with it: {error}"
+            ))
+        })
+    }
+}

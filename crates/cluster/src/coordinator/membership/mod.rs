@@ -1,0 +1,294 @@
+//! The table of live nodes, and the heartbeat failure detector that keeps it up to date.
+//!
+//! A node joins with its first heartbeat. It is removed when it says that it is leaving, when its
+//! port is found closed, or when its heartbeat is overdue by the peer timeout (`--silence`).
+
+mod departures;
+mod heartbeat;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridshift_runtime::{Capacity, NodeId, Peer};
+use gridshift_shuffle::WorkerStatus;
+use gridshift_tuning::{Timeouts, tuning};
+use tokio::time::Instant;
+
+pub(crate) use self::departures::{Departure, largest_nodes};
+use self::{
+    departures::{RecentDepartures, is_as_large},
+    heartbeat::{SilenceTimer, extra_interval},
+};
+use crate::{Error, NodeInfo, NodeStatus};
+
+struct LiveNode {
+    info: NodeInfo,
+    /// From its last heartbeat, without the attempts.
+    status: WorkerStatus,
+    silence: SilenceTimer,
+    /// Equal for the nodes of one machine.
+    machine: usize,
+    /// Another node of its machine was lost, and it has not reported since.
+    is_suspected: bool,
+    /// Set while it is left out of new gangs as a straggler.
+    quarantined_until: Option<Instant>,
+    quarantines: u32,
+}
+
+/// A node that may join a gang.
+pub(crate) struct EligibleNode {
+    pub id: NodeId,
+    pub capacity: Capacity,
+    /// Equal for the nodes of one machine.
+    pub machine: usize,
+}
+
+/// The live nodes, and those that have gone recently.
+pub(crate) struct Membership {
+    timeouts: Timeouts,
+    nodes: BTreeMap<NodeId, LiveNode>,
+    /// Numbers for machines, by host name and IP address. Clones of one image may share a name.
+    machines: BTreeMap<(String, String), usize>,
+    departures: RecentDepartures,
+    since_last_join: SilenceTimer,
+    last_tick: Instant,
+}
+
+impl Membership {
+    pub fn new(now: Instant, timeouts: Timeouts) -> Self {
+        Self {
+            timeouts,
+            nodes: BTreeMap::new(),
+            machines: BTreeMap::new(),
+            departures: RecentDepartures::new(timeouts),
+            since_last_join: SilenceTimer::starting_at(now),
+            last_tick: now,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
+    /// The live nodes, in the order of their ids.
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.nodes.values().map(|node| &node.info.peer)
+    }
+
+    /// `None` unless the node is live.
+    pub fn peer(&self, id: NodeId) -> Option<&Peer> {
+        Some(&self.nodes.get(&id)?.info.peer)
+    }
+
+    /// Records a heartbeat. Returns whether the node is new, or has changed its capacity.
+    pub fn on_heartbeat(&mut self, now: Instant, info: NodeInfo, status: WorkerStatus) -> bool {
+        let silence = SilenceTimer::starting_at(now);
+        let is_new = if let Some(node) = self.nodes.get_mut(&info.peer.id) {
+            (node.silence, node.is_suspected) = (silence, false);
+            std::mem::replace(&mut node.status, status).capacity != node.status.capacity
+        } else {
+            let (address, _port) = info.peer.address.rsplit_once(':').unwrap_or_default();
+            let (name, next) = ((info.host.clone(), address.to_owned()), self.machines.len());
+            let node = LiveNode {
+                machine: *self.machines.entry(name).or_insert(next),
+                info,
+                status,
+                silence,
+                is_suspected: false,
+                quarantined_until: None,
+                quarantines: 0,
+            };
+            self.nodes.insert(node.info.peer.id, node).is_none()
+        };
+        if is_new {
+            self.since_last_join = silence;
+        }
+        is_new
+    }
+
+    /// Lets the node `id` delay its next heartbeat in a cluster of so many `nodes`, and returns by
+    /// how much. The first few nodes never may, so that a lost coordinator is soon noticed.
+    pub fn extend_interval(
+        &mut self,
+        now: Instant,
+        id: NodeId,
+        nodes: usize,
+        is_busy: bool,
+    ) -> Duration {
+        let mut frequent = self.nodes.keys().take(tuning().cluster.frequent_heartbeat_nodes);
+        let is_frequent = frequent.any(|&other| other == id);
+        let Some(node) = self.nodes.get_mut(&id).filter(|_| !is_frequent) else {
+            return Duration::ZERO;
+        };
+        let extra = extra_interval(self.timeouts, nodes, is_busy);
+        node.silence = SilenceTimer::starting_at(now + extra);
+        extra
+    }
+
+    /// Expects the next heartbeats of the `busy` nodes at the rate of busy nodes. Those that were
+    /// idle at their last heartbeat have been woken since.
+    pub fn shorten_intervals(&mut self, now: Instant, busy: impl Iterator<Item = NodeId>) {
+        let latest = now + extra_interval(self.timeouts, self.nodes.len(), true);
+        for id in busy {
+            if let Some(node) = self.nodes.get_mut(&id) {
+                node.silence.start_by(latest);
+            }
+        }
+    }
+
+    /// Called at each tick. Returns how late the tick is, and holds that time against no node:
+    /// their heartbeats wait in the same overloaded queue as the tick (journal 026).
+    pub fn discount_own_delay(&mut self, now: Instant) -> Duration {
+        let elapsed = now - std::mem::replace(&mut self.last_tick, now);
+        let delay = elapsed.saturating_sub(self.timeouts.coordinator_tick());
+        // After a long pause the nodes' calls have timed out, and they start from the beginning.
+        let discount = if elapsed > self.timeouts.own_pause() { Duration::MAX } else { delay };
+        let timers = self.nodes.values_mut().map(|node| &mut node.silence);
+        timers.chain([&mut self.since_last_join]).for_each(|timer| timer.discount(now, discount));
+        delay
+    }
+
+    /// The nodes whose heartbeats are overdue by more than the peer timeout.
+    pub fn timed_out(&self, now: Instant) -> Vec<NodeId> {
+        let is_late = |node: &&LiveNode| node.silence.elapsed(now) > self.timeouts.peer();
+        self.nodes.values().filter(is_late).map(|node| node.info.peer.id).collect()
+    }
+
+    /// Whether more nodes vote that they cannot reach this coordinator than can reach it. While
+    /// nodes keep joining, the voters may only be waiting for their handshakes (journal 026).
+    pub fn is_cut_off(&self, now: Instant, votes: &[NodeId]) -> bool {
+        votes.iter().filter(|node| !self.nodes.contains_key(node)).count() > self.nodes.len()
+            && self.since_last_join.elapsed(now) > self.timeouts.cut_off_after_last_join()
+    }
+
+    /// The whole machine of the node `lost` may have failed. So its other nodes lose their extended
+    /// heartbeat intervals, and join no gang until they report. Returns them, to be woken.
+    pub fn suspect_neighbours(&mut self, now: Instant, lost: NodeId) -> Vec<NodeId> {
+        let machine = self.nodes.get(&lost).map(|node| node.machine);
+        let neighbours = self.nodes.iter_mut().filter(|(_, node)| Some(node.machine) == machine);
+        let suspected = neighbours.filter_map(|(&id, node)| {
+            let was_extended = node.silence.start_by(now);
+            node.is_suspected |= was_extended;
+            was_extended.then_some(id)
+        });
+        suspected.collect()
+    }
+
+    /// Removes a node. Returns `None` if it was not live.
+    pub fn remove(&mut self, now: Instant, id: NodeId, how: Departure) -> Option<NodeInfo> {
+        let node = self.nodes.remove(&id);
+        self.departures.add(now, id, node.as_ref().map(|node| node.status.capacity), how);
+        Some(node?.info)
+    }
+
+    /// Whether the node `id` has exited cleanly. A restarted node has a new id.
+    pub fn has_left(&self, id: NodeId) -> bool {
+        self.departures.has_left(id)
+    }
+
+    /// Expects nodes with these `capacities`, which an earlier coordinator knew, to report.
+    pub fn expect_nodes(&mut self, now: Instant, capacities: Vec<Capacity>) {
+        self.departures.expect(now, capacities);
+    }
+
+    /// Whether a node that is larger than all live ones has gone recently, and may come back.
+    pub fn expects_larger_node(&self) -> bool {
+        !self.departures.larger_than(&self.live_capacities()).is_empty()
+    }
+
+    /// The capacities of the live nodes, and of the larger nodes that may come back.
+    pub fn expected_capacities(&self) -> Vec<Capacity> {
+        let live = self.live_capacities();
+        [self.departures.larger_than(&live), live].concat()
+    }
+
+    fn live_capacities(&self) -> Vec<Capacity> {
+        self.nodes.values().map(|node| node.status.capacity).collect()
+    }
+
+    /// Leaves a straggler out of new gangs, for twice as long each time, and returns whether it
+    /// did. It does not if many are left out already: then that is the cluster's usual speed.
+    pub fn quarantine(&mut self, now: Instant, id: NodeId) -> bool {
+        let settings = &tuning().scheduler;
+        let quarantined = self.nodes.values().filter(|it| it.quarantined_until.is_some()).count();
+        let has_room = quarantined < self.nodes.len().div_ceil(settings.quarantine_divisor);
+        let node = self.nodes.get_mut(&id).filter(|it| has_room && it.quarantined_until.is_none());
+        let Some(node) = node else { return false };
+        let factor = 1 << node.quarantines.min(settings.max_quarantine_doublings);
+        node.quarantined_until = Some(now + self.timeouts.straggler_quarantine() * factor);
+        node.quarantines += 1;
+        true
+    }
+
+    /// Forgets old departures, and ends the quarantines whose time is up. Ends all of them if no
+    /// other node is left, or if some job `lacks_large_node`: a slow node is better than none.
+    pub fn expire(&mut self, now: Instant, lacks_large_node: bool) {
+        let ends_all =
+            lacks_large_node || self.nodes.values().all(|node| node.quarantined_until.is_some());
+        for node in self.nodes.values_mut() {
+            node.quarantined_until.take_if(|until| ends_all || *until <= now);
+        }
+        self.departures.expire(now);
+    }
+
+    /// The nodes that may join a gang.
+    ///
+    /// A large cluster leaves out its `coordinator`, and if it can afford to, that node's whole
+    /// machine, because one busy owner slows all of its gang (journal 020). A node that is larger
+    /// than all the rest is never left out for this, since a job may fit no other.
+    pub fn eligible(&self, coordinator: NodeId) -> impl Iterator<Item = EligibleNode> {
+        let settings = &tuning().scheduler;
+        let is_large = self.nodes.len() >= settings.dedicated_coordinator_nodes;
+        let dedicated = self.nodes.get(&coordinator).filter(|_| is_large);
+        let machine = dedicated.map(|node| node.machine).filter(|&machine| {
+            let on_it = self.nodes.values().filter(|it| it.machine == machine).count();
+            settings.dedicated_machine_divisor * on_it <= self.nodes.len()
+        });
+        let is_dedicated = move |node: &LiveNode| {
+            dedicated.is_some() && node.info.peer.id == coordinator || Some(node.machine) == machine
+        };
+        let eligible = self.nodes.values().filter(move |node| {
+            let can_replace = |other: &LiveNode| {
+                !is_dedicated(other) && is_as_large(other.status.capacity, node.status.capacity)
+            };
+            let is_left_out = is_dedicated(node) && self.nodes.values().any(can_replace);
+            node.quarantined_until.is_none() && !node.is_suspected && !is_left_out
+        });
+        eligible.map(|LiveNode { info, status, machine, .. }| EligibleNode {
+            id: info.peer.id,
+            capacity: status.capacity,
+            machine: *machine,
+        })
+    }
+
+    /// The error for a job that fits no node, if scratch disks have failed.
+    pub fn failed_disks(&self) -> Option<Error> {
+        let mut faults = self.nodes.values().filter_map(|it| it.status.scratch_fault.as_ref());
+        let fault = faults.next()?.clone();
+        Some(Error::DisksFailed { failed: 1 + faults.count(), nodes: self.nodes.len(), fault })
+    }
+
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let describe = |LiveNode { info, status, .. }: &LiveNode| NodeStatus {
+            id: info.peer.id,
+            host: info.host.clone(),
+            pid: info.pid,
+            address: info.peer.address.to_string(),
+            threads: status.capacity.threads as usize,
+            memory_bytes: status.capacity.memory_bytes,
+            memory_used_bytes: status.memory_used_bytes,
+            scratch_bytes: status.capacity.scratch_bytes,
+            scratch_used_bytes: status.scratch_used_bytes,
+        };
+        self.nodes.values().map(describe).collect()
+    }
+
+    /// Acts as if every node had just sent a heartbeat.
+    #[cfg(test)]
+    pub fn restart_timers(&mut self, now: Instant) {
+        self.nodes.values_mut().for_each(|node| node.silence = SilenceTimer::starting_at(now));
+    }
+}

@@ -1,0 +1,169 @@
+//! The coordinator's index of the result cache, with least-recently-used (LRU) eviction.
+//!
+//! Space is reserved before a result is written. The index is only a hint: leaders check what they
+//! find, so a wrong entry costs one failed copy or one needless shuffle (journal 013).
+
+use std::collections::BTreeMap;
+
+use gridshift_storage::CacheKey;
+use gridshift_tuning::tuning;
+
+use crate::coordinator::jobs::CacheCandidate;
+
+struct CachedResult {
+    bytes: u64,
+    /// Its key in [`CacheIndex::by_last_use`].
+    last_use: i64,
+    /// False while it is being written, and after a copy of it has failed.
+    is_valid: bool,
+}
+
+/// The results that are believed to be in the cache, kept within a size limit.
+#[derive(Default)]
+pub(super) struct CacheIndex {
+    limit_bytes: u64,
+    used_bytes: u64,
+    results: BTreeMap<CacheKey, CachedResult>,
+    /// The least recently used comes first.
+    by_last_use: BTreeMap<i64, CacheKey>,
+    /// Removed from the index, and still to be deleted from the store.
+    evicted: Vec<CacheKey>,
+}
+
+impl CacheIndex {
+    pub fn new(limit_bytes: u64) -> Self {
+        Self { limit_bytes, ..Self::default() }
+    }
+
+    /// Larger results are not cached.
+    pub fn max_result_bytes(&self) -> u64 {
+        self.limit_bytes / tuning().scheduler.cached_result_divisor
+    }
+
+    /// Whether a result can be copied from the cache.
+    pub fn contains(&self, key: CacheKey) -> bool {
+        self.results.get(&key).is_some_and(|result| result.is_valid)
+    }
+
+    /// Reserves space for a result that is about to be written, by evicting results that are not
+    /// `in_use`. Returns whether there was enough.
+    pub fn reserve(
+        &mut self,
+        candidate: CacheCandidate,
+        in_use: impl Fn(CacheKey) -> bool,
+    ) -> bool {
+        let CacheCandidate { key, max_bytes } = candidate;
+        let replaced = self.remove(key);
+        while self.used_bytes + self.charged_bytes(max_bytes) > self.limit_bytes {
+            let Some(oldest) = self.by_last_use.values().copied().find(|&key| !in_use(key)) else {
+                self.evicted.extend(replaced.map(|_| key));
+                return false;
+            };
+            self.remove(oldest);
+            self.evicted.push(oldest);
+        }
+        self.insert_as_newest(key, max_bytes, false);
+        true
+    }
+
+    /// A leader has written a result.
+    pub fn on_written(&mut self, key: CacheKey, bytes: u64) {
+        self.remove(key);
+        self.insert_as_newest(key, bytes, true);
+    }
+
+    /// Marks a result as just used.
+    pub fn touch(&mut self, key: CacheKey) {
+        if let Some(result) = self.remove(key) {
+            self.insert_as_newest(key, result.bytes, result.is_valid);
+        }
+    }
+
+    /// A leader found a result missing, damaged or stale. The next to compute it will overwrite it.
+    pub fn invalidate(&mut self, key: CacheKey) {
+        self.results.entry(key).and_modify(|result| result.is_valid = false);
+    }
+
+    /// Adds the `listed` results that the index lacks, as older than all others: those of earlier
+    /// coordinators, and those that were written late or not deleted. They are given newest first.
+    pub fn add_listed(&mut self, listed: Vec<(CacheKey, u64)>, in_use: impl Fn(CacheKey) -> bool) {
+        for (key, bytes) in listed {
+            if self.results.contains_key(&key) || in_use(key) {
+                continue;
+            }
+            if self.used_bytes + self.charged_bytes(bytes) > self.limit_bytes {
+                self.evicted.push(key);
+            } else {
+                let last_use = self.by_last_use.first_key_value().map_or(0, |(at, _)| at - 1);
+                self.insert(key, CachedResult { bytes, last_use, is_valid: true });
+            }
+        }
+    }
+
+    /// The results that must now be deleted from the store.
+    pub fn take_evicted(&mut self) -> Vec<CacheKey> {
+        std::mem::take(&mut self.evicted)
+    }
+
+    /// Each result counts with a minimum size, which bounds their number.
+    fn charged_bytes(&self, bytes: u64) -> u64 {
+        bytes.max(self.limit_bytes / tuning().scheduler.max_cached_results)
+    }
+
+    fn insert_as_newest(&mut self, key: CacheKey, bytes: u64, is_valid: bool) {
+        let last_use = self.by_last_use.last_key_value().map_or(0, |(at, _)| at + 1);
+        self.insert(key, CachedResult { bytes, last_use, is_valid });
+    }
+
+    fn insert(&mut self, key: CacheKey, result: CachedResult) {
+        self.used_bytes += self.charged_bytes(result.bytes);
+        self.by_last_use.insert(result.last_use, key);
+        self.results.insert(key, result);
+    }
+
+    fn remove(&mut self, key: CacheKey) -> Option<CachedResult> {
+        let result = self.results.remove(&key)?;
+        self.by_last_use.remove(&result.last_use);
+        self.used_bytes -= self.charged_bytes(result.bytes);
+        Some(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(index: &mut CacheIndex, key: u128, bytes: u64, in_use: &[u128]) -> bool {
+        let candidate = CacheCandidate { key: CacheKey(key), max_bytes: bytes };
+        let fits = index.reserve(candidate, |key| in_use.contains(&key.0));
+        if fits {
+            index.on_written(candidate.key, bytes);
+        }
+        fits
+    }
+
+    #[test]
+    fn the_least_recently_used_result_is_evicted_first_unless_it_is_in_use() {
+        let mut index = CacheIndex::new(40);
+        assert!((1..=4).all(|key| write(&mut index, key, 10, &[])));
+        index.touch(CacheKey(1));
+        assert!(write(&mut index, 5, 15, &[2]));
+        assert_eq!(index.evicted, [CacheKey(3), CacheKey(4)]);
+        assert!(!write(&mut index, 6, 10, &[1, 2, 5]));
+    }
+
+    #[test]
+    fn a_new_coordinator_keeps_the_newest_results_that_fit() {
+        let mut index = CacheIndex::new(25);
+        index.add_listed([3, 2, 1].map(|key| (CacheKey(key), 10)).into(), |_| false);
+        assert!(write(&mut index, 4, 10, &[]) && index.contains(CacheKey(3)));
+        assert_eq!(index.evicted, [CacheKey(1), CacheKey(2)]);
+    }
+
+    #[test]
+    fn tiny_results_are_limited_in_number() {
+        let mut index = CacheIndex::new(1 << 40);
+        assert!((0..20_000).all(|key| write(&mut index, key, 1, &[])));
+        assert_eq!((index.results.len(), index.by_last_use.len()), (10_000, 10_000));
+    }
+}

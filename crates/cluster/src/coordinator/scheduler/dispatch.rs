@@ -1,0 +1,345 @@
+//! Goes through the jobs in queue order, and starts the sub-shuffles that each may start.
+//!
+//! ```text
+//!   a job's next sub-shuffle ─┬─ has a manifest ───────► confirm it, whatever else is waiting
+//!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
+//!                             ├─ is in the cache ──────► copy it, whatever else is waiting
+//!                             └─ none of these ────────► a gang, when it is this job's turn
+//! ```
+
+use gridshift_runtime::{AttemptId, NodeId};
+use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
+use gridshift_tuning::{Timeouts, tuning};
+use tokio::time::Instant;
+
+use super::{
+    ClusterState, SchedulerAction,
+    attempts::RunningAttempt,
+    gang::{self, Offer, SizedSubShuffle, SizingRequest, SizingState, SizingTable},
+};
+use crate::{
+    Error, JobId,
+    coordinator::jobs::{CacheCandidate, CacheKeyRequest, EndReason, Job, PendingReason},
+};
+
+/// Starts attempts. It keeps the work that it has handed to compute threads.
+pub(super) struct Dispatcher {
+    timeouts: Timeouts,
+    last_attempt_id: u64,
+    sizings: SizingTable,
+    /// Those that have yet to be handed to a thread.
+    key_requests: Vec<CacheKeyRequest>,
+}
+
+impl Dispatcher {
+    /// Attempt ids count up from `seed`.
+    pub fn new(timeouts: Timeouts, seed: u64) -> Self {
+        let (sizings, key_requests) = Default::default();
+        Self { timeouts, last_attempt_id: seed, sizings, key_requests }
+    }
+
+    /// Starts all that fits, and ranks all that runs.
+    pub fn dispatch(&mut self, now: Instant, state: &mut ClusterState) {
+        self.sizings.retain(|job| state.jobs.active(job).is_some());
+        state.attempts.reset_positions();
+        DispatchRound {
+            gang_searches_left: tuning().scheduler.max_blocked_jobs,
+            copies: state.attempts.iter().filter(|running| running.is_copy()).count(),
+            dispatcher: self,
+            state,
+            now,
+        }
+        .run();
+        state.attempts.assign_priorities();
+    }
+
+    /// The thread that was sizing for `job` has ended, with no result if it failed.
+    pub fn on_sized(&mut self, job: JobId, sized: Option<SizedSubShuffle>) {
+        self.sizings.finish(job, sized);
+    }
+
+    pub fn take_actions(&mut self) -> Vec<SchedulerAction> {
+        let sizings = self.sizings.take_requests().into_iter().map(SchedulerAction::Size);
+        let requests = std::mem::take(&mut self.key_requests);
+        let batches = requests.chunks(tuning().scheduler.cache_key_batch_jobs);
+        sizings
+            .chain(batches.map(|batch| SchedulerAction::ComputeCacheKeys(batch.into())))
+            .collect()
+    }
+
+    #[cfg(test)]
+    pub fn sizings(&self) -> usize {
+        self.sizings.len()
+    }
+}
+
+/// A sub-shuffle that is next to start, and its job's position in the queue.
+#[derive(Clone, Copy)]
+struct NextSubShuffle {
+    job: JobId,
+    index: u64,
+    position: usize,
+}
+
+/// One pass over the queue.
+struct DispatchRound<'a> {
+    dispatcher: &'a mut Dispatcher,
+    state: &'a mut ClusterState,
+    now: Instant,
+    /// How many more jobs may look for a gang and find none (the backfill depth). At zero, the free
+    /// nodes are kept for the jobs that have been passed.
+    gang_searches_left: usize,
+    /// How many copies are running.
+    copies: usize,
+}
+
+impl DispatchRound<'_> {
+    fn run(mut self) {
+        let (order, mut queue_places) = (self.state.jobs.order().to_vec(), 1..);
+        for (position, id) in order.into_iter().enumerate() {
+            self.prioritize_awaited(id, position);
+            let pending = self.start_sub_shuffles(id, position);
+            // Space that comes free goes to the first job that lacks it, not to smaller ones.
+            if pending == Some(PendingReason::Resources)
+                && self.state.attempts.of_job(id).next().is_none()
+            {
+                self.gang_searches_left = 0;
+            }
+            if let Some(job) = self.state.jobs.get_mut(id) {
+                let queue_place = if job.has_begun() { None } else { queue_places.next() };
+                job.set_pending(pending, queue_place);
+            }
+        }
+    }
+
+    /// Raises to `position` the attempts that the job `id` waits for, its own and other jobs'. If
+    /// another job's attempt has ended in any way, this job starts that sub-shuffle itself.
+    fn prioritize_awaited(&mut self, id: JobId, position: usize) {
+        let ClusterState { attempts, jobs, .. } = self.state;
+        let mut awaited: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
+        if let Some(job) = jobs.get_mut(id) {
+            job.retain_awaited(|key| attempts.producer(key).map(|it| awaited.push(it)).is_some());
+        }
+        for attempt in awaited {
+            self.prioritize(attempt, position);
+        }
+    }
+
+    /// Raises the attempt `id` to `position`. If its gang is too narrow, adds nodes that are free.
+    fn prioritize(&mut self, id: AttemptId, position: usize) {
+        let nodes = self.state.members.len();
+        let Some(running) = self.state.attempts.raise_position(id, position) else { return };
+        let (width, desired) = (running.gang.len(), running.desired_width as usize);
+        if running.is_copy() || width >= desired.min(nodes) {
+            return;
+        }
+        let attempt = running.attempt.clone();
+        let mut offers = gang::offers(self.state, position);
+        offers.retain(|offer| {
+            self.state.attempts.on_node(offer.id).all(|running| running.attempt.id != id)
+                && offer.can_join(&attempt.sizing, width)
+        });
+        for node in gang::least_loaded(offers, desired - width) {
+            self.state.attempts.add_member(id, node);
+        }
+    }
+
+    /// Starts sub-shuffles of the job `id` until none is left, or returns why the next must wait.
+    fn start_sub_shuffles(&mut self, id: JobId, position: usize) -> Option<PendingReason> {
+        loop {
+            let ClusterState { attempts, jobs, .. } = self.state;
+            let is_running = |index| attempts.of_job(id).any(|running| running.index() == index);
+            let index = jobs.active_mut(id)?.next_sub_shuffle(is_running)?;
+            if let Err(reason) = self.start(NextSubShuffle { job: id, index, position }) {
+                return Some(reason);
+            }
+        }
+    }
+
+    fn start(&mut self, next: NextSubShuffle) -> Result<(), PendingReason> {
+        if self.job(next).has_listed_manifest(next.index) {
+            return self.start_copy(next, Reuse::Found);
+        }
+        let candidate = self.cache_candidate(next)?;
+        if let Some(CacheCandidate { key, .. }) = candidate {
+            if let Some(producer) = self.state.attempts.producer(key) {
+                self.job_mut(next).await_other_job(next.index, key);
+                self.prioritize(producer, next.position);
+                return Ok(());
+            }
+            if self.state.cache.contains(key) {
+                self.start_copy(next, Reuse::Copy(key))?;
+                self.state.cache.touch(key);
+                return Ok(());
+            }
+        }
+        self.start_shuffle(next, candidate).inspect_err(|&reason| {
+            if reason != PendingReason::NoNodeFits {
+                self.gang_searches_left = self.gang_searches_left.saturating_sub(1);
+            }
+        })
+    }
+
+    /// The sub-shuffle's cache key, if its result may be cached. If that is not known yet, asks a
+    /// compute thread for it, and briefly keeps the free nodes for this job.
+    fn cache_candidate(
+        &mut self,
+        next: NextSubShuffle,
+    ) -> Result<Option<CacheCandidate>, PendingReason> {
+        if let Some(known) = self.job(next).cache_lookup(next.index) {
+            return Ok(known.candidate());
+        }
+        let (now, max_bytes) = (self.now, self.state.cache.max_result_bytes());
+        let (request, requested_at) =
+            self.job_mut(next).request_cache_keys(now, next.index, max_bytes);
+        self.dispatcher.key_requests.extend(request);
+        if now - requested_at < tuning().scheduler.max_preparation_wait {
+            self.gang_searches_left = 0;
+        }
+        Err(PendingReason::Priority)
+    }
+
+    /// Starts an attempt that needs only a leader, on the node with the fewest of those.
+    fn start_copy(&mut self, next: NextSubShuffle, reuse: Reuse) -> Result<(), PendingReason> {
+        let (ClusterState { members, attempts, .. }, settings) =
+            (&*self.state, &tuning().scheduler);
+        let is_below = |per_node: usize| self.copies < per_node * members.len();
+        let overtakes = || {
+            attempts.of_job(next.job).next().is_none()
+                && attempts.iter().any(|it| it.is_copy() && it.position > next.position)
+        };
+        let may_start = is_below(settings.copies_per_node)
+            || is_below(settings.copies_per_node + settings.extra_copies_per_node) && overtakes();
+        if !may_start {
+            return Err(PendingReason::Priority);
+        }
+        let copies_on = |node| attempts.on_node(node).filter(|it| it.is_copy()).count();
+        let nodes = members.peers().map(|peer| peer.id);
+        let node = nodes.min_by_key(|&node| (copies_on(node), attempts.last_placement(node)));
+        let node = node.ok_or(PendingReason::Priority)?;
+        self.copies += 1;
+        let task = self.job(next).plan().task_at(next.index);
+        self.launch(next, task, Sizing::default(), reuse, &[node], 1);
+        Ok(())
+    }
+
+    /// Starts an attempt on a gang. Its result is cached if it is a `candidate` and there is space.
+    fn start_shuffle(
+        &mut self,
+        next: NextSubShuffle,
+        candidate: Option<CacheCandidate>,
+    ) -> Result<(), PendingReason> {
+        let gang = self.find_gang(next);
+        self.limit_wait_for_larger_node(next, gang == Err(PendingReason::NoNodeFits));
+        let gang = gang?;
+        let Some(SizedSubShuffle { task, desired_width, sizing: Some(sizing) }) =
+            self.dispatcher.sizings.take(next.job)
+        else {
+            unreachable!("a gang is found only for a sub-shuffle that is sized");
+        };
+        let ClusterState { attempts, cache, .. } = self.state;
+        let cached = candidate.filter(|&it| cache.reserve(it, |key| attempts.uses(key)));
+        let reuse = cached.map_or(Reuse::Never, |it| Reuse::Keep(it.key));
+        self.launch(next, task, sizing, reuse, &gang, desired_width);
+        Ok(())
+    }
+
+    fn find_gang(&mut self, next: NextSubShuffle) -> Result<Vec<NodeId>, PendingReason> {
+        let state = &*self.state;
+        let job = state.jobs.get(next.job).ok_or(PendingReason::Priority)?;
+        // A job that fits no node is sized even out of its turn, so that its deadline is lifted as
+        // soon as a node that is large enough has joined.
+        let is_unschedulable = job.is_unschedulable();
+        if self.gang_searches_left == 0 && !is_unschedulable {
+            return Err(PendingReason::Priority);
+        }
+        let mut offers = gang::offers(state, next.position);
+        let preferred = least_failed(job, next.index, offers.clone());
+        let has_turn = self.gang_searches_left > 0 && preferred.iter().any(Offer::has_free_cores);
+        if !has_turn && !is_unschedulable || offers.is_empty() {
+            return Err(PendingReason::Priority);
+        }
+        let request = SizingRequest::new(job, next.index, offers.clone(), preferred);
+        let sized = match self.dispatcher.sizings.get(self.now, request) {
+            SizingState::Ready(sized) => sized,
+            _ if is_unschedulable => return Err(PendingReason::NoNodeFits),
+            SizingState::Soon => {
+                self.gang_searches_left = 0;
+                return Err(PendingReason::Priority);
+            }
+            SizingState::Later => return Err(PendingReason::Priority),
+        };
+        let sizing = sized.sizing.as_ref().ok_or(PendingReason::NoNodeFits)?;
+        if !has_turn {
+            return Err(PendingReason::Priority);
+        }
+        offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
+        let is_long = job.uncommitted() > tuning().scheduler.short_job_sub_shuffles
+            || state.attempts.of_job(next.job).any(|running| !running.is_copy());
+        gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
+    }
+
+    /// Fails a job that has waited too long for a node that is large enough. A wait for its turn or
+    /// for space has no limit.
+    fn limit_wait_for_larger_node(&mut self, next: NextSubShuffle, fits_no_node: bool) {
+        let (now, timeouts) = (self.now, self.dispatcher.timeouts);
+        let Some(since) = self.job_mut(next).set_unschedulable(now, fits_no_node) else { return };
+        let ClusterState { members, attempts, jobs, .. } = self.state;
+        // A large node that has just come back is no longer expected, and not yet in the sizing.
+        let is_hopeless = now - since > timeouts.unschedulable_job()
+            && self.dispatcher.sizings.is_current(next.job)
+            && !members.expects_larger_node();
+        if is_hopeless || now - since > timeouts.node_absence() {
+            let error = members.failed_disks().unwrap_or(Error::NoNodeFits);
+            jobs.end(next.job, EndReason::failed(error.to_string()), attempts);
+        }
+    }
+
+    /// Creates an attempt, and assigns it to `gang`.
+    fn launch(
+        &mut self,
+        next: NextSubShuffle,
+        task: Task,
+        sizing: Sizing,
+        reuse: Reuse,
+        gang: &[NodeId],
+        desired_width: u32,
+    ) {
+        self.dispatcher.last_attempt_id = self.dispatcher.last_attempt_id.wrapping_add(1);
+        let (id, record) = (AttemptId(self.dispatcher.last_attempt_id), self.job(next).record());
+        let attempt = Attempt {
+            id,
+            job: next.job.0,
+            task,
+            dest: record.submission.dest.clone(),
+            claim: record.claim,
+            traced_for: record.submission.trace.then(|| record.user.clone()),
+            reuse,
+            sizing,
+        };
+        let ClusterState { coordinator, members, attempts, .. } = self.state;
+        let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
+        let leader = leader.expect("a gang has live nodes").clone();
+        attempts.insert(RunningAttempt::new(attempt.into(), leader, desired_width, next.position));
+        for &node in gang {
+            attempts.add_member(id, node);
+        }
+    }
+
+    fn job(&self, next: NextSubShuffle) -> &Job {
+        self.state.jobs.get(next.job).expect("no job is removed during a round")
+    }
+
+    fn job_mut(&mut self, next: NextSubShuffle) -> &mut Job {
+        self.state.jobs.get_mut(next.job).expect("no job is removed during a round")
+    }
+}
+
+/// The `offers` of the nodes that have failed least often as leaders of sub-shuffle `index`. A node
+/// that cannot work is always idle, so it would otherwise be chosen again and again.
+fn least_failed(job: &Job, index: u64, mut offers: Vec<Offer>) -> Vec<Offer> {
+    let failures = |offer: &Offer| job.leader_failures(index, offer.id);
+    let fewest = offers.iter().map(failures).min();
+    offers.retain(|offer| Some(failures(offer)) == fewest);
+    offers
+}

@@ -1,0 +1,137 @@
+//! Admission control: chooses the nodes of a gang.
+//!
+//! Nodes enforce their budgets themselves. Admission only avoids promising the same space twice,
+//! so that a sub-shuffle waits at the coordinator, where it holds nothing.
+
+use gridshift_runtime::{Capacity, NodeId};
+use gridshift_shuffle::Sizing;
+use gridshift_tuning::tuning;
+
+use crate::coordinator::{jobs::PendingReason, membership::EligibleNode, scheduler::ClusterState};
+
+/// What attempts take on one node.
+#[derive(Clone, Copy, Debug, Default)]
+struct ResourceDemand {
+    /// The memory that a member must reserve before it can start.
+    min_memory_bytes: u64,
+    /// The space for its tiles, in scratch or in memory.
+    tile_bytes: u64,
+    /// The most of that space that is taken in memory, if scratch is short. For the rest, the
+    /// inputs are read in several passes.
+    max_in_memory_bytes: u64,
+    /// The share of the node's cores that it can keep busy.
+    load: f64,
+}
+
+impl ResourceDemand {
+    /// The demand of one member in a gang of `width` nodes.
+    fn of(sizing: &Sizing, width: usize, node: Capacity) -> Self {
+        let gang_threads = width.max(1) as f64 * f64::from(node.cpu_permits());
+        let share_bytes = sizing.total_bytes.div_ceil(width.max(1) as u64);
+        let tile_bytes = (share_bytes + sizing.shard_bytes).min(sizing.total_bytes);
+        let space = sizing.space_on(node);
+        Self {
+            max_in_memory_bytes: space.map_or(tile_bytes, |it| it.memory_bytes.min(tile_bytes)),
+            min_memory_bytes: sizing.min_reservation_bytes(),
+            tile_bytes,
+            load: (f64::from(sizing.batches) / gang_threads).min(1.0),
+        }
+    }
+}
+
+impl std::ops::AddAssign for ResourceDemand {
+    fn add_assign(&mut self, other: Self) {
+        self.min_memory_bytes += other.min_memory_bytes;
+        self.tile_bytes += other.tile_bytes;
+        self.max_in_memory_bytes += other.max_in_memory_bytes;
+        self.load += other.load;
+    }
+}
+
+/// A resource offer: one node and what is free on it, as one job sees it.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    pub id: NodeId,
+    pub capacity: Capacity,
+    /// Equal for the nodes of one machine.
+    pub machine: usize,
+    /// The demand of all attempts on the node.
+    allocated: ResourceDemand,
+    /// The load of this job and of those ahead of it in the queue. The others yield to it.
+    load_ahead: f64,
+    last_placement: u64,
+}
+
+impl Offer {
+    pub fn has_free_cores(&self) -> bool {
+        self.load_ahead < tuning().scheduler.max_node_load
+    }
+
+    /// Whether the node can be added to a running gang of `width` nodes.
+    pub fn can_join(&self, sizing: &Sizing, width: usize) -> bool {
+        sizing.space_on(self.capacity).is_some()
+            && self.has_free_cores()
+            && self.has_space(sizing, width, false)
+    }
+
+    /// A job that `is_long` may not take the last of a busy node's space, which is kept for short
+    /// jobs (journal 049).
+    fn has_space(&self, sizing: &Sizing, width: usize, is_long: bool) -> bool {
+        let parts = tuning().scheduler.short_job_space_divisor;
+        let usable = |bytes: u64| if is_long { bytes / parts * (parts - 1) } else { bytes };
+        let mut total = self.allocated;
+        total += ResourceDemand::of(sizing, width, self.capacity);
+        let fits_scratch = total.tile_bytes <= usable(self.capacity.scratch_bytes);
+        let in_memory_bytes = if fits_scratch { 0 } else { total.max_in_memory_bytes };
+        self.allocated.min_memory_bytes == 0
+            || total.min_memory_bytes + in_memory_bytes <= usable(self.capacity.usable_bytes())
+    }
+}
+
+/// The offers of all eligible nodes to the job at this `position` in the queue.
+pub(in crate::coordinator::scheduler) fn offers(
+    state: &ClusterState,
+    position: usize,
+) -> Vec<Offer> {
+    let offer = |EligibleNode { id, capacity, machine }| {
+        let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
+        for running in state.attempts.on_node(id).filter(|running| !running.is_copy()) {
+            let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
+            allocated += demand;
+            if running.position <= position {
+                load_ahead += demand.load;
+            }
+        }
+        let last_placement = state.attempts.last_placement(id);
+        Offer { id, capacity, machine, allocated, load_ahead, last_placement }
+    };
+    state.members.eligible(state.coordinator).map(offer).collect()
+}
+
+/// Chooses a gang from `offers`, which are all large enough for `sizing`. It waits until most of
+/// the nodes that it could have are free.
+pub(crate) fn choose(
+    sizing: &Sizing,
+    desired_width: u32,
+    mut offers: Vec<Offer>,
+    is_long: bool,
+) -> Result<Vec<NodeId>, PendingReason> {
+    let width = offers.len().min(desired_width as usize);
+    let min_width = ((width as f64 * tuning().scheduler.min_gang_share).ceil() as usize).max(1);
+    offers.retain(Offer::has_free_cores);
+    if offers.len() < min_width {
+        return Err(PendingReason::Priority);
+    }
+    offers.retain(|offer| offer.has_space(sizing, width, is_long));
+    if offers.len() < min_width {
+        return Err(PendingReason::Resources);
+    }
+    Ok(least_loaded(offers, width))
+}
+
+/// The `count` least loaded nodes among `offers`. Equal nodes are taken round-robin.
+pub(crate) fn least_loaded(mut offers: Vec<Offer>, count: usize) -> Vec<NodeId> {
+    let key = |offer: &Offer| (offer.load_ahead, offer.allocated.load, offer.last_placement);
+    offers.sort_by(|a, b| key(a).partial_cmp(&key(b)).unwrap_or(std::cmp::Ordering::Equal));
+    offers.iter().take(count).map(|offer| offer.id).collect()
+}

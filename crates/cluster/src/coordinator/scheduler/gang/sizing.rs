@@ -1,0 +1,132 @@
+//! Sizes a sub-shuffle's batches, frames and reservations for the nodes on offer.
+
+use std::sync::Arc;
+
+use gridshift_formats::Source;
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Gang, Sizing, Task};
+
+use super::{GangDemand, Offer};
+use crate::{
+    JobId,
+    coordinator::{
+        jobs::{Job, JobPlan},
+        membership::largest_nodes,
+    },
+};
+
+/// A sub-shuffle that has been sized, and waits for its gang.
+pub(crate) struct SizedSubShuffle {
+    pub task: Task,
+    pub desired_width: u32,
+    /// `None` if no node is large enough.
+    pub sizing: Option<Sizing>,
+}
+
+/// All that is needed to size a sub-shuffle outside the scheduler's lock.
+pub(crate) struct SizingRequest {
+    pub job: JobId,
+    /// The index of the sub-shuffle.
+    pub index: u64,
+    plan: Arc<JobPlan>,
+    /// How many sub-shuffles the job has left.
+    uncommitted: u64,
+    /// Whether readers may filter values by quantile bounds.
+    cutoffs: bool,
+    /// Every node that may join a gang.
+    offers: Vec<Offer>,
+    /// The nodes that have failed least often as this sub-shuffle's leaders.
+    preferred: Vec<Offer>,
+}
+
+impl SizingRequest {
+    /// Asks for sub-shuffle `index` to be sized for the `preferred` nodes, or else for all `offers`.
+    pub fn new(job: &Job, index: u64, offers: Vec<Offer>, preferred: Vec<Offer>) -> Self {
+        Self {
+            job: job.id(),
+            index,
+            plan: job.plan().clone(),
+            uncommitted: job.uncommitted(),
+            cutoffs: job.record().submission.cutoffs,
+            offers,
+            preferred,
+        }
+    }
+
+    /// The nodes that the result depends on: all offers, and then the preferred ones.
+    pub fn nodes(&self) -> impl Iterator<Item = &Offer> {
+        self.offers.iter().chain(&self.preferred)
+    }
+
+    /// Sizes the sub-shuffle. This goes through every tile several times, and can take seconds.
+    ///
+    /// `open` must open the source as the nodes will, since it says how much memory reading takes.
+    pub fn run(
+        &self,
+        open: impl FnOnce(&Task) -> gridshift_formats::Result<Arc<dyn Source>>,
+    ) -> gridshift_formats::Result<SizedSubShuffle> {
+        let task = self.plan.task_at(self.index);
+        let source = open(&task)?;
+        let (mut desired_width, mut sizing) = self.size_for(&task, &*source, &self.preferred);
+        // A node that has failed before is better than none.
+        if sizing.is_none() && self.preferred.len() < self.offers.len() {
+            (desired_width, sizing) = self.size_for(&task, &*source, &self.offers);
+        }
+        Ok(SizedSubShuffle { task, desired_width, sizing })
+    }
+
+    /// Returns the desired width, and a sizing for the smallest of the `offers` that allows one. It
+    /// tries the node with the least memory, the median node, and then the largest nodes.
+    fn size_for(
+        &self,
+        task: &Task,
+        source: &dyn Source,
+        offers: &[Offer],
+    ) -> (u32, Option<Sizing>) {
+        let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
+        let (smallest, median) = (typical_node(&nodes, 0.0), typical_node(&nodes, 0.5));
+        let demand = GangDemand {
+            nodes: nodes.len() as u64,
+            node: smallest,
+            sub_shuffles: self.plan.physical.sub_shuffles(),
+            uncommitted: self.uncommitted,
+        };
+        let mut desired_width = demand.desired_width(task);
+        let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
+        let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
+        let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));
+        let sizing = models.find_map(|node| {
+            // Also returns how many owners it takes to hold all tiles at once.
+            let size = |width: u32| {
+                let width = width.min(nodes.len() as u32).max(1);
+                let gang = Gang { width, node, cutoffs: self.cutoffs, is_on_one_machine };
+                let sizing = Sizing::new(task, source, gang);
+                Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
+            };
+            let (owners, sizing) = size(desired_width)?;
+            // More owners are cheaper than more passes. An eighth is added, since some may be lost.
+            let owners = (owners + owners / 8).min(nodes.len() as u64) as u32;
+            if owners <= desired_width {
+                return Some(sizing);
+            }
+            desired_width = owners;
+            Some(size(owners).map_or(sizing, |(_, wider)| wider))
+        });
+        (desired_width, sizing)
+    }
+}
+
+/// A node with this quantile of the memory of `nodes`, and their median scratch and threads.
+fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
+    let quantile = |of: fn(&Capacity) -> u64, quantile: f64| {
+        let mut values: Vec<u64> = nodes.iter().map(of).collect();
+        values.sort_unstable();
+        let at = (values.len().saturating_sub(1) as f64 * quantile) as usize;
+        values.get(at).copied().unwrap_or(0)
+    };
+    Capacity {
+        memory_bytes: quantile(|node| node.memory_bytes, memory_quantile),
+        scratch_bytes: quantile(|node| node.scratch_bytes, 0.5),
+        threads: quantile(|node| node.threads.into(), 0.5) as u32,
+    }
+}

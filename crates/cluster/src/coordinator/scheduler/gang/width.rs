@@ -1,0 +1,58 @@
+//! How wide a gang should be (journal 020).
+//!
+//! A batch is cut into one frame for each owner, and each frame has a fixed cost on the network. So
+//! narrow gangs side by side beat one wide gang, and a gang is widened only for idle nodes.
+//!
+//! ```text
+//!   ▲      ┌────┬────┬──┐
+//!   nodes  ├────┼────┤  │    three gangs at a time; the last sub-shuffle has all the nodes
+//!   │      ├────┼────┤  │
+//!   │      └────┴────┴──┘ time ►
+//! ```
+
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Sizing, Task};
+use gridshift_tuning::tuning;
+
+/// The nodes that a sub-shuffle can count on, and how many others of its job want them too.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct GangDemand {
+    /// How many nodes there are.
+    pub nodes: u64,
+    /// The capacity that is assumed of each.
+    pub node: Capacity,
+    /// How many sub-shuffles the job has.
+    pub sub_shuffles: u64,
+    /// How many of the job's sub-shuffles are not committed yet.
+    pub uncommitted: u64,
+}
+
+impl GangDemand {
+    /// For a sub-shuffle whose job and cluster are unknown.
+    pub fn alone(node: Capacity) -> Self {
+        Self { nodes: 1, node, sub_shuffles: 1, uncommitted: 1 }
+    }
+
+    /// How many nodes `task` should have. If that is more than there are, nodes that join the
+    /// cluster later are added to its gang.
+    pub fn desired_width(self, task: &Task) -> u32 {
+        let (settings, sub_shuffle) = (&tuning().scheduler, &task.sub_shuffle);
+        let (narrow, wide) = (settings.narrow_gang_width, settings.wide_gang_width);
+        let (inputs, shards) = (u64::from(sub_shuffle.inputs()), u64::from(sub_shuffle.shards()));
+        let chunk_bytes = sub_shuffle.largest_input_elements() * task.encoding.dtype.bytes() as u64;
+        let bytes = inputs * (chunk_bytes + settings.fetch_overhead_bytes);
+        let portions = bytes.div_ceil(settings.min_member_input_bytes);
+        // Each further member takes work from the others, but costs every one of them messages.
+        let max_useful = portions.min(portions.isqrt().max(wide)).min(inputs.max(shards));
+        // With fewer than two shards each, some owners would have twice the work of others.
+        let efficient = Sizing::most_owners(inputs, chunk_bytes, self.node).min(shards / 2);
+        let by_input = bytes.div_ceil(settings.member_input_bytes);
+        let usual = efficient.max(narrow).min(wide).min(by_input).max(1);
+
+        let gangs = self.nodes.div_ceil(usual).max(1);
+        let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
+        let share = self.nodes.div_ceil(gangs.min(from_this_wave).min(self.uncommitted).max(1));
+        let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
+        width.min(max_useful).clamp(1, settings.max_gang_width) as u32
+    }
+}

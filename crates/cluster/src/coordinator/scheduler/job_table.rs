@@ -1,0 +1,165 @@
+//! The open jobs, and their order in the queue.
+
+use std::collections::BTreeMap;
+
+use gridshift_timing::Activity;
+use gridshift_tuning::tuning;
+use tokio::time::Instant;
+
+use super::{
+    SchedulerAction,
+    attempts::{AttemptTable, RunningAttempt},
+    queue::{FairQueue, QueuedJob},
+};
+use crate::{
+    JobId, Queueing,
+    coordinator::jobs::{EndReason, Job},
+};
+
+/// The open jobs. A job is *active* until its end is decided, and then *ending* until that is
+/// recorded.
+pub(crate) struct JobTable {
+    /// The term of this coordinator's lease.
+    term: u64,
+    jobs: BTreeMap<JobId, Job>,
+    queue: FairQueue,
+    /// The active jobs, first to last.
+    order: Vec<JobId>,
+    actions: Vec<SchedulerAction>,
+}
+
+impl JobTable {
+    pub(super) fn new(term: u64, queueing: Queueing) -> Self {
+        let queue = FairQueue::new(queueing);
+        Self { term, jobs: BTreeMap::new(), queue, order: Vec::new(), actions: Vec::new() }
+    }
+
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    /// The job `id`, unless it is ending.
+    pub fn active(&self, id: JobId) -> Option<&Job> {
+        self.get(id).filter(|job| !job.is_ending())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values()
+    }
+
+    /// The active jobs, first to last.
+    pub fn order(&self) -> &[JobId] {
+        &self.order
+    }
+
+    pub(super) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id)
+    }
+
+    /// The job `id`, unless it is ending.
+    pub(super) fn active_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.get_mut(id).filter(|job| !job.is_ending())
+    }
+
+    pub(super) fn add(&mut self, job: Job) {
+        self.queue.add(job.id());
+        self.jobs.insert(job.id(), job);
+    }
+
+    pub(super) fn remove(&mut self, id: JobId) {
+        self.jobs.remove(&id);
+    }
+
+    /// Stops the attempts of the job `id` and has it finalized, unless it is ending already.
+    pub(super) fn end(&mut self, id: JobId, reason: EndReason, attempts: &mut AttemptTable) {
+        let Some(job) = self.active_mut(id) else { return };
+        job.end(reason);
+        let ids: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
+        for running in ids.into_iter().filter_map(|attempt| attempts.remove(attempt)) {
+            job.requeue(running.index(), running.progress.costs);
+        }
+        self.order.retain(|&job| job != id);
+        self.queue.remove(id);
+        self.actions.push(SchedulerAction::Finalize(id));
+    }
+
+    /// Ends the jobs whose sub-shuffles are all committed.
+    pub(super) fn end_complete(&mut self, attempts: &mut AttemptTable) {
+        let complete = self.iter().filter(|job| job.uncommitted() == 0).map(Job::id);
+        for id in complete.collect::<Vec<_>>() {
+            self.end(id, EndReason::COMMITTED, attempts);
+        }
+    }
+
+    /// Sorts the active jobs by the work that each has left.
+    pub(super) fn reorder(&mut self, attempts: &AttemptTable) {
+        let active = self.jobs.values().filter(|job| !job.is_ending());
+        let queued = active.map(|job| {
+            let read: f64 = attempts.of_job(job.id()).map(|running| running.progress.done).sum();
+            let remaining = job.uncommitted() as f64 - tuning().scheduler.reading_share * read;
+            let sub_shuffle_bytes = job.plan().mean_work_bytes();
+            let remaining_bytes = remaining * sub_shuffle_bytes;
+            QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
+        });
+        self.order = self.queue.order(queued.collect());
+    }
+
+    /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
+    pub(super) fn on_served(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.get(&id) {
+            self.queue.on_served(id, job.plan().mean_work_bytes());
+        }
+    }
+
+    /// Whether crashes are charged to the retry budget of the job `id`.
+    pub(super) fn is_running(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|job| job.record().running_in_term.is_some())
+    }
+
+    /// From now on, crashes are charged to the retry budget of the job `id`.
+    pub(super) fn mark_running(&mut self, id: JobId) {
+        if self.jobs.get_mut(&id).is_some_and(|job| job.mark_running(self.term)) {
+            self.save(id);
+        }
+    }
+
+    /// Marks each job as running whose gang has the highest priority on some node. A gang that
+    /// yields to others on all its nodes only waits, and cannot have caused a crash (journal 045).
+    pub(super) fn mark_running_jobs(&mut self, attempts: &AttemptTable) {
+        let is_first_on = |running: &RunningAttempt, node| {
+            attempts
+                .on_node(node)
+                .all(|other| other.is_copy() || other.priority >= running.priority)
+        };
+        let gangs = attempts.iter().filter(|it| !it.is_copy() && !self.is_running(it.job()));
+        let first = gangs.filter(|it| it.gang.iter().any(|&node| is_first_on(it, node)));
+        for id in first.map(RunningAttempt::job).collect::<Vec<_>>() {
+            self.mark_running(id);
+        }
+    }
+
+    /// Tells each job's clock what the job is doing from `now` on.
+    pub(super) fn update_clocks(&mut self, now: Instant, attempts: &AttemptTable) {
+        for (&id, job) in &mut self.jobs {
+            let mut running = attempts.of_job(id).peekable();
+            let phase = if running.peek().is_some() || job.is_ending() {
+                let is_committing = running.all(|it| it.is_copy() || it.progress.is_committing);
+                is_committing.then_some(Activity::Committing)
+            } else if job.waiting_for().is_some() {
+                Some(Activity::Queue)
+            } else {
+                Some(Activity::Planning)
+            };
+            job.clock_mut().enter(now, phase);
+        }
+    }
+
+    /// Has the record of the job `id` saved.
+    pub(super) fn save(&mut self, id: JobId) {
+        self.actions.push(SchedulerAction::SaveRecord(id));
+    }
+
+    pub(super) fn take_actions(&mut self) -> Vec<SchedulerAction> {
+        std::mem::take(&mut self.actions)
+    }
+}

@@ -1,0 +1,404 @@
+//! The coordinator's decisions, as a state machine that does no I/O.
+//!
+//! ```text
+//!   event ─► update the tables ─► reconcile ─► commands for nodes, and actions
+//!                                    │
+//!      1. end the jobs that are complete      4. start what fits, in order (dispatch)
+//!      2. order the jobs (queue)              5. mark the jobs that now run
+//!      3. replace lost leaders (supervisor)   6. update the jobs' clocks
+//! ```
+//!
+//! [`Scheduler::reconcile`] is a level-triggered reconciliation loop, as in a Kubernetes
+//! controller: it looks only at the current state, so it may run after any event, or once too often.
+//!
+//! The scheduler never reads DEST. Every sub-shuffle gets a leader, and a leader that finds a
+//! manifest is done at once, so resuming a job needs no code of its own.
+
+mod attempts;
+mod cache_index;
+mod dispatch;
+mod failover;
+mod gang;
+mod handle;
+mod job_table;
+mod queue;
+mod supervisor;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gridshift_events::Event;
+use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
+use gridshift_shuffle::{Assignment, AttemptStatus};
+use gridshift_storage::CacheKey;
+use gridshift_tuning::Timeouts;
+use tokio::time::Instant;
+
+use self::{
+    attempts::AttemptTable,
+    cache_index::CacheIndex,
+    dispatch::Dispatcher,
+    failover::{RecoveryWindow, adopt_attempts},
+    gang::SizedSubShuffle,
+    job_table::JobTable,
+    supervisor::Supervisor,
+};
+pub(crate) use self::{
+    gang::{GangDemand, SizingRequest},
+    handle::SchedulerHandle,
+};
+use super::{
+    faults::{Audience, FaultLog},
+    jobs::{CacheKeyRequest, CacheKeys, EndReason, Job, records::COORDINATORS_LOST},
+    membership::{Departure, Membership, largest_nodes},
+};
+use crate::{
+    JobId, JobStatus, Sharing,
+    election::LeaseUpdate,
+    protocol::{Heartbeat, NodeCommand},
+};
+
+/// Work that the scheduler asks for, because it needs I/O or takes too long for the lock.
+pub(crate) enum SchedulerAction {
+    /// Find out whether this node is still there.
+    Probe(Peer),
+    /// Fence the job in DEST, and record how it ended.
+    Finalize(JobId),
+    /// Save the job's record, which has changed.
+    SaveRecord(JobId),
+    /// Size a sub-shuffle, and call [`Scheduler::on_sized`].
+    Size(SizingRequest),
+    /// Compute cache keys, and call [`Scheduler::on_cache_keys`].
+    ComputeCacheKeys(Vec<CacheKeyRequest>),
+    /// Delete a result from the cache.
+    Evict(CacheKey),
+}
+
+/// The tables that each step of [`Scheduler::reconcile`] works on.
+struct ClusterState {
+    /// The node that this scheduler runs on.
+    coordinator: NodeId,
+    members: Membership,
+    attempts: AttemptTable,
+    jobs: JobTable,
+    cache: CacheIndex,
+    faults: FaultLog,
+}
+
+/// Decides which nodes run which sub-shuffles. Each method named `on_...` takes one event.
+pub(crate) struct Scheduler {
+    state: ClusterState,
+    dispatcher: Dispatcher,
+    /// Open after a failover, until the nodes have reported what they are running.
+    recovery_window: RecoveryWindow,
+    is_shutting_down: bool,
+    to_probe: Vec<Peer>,
+}
+
+impl Scheduler {
+    /// A scheduler for the lease `term`, on the node `me`. Attempt ids count up from `seed`.
+    pub fn new(
+        now: Instant,
+        me: NodeId,
+        term: u64,
+        timeouts: Timeouts,
+        sharing: Sharing,
+        seed: u64,
+    ) -> Self {
+        Self {
+            state: ClusterState {
+                coordinator: me,
+                members: Membership::new(now, timeouts),
+                attempts: AttemptTable::default(),
+                jobs: JobTable::new(term, sharing.queueing),
+                cache: CacheIndex::new(sharing.cache_bytes),
+                faults: FaultLog::default(),
+            },
+            dispatcher: Dispatcher::new(timeouts, seed),
+            recovery_window: RecoveryWindow::closed(timeouts),
+            is_shutting_down: false,
+            to_probe: Vec::new(),
+        }
+    }
+
+    pub fn members(&self) -> &Membership {
+        &self.state.members
+    }
+
+    pub fn jobs(&self) -> &JobTable {
+        &self.state.jobs
+    }
+
+    pub fn faults(&self) -> &FaultLog {
+        &self.state.faults
+    }
+
+    pub fn is_shutting_down(&self) -> bool {
+        self.is_shutting_down
+    }
+
+    pub fn status(&self, now: Instant, id: JobId) -> Option<JobStatus> {
+        let running = self.state.attempts.of_job(id).map(|it| (it.index(), it.progress));
+        Some(self.state.jobs.get(id)?.status(now, &running.collect()))
+    }
+
+    /// All jobs in queue order, and then those that are ending.
+    pub fn statuses(&self, now: Instant) -> Vec<JobStatus> {
+        let jobs = &self.state.jobs;
+        let ending = jobs.iter().filter(|job| job.is_ending()).map(Job::id);
+        jobs.order().iter().copied().chain(ending).filter_map(|id| self.status(now, id)).collect()
+    }
+
+    /// What the next renewal of the lease should say, given the nodes' unreachability `votes`.
+    pub fn lease_update(&self, now: Instant, votes: &[NodeId]) -> LeaseUpdate {
+        let members = &self.state.members;
+        LeaseUpdate {
+            nodes: self.expected_nodes(),
+            largest_nodes: largest_nodes(&members.expected_capacities()),
+            is_cut_off: members.is_cut_off(now, votes),
+            is_shutting_down: self.is_shutting_down,
+        }
+    }
+
+    /// The number of live nodes, or during a failover the number that the last coordinator had.
+    fn expected_nodes(&self) -> usize {
+        self.state.members.len().max(self.recovery_window.expected_nodes())
+    }
+
+    /// Takes over `jobs` from a coordinator that had so many other `nodes`.
+    pub fn take_over(
+        &mut self,
+        now: Instant,
+        jobs: Vec<Job>,
+        nodes: usize,
+        largest: Vec<Capacity>,
+    ) {
+        self.state.members.expect_nodes(now, largest);
+        if !jobs.is_empty() {
+            self.recovery_window.open(now, nodes);
+        }
+        let exhausted = jobs.iter().filter(|job| job.record().retries.is_exhausted());
+        let exhausted: Vec<_> = exhausted.map(Job::id).collect();
+        self.on_new_jobs(now, jobs);
+        for id in exhausted {
+            self.end_job(id, EndReason::failed(COORDINATORS_LOST));
+        }
+    }
+
+    pub fn on_new_jobs(&mut self, now: Instant, jobs: impl IntoIterator<Item = Job>) {
+        for job in jobs {
+            self.state.jobs.add(job);
+        }
+        self.reconcile(now);
+    }
+
+    /// The job `id`, unless it is ending, for changes to who has submitted it.
+    pub fn active_job_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.state.jobs.active_mut(id)
+    }
+
+    /// Stops the job `id` and has it finalized, unless it is ending already.
+    pub fn end_job(&mut self, id: JobId, reason: EndReason) {
+        self.state.jobs.end(id, reason, &mut self.state.attempts);
+    }
+
+    /// The ending of the job `id` is recorded.
+    pub fn on_finalized(&mut self, id: JobId) {
+        self.state.jobs.remove(id);
+    }
+
+    /// The saved record of the job `id` now says that it runs, so its gangs may begin.
+    pub fn on_saved_as_running(&mut self, id: JobId) {
+        let ClusterState { jobs, attempts, .. } = &mut self.state;
+        if jobs.get_mut(id).is_some_and(Job::on_saved_as_running) {
+            let gangs: Vec<_> = attempts.of_job(id).flat_map(|it| it.gang.clone()).collect();
+            attempts.wake(gangs);
+        }
+    }
+
+    /// A listing has found these results in the cache, with their sizes, newest first.
+    pub fn on_cache_listed(&mut self, results: Vec<(CacheKey, u64)>) {
+        let ClusterState { cache, attempts, .. } = &mut self.state;
+        cache.add_listed(results, |key| attempts.uses(key));
+    }
+
+    /// A compute thread has sized the next sub-shuffle of the job `id`, or has failed to.
+    pub fn on_sized(&mut self, now: Instant, id: JobId, sized: Result<SizedSubShuffle, String>) {
+        let sized = sized.map_err(|error| self.end_job(id, EndReason::failed(error))).ok();
+        self.dispatcher.on_sized(id, sized);
+        self.reconcile(now);
+    }
+
+    /// A compute thread has hashed the next sub-shuffles of some jobs.
+    pub fn on_cache_keys(&mut self, now: Instant, batch: Vec<(JobId, CacheKeys)>) {
+        for (id, keys) in batch {
+            if let Some(job) = self.state.jobs.get_mut(id) {
+                job.set_cache_keys(keys);
+            }
+        }
+        self.reconcile(now);
+    }
+
+    /// Something is wrong with the cluster's own files.
+    pub fn on_store_fault(&mut self, now: Instant, message: String) {
+        self.state.faults.add(now, Audience::Operator, message);
+    }
+
+    /// Tells every node to leave, and starts nothing more.
+    pub fn shut_down(&mut self) {
+        self.is_shutting_down = true;
+        self.state.attempts.wake(self.state.members.peers().map(|peer| peer.id));
+    }
+
+    /// Takes in a node's report, and returns what the node is to do.
+    pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> NodeCommand {
+        let Heartbeat { node, mut status, inherited, is_leaving } = heartbeat;
+        let (id, capacity) = (node.peer.id, status.capacity);
+        if is_leaving {
+            self.on_node_lost(now, id, Departure::Left);
+        }
+        let members = &mut self.state.members;
+        // An ordinary heartbeat can arrive after the one that said that its node is leaving.
+        if members.has_left(id) {
+            return NodeCommand::Continue;
+        }
+        self.to_probe.extend(status.refusing.iter().filter_map(|&id| members.peer(id)).cloned());
+        let reports = std::mem::take(&mut status.attempts);
+        let is_new = members.on_heartbeat(now, node, status);
+        if self.is_shutting_down {
+            return NodeCommand::ShutDown;
+        }
+        if !inherited.is_empty() {
+            if is_new {
+                self.recovery_window.extend_for_new_node(now);
+            }
+            adopt_attempts(&mut self.state, id, capacity, inherited, &self.recovery_window);
+        }
+        if self.recovery_window.is_open() {
+            return NodeCommand::Continue;
+        }
+        for report in &reports {
+            self.on_attempt_report(now, id, report);
+        }
+        self.state.attempts.cancel_wake(id);
+        self.assignments(id, &reports.iter().map(|report| report.attempt).collect())
+    }
+
+    fn on_attempt_report(&mut self, now: Instant, node: NodeId, report: &AttemptStatus) {
+        if let Some(leading) = &report.leading {
+            let supervisor = &mut Supervisor::new(&mut self.state, now);
+            if supervisor.on_leader_report(node, report.attempt, leading) {
+                self.reconcile(now);
+            }
+        }
+        // The same data would cause the same panic on any other node, so there is no retry.
+        if let Some(panic) = &report.panic
+            && let Some(running) = self.state.attempts.get(report.attempt)
+        {
+            self.end_job(running.job(), EndReason::failed(panic));
+        }
+    }
+
+    /// All that the node `id` is to run. It is sent in full only the attempts that are not `known`.
+    fn assignments(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> NodeCommand {
+        let ClusterState { members, attempts, jobs, .. } = &self.state;
+        let assigned = attempts.on_node(id).filter(|running| {
+            let must_wait = jobs.get(running.job()).is_some_and(Job::awaits_save);
+            !must_wait || running.is_copy() || known.contains(&running.attempt.id)
+        });
+        let assignments = assigned.clone().map(|running| {
+            let gang = running.gang.iter().filter(|_| running.leader.id == id);
+            let retries = jobs.get(running.job()).map(|job| &job.record().retries);
+            Assignment {
+                attempt: running.attempt.id,
+                leader: running.leader.clone(),
+                epoch: running.epoch,
+                retries_spent: retries.map_or(0, |it| it.spent(running.index())),
+                priority: running.priority,
+                gang: gang.filter_map(|&member| members.peer(member)).cloned().collect(),
+            }
+        });
+        let new = assigned.map(|running| &running.attempt).filter(|it| !known.contains(&it.id));
+        NodeCommand::Run(assignments.collect(), new.cloned().collect())
+    }
+
+    /// Returns how much longer than usual the node `id`, which has just reported, may wait before
+    /// its next heartbeat. A leader may not, since its heartbeats carry the job's progress.
+    pub fn extend_heartbeat_interval(
+        &mut self,
+        now: Instant,
+        id: NodeId,
+        was_busy: bool,
+    ) -> Duration {
+        let attempts = &self.state.attempts;
+        if attempts.on_node(id).any(|running| running.leader.id == id) {
+            return Duration::ZERO;
+        }
+        let is_busy = was_busy || attempts.on_node(id).next().is_some();
+        let nodes = self.expected_nodes();
+        self.state.members.extend_interval(now, id, nodes, is_busy)
+    }
+
+    /// Checks all timeouts.
+    pub fn on_tick(&mut self, now: Instant) {
+        let ClusterState { members, attempts, .. } = &mut self.state;
+        self.recovery_window.extend_by(members.discount_own_delay(now));
+        members.shorten_intervals(now, attempts.busy_nodes());
+        for id in members.timed_out(now) {
+            self.on_node_lost(now, id, Departure::TimedOut);
+        }
+        let ClusterState { members, attempts, jobs, .. } = &mut self.state;
+        members.expire(now, jobs.iter().any(Job::is_unschedulable));
+        if self.recovery_window.close_if_over(now, members.len()) {
+            attempts.wake(attempts.busy_nodes().collect::<Vec<_>>());
+        }
+        self.reconcile(now);
+    }
+
+    pub fn on_node_lost(&mut self, now: Instant, id: NodeId, how: Departure) {
+        let ClusterState { members, attempts, faults, .. } = &mut self.state;
+        if !self.is_shutting_down {
+            attempts.wake(members.suspect_neighbours(now, id));
+        }
+        let Some(node) = members.remove(now, id, how) else { return };
+        attempts.remove_node(id);
+        if !self.is_shutting_down {
+            let message = format!("node {id} (process {} on {}) {how}", node.pid, node.host);
+            faults.add(now, Audience::Everyone, message);
+            Event::NodeDeparted { node: id.to_string(), cause: how.cause() }.emit();
+            if how != Departure::Left {
+                Supervisor::new(&mut self.state, now).charge_for_crash(id);
+            }
+            self.reconcile(now);
+        }
+    }
+
+    /// Brings what runs into line with the jobs and the nodes that there are now.
+    fn reconcile(&mut self, now: Instant) {
+        let state = &mut self.state;
+        state.jobs.end_complete(&mut state.attempts);
+        state.jobs.reorder(&state.attempts);
+        if self.recovery_window.is_open() || self.is_shutting_down {
+            return;
+        }
+        Supervisor::new(state, now).replace_lost_leaders();
+        self.dispatcher.dispatch(now, state);
+        state.jobs.mark_running_jobs(&state.attempts);
+        state.jobs.update_clocks(now, &state.attempts);
+    }
+
+    /// The live nodes that should send a heartbeat at once, because their commands have changed.
+    fn take_wakeups(&mut self) -> Vec<NodeId> {
+        let nodes = self.state.attempts.take_wakeups().into_iter();
+        nodes.filter(|&id| self.state.members.peer(id).is_some()).collect()
+    }
+
+    /// The actions that events have asked for since the last call.
+    fn take_actions(&mut self) -> Vec<SchedulerAction> {
+        let probes = self.to_probe.drain(..).map(SchedulerAction::Probe);
+        let evictions = self.state.cache.take_evicted().into_iter().map(SchedulerAction::Evict);
+        let others = self.state.jobs.take_actions().into_iter();
+        probes.chain(others).chain(self.dispatcher.take_actions()).chain(evictions).collect()
+    }
+}

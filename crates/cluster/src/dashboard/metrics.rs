@@ -1,0 +1,99 @@
+//! Prometheus metrics, in its text format.
+//!
+//! Anyone may ask, so there are only totals: no label names a user, a job, a place or a node. That
+//! also fixes the number of series. Each node reports itself, and the coordinator adds the cluster.
+
+use std::fmt::{Display, Write};
+
+use gridshift_shuffle::WorkerStatus;
+use gridshift_timing::Activity;
+
+use super::history::{ClusterHistory, FINAL_STATES};
+use crate::{JobState, NodeStatus, protocol::limit::explain};
+
+pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> String {
+    let mut text = MetricsText::default();
+    text.gauge("node_coordinates", "1 on the coordinator", cluster.is_some().into());
+    text.gauge("node_sub_shuffles", "Sub-shuffles that it works on", node.attempts.len() as u64);
+    text.gauge("node_memory_budget_bytes", "Its memory budget", node.capacity.memory_bytes);
+    text.gauge("node_memory_used_bytes", "Memory reserved", node.memory_used_bytes);
+    text.gauge("node_scratch_budget_bytes", "Its scratch budget", node.capacity.scratch_bytes);
+    text.gauge("node_scratch_used_bytes", "Scratch reserved", node.scratch_used_bytes);
+    if let Some(cluster) = cluster {
+        add_nodes(&mut text, &cluster.latest.nodes);
+        add_jobs(&mut text, cluster);
+        add_limits(&mut text, cluster);
+    }
+    text.0
+}
+
+fn add_nodes(text: &mut MetricsText, nodes: &[NodeStatus]) {
+    let sum = |of: fn(&NodeStatus) -> u64| nodes.iter().map(of).fold(0, u64::saturating_add);
+    text.gauge("nodes", "Live nodes", nodes.len() as u64);
+    text.gauge("memory_budget_bytes", "Of all nodes", sum(|node| node.memory_bytes));
+    text.gauge("memory_used_bytes", "Of all nodes", sum(|node| node.memory_used_bytes));
+    text.gauge("scratch_budget_bytes", "Of all nodes", sum(|node| node.scratch_bytes));
+    text.gauge("scratch_used_bytes", "Of all nodes", sum(|node| node.scratch_used_bytes));
+}
+
+fn add_jobs(
+    text: &mut MetricsText,
+    ClusterHistory { latest, traffic, endings, .. }: &ClusterHistory,
+) {
+    let those = |state| latest.jobs.iter().filter(move |job| job.state == state);
+    let label = |state: JobState| format!("{{state=\"{}\"}}", format!("{state:?}").to_lowercase());
+    let open = [JobState::Queued, JobState::Running];
+    let counts = open.map(|state| (label(state), those(state).count() as u64));
+    text.family("gauge", "jobs", "Jobs that have not ended", counts);
+    let waited_s = those(JobState::Queued).map(|job| job.wall_s as u64).max().unwrap_or(0);
+    text.gauge("queue_longest_wait_seconds", "The age of the oldest queued job", waited_s);
+    let ended = FINAL_STATES.map(label).into_iter().zip(*endings);
+    text.family("counter", "jobs_ended_total", "Jobs that ended", ended);
+    text.counter("read_bytes_total", "Decoded input", traffic.read);
+    text.counter("sent_bytes_total", "Frames from readers to owners", traffic.sent);
+    text.counter("spilled_bytes_total", "Written to scratch", traffic.spilled);
+    text.counter("written_bytes_total", "Written to results", traffic.written);
+    text.counter("faults_total", "Lost nodes, and retries of sub-shuffles", latest.faults.total());
+}
+
+fn add_limits(text: &mut MetricsText, ClusterHistory { latest, time_s, .. }: &ClusterHistory) {
+    let label = |activity: Activity| format!("{{activity=\"{}\"}}", activity.name());
+    let open = latest.jobs.iter().filter(|job| !job.state.has_ended());
+    let limits = open.filter_map(|job| Some(job.limit.as_ref()?.activity));
+    let limited =
+        Activity::ALL.map(|it| (label(it), limits.clone().filter(|&by| by == it).count()));
+    text.family("gauge", "jobs_limited", "Jobs that have not ended, by what limits them", limited);
+    let seconds = Activity::ALL.map(|activity| (label(activity), time_s[activity]));
+    text.family("counter", "job_seconds_total", "Where the time of ended jobs went", seconds);
+    let advice = Activity::ALL.map(|activity| {
+        let (name, (description, advice)) = (activity.name(), explain(activity));
+        (format!("{{activity={name:?},description={description:?},advice={advice:?}}}"), 1)
+    });
+    text.family("gauge", "limit_info", "What each limit means, and what would help", advice);
+}
+
+#[derive(Default)]
+struct MetricsText(String);
+
+impl MetricsText {
+    fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.family("gauge", name, help, [(String::new(), value)]);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.family("counter", name, help, [(String::new(), value)]);
+    }
+
+    fn family(
+        &mut self,
+        kind: &str,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = (String, impl Display)>,
+    ) {
+        writeln!(self.0, "# HELP gridshift_{name} {help}\n# TYPE gridshift_{name} {kind}").ok();
+        for (labels, value) in series {
+            writeln!(self.0, "gridshift_{name}{labels} {value}").ok();
+        }
+    }
+}

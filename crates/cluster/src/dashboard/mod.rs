@@ -1,0 +1,97 @@
+//! The status page and the Prometheus metrics, served on the node's one port (journal 015).
+//!
+//! ```text
+//!                        once a second                      GET /            anyone
+//!   coordinator ───────► history ─────────────────────────► GET /metrics     anyone: totals only
+//!        │                   └────────────────────────────► GET /status      a view key
+//!        └─ thumbnails ─► DEST ─► one at a time, cached ──► GET /maps/JOB/N  that job's view key
+//! ```
+//!
+//! **Invariant.** A visitor can change nothing, sees no more than `gridshift status` would show the
+//! key's owner, and costs the node a bounded amount. The simulation runs without this module.
+
+mod history;
+mod http;
+mod metrics;
+mod thumbnails;
+mod view;
+
+use std::{convert::Infallible, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridshift_runtime::{Rpc, Stream};
+use gridshift_storage::Location;
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::{
+    history::ClusterHistory,
+    thumbnails::{ThumbnailCache, ThumbnailIndex},
+};
+use crate::{
+    Caller, Error, Node, Service,
+    auth::ViewKeys,
+    protocol::{ClientRequest, ClientResponse},
+};
+
+/// Wraps a [`Node`], and adds the status page and the metrics to what it serves.
+pub(crate) struct Dashboard {
+    node: Arc<Node>,
+    keys: ViewKeys,
+    /// `None` unless this node is the coordinator.
+    history: Mutex<Option<Arc<ClusterHistory>>>,
+    thumbnail_index: Arc<ThumbnailIndex>,
+    thumbnails: Arc<ThumbnailCache>,
+}
+
+impl Dashboard {
+    pub(crate) async fn new(node: Arc<Node>, cluster: &Location) -> Result<Self, Error> {
+        let keys = ViewKeys::of(cluster).await?;
+        let thumbnail_index = Arc::new(ThumbnailIndex::default());
+        let index = thumbnail_index.clone();
+        node.observe_job_ends(Arc::new(move |output| index.add_ended(output)));
+        let (history, thumbnails) = Default::default();
+        Ok(Self { node, keys, history, thumbnail_index, thumbnails })
+    }
+
+    /// Takes the snapshots that all visitors share, so that visitors never hold up the scheduler.
+    pub(crate) async fn sample_periodically(&self) -> Infallible {
+        loop {
+            let last = self.history.lock().clone();
+            let snapshot = self.node.coordinator().map(|coordinator| coordinator.snapshot());
+            let next =
+                snapshot.map(|it| ClusterHistory::after(last.as_deref(), Instant::now(), it));
+            *self.history.lock() = next.map(Arc::new);
+            sleep(tuning().cluster.dashboard_sample_interval).await;
+        }
+    }
+}
+
+#[async_trait]
+impl Service for Dashboard {
+    /// Passes calls on to the node, and adds the caller's link to the page to the cluster's status.
+    async fn handle_call(&self, caller: Caller, request: Bytes) -> Bytes {
+        let decoded = ClientRequest::decode_request(&request);
+        let (Some(coordinator), Some(ClientRequest::Status)) = (self.node.coordinator(), decoded)
+        else {
+            return self.node.handle_call(caller, request).await;
+        };
+        let mut response = coordinator.handle(caller.clone(), ClientRequest::Status).await;
+        if let Some(ClientResponse::Cluster(status)) = &mut response {
+            // A browser does not send a URL's fragment to the server, and keeps it over a redirect.
+            let link = |key| format!("http://{}/#{key}", self.node.address());
+            status.page = self.keys.key_for(&caller).await.map(link);
+        }
+        ClientRequest::encode_response(&response)
+    }
+
+    async fn serve_frames(&self, link: Box<dyn Stream>) {
+        self.node.serve_frames(link).await;
+    }
+
+    async fn serve_http(&self, link: Box<dyn Stream>) {
+        http::serve(self, link).await;
+    }
+}

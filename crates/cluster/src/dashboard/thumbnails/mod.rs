@@ -1,0 +1,71 @@
+//! Small maps of a job's committed periods, read from its result (journal 015).
+//!
+//! They must not slow any job. So a thumbnail is read only when somebody looks at it, one at a
+//! time, for a small share of one thread's time, and is then cached.
+
+mod index;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use gridshift_storage::panics;
+use gridshift_tuning::tuning;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+pub(super) use self::index::{ThumbnailEntry, ThumbnailIndex};
+use crate::JobId;
+
+/// A job, and the [number](ThumbnailEntry::number) of one of its thumbnails.
+type ThumbnailKey = (JobId, usize);
+
+/// Reads thumbnails at a limited rate, and keeps the latest.
+#[derive(Default)]
+pub(super) struct ThumbnailCache {
+    /// The thumbnails as JSON, newest first.
+    cached: Mutex<VecDeque<(ThumbnailKey, Bytes)>>,
+    /// Locked while a thumbnail is read. It holds the earliest time for the next read.
+    next_read: Arc<tokio::sync::Mutex<Option<Instant>>>,
+}
+
+impl ThumbnailCache {
+    /// The thumbnail as JSON. `None` if it cannot be read.
+    pub async fn get(self: &Arc<Self>, job: JobId, entry: ThumbnailEntry) -> Option<Bytes> {
+        let key = (job, entry.number);
+        if let Some(json) = self.lookup(key) {
+            return Some(json);
+        }
+        let mut next_read = self.next_read.clone().lock_owned().await;
+        if let Some(json) = self.lookup(key) {
+            return Some(json);
+        }
+        sleep_until(next_read.unwrap_or_else(Instant::now)).await;
+        // The thread owns the lock, so a visitor who disconnects cannot start a second one.
+        let this = self.clone();
+        let reading = tokio::task::spawn_blocking(move || {
+            let start = Instant::now();
+            let read = panics::catch(|| entry.recipe.read());
+            let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
+            let pause = tuning().cluster.thumbnail_pause_factor * start.elapsed();
+            *next_read = Some(Instant::now() + pause);
+            let read = read.inspect_err(|error| tracing::debug!(%job, %error, "cannot read a map"));
+            Some(this.insert(key, serde_json::to_vec(&read.ok()?).ok()?))
+        });
+        reading.await.ok()?
+    }
+
+    fn lookup(&self, key: ThumbnailKey) -> Option<Bytes> {
+        self.cached.lock().iter().find(|(it, _)| *it == key).map(|(_, json)| json.clone())
+    }
+
+    fn insert(&self, key: ThumbnailKey, json: Vec<u8>) -> Bytes {
+        let (json, mut cached) = (Bytes::from(json.into_boxed_slice()), self.cached.lock());
+        cached.push_front((key, json.clone()));
+        let mut bytes = 0;
+        cached.retain(|(_, json)| {
+            bytes += json.len();
+            bytes <= tuning().cluster.thumbnail_cache_bytes
+        });
+        json
+    }
+}

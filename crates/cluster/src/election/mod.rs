@@ -1,0 +1,36 @@
+//! Leader election: which node is the coordinator.
+//!
+//! ```text
+//!   lease/0000000007   created by put-if-absent, then rewritten by its holder twice a second
+//!   lease/0000000008   whoever creates the next term's lease is the next coordinator
+//!   pleas/7-NODE       a vote: "I cannot reach the holder of term 7"
+//! ```
+//!
+//! A node tries for the next term only when it cannot reach the holder *and* the lease has stopped
+//! changing. So one node that is cut off deposes nobody. It votes instead, and a holder that has
+//! more votes against it than live nodes resigns.
+//!
+//! **Safety does not depend on any of this.** Two coordinators only waste work, since one manifest
+//! wins. So there is no consensus protocol, and each node measures time only on its own clock.
+//!
+//! | | |
+//! |---|---|
+//! | [`lease`] | The stored record, and the votes. |
+//! | [`holder`] | The coordinator's side: renewing and resigning. |
+//! | [`watcher`] | The other nodes' side: the failure detector for the coordinator. |
+//! | [`unusable`] | A lease that is damaged, or of another version. |
+//! | [`store_access`] | A coordinator that a store denies steps down. |
+
+mod holder;
+mod lease;
+mod store_access;
+mod unusable;
+mod watcher;
+
+pub(crate) use self::{
+    holder::{LeaseHolder, LeaseUpdate},
+    lease::{Lease, LeaseState},
+    store_access::{has_store_access, is_denied_only_here},
+    unusable::{UnusableLease, UnusableLeaseWatcher},
+    watcher::{ContactFailure, LeaseWatcher},
+};

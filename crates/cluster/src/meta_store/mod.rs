@@ -1,0 +1,195 @@
+//! The cluster folder: the little that must outlast every node, as JSON.
+//!
+//! ```text
+//!   lease/TERM         who coordinates; the highest term counts
+//!   pleas/TERM-NODE    "I cannot reach that coordinator"
+//!   jobs/JOB           acknowledged, and not yet ended; with its plan
+//!   closing/JOB        why it is ending early
+//!   ended/JOB          how it ended
+//!   damaged/…          copies of records that could not be read
+//!   cache/KEY/         a result that is kept for reuse, and may be lost
+//!   crash-markers/     what is being read, for a job under which nodes keep dying
+//! ```
+//!
+//! A store that fails gives an [`Error`], and is worth asking again. Bytes that are no record give
+//! an [`UnreadableRecord`], and are not.
+
+mod envelope;
+
+use std::{sync::Arc, time::SystemTime};
+
+use bytes::Bytes;
+use gridshift_events::Event;
+use gridshift_runtime::Host;
+use gridshift_storage::{Cache, CrashMarkers, Location, is_full};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use parking_lot::Mutex;
+
+pub(crate) use self::envelope::{UNVERSIONED_RELEASE, UnreadableRecord, VersionedRecord};
+use crate::Error;
+
+#[derive(Clone)]
+pub(crate) struct MetaStore {
+    pub objects: Arc<dyn ObjectStore>,
+    pub location: Location,
+    pub cache: Cache,
+    pub crash_markers: CrashMarkers,
+    /// What this process has found wrong in the folder, until a coordinator shows it in `status`.
+    faults: Arc<Mutex<Vec<String>>>,
+}
+
+impl MetaStore {
+    pub fn open(host: &dyn Host, location: &Location) -> Result<Self, Error> {
+        let cache = Cache::new(host.store(&location.join("cache"))?);
+        let crash_markers = CrashMarkers::new(host.store(&location.join("crash-markers"))?);
+        let (objects, faults) = (host.store(location)?, Arc::default());
+        Ok(Self { objects, location: location.clone(), cache, crash_markers, faults })
+    }
+
+    /// A store whose cache and crash markers lie among its other files.
+    #[cfg(test)]
+    pub fn on(objects: Arc<dyn ObjectStore>) -> Self {
+        let (cache, crash_markers) =
+            (Cache::new(objects.clone()), CrashMarkers::new(objects.clone()));
+        let (location, faults) = ("/cluster".parse().unwrap(), Arc::default());
+        Self { objects, location, cache, crash_markers, faults }
+    }
+
+    fn error(&self, key: &str, reason: &dyn ToString) -> Error {
+        Error::cluster_file(&self.location, key, reason)
+    }
+
+    async fn read_bytes(&self, key: &str) -> Result<Option<Bytes>, Error> {
+        match async { self.objects.get(&key.into()).await?.bytes().await }.await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.error(key, &error)),
+        }
+    }
+
+    /// `None` if it is absent. It is [`UnreadableRecord`] only if two reads give the same bad bytes.
+    pub async fn read<T: VersionedRecord>(
+        &self,
+        key: &str,
+    ) -> Result<Option<Result<T, UnreadableRecord>>, Error> {
+        let Some(bytes) = self.read_bytes(key).await? else { return Ok(None) };
+        let record = envelope::decode(&bytes);
+        if record.is_err() && self.read_bytes(key).await? != Some(bytes) {
+            return Err(self.error(key, &"it changed while it was read"));
+        }
+        Ok(Some(record))
+    }
+
+    /// Moves a record that is unreadable to `damaged/`, and then counts it as absent.
+    pub async fn read_or_quarantine<T: VersionedRecord>(
+        &self,
+        key: &str,
+    ) -> Result<Option<T>, Error> {
+        let problem = match self.read(key).await?.transpose() {
+            Ok(record) => return Ok(record),
+            Err(problem) => problem,
+        };
+        self.keep_damaged_copy(key, &problem).await;
+        self.objects.delete(&key.into()).await.map_err(|error| self.error(key, &error))?;
+        Ok(None)
+    }
+
+    /// Reports a record that is being given up, and tries to keep a copy of it in `damaged/`.
+    pub async fn keep_damaged_copy(&self, key: &str, problem: &(dyn std::fmt::Display + Sync)) {
+        let copy = format!("damaged/{}", key.replace('/', "-"));
+        let kept = match self.objects.copy(&key.into(), &copy.as_str().into()).await {
+            Ok(()) => format!("it is kept as {copy}"),
+            Err(error) => format!("it could not be kept: {error}"),
+        };
+        self.report_fault(format!("{key} was set aside: {problem}; {kept}"));
+    }
+
+    /// Leaves a fault for this node's coordinator to log, and to show in `status`.
+    pub fn report_fault(&self, fault: String) {
+        self.faults.lock().push(fault);
+    }
+
+    /// The faults that were reported since the last call.
+    pub fn take_faults(&self) -> Vec<String> {
+        std::mem::take(&mut self.faults.lock())
+    }
+
+    pub async fn write(&self, key: &str, record: &impl VersionedRecord) -> Result<(), Error> {
+        self.put(key, envelope::encode(record).into(), PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Writes an empty file, whose name says all.
+    pub async fn touch(&self, key: &str) -> Result<(), Error> {
+        self.put(key, PutPayload::new(), PutMode::Overwrite).await.map(drop)
+    }
+
+    /// Put-if-absent. False if something is there.
+    pub async fn try_create(
+        &self,
+        key: &str,
+        record: &impl VersionedRecord,
+    ) -> Result<bool, Error> {
+        self.put(key, envelope::encode(record).into(), PutMode::Create).await
+    }
+
+    /// Writes `record`, or else returns the readable one that is there. That may be the same: the
+    /// reply to an earlier try may have been lost.
+    pub async fn create<T: VersionedRecord>(
+        &self,
+        key: &str,
+        record: &T,
+    ) -> Result<Option<T>, Error> {
+        for _ in 0..2 {
+            if self.try_create(key, record).await? {
+                return Ok(None);
+            }
+            if let Some(first) = self.read_or_quarantine(key).await? {
+                return Ok(Some(first));
+            }
+        }
+        Err(self.error(key, &"something that is no record has its name"))
+    }
+
+    /// False if `mode` kept it from being written. If the volume or the quota is full, the cache
+    /// gives way.
+    async fn put(&self, key: &str, payload: PutPayload, mode: PutMode) -> Result<bool, Error> {
+        loop {
+            match self.objects.put_opts(&key.into(), payload.clone(), mode.clone().into()).await {
+                Ok(_) => return Ok(true),
+                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+                Err(error) if is_full(&error) && self.cache.make_room().await => {
+                    Event::ClusterFull {}.emit();
+                }
+                Err(error) => return Err(self.error(key, &error)),
+            }
+        }
+    }
+
+    /// Tidies up. Nothing depends on it, so failures are ignored.
+    pub async fn remove(&self, key: &str) {
+        self.objects.delete(&key.into()).await.ok();
+    }
+
+    /// What lies directly in `folder`, in any order.
+    pub async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>, Error> {
+        let listed = self.objects.list_with_delimiter(Some(&Path::from(folder))).await;
+        Ok(listed.map_err(|error| self.error(folder, &error))?.objects)
+    }
+
+    /// The names directly in `folder`, oldest first.
+    pub async fn names(&self, folder: &str) -> Result<Vec<String>, Error> {
+        Ok(self.list_oldest_first(folder).await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, and when each was written by the store's clock.
+    pub async fn list_oldest_first(
+        &self,
+        folder: &str,
+    ) -> Result<Vec<(String, SystemTime)>, Error> {
+        let mut objects = self.list(folder).await?;
+        objects.sort_by_key(|object| object.last_modified);
+        let entry =
+            |it: &ObjectMeta| Some((it.location.filename()?.into(), it.last_modified.into()));
+        Ok(objects.iter().filter_map(entry).collect())
+    }
+}

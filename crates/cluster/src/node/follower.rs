@@ -1,0 +1,188 @@
+//! A node's main loop: find or elect the coordinator, then send it heartbeats while it answers.
+//!
+//! The coordinator never calls a node to give it work. The node fetches its assignments with each
+//! heartbeat, and keeps a long poll open, which tells it when to send the next one early.
+
+use std::time::Duration;
+
+use gridshift_runtime::{LongPolls, Probe, Rpc};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Node;
+use crate::{
+    Error,
+    election::{
+        ContactFailure, Lease, LeaseState, LeaseWatcher, UnusableLease, UnusableLeaseWatcher,
+    },
+    protocol::{NodeCommand, PollCoordinator},
+};
+
+/// A holder gets no votes against it until it has renewed its lease more often than this. Before
+/// that it may still be busy with the nodes' handshakes.
+const RENEWALS_BEFORE_VOTING: u64 = 2;
+
+/// Follows one coordinator after another, on behalf of a [`Node`].
+pub(super) struct Follower<'a> {
+    node: &'a Node,
+    watcher: LeaseWatcher,
+    /// Whether the node has yet to follow any coordinator. Only such a node restarts a cluster that
+    /// was shut down.
+    is_new: bool,
+    /// When a coordinator last answered a heartbeat.
+    last_response: Instant,
+    /// How much longer than usual that coordinator let the next heartbeat wait.
+    extra_interval: Duration,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(node: &'a Node) -> Self {
+        Self {
+            node,
+            watcher: LeaseWatcher::default(),
+            is_new: true,
+            last_response: Instant::now(),
+            extra_interval: Duration::ZERO,
+        }
+    }
+
+    /// Runs until the cluster is shut down. Fails if it runs another version of the protocol.
+    pub async fn run(mut self) -> Result<(), Error> {
+        let (node, timeouts) = (self.node, self.node.timeouts);
+        let mut unusable_watcher = UnusableLeaseWatcher::default();
+        let mut backoff = timeouts.min_election_backoff();
+        loop {
+            let elected = match Lease::newest(&node.store).await.map(Option::transpose) {
+                Ok(Ok(newest)) => {
+                    unusable_watcher = UnusableLeaseWatcher::default();
+                    self.elect(newest).await
+                }
+                Ok(Err(unusable)) if unusable.is_shut_down && !self.is_new => return Ok(()),
+                Ok(Err(unusable)) => {
+                    unusable_watcher.observe(&unusable)?;
+                    self.replace_if_expired(&unusable, &unusable_watcher).await.map(|()| None)
+                }
+                Err(error) => Err(error),
+            };
+            match elected {
+                Ok(Some(lease)) if lease.state == LeaseState::ShutDown => return Ok(()),
+                Ok(Some(lease)) => {
+                    let response_before = self.last_response;
+                    self.is_new = false;
+                    let Err(failure) = self.follow(&lease).await else { return Ok(()) };
+                    self.watcher.on_failure(&lease, failure);
+                    if self.last_response != response_before {
+                        backoff = timeouts.min_election_backoff();
+                    }
+                }
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot tell which node coordinates"),
+            }
+            if self.overdue() > timeouts.orphaned_node() {
+                node.worker.apply_assignments(&[], &[]);
+            }
+            // With jitter, so that a thousand nodes do not poll the store at once.
+            let jitter = 0.5 + (node.scope.host().random() % 100) as f64 / 100.0;
+            sleep(backoff.max(self.extra_interval).mul_f64(jitter)).await;
+            backoff = (2 * backoff).min(timeouts.max_election_backoff());
+        }
+    }
+
+    /// How long the node has been without a coordinator, beyond its extended heartbeat interval.
+    fn overdue(&self) -> Duration {
+        self.last_response.elapsed().saturating_sub(self.extra_interval)
+    }
+
+    fn suspects_coordinator(&self) -> bool {
+        self.overdue() > self.node.timeouts.coordinator_suspected()
+    }
+
+    async fn replace_if_expired(
+        &self,
+        lease: &UnusableLease,
+        watcher: &UnusableLeaseWatcher,
+    ) -> Result<(), Error> {
+        if lease.is_shut_down || watcher.has_expired(self.node.timeouts) {
+            lease.try_replace(&self.node.store, &self.node.info.peer).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the lease to follow. If the newest `lease` has expired, tries for the next term, and
+    /// if this node wins, starts its coordinator.
+    async fn elect(&mut self, mut lease: Option<Lease>) -> Result<Option<Lease>, Error> {
+        let node = self.node;
+        let (store, me) = (&node.store, &node.info.peer);
+        match &lease {
+            Some(last) if last.state == LeaseState::ShutDown && !self.is_new => {}
+            Some(last) if !self.watcher.has_expired(last, node.timeouts) => {
+                if self.suspects_coordinator() && last.renewals > RENEWALS_BEFORE_VOTING {
+                    self.watcher.vote(store, last, me.id).await?;
+                }
+            }
+            _ if node.abstains() => return Ok(None),
+            last => lease = Lease::try_acquire(store, last.as_ref(), me).await?,
+        }
+        if let Some(won) = lease.as_ref().filter(|lease| lease.holder.id == me.id) {
+            node.start_coordinator(won);
+        }
+        Ok(lease)
+    }
+
+    /// Follows the holder of `lease` until it shuts the cluster down, or fails to answer.
+    async fn follow(&mut self, lease: &Lease) -> Result<(), ContactFailure> {
+        let (node, address) = (self.node, &*lease.holder.address);
+        let poll = PollCoordinator(node.info.peer.id);
+        let long_poll =
+            LongPolls::poll(node.scope.host(), address, poll, node.worker.status_changed());
+        tokio::select! {
+            biased;
+            outcome = self.send_heartbeats(lease) => outcome,
+            never = long_poll => match never {},
+        }
+    }
+
+    async fn send_heartbeats(&mut self, lease: &Lease) -> Result<(), ContactFailure> {
+        let (node, timeouts) = (self.node, self.node.timeouts);
+        self.probe(lease).await?;
+        *node.reported_to.lock() = Some(lease.clone());
+        loop {
+            let heartbeat = node.heartbeat(lease);
+            let response = heartbeat.call(node.scope.host(), &lease.holder.address, timeouts.rpc());
+            let response = response.await.inspect_err(|error| {
+                tracing::debug!(%error, "the coordinator does not answer");
+            })?;
+            let (command, extra_interval) = response.ok_or(ContactFailure::NoResponse)?;
+            match command {
+                NodeCommand::Run(assignments, attempts) => {
+                    node.worker.apply_assignments(&assignments, &attempts);
+                    *node.assignments.lock() = Some((lease.clone(), assignments));
+                }
+                NodeCommand::Continue => {}
+                NodeCommand::ShutDown => return Ok(()),
+            }
+            (self.last_response, self.extra_interval) = (Instant::now(), extra_interval);
+            self.watcher.reset(&node.store).await;
+            let interval = if heartbeat.status.attempts.iter().any(|it| it.leading.is_some()) {
+                timeouts.leader_heartbeat_interval()
+            } else {
+                timeouts.heartbeat_interval()
+            };
+            timeout(interval + extra_interval, node.worker.status_changed().notified()).await.ok();
+        }
+    }
+
+    /// Checks that the holder of `lease` answers. If it is suspected already, also checks whether its
+    /// machine accepts a TCP connection, which a kernel does even for a paused process.
+    async fn probe(&self, lease: &Lease) -> Result<(), ContactFailure> {
+        let (host, address) = (self.node.scope.host(), &*lease.holder.address);
+        let deadline = self.node.timeouts.rpc();
+        let is_suspected = self.watcher.failure(lease).is_some() && self.suspects_coordinator();
+        let is_unreachable =
+            async { is_suspected && timeout(deadline, host.tcp_probe(address)).await.is_err() };
+        tokio::select! {
+            biased;
+            true = is_unreachable => Err(ContactFailure::Unreachable),
+            answer = Probe.call(host, address, deadline) => answer.map(drop).map_err(Into::into),
+        }
+    }
+}

@@ -1,0 +1,266 @@
+//! A node: a worker, a heartbeat loop that fetches its assignments, and, while it holds the lease,
+//! the coordinator.
+//!
+//! ```text
+//!   run_node ─► OsHost + Listener ─► Dashboard ─► Node ─┬─ worker       runs attempts
+//!   (the simulation makes a Node on its own Host)       ├─ Follower     elects, sends heartbeats
+//!                                                       └─ Coordinator  while it holds the lease
+//! ```
+
+mod follower;
+mod options;
+mod os_host;
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridshift_formats::SourceOpener;
+use gridshift_runtime::{Capacity, Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
+use gridshift_shuffle::{Assignment, Worker, WorkerStatus};
+use gridshift_storage::Location;
+use gridshift_tuning::Timeouts;
+use parking_lot::Mutex;
+use tokio::{task::JoinSet, time::timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::follower::Follower;
+pub use self::{
+    options::{NodeOptions, Queueing, Sharing},
+    os_host::OsHost,
+};
+use crate::{
+    Caller, Error, Service,
+    coordinator::{
+        Coordinator, CoordinatorConfig,
+        jobs::{OutputObserver, Quota},
+    },
+    dashboard::Dashboard,
+    election::{Lease, has_store_access},
+    meta_store::MetaStore,
+    protocol::{CheckStoreAccess, ClientRequest, FetchTrace, Heartbeat, NodeInfo, PollCoordinator},
+};
+
+/// Runs a node on this machine until `leave` is cancelled or the cluster is shut down.
+pub async fn run_node(
+    cluster: Location,
+    options: NodeOptions,
+    leave: CancellationToken,
+) -> Result<(), Error> {
+    NodeOptions::check_memory(options.memory_bytes)?;
+    let (host, listener) = OsHost::for_node(&cluster, &options).await?;
+    let info = NodeInfo {
+        peer: Peer { id: NodeId(host.random()), address: listener.address().into() },
+        host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+        pid: std::process::id(),
+    };
+    tracing::info!(id = %info.peer.id, address = %info.peer.address, "the node listens");
+    let NodeOptions { peer_timeout, sharing, .. } = options;
+    let node = Node::new(host.clone(), &cluster, info, options.capacity(), peer_timeout, sharing)?;
+    let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster).await?);
+    let record_rss = |resident_bytes| node.worker.record_rss(resident_bytes);
+    // The listener is an ordinary task, so that an overloaded node accepts connections slowly and
+    // still renews its lease (journal 026).
+    let mut serving = JoinSet::new();
+    serving.spawn(listener.serve(dashboard.clone()));
+    let outcome = tokio::select! {
+        never = dashboard.sample_periodically() => match never {},
+        never = gridshift_runtime::monitor_rss(options.memory_bytes, record_rss) => match never {},
+        outcome = node.run(&leave) => outcome,
+    };
+    serving.shutdown().await;
+    host.remove_scratch();
+    outcome
+}
+
+/// A node on any [`Host`], real or simulated.
+pub struct Node {
+    scope: Scope,
+    /// Cancelled when the node has left, which ends all its tasks.
+    stopped: CancellationToken,
+    store: MetaStore,
+    info: NodeInfo,
+    timeouts: Timeouts,
+    sharing: Sharing,
+    quota: Quota,
+    worker: Worker,
+    /// The last coordinator that this node started. It may have lost its lease since.
+    coordinator: Mutex<Option<Arc<Coordinator>>>,
+    on_job_end: OnceLock<OutputObserver>,
+    /// The last assignments, and the lease of the coordinator that gave them.
+    assignments: Mutex<Option<(Lease, Vec<Assignment>)>>,
+    /// The lease of the coordinator that it last sent a heartbeat to, and so must tell if it leaves.
+    reported_to: Mutex<Option<Lease>>,
+}
+
+impl Node {
+    /// A node that does nothing until it is [run](Self::run).
+    pub fn new(
+        host: Arc<impl Host + SourceOpener>,
+        cluster: &Location,
+        info: NodeInfo,
+        capacity: Capacity,
+        peer_timeout: Duration,
+        sharing: Sharing,
+    ) -> Result<Arc<Self>, Error> {
+        let (store, stopped) = (MetaStore::open(&*host, cluster)?, CancellationToken::new());
+        let (scope, timeouts) =
+            (Scope::new(host.clone(), stopped.clone()), Timeouts::new(peer_timeout));
+        let worker = Worker::new(
+            scope.clone(),
+            host,
+            info.peer.clone(),
+            capacity,
+            timeouts,
+            store.cache.clone(),
+            store.crash_markers.clone(),
+        );
+        Ok(Arc::new(Self {
+            scope,
+            stopped,
+            store,
+            info,
+            timeouts,
+            sharing,
+            quota: Quota::of(capacity),
+            worker,
+            coordinator: Mutex::default(),
+            on_job_end: OnceLock::new(),
+            assignments: Mutex::default(),
+            reported_to: Mutex::default(),
+        }))
+    }
+
+    /// Takes part in the cluster until `leave` is cancelled or the cluster is shut down, and then
+    /// says that it is leaving. Fails if the cluster runs another version of the protocol.
+    pub async fn run(&self, leave: &CancellationToken) -> Result<(), Error> {
+        let outcome = leave.run_until_cancelled(Follower::new(self).run()).await;
+        let (leader_deadline, deadline) = if matches!(outcome, Some(Ok(()))) {
+            (Duration::ZERO, self.timeouts.cluster_shutdown())
+        } else {
+            (self.timeouts.leave_notice(), self.timeouts.node_exit())
+        };
+        // Leaders are told first. If they heard it from the coordinator, they would count a crash.
+        self.worker.leave(leader_deadline).await;
+        timeout(deadline, self.leave_cluster()).await.ok();
+        self.stopped.cancel();
+        outcome.unwrap_or(Ok(()))
+    }
+
+    /// Tells the coordinator that this node is leaving, and releases the lease if it holds it.
+    async fn leave_cluster(&self) {
+        let (coordinator, lease) =
+            (self.coordinator.lock().clone(), self.reported_to.lock().take());
+        if let Some(lease) = lease {
+            let heartbeat = Heartbeat { is_leaving: true, ..self.heartbeat(&lease) };
+            let deadline = self.timeouts.leave_notice();
+            heartbeat.call(self.scope.host(), &lease.holder.address, deadline).await.ok();
+        }
+        if let Some(coordinator) = coordinator {
+            coordinator.resign().await;
+        }
+    }
+
+    pub(crate) fn address(&self) -> &str {
+        &self.info.peer.address
+    }
+
+    pub(crate) fn worker_status(&self) -> WorkerStatus {
+        self.worker.status()
+    }
+
+    /// The coordinator, if this node is it.
+    pub(crate) fn coordinator(&self) -> Option<Arc<Coordinator>> {
+        self.coordinator.lock().clone().filter(|coordinator| coordinator.lease().is_held())
+    }
+
+    /// The address of the coordinator that last gave this node its assignments.
+    pub(crate) fn coordinator_address(&self) -> Option<Arc<str>> {
+        self.assignments.lock().as_ref().map(|(lease, _)| lease.holder.address.clone())
+    }
+
+    /// Has `observer` called for each job that this node ends as the coordinator. It must be set
+    /// before the node runs, and only once.
+    pub(crate) fn observe_job_ends(&self, observer: OutputObserver) {
+        self.on_job_end.get_or_init(|| observer);
+    }
+
+    /// Whether this node has just stepped down as the coordinator, and so must not be elected.
+    fn abstains(&self) -> bool {
+        self.coordinator.lock().as_ref().is_some_and(|last| last.lease().abstains())
+    }
+
+    /// Starts a coordinator for a `lease` that names this node, unless that was done before.
+    fn start_coordinator(&self, lease: &Lease) {
+        let mut coordinator = self.coordinator.lock();
+        if coordinator.as_ref().is_none_or(|last| last.lease().term() < lease.term) {
+            let config = CoordinatorConfig {
+                store: self.store.clone(),
+                timeouts: self.timeouts,
+                sharing: self.sharing,
+                quota: self.quota,
+                sandbox: self.worker.sandbox(),
+                sources: self.worker.sources(),
+                on_job_end: self.on_job_end.get_or_init(|| Arc::new(|_| {})).clone(),
+            };
+            *coordinator = Some(Coordinator::start(&self.scope, lease.clone(), config));
+        }
+    }
+
+    /// This node's report to the holder of `lease`.
+    fn heartbeat(&self, lease: &Lease) -> Heartbeat {
+        let assignments = self.assignments.lock();
+        let earlier = assignments.iter().filter(|(from, _)| from.term != lease.term);
+        let inherited = earlier.flat_map(|(_, assignments)| assignments).filter_map(|assignment| {
+            Some((self.worker.attempt(assignment.attempt)?, assignment.clone()))
+        });
+        Heartbeat {
+            node: self.info.clone(),
+            inherited: inherited.collect(),
+            status: self.worker.status(),
+            is_leaving: false,
+        }
+    }
+}
+
+#[async_trait]
+impl Service for Node {
+    async fn handle_call(&self, caller: Caller, request: Bytes) -> Bytes {
+        let coordinator = self.coordinator();
+        if let Some(request) = ClientRequest::decode_request(&request) {
+            return ClientRequest::encode_response(
+                &async { coordinator?.handle(caller, request).await }.await,
+            );
+        }
+        if let Some(FetchTrace { node, job, from }) = FetchTrace::decode_request(&request) {
+            let page =
+                || self.worker.recorder().trace(job.0, from, |user| caller.may_act_for(user));
+            return FetchTrace::encode_response(&(node == self.info.peer.id).then(page));
+        }
+        // Only other nodes may make the remaining calls.
+        if caller != Caller::Operator {
+            return Bytes::new();
+        }
+        if let Some(heartbeat) = Heartbeat::decode_request(&request) {
+            Heartbeat::encode_response(
+                &async { Some(coordinator?.on_heartbeat(heartbeat).await) }.await,
+            )
+        } else if let Some(PollCoordinator(node)) = PollCoordinator::decode_request(&request) {
+            PollCoordinator::encode_response(&async { coordinator?.long_poll(node).await }.await)
+        } else if let Some(CheckStoreAccess(location)) = CheckStoreAccess::decode_request(&request)
+        {
+            CheckStoreAccess::encode_response(&has_store_access(self.scope.host(), &location).await)
+        } else if Probe::decode_request(&request).is_some() {
+            Probe::encode_response(&self.info.peer.id)
+        } else {
+            self.worker.handle_rpc(&request).await.unwrap_or_default()
+        }
+    }
+
+    async fn serve_frames(&self, link: Box<dyn Stream>) {
+        self.worker.serve_frames(link).await;
+    }
+}

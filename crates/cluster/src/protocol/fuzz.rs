@@ -1,0 +1,135 @@
+//! Requests, messages and manifests from a hostile source. Any user with a token may send a wish.
+
+use std::panic::AssertUnwindSafe;
+
+use futures::executor::block_on;
+use gridshift_formats::Archive;
+use gridshift_fuzz::{for_each_input, hold};
+use gridshift_grid::{Isel, Op, Period, Sel};
+use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
+use gridshift_runtime::{Capacity, Rpc};
+use gridshift_shuffle::{Assignment, Attempt};
+use gridshift_storage::{Location, Manifest, Staged, Version};
+
+use crate::{
+    JobId, JobStatus, Submission,
+    coordinator::jobs::JobPlan,
+    protocol::{ClientRequest, ClientResponse, Heartbeat, NodeCommand},
+};
+
+const MIB: u64 = 1 << 20;
+/// Serde believes a declared length up to a megabyte, at each level of nesting.
+const MESSAGE_BYTES: u64 = 4 * MIB;
+
+fn request() -> LogicalPlan {
+    RequestFlags {
+        vars: vec!["t2m".into()],
+        sel: vec!["time=2019-02..2019-04-03T12".parse().unwrap(), "lat=71..-33".parse().unwrap()],
+        isel: vec!["lon=1:-1".parse().unwrap()],
+        chunks: ["time=month", "lat=2", "lon=all"].map(|rule| rule.parse().unwrap()).into(),
+        reduce: vec![Op::Quantile(vec![0.1, 0.9]), Op::Mean],
+        by: Some(Period::Month.into()),
+        over: vec!["time".into()],
+        ..RequestFlags::default()
+    }
+    .to_plan()
+    .unwrap()
+}
+
+fn synthetic(grid: &str) -> Location {
+    format!("synth://?years=2019&grid={grid}").parse().unwrap()
+}
+
+fn archive(grid: &str) -> Archive {
+    block_on(Archive::open(&synthetic(grid), &(&request()).into())).unwrap()
+}
+
+#[test]
+fn control_messages() {
+    let (source, dest) = (synthetic("4x6"), "s3://bucket/dest".parse().unwrap());
+    let submission = Submission {
+        source,
+        dest,
+        request: request(),
+        user: Some("ada".into()),
+        sink: false,
+        trace: false,
+        cutoffs: true,
+        reuse: true,
+    };
+    let plan = JobPlan::new(&archive("4x6"), &request()).unwrap();
+    let task = postcard::to_stdvec(&plan.task_at(0)).unwrap();
+    let submit = postcard::to_extend(
+        &ClientRequest::Submit(JobId(1), submission.into()),
+        vec![ClientRequest::METHOD],
+    );
+    let status =
+        ClientRequest::encode_response(&Some(ClientResponse::Job(JobStatus::default().into())));
+    let sound = [submit.unwrap(), status.into(), task];
+    for_each_input!(|input: &[u8]| {
+        for sound in &sound {
+            hold(input, sound, MESSAGE_BYTES, |bytes| {
+                drop((ClientRequest::decode_request(bytes), Heartbeat::decode_request(bytes)));
+                postcard::from_bytes::<Option<ClientResponse>>(bytes).ok();
+                postcard::from_bytes::<Option<NodeCommand>>(bytes).ok();
+                postcard::from_bytes::<gridshift_shuffle::Task>(bytes).ok();
+                postcard::from_bytes::<(Attempt, Assignment)>(bytes).ok();
+            });
+        }
+    });
+}
+
+/// A request on the wire has passed none of the command line's checks.
+#[test]
+fn requests() {
+    let sound = postcard::to_stdvec(&request()).unwrap();
+    let [full_size, small] = ["11250x22500", "4x6"].map(archive).map(AssertUnwindSafe);
+    let node = Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 2 };
+    for_each_input!(|input: &[u8]| {
+        hold(input, &sound, 16 * MIB, |bytes| {
+            let Ok(request) = postcard::from_bytes::<LogicalPlan>(bytes) else { return };
+            if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
+                && let Ok(plan) = JobPlan::new(&small, &request)
+            {
+                plan.estimate(3, node).ok();
+            }
+        });
+    });
+}
+
+#[test]
+fn options() {
+    let sound = ["time=2000-02-29T13..2001", "lat=-5:150", "quantile:0.1,0.9", "blosc:zstd:3"];
+    for_each_input!(|input: &[u8]| {
+        for sound in sound {
+            hold(input, sound.as_bytes(), 64 << 10, |bytes| {
+                let text = String::from_utf8_lossy(bytes);
+                drop((text.parse::<Sel>(), text.parse::<Isel>(), text.parse::<ChunkRule>()));
+                drop((text.parse::<Op>(), text.parse::<Codec>()));
+            });
+        }
+    });
+}
+
+/// Whoever owns DEST can write one.
+#[test]
+fn manifests() {
+    let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };
+    let versions = gridshift_storage::VersionDigest::of(&[Version(4), Version::ABSENT]);
+    let sound = Manifest { files: vec![file], versions, ..Manifest::default() };
+    let record = serde_json::to_vec(&sound).unwrap();
+    let stored = |record: &[u8]| {
+        let checksum = xxhash_rust::xxh3::xxh3_64(record);
+        [format!(r#"{{"format":3,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
+            .concat()
+    };
+    assert_eq!(Manifest::decode(&stored(&record)), Ok(sound));
+    for_each_input!(|input: &[u8]| {
+        hold(input, &record, 4 << 10, |bytes| {
+            Manifest::decode(bytes).ok();
+            if let Ok(manifest) = Manifest::decode(&stored(bytes)) {
+                assert_eq!(Manifest::decode(&manifest.encode()), Ok(manifest));
+            }
+        });
+    });
+}

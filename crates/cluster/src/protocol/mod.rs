@@ -1,0 +1,145 @@
+//! The calls that nodes and clients make to the coordinator. Each is idempotent, so it may be sent
+//! twice.
+
+#[cfg(test)]
+mod fuzz;
+pub(crate) mod limit;
+#[cfg(test)]
+mod schemas;
+pub(crate) mod status;
+pub(crate) mod versions;
+
+use std::{sync::Arc, time::Duration};
+
+use gridshift_runtime::{NodeId, Peer, Rpc};
+use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
+use gridshift_storage::Location;
+use gridshift_timing::TracePage;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterStatus, Error, JobId, JobStatus, Submission};
+
+/// What identifies a node, and never changes while it runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The node's id and address.
+    pub peer: Peer,
+    /// The host name of the node's machine.
+    pub host: String,
+    /// The id of the node's process on that machine.
+    pub pid: u32,
+}
+
+/// A node's periodic report to the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub node: NodeInfo,
+    pub status: WorkerStatus,
+    /// What an earlier coordinator assigned to the node. It is sent until this one gives its own.
+    pub inherited: Vec<(Arc<Attempt>, Assignment)>,
+    /// Whether the node is exiting cleanly.
+    pub is_leaving: bool,
+}
+
+/// What the coordinator tells a node to do, in response to a [`Heartbeat`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum NodeCommand {
+    /// Change nothing. The coordinator is new, and still finding out what runs.
+    Continue,
+    /// Run exactly these assignments. The attempts are those that the node has not reported yet.
+    Run(Vec<Assignment>, Vec<Arc<Attempt>>),
+    /// Leave the cluster.
+    ShutDown,
+}
+
+impl Rpc for Heartbeat {
+    const METHOD: u8 = 10;
+    /// The command, and how much longer than usual the next heartbeat may wait. `None` if the node
+    /// that was called is not the coordinator.
+    type Response = Option<(NodeCommand, Duration)>;
+}
+
+/// A long poll, which returns when this node should send a heartbeat at once.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PollCoordinator(pub NodeId);
+
+impl Rpc for PollCoordinator {
+    const METHOD: u8 = 11;
+    /// False if the poll has timed out. `None` if the node that was called is not the coordinator.
+    type Response = Option<bool>;
+}
+
+/// Asks a node whether the store at this location lets it read.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckStoreAccess(pub Location);
+
+impl Rpc for CheckStoreAccess {
+    const METHOD: u8 = 12;
+    /// `None` if the node cannot tell.
+    type Response = Option<bool>;
+}
+
+/// Asks any node for its part of a job's timeline, from the event numbered `from` on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchTrace {
+    pub node: NodeId,
+    pub job: JobId,
+    pub from: u64,
+}
+
+impl Rpc for FetchTrace {
+    const METHOD: u8 = 20;
+    /// `None` if another node has the port by now.
+    type Response = Option<TracePage>;
+}
+
+/// What a client asks of the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ClientRequest {
+    /// Starts a job. The client chooses its id, which serves as the idempotency key.
+    Submit(JobId, Box<Submission>),
+    /// Returns a job's status, when the job ends or after a short wait.
+    Watch(JobId),
+    /// Ends a job, and returns its final status.
+    Cancel(JobId),
+    /// Returns the nodes and the jobs.
+    Status,
+    /// Tells every node to leave.
+    ShutDown,
+    /// Takes one submission back, and cancels its job unless another submission wants that.
+    Withdraw { job: JobId, submission: JobId },
+}
+
+/// The coordinator's response to a [`ClientRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ClientResponse {
+    /// The coordinator is still working on the request. Ask again.
+    Pending,
+    /// The submission is recorded, and this job carries it out.
+    Accepted(JobId),
+    Job(Box<JobStatus>),
+    Cluster(ClusterStatus),
+    Done,
+    /// The request is invalid or not allowed, and nothing was written.
+    Refused(String),
+    /// The request was tried, and failed.
+    Failed(String),
+    /// The coordinator is held up, for this reason. Ask again, but not for ever.
+    Unavailable(String),
+}
+
+impl Rpc for ClientRequest {
+    const METHOD: u8 = 13;
+    /// `None` if the node that was called is not the coordinator.
+    type Response = Option<ClientResponse>;
+}
+
+impl From<Error> for ClientResponse {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(reason) => Self::Unavailable(reason),
+            error if error.is_refusal() => Self::Refused(error.to_string()),
+            error => Self::Failed(error.to_string()),
+        }
+    }
+}
