@@ -54,3 +54,5 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
 - [051](051-where-the-time-went.md) Where a job's time went
 - [054](054-a-fast-mean.md) A mean that is faster than a percentile
+- [055](055-rechunk-speed.md) A rechunk's time and memory
+- [056](056-streamed-tiles.md) Rechunk tiles that are larger than memory

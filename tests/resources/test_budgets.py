@@ -111,8 +111,8 @@ def test_chunks_of_one_cell(tmp_path, budgeted, assert_as_without_pressure):
     assert_as_without_pressure(source, dest, request)
 
 
-def test_a_rechunk_tile_larger_than_memory_names_the_budget_that_holds_it(tmp_path, budgeted):
-    whole = ("--var=t2m", "--chunks=time=all,lat=all,lon=all")
+def test_a_blosc_tile_larger_than_memory_names_the_budget_that_holds_it(tmp_path, budgeted):
+    whole = ("--var=t2m", "--chunks=time=all,lat=all,lon=all", "--codec=blosc")
     run = (synthetic("2019..2019", "50x100"), tmp_path / "out", *whole)  # 175 MB
 
     error = budgeted(1, memory_mib=64, scratch_mib=256).cluster.run(*run, status=2)["error"]

@@ -43,6 +43,7 @@ pub use block::bitpack::decompressed_len;
 pub use block::check::{BlockVisitor, Blocks};
 pub use block::writer::WrittenBlock;
 pub use error::Error;
+pub use gather::bands::{BandAssembler, element_range};
 pub use kernel::{Kernel, TileCounts};
 pub use layout::inputs::Chunk;
 pub use simd::InstructionSet;

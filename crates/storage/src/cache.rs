@@ -12,19 +12,16 @@
 //! The cache shares its volume with the leases and the job records, and gives way to them. It leaves
 //! headroom, and since a quota cannot be seen coming, it also shrinks whenever a write finds no room.
 
-use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
-use object_store::{ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, path::Path};
+use futures::{StreamExt, TryStreamExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use crate::{
-    Counts, FilePart, Manifest, VersionDigest, commit::records::envelope, fs::NoSync, is_full,
-    multipart,
-};
+use crate::{Counts, Manifest, VersionDigest, commit::records::envelope, fs::NoSync, is_full};
 
 /// A cache that is slower than this is done without. Writes get less time, since they hold up a
 /// job that gains nothing by them.
@@ -88,25 +85,6 @@ impl Cache {
         self.write(&path(key, number), bytes).await;
     }
 
-    /// Like [`keep_file`](Self::keep_file), for a file as it is produced. It drops `parts` as soon
-    /// as it gives up.
-    pub async fn keep_file_in_parts(
-        &self,
-        key: CacheKey,
-        number: usize,
-        parts: impl Stream<Item = FilePart>,
-    ) {
-        if self.is_paused() {
-            return;
-        }
-        let mut options = PutMultipartOptions::default();
-        options.extensions.insert(NoSync);
-        // Several parts share the link, and so each may take as long as all of them.
-        let (path, patience) = (path(key, number), WRITE_PATIENCE + transfer_time(32 << 20));
-        let written = multipart::upload(&*self.store, &path, options, patience, parts).await;
-        self.shrink_if_full(written).await;
-    }
-
     /// Tries to complete the result. `manifest` must be the leader's own, not one read from DEST.
     /// Returns the bytes that it all takes.
     pub async fn keep_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
@@ -135,19 +113,6 @@ impl Cache {
     /// What is there for one of the entry's files. The caller must compare its checksum.
     pub async fn file(&self, entry: &CacheEntry, number: usize) -> Option<Bytes> {
         self.read(&path(entry.key, number), entry.files[number].0).await
-    }
-
-    /// One `range` of what is there for one of the entry's files. The caller must compare the
-    /// checksum of all ranges together.
-    pub async fn file_range(
-        &self,
-        entry: &CacheEntry,
-        number: usize,
-        range: Range<u64>,
-    ) -> Option<Bytes> {
-        let (path, len) = (path(entry.key, number), range.end - range.start);
-        let read = timeout(READ_PATIENCE + transfer_time(len), self.store.get_range(&path, range));
-        unless_failed(unless_failed(read.await)?).filter(|bytes| bytes.len() as u64 == len)
     }
 
     /// The bytes under each key, finished or not, with the latest written first.
@@ -196,11 +161,7 @@ impl Cache {
         options.extensions.insert(NoSync);
         let patience = WRITE_PATIENCE + transfer_time(bytes.len() as u64);
         let written = timeout(patience, self.store.put_opts(path, bytes.into(), options)).await;
-        self.shrink_if_full(unless_failed(written)?).await
-    }
-
-    /// Makes room if a write has found none. Returns `None` if the write failed.
-    async fn shrink_if_full<T>(&self, written: object_store::Result<T>) -> Option<()> {
+        let written = unless_failed(written)?;
         if written.as_ref().is_err_and(is_full) && !self.is_paused() {
             tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
             timeout(WRITE_PATIENCE, self.make_room()).await.ok();

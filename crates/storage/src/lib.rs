@@ -29,7 +29,7 @@ pub use commit::{
 pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result, is_full};
 pub use location::{Location, key_in};
-pub use multipart::{FilePart, part_bytes};
+pub use multipart::{FilePart, PartHasher, part_bytes};
 pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,

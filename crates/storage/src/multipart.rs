@@ -1,13 +1,13 @@
 //! Writing a file while it is still being produced, as a multipart upload.
 //!
-//! The producer sends [`FilePart`]s. Each part owns its memory until the store has it, so the
-//! producer's memory reservation is what limits the parts in flight (journal 056).
+//! The producer sends [`FilePart`]s. Each part owns its memory until the store has it, so a
+//! slow store holds the producer back (journal 056).
 
-use std::{pin::pin, time::Duration};
+use std::{hash::Hasher, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
-use object_store::{MultipartUpload, ObjectStore, PutMultipartOptions, path::Path};
+use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 
 use crate::commit::with_deadline;
 
@@ -15,6 +15,9 @@ use crate::commit::with_deadline;
 /// <https://docs.aws.amazon.com/AmazonS3/latest/userguide/qfacts.html>
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PARTS: u64 = 10_000;
+
+/// The most parts of one file that are sent at once.
+const PARTS_IN_FLIGHT: usize = 4;
 
 /// The next step of a file that is written in parts. If the sequence stops before
 /// [`End`](Self::End), the file is discarded.
@@ -27,6 +30,22 @@ pub enum FilePart {
         /// The XXH3 of all its bytes.
         checksum: u64,
     },
+}
+
+/// Computes the checksum of a file part by part. Use it off the async threads.
+#[derive(Default)]
+pub struct PartHasher(Box<twox_hash::XxHash3_64>);
+
+impl PartHasher {
+    /// Adds the next part.
+    pub fn update(&mut self, part: &[u8]) {
+        self.0.write(part);
+    }
+
+    /// The XXH3 of all parts so far.
+    pub fn finish(&self) -> u64 {
+        self.0.finish()
+    }
 }
 
 /// The length of each part of a file that has at most `max_file_bytes`.
@@ -45,11 +64,10 @@ pub(crate) struct Uploaded {
 pub(crate) async fn upload(
     store: &dyn ObjectStore,
     key: &Path,
-    options: PutMultipartOptions,
     timeout: Duration,
     parts: impl Stream<Item = FilePart>,
 ) -> object_store::Result<Option<Uploaded>> {
-    let mut upload = with_deadline(timeout, store.put_multipart_opts(key, options)).await?;
+    let mut upload = with_deadline(timeout, Box::pin(store.put_multipart(key))).await?;
     let outcome = send_all(&mut *upload, timeout, parts).await;
     if !matches!(outcome, Ok(Some(_)))
         && let Err(error) = with_deadline(timeout, upload.abort()).await
@@ -69,7 +87,7 @@ async fn send_all(
         tokio::select! {
             biased;
             Some(sent) = sending.next() => sent?,
-            part = parts.next() => match part {
+            part = parts.next(), if sending.len() < PARTS_IN_FLIGHT => match part {
                 Some(FilePart::Data(bytes)) => {
                     len += bytes.len() as u64;
                     sending.push(with_deadline(timeout, upload.put_part(bytes.into())));

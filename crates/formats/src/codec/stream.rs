@@ -9,8 +9,14 @@ use flate2::{Compression, write::GzEncoder};
 use gridshift_plan::Codec;
 use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
 
+use crate::{Error, Result};
+
 /// Compresses one chunk piece by piece. The output is the same as if the chunk were encoded at once.
-pub struct ChunkCompressor(State);
+pub struct ChunkCompressor {
+    state: State,
+    /// The path of the array, for errors.
+    array: String,
+}
 
 enum State {
     Uncompressed,
@@ -41,8 +47,24 @@ impl ChunkCompressor {
         !matches!(codec, Codec::Blosc(..) | Codec::Gzip(1))
     }
 
-    pub(crate) fn new(codec: Codec, chunk_bytes: u64) -> io::Result<Self> {
-        Ok(Self(match codec {
+    pub(crate) fn new(codec: Codec, chunk_bytes: u64, array: String) -> Result<Self> {
+        match State::new(codec, chunk_bytes) {
+            Ok(state) => Ok(Self { state, array }),
+            Err(cause) => Err(Error::Unencodable { array, cause }),
+        }
+    }
+
+    /// Compresses some of `input` into `out`, which must not be empty. Pass what is left of the
+    /// input again. An empty input ends the chunk: pass it until the output is done.
+    pub fn compress(&mut self, input: &[u8], out: &mut [u8]) -> Result<CompressorProgress> {
+        let progress = self.state.compress(input, out);
+        progress.map_err(|cause| Error::Unencodable { array: self.array.clone(), cause })
+    }
+}
+
+impl State {
+    fn new(codec: Codec, chunk_bytes: u64) -> io::Result<Self> {
+        Ok(match codec {
             Codec::None => State::Uncompressed,
             Codec::Zstd(level) => {
                 let mut encoder = Encoder::new(level)?;
@@ -53,14 +75,12 @@ impl ChunkCompressor {
                 State::Gzip(GzEncoder::new(VecDeque::new(), Compression::new(level)).into())
             }
             Codec::Blosc(..) => return Err(io::ErrorKind::Unsupported.into()),
-        }))
+        })
     }
 
-    /// Compresses some of `input` into `out`, which must not be empty. Pass what is left of the
-    /// input again. An empty input ends the chunk: pass it until the output is done.
-    pub fn compress(&mut self, input: &[u8], out: &mut [u8]) -> io::Result<CompressorProgress> {
+    fn compress(&mut self, input: &[u8], out: &mut [u8]) -> io::Result<CompressorProgress> {
         let is_end = input.is_empty();
-        let (read_bytes, written_bytes, is_drained) = match &mut self.0 {
+        let (read_bytes, written_bytes, is_drained) = match self {
             State::Uncompressed => {
                 let len = input.len().min(out.len());
                 out[..len].copy_from_slice(&input[..len]);
@@ -79,7 +99,7 @@ impl ChunkCompressor {
                 if is_end {
                     encoder.try_finish()?;
                 } else if encoder.get_ref().is_empty() {
-                    step = &input[..input.len().min(Self::STEP_BYTES as usize)];
+                    step = &input[..input.len().min(ChunkCompressor::STEP_BYTES as usize)];
                     encoder.write_all(step)?;
                 }
                 (step.len(), encoder.get_mut().read(out)?, encoder.get_ref().is_empty())
@@ -123,7 +143,7 @@ mod tests {
     }
 
     fn streamed(codec: Codec, chunk: &[u8], steps: usize, out_len: usize) -> Vec<u8> {
-        let mut compressor = ChunkCompressor::new(codec, chunk.len() as u64).unwrap();
+        let mut compressor = ChunkCompressor::new(codec, chunk.len() as u64, "t2m".into()).unwrap();
         let (mut all, mut out) = (Vec::new(), vec![0; out_len]);
         let mut inputs = chunk.chunks(steps * ChunkCompressor::STEP_BYTES as usize);
         let mut input = &chunk[..0];

@@ -136,3 +136,14 @@ impl CoverageCheck<'_> {
         }
     }
 }
+
+/// Fails unless blocks of the `received` batches, which add up to `total`, are the whole tile.
+pub(crate) fn check_complete(
+    cells: &Cells,
+    expected: &BatchSet,
+    received: BatchSet,
+    total: Coverage,
+) -> Result<(), Error> {
+    let expected = Some((expected, BoundsHistory::default()));
+    CoverageCheck { cells, element_bytes: 0, expected, cover: received, total }.close()
+}

@@ -1,5 +1,7 @@
 //! The finish of a plain rechunk: every piece is copied to its place, bit for bit.
 
+pub(crate) mod bands;
+
 use crate::{
     Error,
     block::check::CheckedBlocks,

@@ -10,7 +10,7 @@ use super::{BATCHES_IN_MEMORY, BATCHES_PER_TURN, Gang, KIB, LEAST_OWED_BYTES, MI
 use crate::{
     Task,
     config::Batching,
-    owner::{ShardBuffers, spill_range_bytes},
+    owner::{ShardBuffers, StreamMemory, spill_range_bytes},
     wire::frame,
 };
 
@@ -25,7 +25,7 @@ const SIEVE_ENTRY_BYTES: u64 = 160;
 
 // An owner's ledger holds so much for each of these.
 const TILE_ENTRY_BYTES: u64 = 512;
-const RUN_ENTRY_BYTES: u64 = 32;
+const RUN_ENTRY_BYTES: u64 = 48;
 /// Most of this is for the member that comes to lead: the input's version, and its manifest's text.
 const INPUT_ENTRY_BYTES: u64 = 96;
 
@@ -224,6 +224,11 @@ impl<'a> Sizer<'a> {
         let at_once = loading_bytes(sizing) + work.end;
         sizing.finishing_bytes = (results + at_once.min(memory_bytes / 4).max(in_slabs))
             .max(if sizing.merge { merging_bytes } else { 0 });
+        if StreamMemory::suits(task) {
+            let workspace_bytes = sizing.longest_run_bytes(kernel, tile) + staging_bytes(sizing);
+            sizing.finishing_bytes =
+                StreamMemory::min(task, tile, workspace_bytes).reservation_bytes(memory_bytes / 4);
+        }
 
         let runs = (tile_bytes(sizing) / sizing.run_bytes).min(sizing.batches.into());
         let cutoffs =

@@ -166,7 +166,8 @@ impl LeaderDriver {
             return Ok(Outcome::of(&manifest, None));
         };
         let mut committing = timer.waiting(Activity::Committing);
-        let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone());
+        let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone())
+            .copying_within(self.worker.copy_budget.clone());
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
         let slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;

@@ -10,7 +10,7 @@ use gridshift_runtime::{Buffer, Reservation, size_class};
 use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
 
-use super::{OwnedShard, error::ShardError};
+use super::{OwnedShard, error::ShardError, stream};
 use crate::{Reuse, Wait, owner::StagingWrites, receipts::Receipt, worker::AttemptContext};
 
 /// The memory that a shard's files are made in.
@@ -118,10 +118,20 @@ pub(super) async fn stage(
     let permit = context.cpu_permit().await;
     let (at, held) = (context.clone(), shard.clone());
     let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
-    let reservation = context
-        .timer
-        .wait(Activity::Memory, context.memory.finishing.reserve_up_to(wanted_bytes))
-        .await;
+    let finishing = &context.memory.finishing;
+    let reservation = if context.streams_tiles {
+        // On an object store a streamed file costs one more copy, so it is made in memory if there
+        // is room now. Waiting here could deadlock: a stream holds memory while it waits for a permit.
+        let is_remote = context.attempt.claim.is_some() && context.attempt.dest.as_path().is_none();
+        let Some(reservation) = is_remote.then(|| finishing.try_reserve(wanted_bytes)).flatten()
+        else {
+            drop(permit);
+            return stream::stage(context, &shard).await;
+        };
+        reservation
+    } else {
+        context.timer.wait(Activity::Memory, finishing.reserve_up_to(wanted_bytes)).await
+    };
     let (at, ownership) = (context.clone(), shard.ownership);
     let (mut receipt, files) =
         context.compute(Activity::Finishing, move || finish(&at, &shard, reservation)).await?;

@@ -14,6 +14,7 @@ mod finish;
 mod receive;
 mod spill;
 mod staging;
+mod stream;
 mod tile;
 mod tile_buffer;
 
@@ -41,7 +42,7 @@ use self::{
     tile_buffer::TileBuffer,
 };
 pub(crate) use self::{
-    finish::ShardBuffers, spill::spill_range_bytes, staging::StagingWrites,
+    finish::ShardBuffers, spill::spill_range_bytes, staging::StagingWrites, stream::StreamMemory,
     tile_buffer::RECORD_OVERHEAD,
 };
 use crate::{

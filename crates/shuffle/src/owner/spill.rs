@@ -55,13 +55,15 @@ pub(crate) fn spill_range_bytes(bytes: u64) -> u64 {
 pub(super) struct Extent {
     /// With its padding.
     pub place: Range<u64>,
+    /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
+    pub elements: Range<u64>,
     len: usize,
     checksum: u64,
 }
 
 impl Extent {
     /// Where `run` goes, if the file is used up to `end`.
-    pub fn after(end: u64, run: &[&[u8]]) -> Self {
+    pub fn after(end: u64, run: &[&[u8]], elements: Range<u64>) -> Self {
         let mut digest = crc_fast::Digest::new(CHECKSUM);
         for part in run {
             digest.update(part);
@@ -70,7 +72,7 @@ impl Extent {
         let step = if len < PADDED_FROM_BYTES { 1 } else { PAGE_BYTES };
         let start = end.next_multiple_of(step);
         let place = start..start + len.next_multiple_of(step);
-        Self { place, len: len as usize, checksum: digest.finalize() }
+        Self { place, elements, len: len as usize, checksum: digest.finalize() }
     }
 
     /// The run, out of `bytes` that were read from `offset`.

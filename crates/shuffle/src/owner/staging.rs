@@ -5,8 +5,9 @@
 
 use std::convert::Infallible;
 
+use futures::stream;
 use gridshift_runtime::Scope;
-use gridshift_storage::{Claim, Destination};
+use gridshift_storage::{Claim, Destination, FilePart, Staged};
 use tokio::sync::{mpsc, oneshot};
 
 /// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
@@ -14,6 +15,8 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) struct StagingWrites<'a> {
     scope: &'a Scope,
     dest: &'a Destination,
+    claim: Claim,
+    sub_shuffle: u64,
     under_way: mpsc::Sender<Infallible>,
 }
 
@@ -26,7 +29,24 @@ impl<'a> StagingWrites<'a> {
                 tracing::debug!(%error, "late staging may be left for the next job to sweep");
             }
         });
-        Self { scope, dest, under_way }
+        Self { scope, dest, claim, sub_shuffle: index, under_way }
+    }
+
+    /// Stages the file of `key` from the parts that are sent to it. The write gives `None` if the
+    /// sender is dropped before the file's end.
+    pub fn add_parts(
+        &self,
+        writer: u64,
+        key: String,
+    ) -> (mpsc::Sender<FilePart>, impl Future<Output = gridshift_storage::Result<Option<Staged>>>)
+    {
+        let (claim, index, (sender, mut receiver)) =
+            (self.claim, self.sub_shuffle, mpsc::channel(1));
+        let parts = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let stage = move |dest: Destination| async move {
+            dest.stage_in_parts(claim, index, writer, key, parts).await
+        };
+        (sender, self.add(stage))
     }
 
     /// Runs `write` in a task that outlives the scope, and waits for its result.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_grid::Tile;
-use gridshift_reduce::{BatchSet, TileCounts};
+use gridshift_reduce::{BandAssembler, BatchSet, TileCounts};
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
 
@@ -254,6 +254,16 @@ impl OwnedTile {
         })?;
         self.tile_buffer.clear();
         Ok(finished)
+    }
+
+    /// An assembler for streaming the tile of a rechunk.
+    pub fn band_assembler(&self, context: &AttemptContext) -> BandAssembler {
+        let (encoding, fill_bits) = (&context.attempt.task.encoding, context.fields[0].fill);
+        BandAssembler::new(encoding, fill_bits, &self.tile, self.owed.clone())
+    }
+
+    pub fn buffer(&self) -> &TileBuffer {
+        &self.tile_buffer
     }
 
     pub fn tile(&self) -> &Tile {

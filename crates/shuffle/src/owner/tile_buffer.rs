@@ -10,7 +10,9 @@
 use std::{ops::Range, sync::Arc};
 
 use gridshift_events::Event;
-use gridshift_reduce::{BlockVisitor, Blocks, Error, Kernel, decompressed_len};
+use gridshift_reduce::{
+    BandAssembler, BlockVisitor, Blocks, Error, Kernel, decompressed_len, element_range,
+};
 use gridshift_runtime::Buffer;
 
 use super::{
@@ -31,6 +33,8 @@ pub(super) struct TileBuffer {
     held_bytes: u64,
     /// The most that any squeezed block expands to. Zero if there is none.
     widest_bytes: u64,
+    /// The most elements in the range of one block in memory, or of one spilled run.
+    longest_range: u64,
     extents: Vec<Extent>,
     runs: Vec<Run>,
     resident_bytes: u64,
@@ -39,9 +43,15 @@ pub(super) struct TileBuffer {
 struct Run {
     buffer: Buffer,
     len: usize,
+    /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
+    elements: Range<u64>,
 }
 
 impl Run {
+    fn new(buffer: Buffer) -> Self {
+        Self { buffer, len: 0, elements: 0..0 }
+    }
+
     fn bytes(&self) -> &[u8] {
         &self.buffer[..self.len]
     }
@@ -50,7 +60,9 @@ impl Run {
         self.len + record_len(block) <= self.buffer.len()
     }
 
-    fn push(&mut self, block: &[u8]) {
+    fn push(&mut self, block: &[u8], elements: Range<u64>) {
+        let Range { start, end } = if self.len == 0 { &elements } else { &self.elements };
+        self.elements = elements.start.min(*start)..elements.end.max(*end);
         let (length, body) = self.buffer[self.len..].split_at_mut(8);
         length.copy_from_slice(&(block.len() as u64).to_le_bytes());
         body[..block.len()].copy_from_slice(block);
@@ -88,6 +100,7 @@ impl TileBuffer {
             limit_bytes,
             held_bytes: 0,
             widest_bytes: 0,
+            longest_range: 0,
             extents: Vec::new(),
             runs: Vec::new(),
             resident_bytes: 0,
@@ -134,7 +147,7 @@ impl TileBuffer {
         let (len, usual) = (record_len(block), context.sizing().run_bytes as usize);
         let len = if len > usual / 4 { len.next_multiple_of(PAGE_BYTES as usize) } else { usual };
         let Some(buffer) = context.budgets.optional_buffer(len) else { return false };
-        self.runs.push(Run { buffer, len: 0 });
+        self.runs.push(Run::new(buffer));
         true
     }
 
@@ -142,15 +155,19 @@ impl TileBuffer {
         assert!(self.has_room_for(block), "a tile's blocks stay within its reservation");
         self.held_bytes += weight_bytes(block);
         self.widest_bytes = self.widest_bytes.max(decompressed_len(block).unwrap_or(0) as u64);
+        // A malformed block goes into no band, so its tile then fails the coverage check.
+        let elements = context.streams_tiles.then(|| element_range(block).ok());
+        let elements = elements.flatten().unwrap_or_default();
+        self.note_range(&elements);
         if !self.make_room_in_memory(context, block) {
             // Memory is short. The last run goes to the disk, and its buffer is filled again.
             let emptied = self.spill_run(context)?.filter(|run| run.fits(block));
             match emptied {
                 Some(run) => self.runs.push(run),
-                None => return self.spill_block(context, block),
+                None => return self.spill_block(context, block, elements),
             }
         }
-        self.runs.last_mut().expect("room was just made").push(block);
+        self.runs.last_mut().expect("room was just made").push(block, elements);
         self.resident_bytes += record_len(block) as u64;
         Ok(())
     }
@@ -164,25 +181,84 @@ impl TileBuffer {
     fn spill_run(&mut self, context: &AttemptContext) -> Result<Option<Run>, SpillError> {
         let Some(run) = self.runs.pop() else { return Ok(None) };
         self.resident_bytes -= run.len as u64;
-        let extent = Extent::after(self.spilled().end, &[run.bytes()]);
+        let extent = Extent::after(self.spilled().end, &[run.bytes()], run.elements.clone());
+        self.note_range(&run.elements);
         let Range { start, end } = extent.place;
         self.spill.write(context, start, &run.buffer[..(end - start) as usize])?;
         self.extents.push(extent);
-        Ok(Some(Run { len: 0, ..run }))
+        Ok(Some(Run::new(run.buffer)))
     }
 
     /// With no memory at all, a block makes a run on the disk by itself.
-    fn spill_block(&mut self, context: &AttemptContext, block: &[u8]) -> Result<(), SpillError> {
+    fn spill_block(
+        &mut self,
+        context: &AttemptContext,
+        block: &[u8],
+        elements: Range<u64>,
+    ) -> Result<(), SpillError> {
         const ZEROS: [u8; PAGE_BYTES as usize + 8] = [0; _];
         let length = (block.len() as u64).to_le_bytes();
         let padding = &ZEROS[..record_len(block) - 8 - block.len()];
-        let extent = Extent::after(self.spilled().end, &[&length, block, padding]);
+        let extent = Extent::after(self.spilled().end, &[&length, block, padding], elements);
         let Range { start, end } = extent.place;
         let block_end = start + 8 + block.len() as u64;
         self.spill.write(context, start, &length)?;
         self.spill.write(context, start + 8, block)?;
         self.spill.write(context, block_end, &ZEROS[..(end - block_end) as usize])?;
         self.extents.push(extent);
+        Ok(())
+    }
+
+    fn note_range(&mut self, elements: &Range<u64>) {
+        self.longest_range = self.longest_range.max(elements.end.saturating_sub(elements.start));
+    }
+
+    /// The most elements of the tile that lie between the first and the last of what is read or
+    /// unpacked at one time. Zero unless tiles are streamed.
+    pub fn longest_range(&self) -> u64 {
+        self.longest_range
+    }
+
+    /// Fills the `band` that begins at `start_byte` of a rechunk's chunk. Only the runs and blocks
+    /// that touch it are read and unpacked, in a `workspace` of [`Self::streaming_bytes`].
+    pub fn fill_band(
+        &self,
+        context: &AttemptContext,
+        workspace: &mut [u8],
+        assembler: &mut BandAssembler,
+        start_byte: u64,
+        band: &mut [u8],
+    ) -> Result<(), ShardError> {
+        let (staging, unpacked) = workspace.split_at_mut(self.staging_bytes() as usize);
+        let end_byte = start_byte + band.len() as u64;
+        let touches = |assembler: &BandAssembler, elements: &Range<u64>| {
+            let bytes = assembler.byte_range(elements);
+            bytes.start < end_byte && start_byte < bytes.end
+        };
+        assembler.clear(band);
+        let mut place_run = |assembler: &mut BandAssembler, run: &[u8]| {
+            for mut block in records(run) {
+                if touches(assembler, &element_range(block)?) {
+                    if let Some(len) = decompressed_len(block) {
+                        context.kernel.expand(block, unpacked)?;
+                        block = &unpacked[..len];
+                    }
+                    assembler.place(block, start_byte, band)?;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        for extent in &self.extents {
+            if touches(assembler, &extent.elements) {
+                let bytes = self.spill.read(extent.place.clone(), staging)?;
+                place_run(assembler, extent.run_in(bytes, extent.place.start)?)?;
+            }
+        }
+        for run in &self.runs {
+            if touches(assembler, &run.elements) {
+                place_run(assembler, run.bytes())?;
+            }
+        }
         Ok(())
     }
 

@@ -9,10 +9,13 @@ use gridshift_reduce::Kernel;
 use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope, SubPool};
 use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
+use gridshift_tuning::tuning;
+use tokio::sync::Semaphore;
 
 use crate::{
     Attempt, Sizing, Wait,
     config::Batches,
+    owner::StreamMemory,
     worker::{ReportState, WorkerContext},
 };
 
@@ -35,6 +38,10 @@ pub(crate) struct AttemptContext {
     pub source: Arc<dyn Source>,
     pub dest: Destination,
     pub memory: AttemptMemory,
+    /// Whether its tiles may be finished as streams. See [`StreamMemory::suits`].
+    pub streams_tiles: bool,
+    /// Limits the tiles that are being streamed.
+    pub open_streams: Semaphore,
     /// The reservation that covers the owner's records of its tiles.
     _bookkeeping: Buffer,
 }
@@ -75,6 +82,8 @@ impl AttemptContext {
         // A batch that is aggregated as it is read can give its memory back, so it need leave none
         // free.
         let reading_free_bytes = if sizing.fold { 0 } else { short_job_bytes };
+        let max_streams =
+            tuning().shuffle.streams_per_permit * worker.budgets.capacity.cpu_permits();
         Ok(Self {
             budgets: worker.budgets.clone(),
             memory: AttemptMemory {
@@ -85,11 +94,14 @@ impl AttemptContext {
                 finishing: sub_pool(sizing.finishing_bytes).leaving_free(short_job_bytes),
             },
             _bookkeeping: worker.budgets.buffer_pool.buffer(minimum, 0),
+            streams_tiles: StreamMemory::suits(task),
+            open_streams: Semaphore::new(max_streams as usize),
             batches: Batches::new(&attempt),
             kernel: task.kernel(sizing.is_on_one_machine),
             fields: fields(&task.reduce, &task.encoding),
             source: worker.sources.source(&task.source, task.absent_chunks)?,
-            dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone()),
+            dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
+                .copying_within(worker.copy_budget.clone()),
             worker,
             scope,
             priority,

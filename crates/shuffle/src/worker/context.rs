@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridshift_formats::SourceOpener;
 use gridshift_runtime::{Budgets, Capacity, NodeId, Peer};
-use gridshift_storage::{Cache, CrashMarkers};
+use gridshift_storage::{Cache, CrashMarkers, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ pub(crate) struct WorkerContext {
     pub recorder: Recorder,
     /// The cluster's cache of results.
     pub cache: Cache,
+    /// The share of the memory headroom for objects that S3 cannot copy by itself.
+    pub copy_budget: Arc<RecordBudget>,
     pub crash_markers: CrashMarkers,
     /// One task for each crash marker of this node that has yet to be removed.
     pub open_markers: TaskTracker,
@@ -59,6 +61,7 @@ impl WorkerContext {
             throughput: ThroughputEstimate::default(),
             recorder: Recorder::new(capacity.threads),
             cache,
+            copy_budget: RecordBudget::new((capacity.headroom_bytes() / 4).min(1 << 30) as u32),
             crash_markers,
             open_markers: TaskTracker::new(),
             status_changed: Notify::new(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
-use object_store::{PutMultipartOptions, path::Path};
+use object_store::path::Path;
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
@@ -114,8 +114,8 @@ impl Destination {
         let streamed = layout::streamed(&folder, writer, &key);
         let failed = |cause| Error::store("write", client.name(&streamed), cause);
         // Several parts share the link, and so each may take as long as all of them.
-        let (options, timeout) = (PutMultipartOptions::default(), request_timeout(32 << 20));
-        let uploading = multipart::upload(&*client.store, &streamed, options, timeout, parts);
+        let timeout = request_timeout(32 << 20);
+        let uploading = multipart::upload(&*client.store, &streamed, timeout, parts);
         let Some(Uploaded { len, checksum }) = uploading.await.map_err(failed)? else {
             return Ok(None);
         };

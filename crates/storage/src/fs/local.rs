@@ -14,7 +14,7 @@ use futures::{StreamExt, stream::BoxStream};
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
-    UploadPart, local::LocalFileSystem, path::Path, prefix::PrefixStore,
+    local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
 use super::{
@@ -106,33 +106,6 @@ fn remove_if_folder(path: &std::path::Path) -> io::Result<bool> {
     }
 }
 
-/// A [`NoSync`] multipart upload, which checks the volume's headroom before each part.
-#[derive(Debug)]
-struct UnsyncedUpload {
-    folder: LocalFolder,
-    upload: Box<dyn MultipartUpload>,
-}
-
-#[async_trait]
-impl MultipartUpload for UnsyncedUpload {
-    fn put_part(&mut self, part: PutPayload) -> UploadPart {
-        let (folder, len) = (self.folder.clone(), part.content_length() as u64);
-        let writing = self.upload.put_part(part);
-        Box::pin(async move {
-            folder.on_path(&Path::default(), move |root| check_headroom(root, len)).await?;
-            writing.await
-        })
-    }
-
-    async fn complete(&mut self) -> Result<PutResult> {
-        self.upload.complete().await
-    }
-
-    async fn abort(&mut self) -> Result<()> {
-        self.upload.abort().await
-    }
-}
-
 impl fmt::Display for LocalFolder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.root.display().fmt(f)
@@ -180,12 +153,7 @@ impl ObjectStore for LocalFolder {
         key: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        if options.extensions.get::<NoSync>().is_none() {
-            return self.files.put_multipart_opts(key, options).await;
-        }
-        self.on_path(&Path::default(), make_private).await?;
-        let upload = self.unsynced.put_multipart_opts(key, options).await?;
-        Ok(Box::new(UnsyncedUpload { folder: self.clone(), upload }))
+        self.files.put_multipart_opts(key, options).await
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -120,8 +120,8 @@ impl ResultEncoder {
 
     /// Starts the file of a chunk that has `chunk_bytes`. Only if it [`can_stream`](Self::can_stream).
     /// The compressor allocates at most [`overhead_bytes`](Self::overhead_bytes).
-    pub fn compressor(&self, chunk_bytes: u64) -> std::io::Result<ChunkCompressor> {
-        ChunkCompressor::new(self.codec, chunk_bytes)
+    pub fn compressor(&self, chunk_bytes: u64) -> Result<ChunkCompressor> {
+        ChunkCompressor::new(self.codec, chunk_bytes, self.targets[0].path.clone())
     }
 
     /// The Zarr key of `shard`'s file of one field.

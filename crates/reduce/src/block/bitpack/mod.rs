@@ -86,6 +86,22 @@ pub(crate) fn expand(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Op
     (body.len() < 8).then_some(len)
 }
 
+/// The second section of a plain `block`, which lists its pieces. Nothing after it is unpacked.
+pub(crate) fn piece_entries(isa: InstructionSet, block: &[u8]) -> Option<Vec<u8>> {
+    let (header, mut section) = (Preamble::of(block)?, Vec::new());
+    let mut body = &block[HEADER_BYTES..];
+    for len in header.padded_lens().into_iter().take(2) {
+        if header.kind & SQUEEZED != 0 && len >= SHORTEST_BYTES {
+            // Every miniblock takes at least a byte, which limits what a header can claim.
+            section.resize(Some(len).filter(|len| len / MINIBLOCK <= body.len())?, 0);
+            read::<u8>(isa, Dtype::U8, &mut body, &mut section)?;
+        } else {
+            section = body.split_off(..len)?.to_vec();
+        }
+    }
+    Some(section)
+}
+
 /// The length of each section, and the type that it is squeezed as, if it is.
 fn sections(
     decoder: &ValueDecoder,

@@ -47,7 +47,9 @@ impl DestClient {
     /// The XXH3 of an object that is `len` bytes long.
     pub async fn checksum(&self, key: &Path, len: u64) -> Result<u64> {
         let mut hasher = Box::new(Xxh3::new());
-        for range in parts(len) {
+        // Reading a file costs little per call, and the allocator may keep a buffer in each arena.
+        let step = if self.has_folders() { 1 << 20 } else { PART_BYTES };
+        for range in ranges(len, step) {
             let part = || self.store.get_range(key, range.clone());
             hasher.update(&self.retry("read", key, PART_BYTES, part).await?);
         }
@@ -68,7 +70,7 @@ impl DestClient {
         let mut upload = self.store.put_multipart(key).await?;
         let outcome = async {
             let mut sending = FuturesUnordered::new();
-            for range in parts(len) {
+            for range in ranges(len, part_len(len)) {
                 let bytes = part(range).await?;
                 sending.push(upload.put_part(bytes.into()));
                 if sending.len() == in_flight {
@@ -92,7 +94,6 @@ fn part_len(len: u64) -> u64 {
     PART_BYTES.max(len.div_ceil(MOST_PARTS))
 }
 
-fn parts(len: u64) -> impl Iterator<Item = Range<u64>> {
-    let step = part_len(len);
+fn ranges(len: u64, step: u64) -> impl Iterator<Item = Range<u64>> {
     (0..len).step_by(step as usize).map(move |start| start..len.min(start + step))
 }

@@ -1,0 +1,296 @@
+//! Finishing a large rechunk tile as a stream, in memory that does not depend on the tile's size.
+//!
+//! ```text
+//!   blocks, in memory or spilled ► band ► compressor ► part ► multipart upload to staging
+//! ```
+//!
+//! Each part is made under a CPU permit of its own, and only when there is memory for it. So a slow
+//! store holds the stream back (backpressure) without holding a core. The file has the same bytes
+//! as one that is made in memory (journals 055 and 056). The result cache gets no copy: it keeps no
+//! rechunk of this size.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::{OptionFuture, join};
+use gridshift_formats::ChunkCompressor;
+use gridshift_grid::Tile;
+use gridshift_reduce::{BandAssembler, TileCounts};
+use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
+use gridshift_storage::{FilePart, PartHasher, Retries, part_bytes};
+use gridshift_timing::Activity;
+use gridshift_tuning::tuning;
+use tokio::sync::mpsc;
+
+use super::{OwnedShard, error::ShardError, staging::StagingWrites, tile::OwnedTile};
+use crate::{Task, Wait, receipts::Receipt, worker::AttemptContext};
+
+/// What a [`BandAssembler`] is taken to allocate.
+const ASSEMBLER_BYTES: u64 = 256 << 10;
+
+/// The memory in which one tile is streamed.
+#[derive(Clone, Copy)]
+pub(crate) struct StreamMemory {
+    chunk_bytes: u64,
+    /// For what the compressor and the assembler allocate.
+    heap_bytes: u64,
+    /// For reading back one spilled run and unpacking one block.
+    workspace_bytes: u64,
+    band_bytes: u64,
+    part_bytes: u64,
+    /// Parts that are being filled or written.
+    parts: u64,
+}
+
+impl StreamMemory {
+    /// Whether the tiles of `task` may be streamed: they are not reduced, their format allows it,
+    /// and they are large enough to gain by it.
+    pub fn suits(task: &Task) -> bool {
+        task.reduce.is_empty()
+            && task.encoder.can_stream()
+            && chunk_bytes(task, &task.sub_shuffle.largest_tile())
+                >= tuning().shuffle.min_streamed_chunk_bytes
+    }
+
+    /// The least that streams `tile`.
+    pub fn min(task: &Task, tile: &Tile, workspace_bytes: u64) -> Self {
+        let chunk_bytes = chunk_bytes(task, tile);
+        Self {
+            chunk_bytes,
+            heap_bytes: task.encoder.overhead_bytes(chunk_bytes) + ASSEMBLER_BYTES,
+            workspace_bytes,
+            band_bytes: tuning().shuffle.min_band_bytes.next_power_of_two(),
+            part_bytes: part_bytes(task.encoder.encoded_bound(chunk_bytes)),
+            parts: 1,
+        }
+    }
+
+    /// What a member reserves for streaming: the least, and up to `extra_bytes` for a band that is
+    /// as long as the chunk and for more parts.
+    pub fn reservation_bytes(self, extra_bytes: u64) -> u64 {
+        let parts = tuning().shuffle.max_parts_in_flight;
+        let ample = Self { band_bytes: self.whole_band_bytes(), parts, ..self };
+        ample.bytes().min(self.bytes() + extra_bytes).max(self.bytes())
+    }
+
+    fn bytes(self) -> u64 {
+        self.heap_bytes
+            + size_class(self.workspace_bytes)
+            + size_class(self.band_bytes)
+            + self.parts * size_class(self.part_bytes)
+    }
+
+    fn whole_band_bytes(self) -> u64 {
+        self.chunk_bytes.next_multiple_of(ChunkCompressor::STEP_BYTES)
+    }
+
+    /// What streams `tile` at full speed. Whatever crosses the edge of a band is unpacked twice, and
+    /// read twice if it is spilled, so a band is several times as long as the longest such range.
+    fn ideal(context: &AttemptContext, tile: &OwnedTile) -> Self {
+        let (task, buffer, settings) = (&context.attempt.task, tile.buffer(), &tuning().shuffle);
+        // Lengths are rounded so that one tile's buffers fit the next.
+        let workspace_bytes = size_class(buffer.streaming_bytes());
+        let min = Self::min(task, tile.tile(), workspace_bytes);
+        let range_bytes = buffer.longest_range() * task.encoding.dtype.bytes() as u64;
+        let band_bytes = (settings.ranges_per_band * range_bytes).next_power_of_two();
+        Self {
+            band_bytes: band_bytes.max(min.band_bytes).min(min.whole_band_bytes()),
+            parts: settings.max_parts_in_flight,
+            ..min
+        }
+    }
+
+    /// Gives up parts, and then halves the band, until all fits in `bytes`.
+    fn shrunk_to(mut self, bytes: u64) -> Self {
+        let step_bytes = ChunkCompressor::STEP_BYTES;
+        while self.bytes() > bytes && (self.parts > 1 || self.band_bytes > step_bytes) {
+            if self.parts > 1 && self.parts * self.part_bytes >= self.band_bytes
+                || self.band_bytes == step_bytes
+            {
+                self.parts -= 1;
+            } else {
+                self.band_bytes = (self.band_bytes / 2).next_multiple_of(step_bytes);
+            }
+        }
+        self
+    }
+}
+
+fn chunk_bytes(task: &Task, tile: &Tile) -> u64 {
+    tile.chunk_shape.iter().product::<u64>() * task.encoding.dtype.bytes() as u64
+}
+
+/// Makes the parts of one tile's file, in order.
+struct PartProducer {
+    assembler: BandAssembler,
+    compressor: ChunkCompressor,
+    hasher: PartHasher,
+    /// Its reservation also pays for the compressor and the assembler.
+    workspace: Buffer,
+    band: Buffer,
+    /// The bytes of `band` that the compressor has not taken yet.
+    unread: Range<usize>,
+    /// The bytes of the chunk that no band has held yet.
+    unassembled: Range<u64>,
+    is_done: bool,
+}
+
+impl PartProducer {
+    fn new(
+        context: &AttemptContext,
+        tile: &OwnedTile,
+        memory: StreamMemory,
+        reservation: &mut Reservation,
+    ) -> Result<Self, ShardError> {
+        let (task, pool) = (&context.attempt.task, &context.budgets.buffer_pool);
+        let workspace = reservation.split(size_class(memory.workspace_bytes) + memory.heap_bytes);
+        Ok(Self {
+            assembler: tile.band_assembler(context),
+            workspace: pool.buffer(workspace, memory.workspace_bytes as usize),
+            compressor: task.encoder.compressor(memory.chunk_bytes)?,
+            hasher: PartHasher::default(),
+            band: pool.carve(reservation, memory.band_bytes),
+            unread: 0..0,
+            unassembled: 0..memory.chunk_bytes,
+            is_done: false,
+        })
+    }
+
+    /// Fills `part`, unless the file ends first. Blocks.
+    fn fill(
+        &mut self,
+        context: &AttemptContext,
+        tile: &OwnedTile,
+        mut part: Buffer,
+    ) -> Result<Bytes, ShardError> {
+        let mut len = 0;
+        while len < part.len() && !self.is_done {
+            if self.unread.is_empty() && !self.unassembled.is_empty() {
+                self.assemble_next_band(context, tile)?;
+            }
+            let input = &self.band[self.unread.clone()];
+            let progress = self.compressor.compress(input, &mut part[len..])?;
+            self.unread.start += progress.read_bytes;
+            len += progress.written_bytes;
+            self.is_done = progress.is_done;
+        }
+        self.hasher.update(&part[..len]);
+        Ok(Bytes::from_owner(part).slice(..len))
+    }
+
+    fn assemble_next_band(
+        &mut self,
+        context: &AttemptContext,
+        tile: &OwnedTile,
+    ) -> Result<(), ShardError> {
+        let start = self.unassembled.start;
+        let wanted = start..self.unassembled.end.min(start + self.band.len() as u64);
+        let band = &mut self.band[..(wanted.end - start) as usize];
+        tile.buffer().fill_band(context, &mut self.workspace, &mut self.assembler, start, band)?;
+        (self.unread, self.unassembled.start) = (0..band.len(), wanted.end);
+        Ok(())
+    }
+}
+
+/// A file whose every part has been handed over.
+struct Produced {
+    counts: TileCounts,
+    len: u64,
+}
+
+/// Streams the one tile of a complete shard into staging. The caller must hold no CPU permit.
+pub(super) async fn stage(
+    context: &Arc<AttemptContext>,
+    shard: &Arc<OwnedShard>,
+) -> Result<Receipt, ShardError> {
+    let _stream = context.open_streams.acquire().await;
+    // A part cannot be written again by itself. The blocks are still here, so all can be.
+    let mut retries = Retries::default();
+    loop {
+        match try_stage(context, shard).await {
+            Err(ShardError::Store(error)) => retries.after(error).await?,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn try_stage(
+    context: &Arc<AttemptContext>,
+    shard: &Arc<OwnedShard>,
+) -> Result<Receipt, ShardError> {
+    let (attempt, index) = (&context.attempt, context.sub_shuffle().index);
+    let begin = |claim| StagingWrites::begin(&context.scope, &context.dest, claim, index);
+    // A `--sink` job has no claim, and its parts go nowhere.
+    let writes = attempt.claim.map(begin);
+    let key = attempt.task.encoder.key(0, &shard.shard);
+    let (sender, staging) = writes.as_ref().map(|it| it.add_parts(shard.ownership, key)).unzip();
+    let mut last_wait = None;
+    let producing = async {
+        let produced = produce(context, shard, sender).await;
+        let waiting = context.report_state.waiting(Wait::Store);
+        last_wait = Some((waiting, context.timer.waiting(Activity::Committing)));
+        produced
+    };
+    let (produced, staged) = join(producing, OptionFuture::from(staging)).await;
+    let files = staged.transpose()?.flatten().into_iter().collect();
+    let Produced { counts, len } = produced?.expect("only a failed upload stops taking parts");
+    context.report_state.pending().costs.bytes_written += len;
+    let mut receipt = Receipt { shard: shard.index, files, ..Receipt::default() };
+    receipt.add_tile(shard.tiles[0].lock().summary, counts);
+    Ok(receipt)
+}
+
+/// Sends all parts of the tile's file, and its end once the tile has proved complete. Returns `None`
+/// if the upload has failed.
+async fn produce(
+    context: &Arc<AttemptContext>,
+    shard: &Arc<OwnedShard>,
+    sender: Option<mpsc::Sender<FilePart>>,
+) -> Result<Option<Produced>, ShardError> {
+    let (mut producer, part_pool, part_bytes) = set_up(context, shard).await?;
+    let send = async |part| match &sender {
+        Some(sender) => sender.send(part).await.is_ok(),
+        None => true,
+    };
+    let mut len = 0;
+    while !producer.is_done {
+        let written =
+            context.timer.wait(Activity::Committing, part_pool.reserve(size_class(part_bytes)));
+        let reservation = context.report_state.wait(Wait::Store, written).await;
+        let permit = context.cpu_permit().await;
+        let (at, shard) = (context.clone(), shard.clone());
+        let fill = move || {
+            let buffer = at.budgets.buffer_pool.buffer(reservation, part_bytes as usize);
+            producer.fill(&at, &shard.tiles[0].lock(), buffer).map(|part| (producer, part))
+        };
+        let part;
+        (producer, part) = context.compute(Activity::Finishing, fill).await?;
+        drop(permit);
+        len += part.len() as u64;
+        if !part.is_empty() && !send(FilePart::Data(part)).await {
+            return Ok(None);
+        }
+    }
+    let counts = producer.assembler.finish()?;
+    let is_sent = send(FilePart::End { checksum: producer.hasher.finish() }).await;
+    Ok(is_sent.then_some(Produced { counts, len }))
+}
+
+/// Waits for memory. Returns the producer, the memory for its parts, and the length of each.
+async fn set_up(
+    context: &Arc<AttemptContext>,
+    shard: &Arc<OwnedShard>,
+) -> Result<(PartProducer, MemoryPool, u64), ShardError> {
+    let (at, owned) = (context.clone(), shard.clone());
+    let ideal = context.scope.blocking(move || StreamMemory::ideal(&at, &owned.tiles[0].lock()));
+    let ideal = ideal.await;
+    let reserving = context.memory.finishing.reserve_up_to(ideal.bytes());
+    let mut reservation = context.timer.wait(Activity::Memory, reserving).await;
+    let (at, owned, memory) =
+        (context.clone(), shard.clone(), ideal.shrunk_to(reservation.bytes()));
+    let start = move || {
+        let producer = PartProducer::new(&at, &owned.tiles[0].lock(), memory, &mut reservation)?;
+        Ok((producer, reservation.into_pool(), memory.part_bytes))
+    };
+    context.scope.blocking(start).await
+}
