@@ -21,9 +21,7 @@ def busy_periods(requests: Requests) -> list[Requests]:
 
 
 def overloaded_sets(period: Requests, limit: float):
-    """Sets of requests that cannot all be on time. If there is none, earliest deadline first
-    works.
-    """
+    """Sets of requests that cannot all be on time. Without one, earliest deadline first works."""
     for first, (now, _) in enumerate(period):
         by_deadline = sorted(period[first:], key=lambda it: it[0] + limit * it[1])
         for count, (at, size) in enumerate(by_deadline, 1):

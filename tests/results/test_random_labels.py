@@ -135,9 +135,7 @@ def selections(labels: st.SearchStrategy, nearest: st.SearchStrategy) -> st.Sear
 
 
 def compare(cluster, stored: xr.Dataset, expression: Callable, may_refuse=False):
-    """The same `expression` must give what xarray gives, or be refused where xarray has no
-    answer.
-    """
+    """`expression` must give what xarray gives, or be refused where xarray has no answer."""
     note(f"{stored['time'].attrs} {stored['time'].values!r}")
     try:
         with xr.set_options(use_flox=False):

@@ -1,6 +1,4 @@
-"""Denial-of-service attacks, with and without a token. The cluster must still give right
-answers.
-"""
+"""Denial-of-service attacks, with and without a token, during which jobs must still succeed."""
 
 import contextlib
 import copy

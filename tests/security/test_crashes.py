@@ -86,9 +86,7 @@ def test_a_planner_that_crashes_is_reported_as_that_and_not_tried_again(shared, 
 
 @pytest.mark.parametrize("labels", [900_000, 1_400_000])
 def test_a_planner_that_runs_out_of_memory_gets_more(tmp_path, cluster, labels):
-    """With fewer labels the failed allocation is Blosc's, which then dereferences a null
-    pointer.
-    """
+    """With fewer labels it is Blosc's allocation that fails, and Blosc then crashes."""
     data = xr.Dataset({"v": (("time", "x"), np.zeros((1, labels), "f4"))}, {"x": range(labels)})
     blosc = BloscCodec(cname="lz4", blocksize=8 * labels)
     encoding = {"x": {"chunks": labels, "compressors": [blosc]}}

@@ -40,9 +40,7 @@ def no_chunk_before_its_manifest(record: Record) -> Cases:
 
 @promise
 def metadata_is_complete_before_any_chunk(record: Record) -> Cases:
-    """1, 2. Once any chunk is visible, metadata and coordinates equal those of the reference
-    run.
-    """
+    """1, 2. Once any chunk is visible, metadata and coordinates equal the reference run's."""
     for reference, _, looks in results(record):
         for look in looks:
             if look["chunks"]:
@@ -115,9 +113,7 @@ def abandoned_staging_is_removed(record: Record) -> Cases:
 
 @promise
 def verify_tells_what_is_there(record: Record) -> Cases:
-    """3, 11. `verify` finds a stopped job's manifests intact, with each element read and
-    received.
-    """
+    """3, 11. `verify` finds a stopped job's manifests intact, and their counts complete."""
     for reference, calls, _ in results(record):
         for verify in record.all("verify", dest=calls[0]["dest"]):
             call = next(call for call in reversed(calls) if call["at"] <= verify["began"])

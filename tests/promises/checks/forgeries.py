@@ -323,9 +323,7 @@ def coordinator_answers_before_reading_the_jobs(record):
 
 @breaks(cluster.status_shows_just_the_open_jobs)
 def ended_job_comes_back(record):
-    """Uses the job that committed last, since a job is watched only until its request is
-    repeated.
-    """
+    """Uses the last job to commit: a job is watched only until its request is repeated."""
     *_, success = (call for call in record.all("call") if evidence.state(call) == "committed")
     *_, last = (status for status in record.all("status") if status["coordinator"])
     last["jobs"][success["report"]["id"]] = 0

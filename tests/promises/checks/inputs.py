@@ -59,9 +59,7 @@ def a_new_meaning_fails_the_job(record: Record) -> Cases:
 
 @promise
 def a_replaced_chunk_is_used_or_not(record: Record) -> Cases:
-    """When a chunk is replaced, the result uses one version throughout, and is whole if
-    committed.
-    """
+    """When a chunk is replaced, a result uses one version only, and is whole if committed."""
     for dest in record.all("replaced"):
         answers = [record.all("reference", work=it)[0]["chunks"] for it in ("living", "relived")]
         yield answers[0] != answers[1], "the new chunk makes no difference"

@@ -78,9 +78,7 @@ def a_late_cancel_is_too_late(record: Record) -> Cases:
 
 @promise
 def nothing_commits_after_the_end(record: Record) -> Cases:
-    """10. After a cancel, Ctrl-C or failure, DEST does not change until the request is sent
-    again.
-    """
+    """10. After a cancel, Ctrl-C or failure, DEST is unchanged until the request is repeated."""
     for _, looks in stops(record):
         for look in looks[1:]:
             for part in ("chunks", "manifests"):

@@ -43,11 +43,9 @@ class Admin:
         self._do("allow", self.cluster, f"--user={user}", f"--write={place}", *options)
 
     def strangers_status(self, *job: str) -> list[dict]:
-        """Everything that `status` shows a user without jobs until a coordinator answers, errors
-        too.
+        """All that `status` shows a user without jobs until a coordinator answers, errors too.
 
-        It runs on a copy of the part of CLUSTER that users may read, since this process can read
-        all.
+        It runs on a copy of what users may read in CLUSTER, since this process can read all.
         """
         store, root = fsspec.url_to_fs(self.cluster, use_listings_cache=False)
         told = []

@@ -94,9 +94,7 @@ class SourceEditor(Client):
         return None
 
     def _start(self, kind="dest") -> tuple[Dest, str | None]:
-        """Submits a job on a new copy of the archive, and half of the time waits for some
-        progress.
-        """
+        """Submits a job on a new copy of the archive. Half the time, waits for some progress."""
         original = self._workload.living[0]
         work = replace(original, archive=self._url(self._name))
         self._do(copy, original, work)

@@ -35,9 +35,7 @@ class Machine:
         return subprocess.check_output([*self.wrapper, "sh", "-ec", script], text=True)
 
     def enter(self):
-        """Moves the calling thread into this namespace permanently, with all that it starts
-        later.
-        """
+        """Moves the calling thread, and all that it starts later, into this namespace."""
         with open(self._namespace) as namespace:
             if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), CLONE_NEWNET):
                 raise OSError(ctypes.get_errno(), "setns")
