@@ -1,5 +1,5 @@
-//! Deterministic simulation testing, as in FoundationDB and TigerBeetle: one seed drives a whole
-//! cluster, its faults and its checkers (journal 012).
+//! Deterministic simulation testing: one seed drives a whole cluster, its faults and its checkers.
+//! The technique is from <https://apple.github.io/foundationdb/testing.html> (journal 012).
 //!
 //! ```text
 //!                      ┌─ users ── Client ─┐                      ┌─ network

@@ -132,23 +132,26 @@ impl User {
     /// Checks that the cause which `error` gives is true, and could keep the job from finishing.
     /// Like a real user, this has only the error's text.
     fn check_failure(&self, workload: usize, error: &str) {
-        let (world, mentions) =
-            (&self.sim.world, |words: &[&str]| words.iter().any(|w| error.contains(w)));
-        let chunk_fault = world.scenario.workloads[workload].chunk_fault;
-        let is_poison =
-            world.scenario.workloads.iter().any(|w| w.chunk_fault == Some(ChunkFault::Poison));
+        let world = &self.sim.world;
+        let workloads = &world.scenario.workloads;
+        let chunk_fault = workloads[workload].chunk_fault;
+        let has_poison = workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
         let mut excuses = world.excuses.lock()[workload].clone();
         let (submitted, now) = (*self.submitted.lock(), world.now());
-        let is_excused = mentions(&["changed"])
-            && chunk_fault.is_some_and(|chunk_fault| chunk_fault != ChunkFault::Poison)
-            || mentions(&["node after node died", "after another was lost"]) && is_poison
-            || mentions(&[PANIC_MESSAGE]) && chunk_fault == Some(ChunkFault::Panics)
-            || mentions(&["was removed", "lost since"]) && self.wipes()
-            || mentions(&["be reached", "not reach", "after another was lost"])
-                && excuses.was_stranded
-            || mentions(&["no node that is left"]) && excuses.allow_failure(submitted, now)
-            || mentions(&["no plan fits"]) && excuses.allow_refusal(submitted, now)
-            || mentions(&["scratch"]) && excuses.was_stranded && world.has_had_a_bad_disk();
+        // The words by which an error gives a cause, and whether that cause is true.
+        let causes: [(&[&str], bool); _] = [
+            (&["changed"], chunk_fault.is_some_and(|it| it != ChunkFault::Poison)),
+            (&["node after node died", "after another was lost"], has_poison),
+            (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
+            (&["was removed", "lost since"], self.wipes()),
+            (&["be reached", "not reach", "after another was lost"], excuses.was_stranded),
+            (&["no node that is left"], excuses.allow_failure(submitted, now)),
+            (&["no plan fits"], excuses.allow_refusal(submitted, now)),
+            (&["scratch"], excuses.was_stranded && world.has_had_a_bad_disk()),
+        ];
+        let is_excused = causes
+            .iter()
+            .any(|(words, is_true)| *is_true && words.iter().any(|it| error.contains(it)));
         if !is_excused {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }

@@ -161,7 +161,7 @@ impl Auditor {
                 (dest.is_closed, dest.late) = (true, BTreeSet::new());
             }
             DestKey::Intent | DestKey::Staged(_) if dest.is_closed => {
-                _ = dest.late.insert(key.into())
+                dest.late.insert(key.into());
             }
             _ => {}
         }

@@ -8,17 +8,26 @@ use crate::scenario::random::pick;
 
 /// A step of a node's work that can trigger a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the names say it")]
 pub enum FaultPhase {
+    /// Writing the coordinator's lease.
     Leasing,
+    /// Claiming DEST for a job, or writing the result's metadata.
     Claiming,
+    /// Writing anything else to CLUSTER, such as a job's record.
     Recording,
+    /// Opening the slot of a sub-shuffle, as its leader.
     Opening,
+    /// Reading input chunks.
     Reading,
+    /// Writing to the scratch disk.
     Spilling,
+    /// Writing a staged file of the result.
     Staging,
+    /// Writing a manifest.
     Committing,
+    /// Copying a committed file to its Zarr key.
     Publishing,
+    /// Fencing a job that has ended, or aborting one of its slots.
     Closing,
 }
 
