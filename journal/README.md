@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, what was tried, the numbers, and the choice.
 An entry tells of its own day. [The architecture](../docs/architecture.md) tells how things are now.
 
+Entries up to 051 use words that have since been replaced: see the
+[table of old words and new](060-typed-events-and-standard-names.md#old-words-and-new).
+
 - [001](001-prior-art.md) What existing rechunkers and tree reductions taught us
 - [002](002-planner.md) The planner
 - [003](003-exact-partials.md) Exact partials
@@ -56,3 +59,4 @@ An entry tells of its own day. [The architecture](../docs/architecture.md) tells
 - [054](054-a-fast-mean.md) A mean that is faster than a percentile
 - [055](055-rechunk-speed.md) A rechunk's time and memory
 - [056](056-streamed-tiles.md) Rechunk tiles that are larger than memory
+- [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names
