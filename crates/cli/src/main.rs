@@ -147,7 +147,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
 
 /// Checks the overrides in `GRIDSHIFT_TUNING`, and says which there are.
 fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> {
-    let overrides = gridshift_tuning::try_tuning()?.overrides().join(",");
+    let overrides = gridshift_tuning::try_tuning()?.overrides();
     match cli.command {
         _ if overrides.is_empty() => {}
         // The child's stderr is kept for a crash report, and its node has logged this already.

@@ -118,6 +118,8 @@ pub struct Attempt {
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
     pub sizing: Sizing,
+    /// The coordinator's tuning overrides. A node whose own differ takes no part (journal 058).
+    pub tuning_overrides: String,
 }
 
 /// The part of an attempt that the coordinator may change while it runs.

@@ -54,6 +54,6 @@ mod worker;
 
 pub use attempt::{Assignment, Attempt, Reuse, Task};
 pub use config::{Batching, Gang, ShardSpace, Sizing};
-pub use leader::{Leadership, Outcome, Progress, SourceCheck};
+pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
 pub use wire::Wait;
 pub use worker::{AttemptStatus, Worker, WorkerStatus};

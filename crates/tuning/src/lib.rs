@@ -20,7 +20,7 @@
 //! use gridshift_tuning::Tuning;
 //!
 //! let tuning: Tuning = "timeouts.leader_tick=1/16".parse()?;
-//! assert_eq!(tuning.overrides(), ["timeouts.leader_tick=1/16"]);
+//! assert_eq!(tuning.overrides(), "timeouts.leader_tick=1/16");
 //! assert!("timeouts.no_such_setting=1".parse::<Tuning>().is_err());
 //! # Ok::<(), gridshift_tuning::TuningError>(())
 //! ```
@@ -89,10 +89,11 @@ pub enum TuningError {
 }
 
 impl Tuning {
-    /// The settings that differ from their defaults, as `section.name=value`, in a fixed order.
-    pub fn overrides(&self) -> Vec<String> {
+    /// The settings that differ from their defaults, as a value for [`TUNING_VARIABLE`]. Two
+    /// tunings are equal exactly if these are.
+    pub fn overrides(&self) -> String {
         let changed = self.settings().into_iter().filter(|it| it.value != it.default);
-        changed.map(|it| format!("{}={}", it.key, it.value)).collect()
+        changed.map(|it| format!("{}={}", it.key, it.value)).collect::<Vec<_>>().join(",")
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{TuningError, value::Value};
+use crate::{TuningError, value::SettingValue};
 
 /// One setting in text form, for logs and for `docs/tuning.md`.
 #[derive(Debug)]
@@ -20,11 +20,11 @@ pub struct Setting {
     pub description: &'static str,
 }
 
-pub(crate) fn format_range<T: Value>(key: &str, range: &RangeInclusive<T>) -> String {
+pub(crate) fn format_range<T: SettingValue>(key: &str, range: &RangeInclusive<T>) -> String {
     format!("{} to {}", range.start().format(key), range.end().format(key))
 }
 
-pub(crate) fn parse_within<T: Value>(
+pub(crate) fn parse_within<T: SettingValue>(
     key: &str,
     text: &str,
     range: &RangeInclusive<T>,
@@ -75,8 +75,8 @@ macro_rules! section {
                 vec![$({
                     let key = format!("{section}.{}", stringify!($name));
                     $crate::Setting {
-                        value: $crate::value::Value::format(&self.$name, &key),
-                        default: <$type as $crate::value::Value>::format(&$default, &key),
+                        value: $crate::value::SettingValue::format(&self.$name, &key),
+                        default: <$type as $crate::value::SettingValue>::format(&$default, &key),
                         range: $crate::section::format_range::<$type>(&key, &$range),
                         description: concat!($($doc),+),
                         key,

@@ -6,14 +6,14 @@ use bytesize::ByteSize;
 
 /// A type that a setting can have. Both methods are given the setting's `key`, because an integer
 /// whose key ends in `_bytes` is written with a unit.
-pub(crate) trait Value: PartialOrd + Sized {
+pub(crate) trait SettingValue: PartialOrd + Sized {
     fn parse(key: &str, text: &str) -> Option<Self>;
 
     /// The text that [`Self::parse`] turns back into exactly this value. It has no white space.
     fn format(&self, key: &str) -> String;
 }
 
-impl Value for u64 {
+impl SettingValue for u64 {
     fn parse(key: &str, text: &str) -> Option<Self> {
         let size = || text.parse::<ByteSize>().ok().filter(|_| key.ends_with("_bytes"));
         text.parse().ok().or_else(|| Some(size()?.0))
@@ -31,7 +31,7 @@ impl Value for u64 {
 
 macro_rules! narrow_integers {
     ($($type:ty),*) => {$(
-        impl Value for $type {
+        impl SettingValue for $type {
             fn parse(key: &str, text: &str) -> Option<Self> {
                 u64::parse(key, text)?.try_into().ok()
             }
@@ -46,7 +46,7 @@ narrow_integers!(u32, usize);
 
 macro_rules! written_as_in_rust {
     ($($type:ty),*) => {$(
-        impl Value for $type {
+        impl SettingValue for $type {
             fn parse(_: &str, text: &str) -> Option<Self> {
                 text.parse().ok()
             }
@@ -59,7 +59,7 @@ macro_rules! written_as_in_rust {
 }
 written_as_in_rust!(bool, f64, i32, u8);
 
-impl Value for Duration {
+impl SettingValue for Duration {
     fn parse(_: &str, text: &str) -> Option<Self> {
         humantime::parse_duration(text).ok()
     }
@@ -96,7 +96,7 @@ impl PartialOrd for PeerTimeouts {
     }
 }
 
-impl Value for PeerTimeouts {
+impl SettingValue for PeerTimeouts {
     fn parse(_: &str, text: &str) -> Option<Self> {
         let (numerator, denominator) = text.split_once('/').unwrap_or((text, "1"));
         let denominator = denominator.parse().ok().filter(|&it| it > 0)?;

@@ -12,10 +12,7 @@ fn an_override_changes_its_setting_and_no_other() {
     let tuning: Tuning = text.parse().unwrap();
     assert_eq!(tuning.memory.max_short_job_bytes, 1 << 20);
     assert_eq!(tuning.cpu.preempt_after.as_millis(), 1500);
-    assert_eq!(
-        tuning.overrides(),
-        ["memory.max_short_job_bytes=1MiB", "cpu.preempt_after=1s500ms"]
-    );
+    assert_eq!(tuning.overrides(), "memory.max_short_job_bytes=1MiB,cpu.preempt_after=1s500ms");
 }
 
 #[test]

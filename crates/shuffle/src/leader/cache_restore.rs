@@ -38,7 +38,7 @@ impl CacheRestore<'_> {
                 && entry.files.len() == task.sub_shuffle.shards() as usize * fields
                 && entry.files.iter().all(|&(len, _)| len <= memory.capacity())
         });
-        let entry = &entry.ok_or(Outcome::Missed)?;
+        let entry = &entry.ok_or(Outcome::CacheMiss)?;
 
         let (claim, index) = (self.claim, task.sub_shuffle.index);
         let writes = &StagingWrites::begin(self.scope, self.dest, claim, index);
@@ -48,7 +48,7 @@ impl CacheRestore<'_> {
             // The store allocates the bytes. An empty buffer holds their reservation, so that the
             // buffer pool counts it and evicts as much free memory.
             let reservation = self.worker.budgets.buffer_pool.buffer(reservation, 0);
-            let bytes = cache.file(entry, number).await.ok_or(Outcome::Missed)?;
+            let bytes = cache.file(entry, number).await.ok_or(Outcome::CacheMiss)?;
             let shard = task.sub_shuffle.shard((number / fields) as u32);
             let key = task.encoder.key(number % fields, &shard);
             let sum = || (ResultFile::new(key, bytes), reservation);
@@ -58,7 +58,7 @@ impl CacheRestore<'_> {
                 self.scope.blocking(sum).await
             };
             if file.checksum != checksum {
-                return Err(Outcome::Missed);
+                return Err(Outcome::CacheMiss);
             }
             let stage = |dest: Destination| async move {
                 let _reservation = reservation;

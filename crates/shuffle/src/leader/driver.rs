@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use super::{
-    Leadership, Outcome, Progress,
+    LeaderStatus, Outcome, Progress,
     cache_restore::CacheRestore,
     inputs::Inputs,
     source_check,
@@ -113,9 +113,9 @@ impl LeaderDriver {
         self.decide(|leader, _| leader.progress()).unwrap_or(opening)
     }
 
-    pub fn leadership(&self) -> Leadership {
+    pub fn leadership(&self) -> LeaderStatus {
         let progress = self.progress();
-        Leadership { epoch: self.epoch, progress, outcome: self.outcome.lock().clone() }
+        LeaderStatus { epoch: self.epoch, progress, outcome: self.outcome.lock().clone() }
     }
 
     /// Handles a member's report. `None` if the sender is not in the gang, or the term has ended.
@@ -180,13 +180,13 @@ impl LeaderDriver {
                 inputs.check_digest(committed.manifest().versions, &since, advice).await?;
                 (committed, None)
             }
-            (Slot::Open, Reuse::Found) => return Err(Outcome::Missed),
+            (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(key)) => {
                 let Self { worker, scope, priority, .. } = &**self;
                 let restore = CacheRestore { worker, scope, attempt, dest: &dest, claim, priority };
                 let manifest = restore.stage(key, inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
-                self.check_premises(&inputs).await?;
+                self.check_source(&inputs).await?;
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
@@ -281,12 +281,12 @@ impl LeaderDriver {
         };
         let advice = "Run the same command again once the source is at rest.";
         let unchanged = inputs.check(&versions, "the job began", advice);
-        let source_unchanged = self.check_premises(inputs);
+        let source_unchanged = self.check_source(inputs);
         let ((), (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
         Ok((receipts, versions))
     }
 
-    async fn check_premises(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
+    async fn check_source(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
         let array = &self.attempt.task.source;
         source_check::check(&self.worker, self.scope.host(), array, &*inputs.source).await
     }

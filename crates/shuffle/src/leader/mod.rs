@@ -16,6 +16,6 @@ mod state;
 
 pub(crate) use self::driver::LeaderDriver;
 pub use self::{
-    outcome::{Leadership, Outcome, Progress},
+    outcome::{LeaderStatus, Outcome, Progress},
     source_check::SourceCheck,
 };

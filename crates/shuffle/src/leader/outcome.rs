@@ -9,7 +9,7 @@ use crate::Wait;
 
 /// The state of an attempt's leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Leadership {
+pub struct LeaderStatus {
     /// How many leaders the attempt had before this one.
     pub epoch: u32,
     /// How far the attempt has come.
@@ -52,7 +52,7 @@ pub enum Outcome {
         kept_bytes: Option<u64>,
     },
     /// A cache miss: the result to be reused is gone, or its inputs have changed.
-    Missed,
+    CacheMiss,
     /// This leader cannot go on. Another may, and the gang keeps all that it holds.
     Resigned(String),
     /// The store denies this leader access. Another leader may have it.

@@ -19,7 +19,7 @@ use gridshift_formats::SourceOpener;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Rpc, Sandbox, Scope, Stream};
 use gridshift_storage::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::{TUNING_VARIABLE, Timeouts, tuning};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
@@ -30,7 +30,7 @@ pub(crate) use self::{
     attempt_context::AttemptContext, context::WorkerContext, report::ReportState,
 };
 use crate::{
-    Assignment, Attempt, Leadership,
+    Assignment, Attempt, LeaderStatus,
     leader::LeaderDriver,
     wire::{
         Leaving, PollLeader, Report,
@@ -54,8 +54,8 @@ struct AttemptHandle {
     leader: Option<(Arc<LeaderDriver>, DropGuard)>,
     /// The panic boundary around both roles.
     scope: (Scope, DropGuard),
-    /// The error for the user, once a panic has ended the roles.
-    panic: Arc<OnceLock<String>>,
+    /// Set once a panic has ended the roles, or if they cannot start. It fails the job.
+    fatal_error: Arc<OnceLock<String>>,
 }
 
 /// A worker's state, as sent in each heartbeat. From these alone a new coordinator learns what is
@@ -82,9 +82,9 @@ pub struct AttemptStatus {
     /// The attempt that this is about.
     pub attempt: AttemptId,
     /// The leader's state, if this node leads the attempt.
-    pub leading: Option<Leadership>,
-    /// The error for the user, if the attempt has panicked on this node. That fails its job.
-    pub panic: Option<String>,
+    pub leading: Option<LeaderStatus>,
+    /// An error that fails the job without a retry: a panic on this node, or different tuning.
+    pub fatal_error: Option<String>,
 }
 
 impl Worker {
@@ -138,7 +138,7 @@ impl Worker {
             handle.leader.take_if(|(leader, _)| !leads || leader.epoch() != assignment.epoch);
             match &handle.leader {
                 Some((leader, _)) => leader.reassign(assignment),
-                None if leads => {
+                None if leads && handle.fatal_error.get().is_none() => {
                     let (scope, guard) = handle.scope.0.child();
                     let leader = LeaderDriver::start(
                         self.context.clone(),
@@ -170,18 +170,35 @@ impl Worker {
     /// Creates the attempt's panic boundary, and starts this node's member if the attempt has a
     /// gang.
     fn start_attempt(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> AttemptHandle {
-        let panic = Arc::<OnceLock<String>>::default();
-        let (worker, first_panic) = (self.context.clone(), panic.clone());
+        let fatal_error =
+            Arc::new(self.tuning_error(attempt).map_or_else(OnceLock::new, OnceLock::from));
+        let (worker, first_error) = (self.context.clone(), fatal_error.clone());
         let doing = format!("computing {}", attempt.task.sub_shuffle.label);
         let scope = self.scope.isolated_child(move |panic| {
-            first_panic.get_or_init(|| panic.into_error(&doing).to_string());
+            first_error.get_or_init(|| panic.into_error(&doing).to_string());
             worker.status_changed.notify_one();
         });
-        let member = (!attempt.reuse.needs_no_gang()).then(|| {
+        if fatal_error.get().is_some() {
+            self.context.status_changed.notify_one();
+        }
+        let is_member = !attempt.reuse.needs_no_gang() && fatal_error.get().is_none();
+        let member = is_member.then(|| {
             let (scope, guard) = scope.0.child();
             (Member::start(self.context.clone(), scope, attempt.clone(), assignment), guard)
         });
-        AttemptHandle { attempt: attempt.clone(), member, leader: None, scope, panic }
+        AttemptHandle { attempt: attempt.clone(), member, leader: None, scope, fatal_error }
+    }
+
+    /// The error for an `attempt` that was sized under other tuning than this node's.
+    fn tuning_error(&self, attempt: &Attempt) -> Option<String> {
+        let (mine, theirs) = (tuning().overrides(), &attempt.tuning_overrides);
+        (mine != *theirs).then(|| {
+            format!(
+                "node {} runs with {TUNING_VARIABLE}={mine:?}, and the coordinator with {theirs:?}\n  \
+                 Start all nodes with the same value, and run the same command again.",
+                self.context.me.id
+            )
+        })
     }
 
     /// Records that the process's resident set size is `resident_bytes` above an idle node's.
@@ -216,7 +233,7 @@ impl Worker {
         let attempts = attempts.iter().map(|(&attempt, handle)| AttemptStatus {
             attempt,
             leading: handle.leader.as_ref().map(|(leader, _)| leader.leadership()),
-            panic: handle.panic.get().cloned(),
+            fatal_error: handle.fatal_error.get().cloned(),
         });
         let (mut capacity, scratch_fault) = (budgets.capacity, budgets.scratch_fault());
         if scratch_fault.is_some() {

@@ -316,6 +316,7 @@ impl DispatchRound<'_> {
             traced_for: record.submission.trace.then(|| record.user.clone()),
             reuse,
             sizing,
+            tuning_overrides: gridshift_tuning::tuning().overrides(),
         };
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));

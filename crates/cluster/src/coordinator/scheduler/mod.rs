@@ -293,7 +293,7 @@ impl Scheduler {
             }
         }
         // The same data would cause the same panic on any other node, so there is no retry.
-        if let Some(panic) = &report.panic
+        if let Some(panic) = &report.fatal_error
             && let Some(running) = self.state.attempts.get(report.attempt)
         {
             self.end_job(running.job(), EndReason::failed(panic));

@@ -3,7 +3,7 @@
 
 use gridshift_events::Event;
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::{Leadership, Outcome, Reuse};
+use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
 use tokio::time::Instant;
 
 use super::{ClusterState, attempts::RunningAttempt};
@@ -28,7 +28,7 @@ impl<'a> Supervisor<'a> {
 
     /// Takes in what `node` reports as the leader of the attempt `id`, unless it has been replaced.
     /// Returns whether its leadership has ended, so that other work may start.
-    pub fn on_leader_report(&mut self, node: NodeId, id: AttemptId, report: &Leadership) -> bool {
+    pub fn on_leader_report(&mut self, node: NodeId, id: AttemptId, report: &LeaderStatus) -> bool {
         let ClusterState { members, attempts, jobs, faults, .. } = self.state;
         let is_current = |it: &&RunningAttempt| (it.leader.id, it.epoch) == (node, report.epoch);
         let Some(running) = attempts.get(id).filter(is_current) else { return false };
@@ -96,7 +96,7 @@ impl<'a> Supervisor<'a> {
                     jobs.on_served(job_id);
                 }
             }
-            Outcome::Missed => {
+            Outcome::CacheMiss => {
                 if let Reuse::Copy(key) = reuse {
                     cache.invalidate(key);
                 } else if let Some(job) = jobs.get_mut(job_id) {

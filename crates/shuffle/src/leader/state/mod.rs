@@ -33,7 +33,7 @@ use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
 pub(super) use self::assign::ShardSize;
-use self::{members::Members, ownership::Pass};
+use self::{members::Members, ownership::InputPass};
 use super::Progress;
 use crate::{
     Wait,
@@ -114,7 +114,7 @@ pub(super) struct Leader {
     poison: PoisonTracker,
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
-    pass: Pass,
+    pass: InputPass,
     /// What the driver has yet to carry out.
     pub actions: Vec<LeaderAction>,
 }
@@ -146,7 +146,7 @@ impl Leader {
             costs: BTreeMap::new(),
             poison,
             core_s: BTreeMap::new(),
-            pass: Pass::new(now, 0),
+            pass: InputPass::new(now, 0),
             actions: Vec::new(),
         }
     }

@@ -14,7 +14,7 @@ use super::{Leader, LeaderAction, LeaderPhase, assign::assign_shards};
 use crate::{health::RelativeThroughput, receipts::Receipt, wire::Ownership};
 
 /// One pass over the inputs, for the shards that fit. It begins whenever shards are assigned.
-pub(super) struct Pass {
+pub(super) struct InputPass {
     began: Instant,
     /// When the owners began to hold their shards. Replacing one owner does not reset it.
     pub held_since: Instant,
@@ -24,7 +24,7 @@ pub(super) struct Pass {
     half_done: Option<Instant>,
 }
 
-impl Pass {
+impl InputPass {
     pub fn new(began: Instant, initial_owners: usize) -> Self {
         Self { began, held_since: began, initial_owners, half_done: None }
     }
@@ -129,7 +129,7 @@ impl Leader {
             self.ownerships.push(Ownership { number, owner: peer.clone(), backing, sieve, shards });
         }
         let held_since = if owned.is_empty() { now } else { self.pass.held_since };
-        self.pass = Pass { held_since, ..Pass::new(now, self.owners().len()) };
+        self.pass = InputPass { held_since, ..InputPass::new(now, self.owners().len()) };
     }
 
     /// Records the first receipt for each shard, whose ownership then ends.
@@ -158,7 +158,7 @@ impl Leader {
     /// Excludes the last `owners` as stragglers, once they have taken several times as long as half
     /// of the owners did.
     pub(super) fn exclude_late_owners(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
-        let Pass { began, initial_owners, half_done, .. } = &mut self.pass;
+        let InputPass { began, initial_owners, half_done, .. } = &mut self.pass;
         if 2 * owners.len() <= *initial_owners {
             let half_done = *half_done.get_or_insert(now);
             let (half_took, waited) = (half_done - *began, now - half_done);
@@ -192,7 +192,7 @@ mod tests {
             Leader::new(began, NodeId(0), 1, Timeouts::new(peer_timeout), 0, Vec::new(), poison);
         let gang = [0, 1, 2, 3].map(|id| Peer { id: NodeId(id), address: "".into() });
         leader.members.set_gang(began, &gang);
-        leader.pass = Pass::new(began, gang.len());
+        leader.pass = InputPass::new(began, gang.len());
         // The other three are done after 10 s.
         for (elapsed_s, active) in [(10, 4), (21, 4), (29, 4), (31, 3)] {
             leader.exclude_late_owners(began + Duration::from_secs(elapsed_s), &[NodeId(3)].into());

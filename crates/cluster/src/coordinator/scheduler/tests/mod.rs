@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridshift_grid::Period;
 use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
-use gridshift_shuffle::{AttemptStatus, Leadership, Outcome, Progress, Reuse, WorkerStatus};
+use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
 use gridshift_storage::{Claim, Costs, Counts};
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
@@ -117,9 +117,9 @@ impl TestCluster {
         self.heartbeat(
             leader,
             vec![AttemptStatus {
-                panic: None,
+                fatal_error: None,
                 attempt,
-                leading: Some(Leadership { epoch: 0, progress, outcome: Some(outcome) }),
+                leading: Some(LeaderStatus { epoch: 0, progress, outcome: Some(outcome) }),
             }],
         );
     }
@@ -397,8 +397,8 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
         let RunningAttempt { attempt, leader, epoch, .. } = cluster.first().unwrap();
         let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
         let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
-        let leading = Some(Leadership { epoch, progress, outcome });
-        cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, panic: None }]);
+        let leading = Some(LeaderStatus { epoch, progress, outcome });
+        cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
         leader.0
     });
     assert_eq!(leaders, [1, 0, 1, 0]);
@@ -415,8 +415,8 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
     let RunningAttempt { attempt, leader, epoch, .. } = cluster.first().unwrap();
     let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
     let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
-    let leading = Some(Leadership { epoch, progress, outcome });
-    cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, panic: None }]);
+    let leading = Some(LeaderStatus { epoch, progress, outcome });
+    cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
     assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
 }
 
