@@ -93,10 +93,11 @@ def test_a_date_of_cftime_is_an_instant(cluster, tmp_path, dest):
     assert chosen.to_zarr(dest, cluster=cluster.location)["x"].values.tolist() == [0, 1]
 
 
-def test_text_is_never_taken_for_a_range(tmp_path):
+def test_text_is_never_taken_for_a_range(cluster, tmp_path):
     x = gridshift.source(write(numbered("name", ["a", "a..b", "b"]), tmp_path / "in", {}))["x"]
-    with pytest.raises(gridshift.RequestRefused, match="isel"):
-        x.sel(name="a..b").sum("name").plan()
+    chosen = x.sel(name=["a..b"]).to_zarr(tmp_path / "out", cluster=cluster.location)
+    assert chosen["name"].values.tolist() == ["a..b"]
+    assert chosen["x"].values.tolist() == [1]
 
 
 @pytest.mark.parametrize(

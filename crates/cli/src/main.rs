@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{
     commands::{access, inspect, job, node, status, synth},
-    output::{Outcome, Output},
+    output::{ExitState, Output},
 };
 
 const AFTER_HELP: &str = "\
@@ -108,10 +108,12 @@ fn main() -> ExitCode {
     execute(cli.command, output).unwrap_or_else(|error| output.error(&error)).into()
 }
 
-fn execute(command: Command, output: Output) -> anyhow::Result<Outcome> {
+fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
     let threads = match &command {
         Command::Node(node) => node.prepare_process(),
-        Command::Sandbox => return Ok(gridshift_cluster::run_subprocess().map(|()| Outcome::Done)?),
+        Command::Sandbox => {
+            return Ok(gridshift_cluster::run_subprocess().map(|()| ExitState::Done)?);
+        }
         _ => std::thread::available_parallelism().map_or(1, usize::from),
     };
     // The async threads only move bytes between sockets and queues. Computing is on blocking

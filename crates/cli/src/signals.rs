@@ -5,7 +5,7 @@ use std::io;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::output::Outcome;
+use crate::output::ExitState;
 
 /// A token that is cancelled by Ctrl-C, by SIGTERM, and, if `with_stdin`, when stdin closes. The
 /// kernel closes that pipe however the parent ends. A second signal exits at once.
@@ -19,7 +19,7 @@ pub fn stop_requested(with_stdin: bool) -> io::Result<CancellationToken> {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
             on_signal.cancel();
         }
-        std::process::exit(Outcome::Failed as i32);
+        std::process::exit(ExitState::Failed as i32);
     });
     if with_stdin {
         let on_close = stop.clone();

@@ -8,7 +8,7 @@ use gridshift_storage::Location;
 use serde_json::json;
 
 use crate::output::{
-    Outcome, Output, UsageError,
+    ExitState, Output, UsageError,
     units::{count, table},
 };
 
@@ -34,7 +34,7 @@ pub struct TokenHolder {
 }
 
 impl TokenCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         match self {
             Self::Create(TokenHolder { cluster, user }) => {
                 let token = Tokens::of(&cluster)?.create(&user).await?.reveal();
@@ -56,7 +56,7 @@ impl TokenCommand {
                 output.answer(&json!({ "users": users }), text);
             }
         }
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 
@@ -79,7 +79,7 @@ pub struct AllowCommand {
 }
 
 impl AllowCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let mut policy = Policy::load(&*self.cluster.open()?, &self.cluster).await?;
         let reads = self.read.iter().map(|folder| (None, folder));
         let writes = self.write.iter().map(|folder| (self.user.as_deref(), folder));
@@ -91,7 +91,7 @@ impl AllowCommand {
         }
         let grants = json!({ "read": policy.readable(), "write": policy.writable() });
         output.answer(&grants, listing(&policy));
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 
     async fn change(

@@ -15,7 +15,7 @@ use serde_json::{Map, json};
 use crate::{
     options::{NodeArgs, RequestArgs},
     output::{
-        Outcome, Output, UsageError,
+        ExitState, Output, UsageError,
         units::{budget, count, size, table},
     },
 };
@@ -38,7 +38,7 @@ pub struct PlanCommand {
 }
 
 impl PlanCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let logical_plan = self.request.into_plan()?;
         let nodes = self.nodes.map_or(1, usize::from);
         let options = self.node.resolve(nodes);
@@ -54,7 +54,7 @@ impl PlanCommand {
         let explain = estimate.stages.to_string();
         let text = format!("{explain}\n{}", costs(&estimate));
         output.answer(&PlanOutput { estimate, explain, logical_plan }, text);
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 
@@ -98,7 +98,7 @@ pub struct DescribeCommand {
 }
 
 impl DescribeCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let archive = Archive::survey(&self.source).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
         for (name, Variable { dims, shape, encoding, .. }) in &archive.dataset().variables {
@@ -112,7 +112,7 @@ impl DescribeCommand {
         let lines: Vec<_> =
             [self.source.to_string(), table(rows)].into_iter().chain(reasons).collect();
         output.answer(&json!({ "variables": variables, "left_out": left_out }), lines.join("\n"));
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 
@@ -126,11 +126,11 @@ pub struct VerifyCommand {
 }
 
 impl VerifyCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
-        let verdict = Destination::new(self.dest.open()?, self.dest)
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
+        let report = Destination::new(self.dest.open()?, self.dest)
             .verify(!self.quick, gridshift_formats::metadata_format())
             .await?;
-        output.answer(&verdict, &verdict);
-        Ok(if verdict.is_complete() { Outcome::Done } else { Outcome::Failed })
+        output.answer(&report, &report);
+        Ok(if report.is_complete() { ExitState::Done } else { ExitState::Failed })
     }
 }

@@ -1,23 +1,20 @@
 //! `gridshift node`
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use gridshift_cluster::{NodeOptions, run_node};
 use gridshift_storage::Location;
+use gridshift_tuning::tuning;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::{
     launch::{Allocation, Launch, logs},
     options::NodeArgs,
-    output::Outcome,
+    output::ExitState,
     signals::stop_requested,
 };
-
-/// How long a node tries to deregister when it stops. That needs the network and the store, and the
-/// node must exit even if they are down.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct NodeCommand {
@@ -52,7 +49,7 @@ impl NodeCommand {
         options.threads
     }
 
-    pub async fn execute(self) -> Result<Outcome> {
+    pub async fn execute(self) -> Result<ExitState> {
         let leave = stop_requested(self.exit_with_stdin)?;
         if let Some(log) = &self.own_log {
             tokio::spawn(logs::rotate(log.clone()));
@@ -61,14 +58,14 @@ impl NodeCommand {
         }
         let overdue = async {
             leave.cancelled().await;
-            tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+            tokio::time::sleep(tuning().client.deregister_timeout).await;
         };
         let serve = async {
             if let Some(launch) = &self.launch {
                 launch.require(&self.cluster).await?;
             }
             run_node(self.cluster.clone(), self.resolve(), leave.clone()).await?;
-            Ok(Outcome::Done)
+            Ok(ExitState::Done)
         };
         tokio::select! {
             outcome = serve => outcome,

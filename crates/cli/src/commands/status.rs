@@ -9,7 +9,7 @@ use crate::{
     commands::job::{print_job, progress_text, state_name},
     options::ClientArgs,
     output::{
-        Outcome, Output,
+        ExitState, Output,
         escape::indent_continuation,
         units::{budget, count, table, time},
     },
@@ -29,7 +29,7 @@ pub struct StatusCommand {
 }
 
 impl StatusCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let client = self.client.connect_for_query(&self.cluster).await?;
         if let Some(job) = self.job {
             print_job(&client.watch(job).await?, output);
@@ -40,7 +40,7 @@ impl StatusCommand {
             let status = client.status().await?;
             output.answer(&status, overview(&status));
         }
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::{
     commands::job::bytes_bar,
-    output::{Outcome, Output},
+    output::{ExitState, Output},
 };
 
 #[derive(Args)]
@@ -34,7 +34,7 @@ pub struct SynthCommand {
 }
 
 impl SynthCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let Self { dest, years, grid, seed, chunks, codec } = self;
         let url = format!("synth://?years={years}&grid={grid}&seed={seed}");
         let spec = Synthetic::at(&url.parse()?)?.context("a synth:// URL is synthetic")?;
@@ -47,6 +47,6 @@ impl SynthCommand {
         drop(bar);
         let text = format!("wrote {dest}, with the values of {url}");
         output.answer(&json!({ "dest": dest, "same_as": url }), text);
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }

@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     options::NodeArgs,
-    output::{Outcome, Output, UsageError},
+    output::{ExitState, Output, UsageError},
 };
 
 pub async fn up(
@@ -36,7 +36,7 @@ pub async fn up(
     let notes = relay_notes(launcher.stderr.take().expect("it is piped"), output);
     let (reply, last_line) = tokio::try_join!(launcher.wait_with_output(), notes)?;
     let message = String::from_utf8_lossy(&reply.stdout);
-    let refused = reply.status.code() == Some(Outcome::Refused as i32);
+    let refused = reply.status.code() == Some(ExitState::Refused as i32);
     match (reply.status.success(), message.trim()) {
         (true, _) => Ok(Client::connect(cluster, None).await?.status().await?),
         (false, "") => bail!(UsageError(format!(

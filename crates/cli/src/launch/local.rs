@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
 use gridshift_storage::Location;
+use gridshift_tuning::tuning;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -20,11 +21,6 @@ use super::{
     watch::{PollBackoff, host_name, when_ready},
 };
 use crate::{options::NodeArgs, output::UsageError};
-
-/// How long local nodes have to join their cluster.
-const START_TIMEOUT: Duration = Duration::from_mins(2);
-/// How long private nodes have to exit before they are killed.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Starts nodes that outlive this command. If one cannot start, none is left.
 pub async fn up(cluster: &Location, nodes: usize, options: &NodeArgs) -> Result<ClusterStatus> {
@@ -112,9 +108,9 @@ impl PrivateCluster {
                 backoff.pause().await;
             }
         };
-        let _ = timeout(STOP_TIMEOUT, left).await;
+        let _ = timeout(tuning().client.local_stop_timeout, left).await;
         drop((processes, keep_folder));
-        let _ = timeout(STOP_TIMEOUT, cleanup.wait()).await;
+        let _ = timeout(tuning().client.local_stop_timeout, cleanup.wait()).await;
     }
 }
 
@@ -171,9 +167,10 @@ impl NodeProcesses {
         tokio::select! {
             ready = when_ready(cluster, all_joined) => Ok(ready),
             end = one_failed => bail!("the nodes did not start: {end}"),
-            () = sleep(START_TIMEOUT) => bail!(
-                "the nodes did not all join {cluster} within {START_TIMEOUT:?}; the first one's \
+            () = sleep(tuning().client.local_start_timeout) => bail!(
+                "the nodes did not all join {cluster} within {:?}; the first one's \
                  log ends:{}",
+                tuning().client.local_start_timeout,
                 logs::last_lines(&self.0[0].log)
             ),
         }

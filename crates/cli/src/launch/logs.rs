@@ -5,11 +5,11 @@ use std::{
     env, fs, io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use gridshift_storage::Location;
+use gridshift_tuning::tuning;
 
 use super::{Launch, watch::host_name};
 use crate::output::{
@@ -21,8 +21,6 @@ use crate::output::{
 const MAX_LOG_BYTES: u64 = 16 << 20;
 /// The most that a node writes to a log that Slurm or Dask keeps, which it cannot rotate.
 const MAX_LAUNCHER_LOG_BYTES: u64 = 1 << 20;
-/// How often a log's size is checked.
-const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 static LOGGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
@@ -70,7 +68,7 @@ pub async fn rotate(log: PathBuf) {
     loop {
         // A failure is not logged, because that would only lengthen the log.
         rotate_if_large().await.ok();
-        tokio::time::sleep(LOG_CHECK_INTERVAL).await;
+        tokio::time::sleep(tuning().client.log_check_interval).await;
     }
 }
 
@@ -86,7 +84,7 @@ pub async fn leave_launcher_log_when_large(cluster: Location, launch: Launch) {
         Ok(log)
     };
     loop {
-        tokio::time::sleep(LOG_CHECK_INTERVAL).await;
+        tokio::time::sleep(tuning().client.log_check_interval).await;
         if LOGGED_BYTES.load(Relaxed) > MAX_LAUNCHER_LOG_BYTES
             && let Ok(log) = switch_log().await
         {

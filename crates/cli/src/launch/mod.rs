@@ -25,7 +25,7 @@ use self::{
 };
 use crate::{
     options::{ClientArgs, NodeArgs},
-    output::{Outcome, Output, UsageError, units::count},
+    output::{ExitState, Output, UsageError, units::count},
 };
 
 /// How long `down` waits for the nodes to end, unless `--patience` is given.
@@ -64,7 +64,7 @@ enum Launcher {
 }
 
 impl UpCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let Self { cluster, nodes, on, scheduler, node, slurm } = self;
         if !matches!(on, Launcher::Slurm) && slurm != SlurmArgs::default() {
             bail!(UsageError("the options for Slurm need --on slurm".into()));
@@ -85,7 +85,7 @@ impl UpCommand {
                 let command = launch.node_command(&cluster, &node)?;
                 let line = shlex::try_join(command.iter().map(String::as_str))?;
                 output.answer(&json!({ "command": command }), line);
-                return Ok(Outcome::Done);
+                return Ok(ExitState::Done);
             }
         };
         let mut lines = vec![
@@ -95,7 +95,7 @@ impl UpCommand {
         ];
         lines.extend(status.page.iter().map(|page| format!("status page: {page}")));
         output.answer(&status, lines.join("\n  "));
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 
@@ -108,7 +108,7 @@ pub struct DownCommand {
 }
 
 impl DownCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         // Delete the launch records first, or a launcher would restart the nodes as they stop.
         let launches = self.client.in_folder(&self.cluster, Launch::all(&self.cluster)).await?;
         for launch in &launches {
@@ -121,7 +121,7 @@ impl DownCommand {
         let stopped = stopped?;
         let text = format!("{} stopped", count(stopped as u64, "node"));
         output.answer(&json!({ "nodes_stopped": stopped }), text);
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 
     async fn stop_nodes(&self) -> Result<usize> {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gridshift_cluster::{Client, ClusterStatus, NodeStatus};
 use gridshift_storage::Location;
+use gridshift_tuning::tuning;
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -18,7 +19,8 @@ pub async fn wait_until_stopped(node: &NodeStatus) {
             // The link is missing too for a process that has ended and is not yet reaped.
             std::fs::read_link(format!("/proc/{}/exe", node.pid)).is_ok()
         } else {
-            let connected = timeout(Duration::from_secs(2), TcpStream::connect(&node.address));
+            let connected =
+                timeout(tuning().client.probe_timeout, TcpStream::connect(&node.address));
             matches!(connected.await, Ok(Ok(_)))
         };
         if !alive {

@@ -11,6 +11,8 @@ use crate::output::UsageError;
 
 /// The default of `--patience` for commands that do not follow a job.
 const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// The default of `--patience` for commands that follow a job.
+const DEFAULT_JOB_TIMEOUT: Duration = Duration::from_mins(1);
 /// The minimum timeout for one attempt, however short `--patience` is.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -38,7 +40,7 @@ impl ClientArgs {
     /// Connects to follow a job. By default it retries for long enough to survive a restart of all
     /// nodes.
     pub async fn connect_for_job(&self, cluster: &Location) -> Result<Client> {
-        self.connect(cluster, Duration::from_mins(1)).await
+        self.connect(cluster, DEFAULT_JOB_TIMEOUT).await
     }
 
     async fn connect(&self, cluster: &Location, default_patience: Duration) -> Result<Client> {

@@ -24,15 +24,15 @@ pub const ERROR_PREFIX: &str = "error: ";
 /// The exit status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Outcome {
+pub enum ExitState {
     Done = 0,
     Failed = 1,
     /// The command itself is at fault, and nothing was written.
     Refused = 2,
 }
 
-impl From<Outcome> for ExitCode {
-    fn from(outcome: Outcome) -> Self {
+impl From<ExitState> for ExitCode {
+    fn from(outcome: ExitState) -> Self {
         Self::from(outcome as u8)
     }
 }
@@ -80,9 +80,9 @@ impl Output {
     }
 
     /// Prints the error with which a command ends, and returns its exit status.
-    pub fn error(self, error: &anyhow::Error) -> Outcome {
+    pub fn error(self, error: &anyhow::Error) -> ExitState {
         let outcome =
-            if error.chain().any(is_refusal) { Outcome::Refused } else { Outcome::Failed };
+            if error.chain().any(is_refusal) { ExitState::Refused } else { ExitState::Failed };
         let message = explain(error);
         print_stderr(format_args!("{ERROR_PREFIX}{message}"));
         if self.json {
@@ -93,17 +93,17 @@ impl Output {
 }
 
 /// Prints the error for a command line that did not parse, or the help that it asked for.
-pub fn report_usage_error(error: &clap::Error) -> Outcome {
+pub fn report_usage_error(error: &clap::Error) -> ExitState {
     let _ = error.print();
     if !error.use_stderr() {
-        return Outcome::Done;
+        return ExitState::Done;
     }
     if std::env::args_os().any(|argument| argument == "--json") {
         let text = error.to_string();
         let message = text.trim_start_matches(ERROR_PREFIX).split("\n\n").next();
-        let _ = writeln!(stdout(), "{}", json!({ "state": Outcome::Refused, "error": message }));
+        let _ = writeln!(stdout(), "{}", json!({ "state": ExitState::Refused, "error": message }));
     }
-    Outcome::Refused
+    ExitState::Refused
 }
 
 /// Writes a line to stderr. Unlike `eprintln!`, it carries on if the terminal has gone.

@@ -3,11 +3,11 @@
 #![allow(clippy::wildcard_imports, reason = "each section imports all of the units")]
 #![allow(clippy::struct_field_names, reason = "units end a name")]
 
+mod client;
 mod cluster;
 mod cpu;
 mod gang;
 mod memory;
-mod planner;
 mod reduce;
 mod scheduler;
 mod shuffle;
@@ -29,8 +29,8 @@ sections! {
     shuffle: ShuffleTuning,
     /// Partial aggregates and quantiles.
     reduce: ReduceTuning,
-    /// How a request is cut into sub-shuffles and shards.
-    planner: PlannerTuning,
+    /// The command line: starting and stopping nodes, their logs, and fetching a trace.
+    client: ClientTuning,
     /// How the coordinator orders jobs and chooses gangs.
     scheduler: SchedulerTuning,
     /// Membership, election, connections and the status page.

@@ -4,12 +4,13 @@ mod progress;
 mod summary;
 mod trace;
 
-use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
 use gridshift_storage::{Destination, Location};
+use gridshift_tuning::tuning;
 use tokio_util::sync::CancellationToken;
 
 use self::{progress::ProgressDisplay, trace::TraceFile};
@@ -20,13 +21,9 @@ pub use self::{
 use crate::{
     launch::PrivateCluster,
     options::{ClientArgs, NodeArgs, RequestArgs},
-    output::{Outcome, Output, UsageError, explain},
+    output::{ExitState, Output, UsageError, explain},
     signals::stop_requested,
 };
-
-/// The timeout for looking up the status page's address. That is optional, so it must not add a
-/// whole `--patience` to a wait.
-const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 #[allow(clippy::struct_excessive_bools, reason = "they are flags")]
@@ -71,7 +68,7 @@ pub struct RunCommand {
 }
 
 impl RunCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let stop = stop_requested(self.exit_with_stdin)?;
         let Self { source, dest, user, sink, .. } = self;
         let (request, cutoffs) = (self.request.into_plan()?, !self.no_cutoffs);
@@ -101,7 +98,7 @@ impl RunCommand {
             let advice = format!("job {job} is recorded\n  gridshift wait {cluster} {job}");
             output
                 .answer(&summary::JobOutput::of_submission(&status, submitted.submission), advice);
-            return Ok(Outcome::Done);
+            return Ok(ExitState::Done);
         }
         let following = follow(&client, submitted, &stop, output);
         conclude(trace::record(trace_file, &client, job, Box::pin(following)).await, &dest, output)
@@ -116,7 +113,7 @@ async fn run_locally(
     trace_file: Option<TraceFile>,
     stop: &CancellationToken,
     output: Output,
-) -> Result<Outcome> {
+) -> Result<ExitState> {
     let start = async {
         // A request that would be refused is refused before any node is started.
         let options = node.resolve(nodes);
@@ -161,13 +158,13 @@ pub struct WaitCommand {
 }
 
 impl WaitCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let client = self.client.connect_for_job(&self.cluster).await?;
         let status = client.watch(self.job).await?;
         if status.state.has_ended() && status.dest.is_empty() {
             // The job's record was lost, and with it the name of its DEST.
             print_job(&status, output);
-            return Ok(Outcome::Failed);
+            return Ok(ExitState::Failed);
         }
         let dest: Location = status.dest.parse()?;
         let never_withdrawn = Submitted { job: self.job, submission: self.job };
@@ -190,19 +187,19 @@ pub struct CancelCommand {
 }
 
 impl CancelCommand {
-    pub async fn execute(self, output: Output) -> Result<Outcome> {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
         let client = self.client.connect_for_job(&self.cluster).await?;
         let status = match self.submission {
             Some(submission) => client.withdraw(Submitted { job: self.job, submission }).await?,
             None => client.cancel(self.job).await?,
         };
         print_job(&status, output);
-        Ok(Outcome::Done)
+        Ok(ExitState::Done)
     }
 }
 
 async fn announce(client: &Client, job: JobId, output: Output) {
-    let status = tokio::time::timeout(PAGE_LOOKUP_TIMEOUT, client.status()).await;
+    let status = tokio::time::timeout(tuning().client.page_lookup_timeout, client.status()).await;
     if let Some(page) = status.ok().and_then(|status| status.ok()?.page) {
         output.note(format_args!("job {job}; status page: {page}"));
     }
@@ -235,13 +232,13 @@ async fn follow(
 }
 
 /// Reports how a job ended, or that it could not be followed to its end.
-async fn conclude(ending: Result<JobStatus>, dest: &Location, output: Output) -> Result<Outcome> {
+async fn conclude(ending: Result<JobStatus>, dest: &Location, output: Output) -> Result<ExitState> {
     let status = match ending {
         Ok(status) => status,
         Err(error) => return Err(with_what_is_committed(&error, dest).await),
     };
     print_job(&status, output);
-    Ok(if status.state == JobState::Committed { Outcome::Done } else { Outcome::Failed })
+    Ok(if status.state == JobState::Committed { ExitState::Done } else { ExitState::Failed })
 }
 
 async fn unless_stopped<T>(
@@ -254,13 +251,13 @@ async fn unless_stopped<T>(
 
 /// Adds to `error` what DEST says is committed, for when the cluster can no longer be asked.
 async fn with_what_is_committed(error: &anyhow::Error, dest: &Location) -> anyhow::Error {
-    let verdict = async {
+    let report = async {
         Destination::new(dest.open()?, dest.clone())
             .verify(false, gridshift_formats::metadata_format())
             .await
     };
-    let committed = match tokio::time::timeout(Duration::from_secs(10), verdict).await {
-        Ok(Ok(verdict)) => verdict.to_string().trim_end().replace('\n', "\n  "),
+    let committed = match tokio::time::timeout(tuning().client.verify_timeout, report).await {
+        Ok(Ok(report)) => report.to_string().trim_end().replace('\n', "\n  "),
         _ => format!("`gridshift verify {dest}` says what is committed."),
     };
     anyhow!("{}\n  {committed}", explain(error))

@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, net::Ipv4Addr, path::Path, time::Duration};
 use anyhow::{Result, anyhow};
 use gridshift_cluster::ClusterStatus;
 use gridshift_storage::Location;
+use gridshift_tuning::tuning;
 use tokio::time::{Instant, sleep};
 
 pub use self::{allocation::Allocation, job::cancel, request::SlurmArgs};
@@ -25,10 +26,6 @@ use crate::{
     output::{Output, UsageError},
     signals::stop_requested,
 };
-
-/// How long the nodes have to join, from the start of the Slurm job. The wait in the queue has no
-/// limit, but is shown.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Starts the nodes and waits for them. If that fails or is interrupted, the job is cancelled.
 pub async fn up(
@@ -93,7 +90,9 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
             }
             SlurmJobState::Running if a_task_has_ended(log) => return ended_early(log),
             SlurmJobState::Running => {
-                if Instant::now() > *deadline.get_or_insert(Instant::now() + JOIN_TIMEOUT) {
+                if Instant::now()
+                    > *deadline.get_or_insert(Instant::now() + tuning().client.slurm_join_timeout)
+                {
                     return not_joined(log);
                 }
             }
@@ -121,9 +120,10 @@ fn a_task_has_ended(log: &Path) -> bool {
 
 fn not_joined(log: &Path) -> anyhow::Error {
     anyhow!(
-        "the job runs, but its nodes did not all join within {JOIN_TIMEOUT:?}\n  \
+        "the job runs, but its nodes did not all join within {:?}\n  \
          The machines must reach each other, and be reached from here, by their host names.\n  \
          {} ends:{}",
+        tuning().client.slurm_join_timeout,
         log.display(),
         logs::last_lines(log)
     )

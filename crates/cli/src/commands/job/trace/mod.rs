@@ -12,11 +12,12 @@
 mod chrome;
 mod clock;
 
-use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridshift_cluster::{Client, JobId, NodeId, NodeStatus};
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -27,11 +28,6 @@ use tokio_util::sync::CancellationToken;
 pub use self::chrome::TraceFile;
 use self::clock::ClockOffset;
 use crate::output::{UsageError, print_stderr};
-
-const FETCH_INTERVAL: Duration = Duration::from_millis(200);
-const LIST_NODES_INTERVAL: Duration = Duration::from_secs(1);
-/// How long after the job's end the nodes are waited for.
-const MAX_LAST_FETCH_TIME: Duration = Duration::from_secs(5);
 
 /// Creates the file, so that a path that cannot be written is refused before the job starts.
 pub fn create(path: &Path) -> Result<TraceFile, UsageError> {
@@ -112,9 +108,9 @@ impl TraceCollector<'_> {
             }
         };
         while self.job_ended.run_until_cancelled(list()).await.is_some() {
-            self.job_ended.run_until_cancelled(sleep(LIST_NODES_INTERVAL)).await;
+            self.job_ended.run_until_cancelled(sleep(tuning().client.trace_list_interval)).await;
         }
-        timeout(MAX_LAST_FETCH_TIME, list()).await.ok();
+        timeout(tuning().client.trace_drain_timeout, list()).await.ok();
     }
 
     fn is_live(&self, id: NodeId) -> bool {
@@ -128,7 +124,7 @@ impl TraceCollector<'_> {
                 if self.is_live(node.id) {
                     self.fetch(&node, &mut cursor).await;
                 }
-                sleep(FETCH_INTERVAL).await;
+                sleep(tuning().client.trace_fetch_interval).await;
             }
         };
         self.job_ended.run_until_cancelled(polling).await;
@@ -141,10 +137,10 @@ impl TraceCollector<'_> {
                 if cursor.is_complete {
                     return;
                 }
-                sleep(FETCH_INTERVAL / 10).await;
+                sleep(tuning().client.trace_fetch_interval / 10).await;
             }
         };
-        timeout(MAX_LAST_FETCH_TIME, draining).await.ok();
+        timeout(tuning().client.trace_drain_timeout, draining).await.ok();
         if !cursor.is_complete {
             self.file.lock().note_lost_node(&node);
         }
