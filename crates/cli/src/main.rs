@@ -22,7 +22,7 @@ use clap::{Parser, Subcommand, ValueEnum};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    commands::{access, inspect, job, node, status, synth},
+    commands::{access, inspect, job, node, reductions, status, synth},
     output::{ExitState, Output},
 };
 
@@ -62,6 +62,8 @@ enum Command {
     Plan(Box<inspect::PlanCommand>),
     /// List the variables of SOURCE
     Describe(inspect::DescribeCommand),
+    /// List the reductions that --reduce takes, and their parameters
+    Reductions,
     /// Check the chunks of DEST against its manifests, and say what is missing
     Verify(inspect::VerifyCommand),
     /// Write a synthetic hourly t2m as Zarr
@@ -129,6 +131,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Run(run) => run.execute(output).await,
             Command::Plan(plan) => plan.execute(output).await,
             Command::Describe(describe) => describe.execute(output).await,
+            Command::Reductions => Ok(reductions::list(output)),
             Command::Verify(verify) => verify.execute(output).await,
             Command::Synth(synth) => synth.execute(output).await,
             Command::Up(up) => up.execute(output).await,

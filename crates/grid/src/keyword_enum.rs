@@ -17,6 +17,9 @@ macro_rules! keyword_enum {
             /// Every variant.
             pub const ALL: &[Self] = &[$(Self::$variant),+];
 
+            /// The keyword of every variant.
+            pub const NAMES: &[&str] = &[$($word),+];
+
             /// The keyword by which a user names this variant.
             pub fn name(self) -> &'static str {
                 match self {

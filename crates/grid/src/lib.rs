@@ -13,21 +13,16 @@
 //! request is refused with an [`InvalidRequest`] (journal 041; `docs/reference.md` lists the few
 //! deliberate differences). Sizes saturate, so hostile metadata meets a limit and never overflows.
 
-mod count_rules;
 mod error;
-mod field;
 mod geometry;
 pub mod index;
 mod keyword_enum;
-mod op;
 mod schema;
 mod select;
 mod time;
-pub use count_rules::{CountRules, MinCount};
+
 pub use error::{InvalidRequest, list};
-pub use field::{Field, fields};
 pub use geometry::{AxisChunks, Input, Region, Shard, Tile};
-pub use op::{Method, Op};
-pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, Variable};
+pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, Variable};
 pub use select::{Isel, LabelQuery, Sel, select};
-pub use time::{PERIOD_UNITS, Period, RawTimes, Times};
+pub use time::{NumericLabel, PERIOD_UNITS, Period, RawTimes, Times};

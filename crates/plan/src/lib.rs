@@ -37,6 +37,7 @@ mod sub_shuffle;
 pub use logical::{Branch, LogicalPlan, operator};
 pub use physical::{AxisRole, Explain, OutputGroup, PhysicalPlan, ResultMap, Stage};
 pub use request::{
-    AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, Grouping, Layout, RequestFlags,
+    AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, CountRules, Grouping, Layout,
+    RequestFlags,
 };
 pub use sub_shuffle::SubShuffle;

@@ -5,8 +5,8 @@
 
 #![allow(clippy::unwrap_used)]
 
-use gridshift_grid::{Dtype, Encoding, Method, Op, Region, Tile, fields};
-use gridshift_reduce::{BatchSet, Blocks, Chunk, InstructionSet, Kernel};
+use gridshift_grid::{Dtype, Encoding, Region, Tile};
+use gridshift_reduce::{BatchSet, Blocks, Chunk, InstructionSet, Kernel, Reduction, output_arrays};
 use memmap2::MmapMut;
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -160,8 +160,7 @@ impl Job {
         mut spare: &mut [u8],
         results: &mut [&mut [u8]],
     ) -> [f64; 3] {
-        let kernel = Kernel::new(&self.encoding(), &self.ops(), Method::Linear)
-            .with_instruction_set(self.isa);
+        let kernel = Kernel::new(&self.encoding(), &self.ops()).with_instruction_set(self.isa);
         let (tile, draws, mut buffer) = (self.tile(), inputs.len() as u64, huge_pages(20 << 20));
         let room = kernel.work_bytes(&tile, false).end;
         let mut stages =
@@ -212,7 +211,7 @@ impl Job {
         [reader_s, owner_s, blocks.iter().map(|block| block.len() as f64).sum()]
     }
 
-    fn ops(&self) -> Vec<Op> {
+    fn ops(&self) -> Vec<Reduction> {
         self.op.parse().into_iter().collect()
     }
 
@@ -220,7 +219,7 @@ impl Job {
         let (inputs, tile) = (self.inputs(), self.tile());
         let bytes = tile.region.elements() as usize * self.dtype.bytes();
         let len = tile.chunk_shape.iter().product::<u64>() as usize;
-        let fields = fields(&self.ops(), &self.encoding());
+        let fields = output_arrays(&self.ops(), &self.encoding());
         let mut results: Vec<_> =
             fields.iter().map(|field| huge_pages(len * field.dtype.bytes())).collect();
         let mut results: Vec<&mut [u8]> = results.iter_mut().map(|pages| &mut pages[..]).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use gridshift_grid::{Dtype, Encoding, Method, Region, Tile};
+use gridshift_grid::{Dtype, Encoding, Region, Tile};
 use gridshift_reduce::{Chunk, InstructionSet, Kernel};
 
 /// Two hours of a tile of 75 x 75.
@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for path in arguments {
         let values = std::fs::read(&path)?;
         for isa in InstructionSet::available() {
-            let kernel = Kernel::new(&Encoding::plain(dtype), &[], Method::Linear);
+            let kernel = Kernel::new(&Encoding::plain(dtype), &[]);
             let kernel = kernel.with_instruction_set(isa);
             let blocks = values.chunks(BLOCK_ELEMENTS * dtype.bytes());
             let costs = blocks.map(|values| cost(&kernel, dtype, values));

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{CountRules, Encoding, Field, Method, Op, Tile, fields};
+use gridshift_grid::{Encoding, Tile};
 
 use crate::{
-    BatchSet, Blocks, Chunk, Error, InstructionSet, PartialAggregate, WrittenBlock,
-    aggregate::Aggregates,
-    algorithm::Algorithm,
+    BatchSet, Blocks, Chunk, Error, InstructionSet, MinCount, OutputArray, PartialAggregate,
+    Reduction, WrittenBlock,
+    aggregate::{Aggregates, accumulator_of},
     block::bitpack,
     block::check::CheckedBlocks,
     block::writer::{self, Packer},
@@ -16,8 +16,10 @@ use crate::{
     layout::cells::Cells,
     layout::inputs::TileInputs,
     output::{ResultWriter, fill},
+    output_arrays,
     quantile::quantize,
     quantile::{Bounds, Quantiles, Selection},
+    registry::Algorithm,
     values::decode::ValueDecoder,
 };
 
@@ -32,49 +34,53 @@ const MODEST_FOLD_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug)]
 pub struct Kernel {
     decoder: ValueDecoder,
-    fields: Vec<Field>,
+    fields: Vec<OutputArray>,
     /// The reductions that fold. `None` if there are none and the quantiles do the counting, and
     /// for a rechunk.
     folding: Option<Aggregates>,
     /// The reductions that select. With neither these nor `folding`, the kernel rechunks.
     quantiles: Option<Quantiles>,
-    count_rules: CountRules,
+    min_count: MinCount,
 }
 
 impl Kernel {
     /// With no ops, a rechunk.
-    pub fn new(encoding: &Encoding, reduce: &[Op], method: Method) -> Kernel {
-        let is_wide_integer = ValueDecoder::new(encoding, false).is_wide_integer();
+    pub fn new(encoding: &Encoding, reduce: &[Reduction]) -> Kernel {
         let (mut folds, mut selections) = (Vec::new(), Vec::new());
-        for op in reduce {
+        for reduction in reduce {
             let field = folds.len() + selections.len();
-            match Algorithm::of(op, method, is_wide_integer) {
+            match reduction.spec().algorithm {
                 Algorithm::Count => {}
-                Algorithm::Fold(reduction) => folds.push((field, op, reduction)),
-                Algorithm::Select(levels, method) => selections.push((field, levels, method)),
+                Algorithm::PartialAggregate(_) => folds.push((field, reduction.clone())),
+                Algorithm::OrderStatistics(statistics) => {
+                    let (levels, method) = statistics(reduction);
+                    selections.push((field, levels, method));
+                }
             }
         }
         let mut quantiles = Quantiles::new(&selections);
-        // Selection works in `f64`, so it would round the extremes of 64-bit integers.
-        if let Some(quantiles) = quantiles.as_mut().filter(|_| !is_wide_integer) {
-            folds.retain(|(field, op, _)| !quantiles.adopt(*field, op));
+        if let Some(quantiles) = &mut quantiles {
+            let decoder = ValueDecoder::new(encoding, false);
+            let level =
+                |reduction: &Reduction| accumulator_of(reduction, &decoder, 0)?.as_quantile();
+            folds.retain(|(field, it)| !level(it).is_some_and(|q| quantiles.adopt(*field, q)));
         }
-        let folding = Aggregates(folds.into_iter().map(|(field, _, it)| (field, it)).collect());
+        let folding = Aggregates(folds);
         let must_count = !reduce.is_empty() && quantiles.is_none();
         let descending = quantiles.as_ref().is_some_and(|quantiles| quantiles.are_low);
         Kernel {
             decoder: ValueDecoder::new(encoding, descending),
-            fields: fields(reduce, encoding),
+            fields: output_arrays(reduce, encoding),
             folding: (must_count || !folding.0.is_empty()).then_some(folding),
             quantiles,
-            count_rules: CountRules::default(),
+            min_count: MinCount::default(),
         }
     }
 
-    /// The same kernel, with answers that obey `count_rules`.
+    /// The same kernel, whose results are NaN in cells with fewer valid values than `min_count`.
     #[must_use]
-    pub fn with_count_rules(self, count_rules: CountRules) -> Kernel {
-        Kernel { count_rules, ..self }
+    pub fn with_min_count(self, min_count: MinCount) -> Kernel {
+        Kernel { min_count, ..self }
     }
 
     /// The same kernel, which sends more and computes less. It does not take the other's cut-offs.
@@ -108,7 +114,9 @@ impl Kernel {
     ) -> WrittenBlock {
         let cells = Cells::new(tile);
         let cutoffs = self.sievable().and_then(|_| self.parse_cutoffs(&cells, cutoffs?).ok());
-        let packer = Packer { decoder: &self.decoder, batch: TileInputs::new(&cells, chunks) };
+        let uses_positions = self.folding.as_ref().is_some_and(Aggregates::use_positions);
+        let inputs = if uses_positions { TileInputs::unstacked } else { TileInputs::new };
+        let packer = Packer { decoder: &self.decoder, batch: inputs(&cells, chunks) };
         packer.pack(batch, cutoffs, out).expect("the output is as long as block_bound")
     }
 
@@ -266,7 +274,7 @@ impl Kernel {
         with_ledger(folding.start.max(selecting.start))..with_ledger(folding.end.max(selecting.end))
     }
 
-    /// Writes the tile's result chunks, one for each of [`fields`], and counts the elements
+    /// Writes the tile's result chunks, one for each of [`output_arrays`], and counts the elements
     /// that went into them. `cutoffs` are the last that were made for the tile.
     pub fn finish(
         &self,
@@ -305,9 +313,7 @@ impl Kernel {
         if let Some(selection) = self.selection(&cells, cutoffs, room_bytes) {
             selection.finish(&mut checked, &mut output)?;
         }
-        if self.count_rules != CountRules::default() {
-            output.obey(self.count_rules);
-        }
+        output.apply_min_count(self.min_count);
         Ok(TileCounts { elements: checked.totals()?.1.elements, valid: output.valid })
     }
 

@@ -26,7 +26,6 @@
 #![allow(clippy::inline_always)]
 
 mod aggregate;
-mod algorithm;
 mod block;
 mod error;
 mod gather;
@@ -34,6 +33,7 @@ mod kernel;
 mod layout;
 mod output;
 mod quantile;
+mod registry;
 mod simd;
 mod values;
 
@@ -46,4 +46,9 @@ pub use error::Error;
 pub use gather::bands::{BandAssembler, element_range};
 pub use kernel::{Kernel, TileCounts};
 pub use layout::inputs::Chunk;
+pub use output::{MinCount, OutputArray, output_arrays};
+pub use registry::{
+    ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS, Reduction,
+    ReductionSpec, ResultType,
+};
 pub use simd::InstructionSet;

@@ -12,10 +12,11 @@ use serde::de::{
 };
 
 /// Sample values for strings, tried in order, because some types parse theirs. The first is both a
-/// valid id and a valid path. The second is a logical plan.
+/// valid id and a valid path. The second is a logical plan, and the third a reduction.
 const SAMPLES: &[&str] = &[
     "0000000000000001",
     r#"{"version":1,"operators":[{"op":"scan"},{"op":"write","inputs":[0]}]}"#,
+    "mean",
 ];
 
 /// The indices of the fields and variants that lead from the root to a value.

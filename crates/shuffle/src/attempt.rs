@@ -1,9 +1,9 @@
 //! What the coordinator asks of a gang: one attempt at one sub-shuffle.
 
 use gridshift_formats::{ResultEncoder, SourceArray};
-use gridshift_grid::{CountRules, Encoding, Method, Op, Tile, fields};
+use gridshift_grid::{Encoding, Tile};
 use gridshift_plan::{AbsentChunks, SubShuffle};
-use gridshift_reduce::Kernel;
+use gridshift_reduce::{Kernel, MinCount, Reduction, output_arrays};
 use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
 use serde::{Deserialize, Serialize};
@@ -22,11 +22,9 @@ pub struct Task {
     /// How stored bits become values.
     pub encoding: Encoding,
     /// The reductions; none for a rechunk.
-    pub reduce: Vec<Op>,
-    /// How quantiles interpolate.
-    pub method: Method,
-    /// What a cell's count does to its answers.
-    pub count_rules: CountRules,
+    pub reduce: Vec<Reduction>,
+    /// How many valid values a cell needs.
+    pub min_count: MinCount,
     /// How result chunks become files.
     pub encoder: ResultEncoder,
 }
@@ -36,19 +34,11 @@ impl Task {
     /// order. It leaves out their names, so a year has one recipe wherever it falls in a request.
     pub fn recipe(&self) -> Vec<u8> {
         // No `..` here: whoever adds a field must decide whether it changes the answer.
-        let Self {
-            sub_shuffle,
-            source,
-            absent_chunks,
-            encoding,
-            reduce,
-            method,
-            count_rules,
-            encoder,
-        } = self;
+        let Self { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
+            self;
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
         let input = (source.identity(), sub_shuffle.input_grid(), absent_chunks, encoding);
-        let work = (sub_shuffle.geometry_hash(), reduce, method, count_rules, encoder.format());
+        let work = (sub_shuffle.geometry_hash(), reduce, min_count, encoder.format());
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
     }
 
@@ -56,7 +46,7 @@ impl Task {
     pub fn most_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
         let cells: u64 = sub_shuffle.largest_tile().chunk_shape.iter().product();
-        let arrays = fields(&self.reduce, &self.encoding).into_iter().map(|field| {
+        let arrays = output_arrays(&self.reduce, &self.encoding).into_iter().map(|field| {
             let chunk_bytes = encoder.encoded_bound(cells * field.cell_bytes());
             u64::from(sub_shuffle.tiles()) * chunk_bytes
                 + u64::from(sub_shuffle.shards()) * (encoder.index_bytes() + 512)
@@ -72,8 +62,7 @@ impl Task {
     }
 
     pub(crate) fn kernel(&self, is_on_one_machine: bool) -> Kernel {
-        let kernel = Kernel::new(&self.encoding, &self.reduce, self.method)
-            .with_count_rules(self.count_rules);
+        let kernel = Kernel::new(&self.encoding, &self.reduce).with_min_count(self.min_count);
         if is_on_one_machine { kernel.for_one_machine() } else { kernel }
     }
 }

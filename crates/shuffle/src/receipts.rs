@@ -183,8 +183,9 @@ impl<T> PerInputBox<T> {
 #[cfg(test)]
 mod tests {
     use gridshift_formats::Archive;
-    use gridshift_grid::{Dtype, Encoding, Method, Op, Tile};
+    use gridshift_grid::{Dtype, Encoding, Tile};
     use gridshift_plan::{PhysicalPlan, RequestFlags};
+    use gridshift_reduce::Reduction;
     use gridshift_reduce::{Blocks, Chunk, Kernel};
 
     use super::*;
@@ -257,7 +258,7 @@ mod tests {
         let region = Region(vec![0..hours, 0..1, 0..2]);
         let (chunk_shape, groups) = (vec![1, 1, 2], vec![Some(vec![hours]), None, None]);
         let tile = Tile { region: region.clone(), chunk_shape, groups };
-        let kernel = Kernel::new(&Encoding::plain(Dtype::F32), &[Op::Max], Method::default());
+        let kernel = Kernel::new(&Encoding::plain(Dtype::F32), &[Reduction::of("max")]);
         let values = vec![1.0_f32; region.elements() as usize];
         let chunks = [Chunk { region: &region, bytes: bytemuck::cast_slice(&values) }];
         let mut block = vec![0; kernel.block_bound(region.elements(), 1) as usize];

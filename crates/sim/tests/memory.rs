@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use allocation_counter::measure;
-use gridshift_grid::Op;
+use gridshift_reduce::Reduction;
 use gridshift_sim::{Scenario, UserScript, Workload, run_watching_the_end};
 
 /// Runs `jobs` jobs, each for another user. Returns the bytes that are freed when the nodes end,
 /// and the bytes that are never freed.
 fn held_and_leaked_bytes(jobs: u32) -> (i64, i64) {
-    let tiny = Workload { hours: 2, grid: (2, 4), tile: (2, 2), ..Workload::of(Some(Op::Median)) };
+    let tiny = Workload {
+        hours: 2,
+        grid: (2, 4),
+        tile: (2, 2),
+        ..Workload::of(Some(Reduction::of("median")))
+    };
     let script = |job| UserScript {
         start: job * Duration::from_millis(150),
         workload: 0,

@@ -13,6 +13,7 @@ from gridshift.api.computation import Computation
 from gridshift.api.keywords import Keywords, with_keywords
 from gridshift.api.periods import Label, grouped_by_year, period
 from gridshift.api.reductions import Dims, Reductions
+from gridshift.api.registry import reductions
 from gridshift.api.request import Grouping, Request, Selections, by_label, by_position, chunk_rule
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -182,7 +183,10 @@ class Dataset(Selection):
     def __iter__(self) -> Iterator[str]:
         return iter(self._request.variables)
 
-    def __getattr__(self, name: str) -> DataArray:
+    def __getattr__(self, name: str) -> Any:
+        """A reduction, or else a variable: as in xarray, methods come first."""
+        if not name.startswith("_") and name in reductions():
+            return super().__getattr__(name)
         # `copy` asks for private names before there is a request.
         if name.startswith("_") or name not in self:
             raise AttributeError(f"there is no variable or method {name!r}")

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import datetime
 import json
-import math
 from typing import Any, TypeAlias
 
 import numpy as np
 
+from gridshift.api.registry import parse_call
 from gridshift.api.request import Nearest, Request
 from gridshift.errors import RequestRefused
 
@@ -55,14 +55,7 @@ def _aggregate(request: Request) -> Operator:
 
 
 def _function(spelled: str) -> dict[str, Any]:
-    """A function as `agg` spells it: `NAME` or `NAME:PARAMETER,...`."""
-    name, colon, listed = spelled.partition(":")
-    try:
-        parameters = [float(text) for text in listed.split(",")] if colon else []
-    except ValueError:
-        parameters = [math.nan]
-    if not all(map(math.isfinite, parameters)):
-        raise RequestRefused(f"the parameters of {spelled!r} must be finite numbers")
+    name, parameters = parse_call(spelled)
     return {"name": name, "parameters": parameters}
 
 

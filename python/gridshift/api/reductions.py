@@ -3,65 +3,35 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
-from types import EllipsisType
-from typing import TypeAlias, Unpack
+from collections.abc import Callable, Iterable
+from inspect import Parameter, Signature
+from types import EllipsisType, MethodType
+from typing import Any, TypeAlias, Unpack
 
 import numpy as np
 
 from gridshift.api.computation import Computation
 from gridshift.api.keywords import Keywords
+from gridshift.api.registry import ParameterSpec, ReductionSpec, reductions
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
 
 
 class Reductions(ABC):
-    """xarray's reductions. They give float64, and write `NAME_count` beside `NAME`."""
+    """xarray's reductions, such as `mean` and `quantile`. They write `NAME_count` beside `NAME`.
 
-    def quantile(
-        self,
-        q: float | Sequence[float],
-        dim: Dims = None,
-        *,
-        method: str = "linear",
-        **keywords: Unpack[Keywords],
-    ) -> Computation:
-        """Exact quantiles, by any `method` of `numpy.quantile`."""
-        op = "quantile:" + ",".join(repr(float(one)) for one in np.atleast_1d(q))
-        return self._reduce((op,), dim, keywords, method, listed_q=np.ndim(q) > 0)
+    There is a method for each one in the engine's registry, which `gridshift reductions` lists.
+    """
 
-    def median(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The exact median."""
-        return self._reduce(("median",), dim, keywords)
+    def __getattr__(self, name: str) -> Callable[..., Computation]:
+        # `copy` and notebooks probe for private names, for which the engine need not be asked.
+        if name.startswith("_") or name not in reductions():
+            raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
+        return MethodType(_method_of(reductions()[name]), self)
 
-    def mean(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The mean, within one unit in the last place."""
-        return self._reduce(("mean",), dim, keywords)
-
-    def sum(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The exact sum, rounded once."""
-        return self._reduce(("sum",), dim, keywords)
-
-    def count(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The number of valid values, as int64."""
-        return self._reduce(("count",), dim, keywords)
-
-    def min(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The least value."""
-        return self._reduce(("min",), dim, keywords)
-
-    def max(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The greatest value."""
-        return self._reduce(("max",), dim, keywords)
-
-    def var(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The variance."""
-        return self._reduce(("var",), dim, keywords)
-
-    def std(self, dim: Dims = None, **keywords: Unpack[Keywords]) -> Computation:
-        """The standard deviation."""
-        return self._reduce(("std",), dim, keywords)
+    def __dir__(self) -> list[str]:
+        return [*super().__dir__(), *reductions()]
 
     def agg(
         self,
@@ -86,3 +56,50 @@ class Reductions(ABC):
         method: str | None = None,
         listed_q: bool = False,
     ) -> Computation: ...
+
+
+def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
+    """The method that calls the reduction `spec`."""
+    signature = _signature_of(spec)
+
+    def reduce(*args: Any, **kwargs: Any) -> Computation:
+        given = signature.bind(*args, **kwargs).arguments
+        array: Reductions = given.pop("self")
+        dim, keywords = given.pop("dim", None), given.pop("keywords", {})
+        # These two are also options of a whole request, and its `history` records them so.
+        method = given.pop("method", None)
+        keywords |= {"ddof": given.pop("ddof")} if "ddof" in given else {}
+        values = [f"{name}={_text(value)}" for name, value in given.items()]
+        is_listed = any(np.ndim(value) > 0 for value in given.values())
+        return array._reduce((":".join([spec.name, *values]),), dim, keywords, method, is_listed)
+
+    described = [f"`{it.name}` is {it.help}." for it in spec.parameters.values()]
+    reduce.__name__ = reduce.__qualname__ = spec.name
+    reduce.__doc__ = "\n\n".join([spec.help, *described])
+    vars(reduce)["__signature__"] = signature
+    return reduce
+
+
+def _signature_of(spec: ReductionSpec) -> Signature:
+    """As in xarray: the required parameter, `dim`, and then keywords only."""
+
+    def positional(name: str, default: Any = Parameter.empty) -> Parameter:
+        return Parameter(name, Parameter.POSITIONAL_OR_KEYWORD, default=default)
+
+    def optional(parameter: ParameterSpec, default: str) -> Parameter:
+        return Parameter(parameter.name, Parameter.KEYWORD_ONLY, default=parameter.parse(default))
+
+    return Signature(
+        [
+            positional("self"),
+            *([positional(spec.required.name)] if spec.required else []),
+            positional("dim", None),
+            *(optional(it, it.default) for it in spec.parameters.values() if it.default),
+            Parameter("keywords", Parameter.VAR_KEYWORD),
+        ]
+    )
+
+
+def _text(value: Any) -> str:
+    """A parameter's value as a request spells it. A float32 becomes the float64 that it equals."""
+    return ",".join(str(item) for item in np.atleast_1d(value).tolist())

@@ -4,5 +4,6 @@ pub mod access;
 pub mod inspect;
 pub mod job;
 pub mod node;
+pub mod reductions;
 pub mod status;
 pub mod synth;

@@ -8,8 +8,11 @@ use std::{
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_grid::{CountRules, Isel, Method, MinCount, Op, Sel};
-use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, LogicalPlan, RequestFlags};
+use gridshift_grid::{Isel, Sel};
+use gridshift_plan::{
+    AbsentChunks, ChunkRule, Codec, CountRules, Grouping, Layout, LogicalPlan, RequestFlags,
+};
+use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 
 use crate::output::UsageError;
 
@@ -57,10 +60,8 @@ struct FlagArgs {
     /// The shape of a tile. N is a length, all, or for time year, month or day
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
     chunks: Vec<ChunkRule>,
-    /// quantile:Q (or Q,Q...), median, mean, sum, count, min, max, var or std; repeatable, in one
-    /// read [default: a plain rechunk]
-    #[arg(long, value_name = "OP")]
-    reduce: Vec<Op>,
+    #[arg(long, value_name = "OP", help = reduce_help())]
+    reduce: Vec<Reduction>,
     /// Reduce each year, month or day. Among several dimensions of dates, name one: issued=year
     /// [default: the whole selection]
     #[arg(long, value_name = "[DIM=]PERIOD")]
@@ -70,7 +71,7 @@ struct FlagArgs {
     over: Vec<String>,
     /// A NumPy quantile method
     #[arg(long, value_name = "NAME", default_value_t)]
-    method: Method,
+    method: QuantileMethod,
     /// Divide a variance by the count minus this
     #[arg(long, value_name = "N", default_value_t)]
     ddof: u64,
@@ -87,6 +88,15 @@ struct FlagArgs {
     /// How the result is compressed: none, zstd, gzip or blosc, optionally with a level, as in zstd:3
     #[arg(long, default_value_t)]
     codec: Codec,
+}
+
+/// The help of `--reduce`, which lists the registry.
+fn reduce_help() -> String {
+    let usages: Vec<_> = ReductionSpec::available().map(ReductionSpec::usage).collect();
+    format!(
+        "One of {}; repeatable, in one read. `gridshift reductions` explains them [default: a plain rechunk]",
+        usages.join(", ")
+    )
 }
 
 impl From<FlagArgs> for RequestFlags {

@@ -5,8 +5,9 @@ use std::panic::AssertUnwindSafe;
 use futures::executor::block_on;
 use gridshift_formats::Archive;
 use gridshift_fuzz::{for_each_input, hold};
-use gridshift_grid::{Isel, Op, Period, Sel};
+use gridshift_grid::{Isel, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
+use gridshift_reduce::Reduction;
 use gridshift_runtime::{Capacity, Rpc};
 use gridshift_shuffle::{Assignment, Attempt};
 use gridshift_storage::{Location, Manifest, Staged, Version};
@@ -27,7 +28,7 @@ fn request() -> LogicalPlan {
         sel: vec!["time=2019-02..2019-04-03T12".parse().unwrap(), "lat=71..-33".parse().unwrap()],
         isel: vec!["lon=1:-1".parse().unwrap()],
         chunks: ["time=month", "lat=2", "lon=all"].map(|rule| rule.parse().unwrap()).into(),
-        reduce: vec![Op::Quantile(vec![0.1, 0.9]), Op::Mean],
+        reduce: vec![Reduction::quantile([0.1, 0.9]), Reduction::of("mean")],
         by: Some(Period::Month.into()),
         over: vec!["time".into()],
         ..RequestFlags::default()
@@ -105,7 +106,7 @@ fn options() {
             hold(input, sound.as_bytes(), 64 << 10, |bytes| {
                 let text = String::from_utf8_lossy(bytes);
                 drop((text.parse::<Sel>(), text.parse::<Isel>(), text.parse::<ChunkRule>()));
-                drop((text.parse::<Op>(), text.parse::<Codec>()));
+                drop((text.parse::<Reduction>(), text.parse::<Codec>()));
             });
         }
     });

@@ -1,7 +1,7 @@
 //! What a result's attributes keep of the source's, and what they add by the CF conventions.
 
-use gridshift_grid::{Method, Op};
 use gridshift_plan::{AxisRole, RequestFlags};
+use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
 
 use crate::{
@@ -35,37 +35,47 @@ pub(crate) fn of_group(source: &Attributes, request: &RequestFlags) -> Attribute
     attributes
 }
 
-/// The attributes of `array`, given its variable's. `count` names the array of valid counts.
-pub(crate) fn of_array(source: &Attributes, array: &ResultArray, count: &str) -> Attributes {
-    let branch = array.variable.branch();
-    if branch.is_rechunk() {
+/// The attributes of `array`, given its variable's. `count` names the array of valid counts, and
+/// `of_coordinate` gives the attributes of a dimension's coordinate.
+pub(crate) fn of_array<'a>(
+    source: &Attributes,
+    array: &ResultArray,
+    count: &str,
+    of_coordinate: impl Fn(&str) -> Option<&'a Attributes>,
+) -> Attributes {
+    let stage = array.variable;
+    if stage.reductions.is_empty() {
         return source.clone();
     }
-    let op = branch.reduce.iter().find(|op| op.name() == array.field.suffix);
-    let op = op.unwrap_or(&Op::Count);
+    let asked = stage.reductions.iter().find(|it| it.name() == array.field.suffix);
+    let reduction = asked.cloned().unwrap_or_else(|| Reduction::of(OutputArray::COUNT.suffix));
+    let axes = stage.dims.iter().zip(&stage.roles);
+    let reduced: Vec<_> =
+        axes.filter(|(_, role)| **role != AxisRole::Kept).map(|it| it.0).collect();
     let mut attributes = derived(source);
-    if *op == Op::Count {
-        describe_count(&mut attributes, &array.variable.name);
-    } else {
+    if array.field != OutputArray::COUNT {
         attributes.insert("ancillary_variables".into(), count.into());
     }
-    // The mean of durations is a duration, which xarray knows only by this attribute.
-    if let Some(dtype) = source.get("dtype").filter(|it| *it != "bool")
-        && !matches!(op, Op::Count | Op::Var)
-    {
-        attributes.insert("dtype".into(), dtype.clone());
+    let description = |what: &str| format!("{what} of {}", stage.name);
+    match reduction.spec().result {
+        ResultType::Float | ResultType::InputValue => keep_duration_type(&mut attributes, source),
+        ResultType::SquaredFloat => square_units(&mut attributes),
+        ResultType::Dimensionless => {
+            describe_other_quantity(&mut attributes, description(reduction.name()));
+            attributes.insert("units".into(), "1".into());
+        }
+        ResultType::Coordinate => {
+            let long_name = format!("{}: {}", reduced[0], description(reduction.name()));
+            describe_other_quantity(&mut attributes, long_name);
+            describe_labels(&mut attributes, of_coordinate(reduced[0]), &array.field);
+        }
+        ResultType::Count => describe_count(&mut attributes, description("number of valid values")),
     }
-    if let (Op::Var, Some(Value::String(units))) = (op, attributes.get_mut("units")) {
-        let is_symbol = units.chars().all(char::is_alphabetic);
-        *units = if is_symbol { format!("{units}2") } else { format!("({units})2") };
-    }
-    if matches!(op, Op::Quantile(levels) if levels.len() == 1) {
+    if reduction.quantile_levels().is_some_and(|levels| levels.len() == 1) {
         add_coordinates(&mut attributes, [QUANTILE]);
     }
-    let axes = array.variable.dims.iter().zip(&array.variable.roles);
-    let reduced =
-        axes.filter(|(_, role)| **role != AxisRole::Kept).map(|(dim, _)| format!("{dim}:"));
-    let words: Vec<_> = reduced.chain([cell_method(op, branch.method)]).collect();
+    let dims = reduced.iter().map(|dim| format!("{dim}:"));
+    let words: Vec<_> = dims.chain([reduction.cell_method()]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
     attributes
 }
@@ -113,25 +123,48 @@ pub(crate) fn prune_references(attributes: &mut Attributes, exists: impl Fn(&str
     });
 }
 
-fn describe_count(attributes: &mut Attributes, variable: &str) {
+/// The mean of durations is a duration, which xarray knows only by the attribute `dtype`.
+fn keep_duration_type(attributes: &mut Attributes, source: &Attributes) {
+    if let Some(dtype) = source.get("dtype").filter(|it| *it != "bool") {
+        attributes.insert("dtype".into(), dtype.clone());
+    }
+}
+
+fn square_units(attributes: &mut Attributes) {
+    if let Some(Value::String(units)) = attributes.get_mut("units") {
+        let is_symbol = units.chars().all(char::is_alphabetic);
+        *units = if is_symbol { format!("{units}2") } else { format!("({units})2") };
+    }
+}
+
+/// Takes out what describes the input's quantity, for a result that is another quantity.
+fn describe_other_quantity(attributes: &mut Attributes, long_name: String) {
+    attributes.retain(|key, _| !["standard_name", "units", "calendar"].contains(&key.as_str()));
+    attributes.insert("long_name".into(), long_name.into());
+}
+
+/// Makes an `array` of labels decode as their `coordinate` does, with its fill value masked.
+fn describe_labels(
+    attributes: &mut Attributes,
+    coordinate: Option<&Attributes>,
+    array: &OutputArray,
+) {
+    if let Some(coordinate) = coordinate {
+        let entry = |key: &str| Some((key.into(), coordinate.get(key)?.clone()));
+        attributes.extend(["units", "calendar"].into_iter().filter_map(entry));
+        keep_duration_type(attributes, coordinate);
+    }
+    if !array.dtype.is_float() {
+        attributes.insert("_FillValue".into(), (array.fill as i64).into());
+    }
+}
+
+fn describe_count(attributes: &mut Attributes, long_name: String) {
     attributes.insert("standard_name".into(), "number_of_observations".into());
-    attributes.insert("long_name".into(), format!("number of valid values of {variable}").into());
+    attributes.insert("long_name".into(), long_name.into());
     attributes.insert("units".into(), "1".into());
     attributes.remove("calendar");
     attributes.remove("cell_methods");
-}
-
-fn cell_method(op: &Op, method: Method) -> String {
-    match op {
-        Op::Min => "minimum".into(),
-        Op::Max => "maximum".into(),
-        Op::Var => "variance".into(),
-        Op::Std => "standard_deviation".into(),
-        // A count is the sum of a one for each valid value.
-        Op::Count => "sum".into(),
-        Op::Quantile(_) => format!("quantile (comment: {method} method)"),
-        Op::Mean | Op::Median | Op::Sum => op.name().into(),
-    }
 }
 
 fn append(attributes: &mut Attributes, key: &str, separator: &str, text: &str) {

@@ -3,10 +3,12 @@
 mod dataset;
 mod encoding;
 mod integers;
+mod numeric_labels;
 
 pub(crate) use self::integers::FixedPointLabel;
 pub use self::{
     dataset::{Dataset, Labels, Variable},
     encoding::{Dtype, Encoding},
     integers::Integers,
+    numeric_labels::NumericLabels,
 };

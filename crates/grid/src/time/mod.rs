@@ -7,7 +7,7 @@ mod epoch;
 mod parse;
 mod period;
 mod rounding;
-mod series;
+pub(crate) mod series;
 
 use std::ops::Range;
 
@@ -16,9 +16,12 @@ use serde::{Deserialize, Serialize};
 use self::{
     calendar::{Calendar, Date},
     epoch::Epoch,
-    series::{TimeValue, TimeValues},
+    series::TimeValues,
 };
-pub use self::{period::Period, series::RawTimes};
+pub use self::{
+    period::Period,
+    series::{NumericLabel, RawTimes},
+};
 use crate::{AxisChunks, InvalidRequest, index::bisect, list};
 
 /// Nanoseconds since the calendar's day 0.
@@ -41,7 +44,7 @@ pub const PERIOD_UNITS: &str = "days since 1970-01-01";
 /// demand.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Times {
-    raw: TimeValues,
+    pub(crate) raw: TimeValues,
     calendar: Calendar,
     epoch: CalendarNanos,
     unit: CalendarNanos,
@@ -120,11 +123,11 @@ impl Times {
     pub(crate) fn instant(&self, index: u64) -> CalendarNanos {
         self.epoch
             + match self.raw.get(index) {
-                TimeValue::Int(value) => CalendarNanos::from(value) * self.unit,
-                TimeValue::Float(_) if self.is_datetime64 || self.unit < MICROSECOND => {
+                NumericLabel::Int(value) => CalendarNanos::from(value) * self.unit,
+                NumericLabel::Float(_) if self.is_datetime64 || self.unit < MICROSECOND => {
                     self.rough_offset(index) as CalendarNanos
                 }
-                TimeValue::Float(value) => rounding::as_cftime(value, self.unit),
+                NumericLabel::Float(value) => rounding::as_cftime(value, self.unit),
             }
     }
 
@@ -173,8 +176,8 @@ impl Times {
     /// Nanoseconds since the epoch, to the precision of a float.
     fn rough_offset(&self, index: u64) -> f64 {
         let value = match self.raw.get(index) {
-            TimeValue::Int(value) => value as f64,
-            TimeValue::Float(value) => value,
+            NumericLabel::Int(value) => value as f64,
+            NumericLabel::Float(value) => value,
         };
         value * self.unit as i64 as f64
     }
@@ -182,7 +185,7 @@ impl Times {
     /// Whether the value at `index` is NumPy's `NaT`, which in nanoseconds would look like a valid
     /// date.
     fn is_not_a_time(&self, index: u64) -> bool {
-        self.raw.get(index) == TimeValue::Int(i64::MIN)
+        self.raw.get(index) == NumericLabel::Int(i64::MIN)
     }
 
     fn fits_datetime64(&self, offsets: &Range<f64>) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Every queued job's plan holds them, and 45 years of hours would otherwise take 3 MB a job.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,16 +15,18 @@ pub enum RawTimes {
     Floats(Vec<f64>),
 }
 
-/// One stored value of a time coordinate.
+/// One stored value of a coordinate.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(super) enum TimeValue {
+pub enum NumericLabel {
+    /// An integer of any width.
     Int(i64),
+    /// A float of any width.
     Float(f64),
 }
 
 /// The stored values: an arithmetic progression if they are exactly one, and otherwise a list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum TimeValues {
+pub(crate) enum TimeValues {
     Ints { first: i64, step: i64, count: u64 },
     Floats { first: f64, step: f64, count: u64 },
     Uneven(Arc<RawTimes>),
@@ -62,15 +64,35 @@ impl TimeValues {
         }
     }
 
-    pub fn get(&self, index: u64) -> TimeValue {
+    pub fn has_integers(&self) -> bool {
+        match self {
+            Self::Ints { .. } => true,
+            Self::Floats { .. } => false,
+            Self::Uneven(raw) => matches!(**raw, RawTimes::Ints(_)),
+        }
+    }
+
+    /// The values at `indices`, listed.
+    pub fn slice(&self, indices: &Range<u64>) -> RawTimes {
+        let (mut integers, mut floats) = (Vec::new(), Vec::new());
+        for index in indices.clone() {
+            match self.get(index) {
+                NumericLabel::Int(value) => integers.push(value),
+                NumericLabel::Float(value) => floats.push(value),
+            }
+        }
+        if self.has_integers() { RawTimes::Ints(integers) } else { RawTimes::Floats(floats) }
+    }
+
+    pub fn get(&self, index: u64) -> NumericLabel {
         match self {
             Self::Ints { first, step, .. } => {
-                TimeValue::Int(first.wrapping_add(step.wrapping_mul(index as i64)))
+                NumericLabel::Int(first.wrapping_add(step.wrapping_mul(index as i64)))
             }
-            Self::Floats { first, step, .. } => TimeValue::Float(first + step * index as f64),
+            Self::Floats { first, step, .. } => NumericLabel::Float(first + step * index as f64),
             Self::Uneven(raw) => match &**raw {
-                RawTimes::Ints(values) => TimeValue::Int(values[index as usize]),
-                RawTimes::Floats(values) => TimeValue::Float(values[index as usize]),
+                RawTimes::Ints(values) => NumericLabel::Int(values[index as usize]),
+                RawTimes::Floats(values) => NumericLabel::Float(values[index as usize]),
             },
         }
     }

@@ -18,14 +18,15 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{CountRules, InvalidRequest, Isel, LabelQuery, Method, Op, Sel};
+use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
+use gridshift_reduce::{QuantileMethod, Reduction};
 use serde::{Deserialize, Serialize};
 
 use super::{
     LogicalPlan, invalid_operator,
     operator::{Aggregate, FunctionCall, Operator, OperatorId, Scan, Select, Selector},
 };
-use crate::{ChunkSize, Codec, Grouping, Layout};
+use crate::{ChunkSize, Codec, CountRules, Grouping, Layout};
 
 /// The most branches in a lowered plan. Each may copy most of the plan, so this bounds the memory.
 const MAX_BRANCHES: usize = 32;
@@ -59,13 +60,13 @@ pub struct Branch {
     /// The tile length along the dimensions for which the plan gives one.
     pub chunks: BTreeMap<String, ChunkSize>,
     /// The reductions. If empty, the branch is a plain rechunk.
-    pub reduce: Vec<Op>,
+    pub reduce: Vec<Reduction>,
     /// The periods that are reduced one by one. If `None`, the whole selection is one group.
     pub grouping: Option<Grouping>,
     /// The dimensions to reduce. If empty, time.
     pub over: Vec<String>,
     /// How quantiles interpolate between two values.
-    pub method: Method,
+    pub method: QuantileMethod,
     /// How a cell's count of valid values affects its results.
     pub count_rules: CountRules,
     /// How a rechunk into periods of unequal length is stored.
@@ -78,6 +79,21 @@ impl Branch {
     /// Whether it only moves the stored values into other chunks.
     pub fn is_rechunk(&self) -> bool {
         self.reduce.is_empty()
+    }
+
+    /// The reductions, with its `method` and `ddof` given to those that take them.
+    pub(crate) fn reductions(&self) -> Result<Vec<Reduction>, InvalidRequest> {
+        let (method, ddof) = (self.method, self.count_rules.ddof);
+        let options = [
+            (method != QuantileMethod::default()).then(|| ("method", method.to_string())),
+            (ddof != 0).then(|| ("ddof", ddof.to_string())),
+        ];
+        let complete = |reduction: &Reduction| {
+            let given = options.iter().flatten();
+            let mut taken = given.filter(|(name, _)| reduction.parameter(name).is_some());
+            taken.try_fold(reduction.clone(), |it, (name, value)| it.with(name, value))
+        };
+        self.reduce.iter().map(complete).collect()
     }
 
     /// The dimension that its grouping names, if it names one.
@@ -271,7 +287,8 @@ mod tests {
     fn stages(operators: &[Value]) -> Vec<String> {
         let text = json!({"version": 1, "operators": operators}).to_string();
         let describe = |stage: &LoweredStage| {
-            let names = |it: &Branch| it.reduce.iter().map(Op::to_string).collect::<Vec<_>>();
+            let names =
+                |it: &Branch| it.reduce.iter().map(Reduction::to_string).collect::<Vec<_>>();
             let branches: Vec<_> = stage.branches.iter().map(|it| names(it).join("+")).collect();
             match stage.input {
                 StageInput::Source(_) => format!("source: {}", branches.join(", ")),

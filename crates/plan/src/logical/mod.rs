@@ -28,7 +28,7 @@ use crate::ChunkSize;
 /// let plan = LogicalPlan::from_json(r#"{"version": 1, "operators": [
 ///     {"op": "scan", "variables": ["t2m"]},
 ///     {"op": "aggregate", "input": 0, "grouping": {"period": "year"},
-///      "functions": [{"name": "quantile", "parameters": [0.9]}]},
+///      "functions": [{"name": "quantile", "parameters": {"q": [0.9]}}]},
 ///     {"op": "write", "inputs": [1]}
 /// ]}"#)?;
 /// assert_eq!(plan.variables(), Some(vec!["t2m"]));

@@ -3,7 +3,8 @@
 
 use std::{collections::BTreeMap, slice};
 
-use gridshift_grid::{InvalidRequest, Method, MinCount, Op};
+use gridshift_grid::InvalidRequest;
+use gridshift_reduce::{MinCount, ParameterValue, QuantileMethod, Reduction};
 use serde::{Deserialize, Serialize};
 
 use super::json::{scalar, scalar_map};
@@ -107,7 +108,7 @@ pub struct Aggregate {
     pub functions: Vec<FunctionCall>,
     /// How its quantiles interpolate between two values.
     #[serde(default, with = "scalar")]
-    pub method: Method,
+    pub method: QuantileMethod,
     /// Delta degrees of freedom: its variances are divided by the count minus this.
     #[serde(default)]
     pub ddof: u64,
@@ -122,9 +123,9 @@ pub struct Aggregate {
 pub struct FunctionCall {
     /// The reduction's name, such as `quantile`.
     pub name: String,
-    /// The reduction's own parameters, such as the levels of a quantile.
+    /// The reduction's own parameters by name, such as a quantile's `q`. Others have their defaults.
     #[serde(default)]
-    pub parameters: Vec<f64>,
+    pub parameters: BTreeMap<String, ParameterValue>,
     /// The variables that are its arguments. If empty, it is applied to each variable in turn,
     /// which is all that a stage can run while it scans one variable.
     #[serde(default)]
@@ -133,26 +134,15 @@ pub struct FunctionCall {
 
 impl FunctionCall {
     /// Looks the function up, and checks its parameters.
-    pub(crate) fn resolve(&self) -> Result<Op, InvalidRequest> {
-        let reduction = match (self.name.as_str(), &self.parameters[..]) {
-            ("quantile", levels) => Op::Quantile(levels.to_vec()),
-            (name, []) if !name.contains(':') => name.parse()?,
-            (name, _) => {
-                return Err(InvalidRequest::unknown(
-                    "reduction with parameters",
-                    name,
-                    ["quantile"],
-                ));
-            }
-        };
-        reduction.check().map(|()| reduction)
+    pub(crate) fn resolve(&self) -> Result<Reduction, InvalidRequest> {
+        Reduction::new(&self.name, &self.parameters)
     }
 }
 
-impl From<&Op> for FunctionCall {
-    fn from(reduction: &Op) -> Self {
-        let parameters =
-            if let Op::Quantile(levels) = reduction { levels.clone() } else { Vec::new() };
+impl From<&Reduction> for FunctionCall {
+    fn from(reduction: &Reduction) -> Self {
+        let given = reduction.given_parameters();
+        let parameters = given.map(|(name, value)| (name.into(), value.clone())).collect();
         Self { name: reduction.name().into(), parameters, inputs: Vec::new() }
     }
 }

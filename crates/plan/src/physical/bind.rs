@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use gridshift_grid::{Dataset, InvalidRequest, Op, Variable, list};
+use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
+use gridshift_reduce::{Reduction, ReductionSpec};
 
 use crate::{Branch, ChunkSize, logical::LoweredStage, operator::Scan};
 
@@ -97,7 +98,7 @@ fn has_needed_dims(dataset: &Dataset, stage: &LoweredStage, variable: &Variable)
 /// Refuses a branch that makes no sense for any source.
 fn check_branch(branch: &Branch) -> Result<(), InvalidRequest> {
     branch.codec.check()?;
-    if let Some(name) = repeated(branch.reduce.iter().map(Op::name)) {
+    if let Some(name) = repeated(branch.reduce.iter().map(Reduction::name)) {
         let advice = "give each reduction once, and several quantiles as quantile:0.1,0.9";
         return Err(InvalidRequest::option(
             format!("--reduce {name}"),
@@ -109,10 +110,11 @@ fn check_branch(branch: &Branch) -> Result<(), InvalidRequest> {
         let option = format!("--chunks {dim}=0");
         return Err(InvalidRequest::option(option, "a chunk cannot be empty", "give at least 1"));
     }
-    if branch.count_rules.ddof > 0
-        && !branch.reduce.iter().any(|op| matches!(op, Op::Var | Op::Std))
+    if branch.count_rules.ddof > 0 && branch.reduce.iter().all(|it| it.parameter("ddof").is_none())
     {
-        let advice = "add --reduce var or std, or leave this out";
+        let takers = ReductionSpec::available().filter(|spec| spec.parameter("ddof").is_some());
+        let names: Vec<_> = takers.map(|spec| spec.name).collect();
+        let advice = format!("add --reduce {}, or leave this out", names.join(" or "));
         return Err(InvalidRequest::option(
             "--ddof",
             "there is no variance to apply it to",

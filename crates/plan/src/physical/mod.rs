@@ -8,6 +8,7 @@ mod axis;
 mod bind;
 mod canonical;
 mod explain;
+mod reductions;
 mod result_map;
 mod sharding;
 mod stage;

@@ -10,7 +10,8 @@
 //!
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/>
 
-use gridshift_grid::{AxisChunks, Field, index::product};
+use gridshift_grid::{AxisChunks, index::product};
+use gridshift_reduce::OutputArray;
 
 use super::{axis::AxisPlan, tiling::MAX_AUTO_TILE_BYTES};
 
@@ -40,7 +41,7 @@ const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
-    fields: &[Field],
+    fields: &[OutputArray],
     element_bytes: u64,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
@@ -48,7 +49,7 @@ pub(super) fn choose_shards(
         .iter()
         .zip(&chunks)
         .any(|(axis, cuts)| cuts.step().is_none() && !axis.tiling.has_group_per_tile);
-    let cell_bytes = fields.iter().map(Field::cell_bytes).max();
+    let cell_bytes = fields.iter().map(OutputArray::cell_bytes).max();
     let chunk_bytes = product(chunks.iter().map(AxisChunks::longest).chain(cell_bytes));
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };

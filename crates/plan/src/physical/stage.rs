@@ -3,17 +3,17 @@
 use std::{cmp::Reverse, ops::Range};
 
 use gridshift_grid::{
-    AxisChunks, Dataset, Dtype, Encoding, Field, InvalidRequest, MinCount, Region, Times, Variable,
-    fields,
+    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Region, Times, Variable,
     index::{length, product, ravel, total, unravel},
     list, select,
 };
+use gridshift_reduce::{MinCount, OutputArray, Reduction, output_arrays};
 use serde::{Deserialize, Serialize};
 
 use super::{
     MAX_TOTAL_BYTES,
     axis::AxisPlan,
-    bind, sharding,
+    bind, reductions, sharding,
     tiling::{self, AxisRequest, AxisRole, Tiling},
 };
 use crate::{AbsentChunks, Branch, logical::LoweredStage, operator::Scan, sub_shuffle::AxisSlice};
@@ -56,6 +56,8 @@ pub struct Stage {
     pub absent_chunks: AbsentChunks,
     /// What is computed from the scan. The executor runs one branch, so there is exactly one.
     pub branches: Vec<Branch>,
+    /// The branch's reductions, with all their parameters and the labels that they need.
+    pub reductions: Vec<Reduction>,
     /// Whether each axis is kept, grouped or reduced away.
     pub roles: Vec<AxisRole>,
     /// If an axis is grouped, the start of each period and then the end of the last, in
@@ -104,6 +106,9 @@ impl Stage {
                 stored_length: variable.chunks[axis].longest(),
             });
         }
+        let bind = |reduction| reductions::bind(reduction, dataset, &requests);
+        let reductions =
+            branch.reductions()?.into_iter().map(bind).collect::<Result<Vec<_>, _>>()?;
         let element_bytes = variable.encoding.dtype.bytes() as u64;
         let tilings = tiling::tile(&requests, branch, element_bytes)?;
 
@@ -111,7 +116,7 @@ impl Stage {
         order.sort_by_key(|axis| time != Some(*axis));
         let mut axes = cut_axes(&requests, &variable.chunks, &tilings, &order);
         let encoding = encoding_for(&variable.encoding, branch, &tilings);
-        let fields = fields(&branch.reduce, &encoding);
+        let fields = output_arrays(&reductions, &encoding);
         sharding::choose_shards(&mut axes, order[0], &fields, element_bytes);
 
         let mut plan = Self {
@@ -121,6 +126,7 @@ impl Stage {
             encoding,
             absent_chunks: scan.absent_chunks,
             branches: lowered.branches.clone(),
+            reductions,
             roles,
             period_edges: axes[order[0]].tiling.period_edges.take(),
             parts: Vec::new(),
@@ -128,7 +134,7 @@ impl Stage {
             axes,
             order,
             times: times.cloned(),
-            cell_bytes_by_array: fields.iter().map(Field::cell_bytes).collect(),
+            cell_bytes_by_array: fields.iter().map(OutputArray::cell_bytes).collect(),
         };
         plan.check_size()?;
         plan.parts = plan.split_into_output_groups();

@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use gridshift_grid::{
-    AxisChunks, InvalidRequest, Op, Period, Times,
+    AxisChunks, InvalidRequest, Period, Times,
     index::{length, product},
 };
+use gridshift_reduce::Reduction;
 use serde::{Deserialize, Serialize};
 
 use crate::{Branch, ChunkSize, Layout, sub_shuffle::AxisGroups};
@@ -83,7 +84,7 @@ pub(super) fn tile(
 fn shrink_for_reduction(
     requests: &[AxisRequest],
     tilings: &mut [Tiling],
-    reduce: &[Op],
+    reduce: &[Reduction],
     element_bytes: u64,
 ) {
     let volume = |axes: &[usize]| product(axes.iter().map(|axis| tilings[*axis].tiles.longest()));
@@ -95,7 +96,7 @@ fn shrink_for_reduction(
     }
     // A quantile needs all of a cell's values in one place, so its tiles may have to be smaller
     // still. The other reductions keep only an accumulator for each cell.
-    let keeps_values = reduce.iter().any(|op| matches!(op, Op::Quantile(_) | Op::Median));
+    let keeps_values = reduce.iter().any(|op| op.spec().is_order_statistic());
     // The last two axes come first, so that a piece is made of long rows.
     let mut cells =
         if keeps_values { max_cells.clamp(1, DEFAULT_TILE_CELLS) } else { DEFAULT_TILE_CELLS };

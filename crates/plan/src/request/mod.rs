@@ -6,9 +6,9 @@ mod grouping;
 
 use std::{collections::BTreeMap, fmt};
 
-use gridshift_grid::{
-    CountRules, InvalidRequest, Isel, LabelQuery, Method, MinCount, Op, Sel, keyword_enum,
-};
+use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel, keyword_enum};
+use gridshift_reduce::{MinCount, QuantileMethod, Reduction};
+use serde::{Deserialize, Serialize};
 
 pub use self::{
     chunks::{ChunkRule, ChunkSize},
@@ -33,13 +33,13 @@ pub struct RequestFlags {
     /// The shape of a tile.
     pub chunks: Vec<ChunkRule>,
     /// The reductions. If empty, the request is a plain rechunk.
-    pub reduce: Vec<Op>,
+    pub reduce: Vec<Reduction>,
     /// The periods that are reduced one by one. If `None`, the whole selection is one group.
     pub by: Option<Grouping>,
     /// The dimensions to reduce. If empty, time.
     pub over: Vec<String>,
     /// How quantiles interpolate between two values.
-    pub method: Method,
+    pub method: QuantileMethod,
     /// How a cell's count of valid values affects its results.
     pub count_rules: CountRules,
     /// What a missing input chunk means.
@@ -118,6 +118,15 @@ impl RequestFlags {
             Err(InvalidRequest::option(flag, "there is no reduction to apply it to", advice))
         })
     }
+}
+
+/// xarray's `ddof`, `min_count` and `skipna`. By default a cell's count changes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CountRules {
+    /// The `ddof` of each reduction that takes one, unless this is 0.
+    pub ddof: u64,
+    /// With fewer valid values than this, a cell's results are NaN.
+    pub min_count: MinCount,
 }
 
 /// A result's `history` attribute holds this text, so a change here changes result bytes.

@@ -15,7 +15,7 @@ const SAVED: &str = r#"{"version":1,"operators":[
   {"op":"select","input":2,"dim":"lon","by":{"nearest":"18.07"}},
   {"op":"select","input":3,"dim":"lat","by":{"indices":[-5,null]}},
   {"op":"rechunk","input":4,"chunks":{"lat":75,"lon":"all","time":"year"}},
-  {"op":"aggregate","input":5,"grouping":{"dim":"time","period":"month"},"over":["time","lat"],"functions":[{"name":"quantile","parameters":[0.1,0.9],"inputs":[]},{"name":"std","parameters":[],"inputs":[]}],"method":"hazen","ddof":1,"min_count":"all"},
+  {"op":"aggregate","input":5,"grouping":{"dim":"time","period":"month"},"over":["time","lat"],"functions":[{"name":"quantile","parameters":{"q":[0.1,0.9]},"inputs":[]},{"name":"std","parameters":{},"inputs":[]}],"method":"hazen","ddof":1,"min_count":"all"},
   {"op":"write","inputs":[6],"layout":"rectilinear","codec":"gzip:3"}
 ]}
 "#;
@@ -143,7 +143,8 @@ fn what_this_version_does_not_know_is_refused_and_never_ignored() {
         (aggregate(0, "quantile:0.5", "year"), "`quantile:0.5`"),
         (aggregate(0, "quantile", "year"), "between 0 and 1"),
         (json!({"op": "aggregate", "input": 0, "functions": []}), "no function"),
-        (with_function(json!({"name": "mean", "parameters": [1]})), "mean"),
+        (with_function(json!({"name": "mean", "parameters": {"q": 1}})), "mean"),
+        (with_function(json!({"name": "quantile", "parameters": {"q": [1.5]}})), "between 0 and 1"),
         (with_function(json!({"name": "mean", "inputs": ["u", "v"]})), "cannot be given inputs"),
     ] {
         assert_refused(&document([scan(), operator, write(&[1])]), expected);

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{AxisChunks, Dataset, Region, fields};
+use gridshift_grid::{AxisChunks, Dataset, Region};
 use gridshift_plan::{AxisRole, PhysicalPlan, SubShuffle};
+use gridshift_reduce::output_arrays;
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use crate::sources::{labelled, plan, points, source, times};
@@ -134,7 +135,7 @@ fn check_result_grid(plan: &PhysicalPlan) {
         .iter()
         .map(|part| part.chunks.iter().map(AxisChunks::count).product::<u64>());
     assert_eq!(written.len() as u64, chunks.sum::<u64>());
-    let fields = fields(&variable.branch().reduce, &variable.encoding);
+    let fields = output_arrays(&variable.reductions, &variable.encoding);
     assert_eq!(plan.result_files(), (files.len() * fields.len()) as u64);
 }
 

@@ -1,7 +1,7 @@
 //! A bad request is refused with what to change, and a hostile one never panics.
 
-use gridshift_grid::{Dataset, Op, RawTimes, Times};
-use gridshift_plan::{PhysicalPlan, RequestFlags};
+use gridshift_grid::{Dataset, RawTimes, Times};
+use gridshift_plan::PhysicalPlan;
 use proptest::{prelude::*, sample::select};
 
 use crate::sources::{archive, labelled, plan, request, source, times};
@@ -33,6 +33,7 @@ fn bad_requests_say_what_to_change() {
         ("--min-count most --reduce sum", "a number, or all"),
         ("--ddof 1 --reduce mean", "var or std"),
         ("--by year --over lat --reduce mean", "add time to --over"),
+        ("--reduce cov", "it takes 2 variables"),
         ("--chunks lat=year", "`lat` is not a time axis"),
         ("--chunks lat=0", "at least 1"),
         ("--chunks lat=5,lat=6", "twice"),
@@ -43,9 +44,6 @@ fn bad_requests_say_what_to_change() {
     ] {
         assert_refused(&archive, options, expected);
     }
-    let unparsed =
-        RequestFlags { reduce: vec![Op::Quantile(vec![1.5])], ..RequestFlags::default() };
-    assert!(PhysicalPlan::new(&archive, &unparsed.to_plan().unwrap()).is_err());
 }
 
 #[test]

@@ -3,28 +3,46 @@
 use std::ops::Range;
 
 use crate::{
-    Error,
+    Error, Reduction,
     layout::cells::Direction,
-    output::Scalar,
     simd::{InstructionSet, vectorised},
     values::decode::ValueRange,
 };
 
 pub(super) const BAD_STATE: Error = Error::Malformed("an accumulator cannot be decoded");
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct AccumulatorFactory {
-    /// Accumulators for so many cells.
-    pub(super) new: fn(ValueRange, usize) -> Box<dyn Accumulator>,
+/// What an accumulator is made from.
+#[derive(Clone, Copy)]
+pub(crate) struct AccumulatorArgs<'a> {
+    /// The reduction, with its parameters.
+    pub reduction: &'a Reduction,
+    /// The number of cells. It is 0 for an accumulator that is only asked for its properties.
+    pub cells: usize,
+    /// The bits that values can have. All inputs have the same encoding.
+    pub range: ValueRange,
+    /// Whether values are 64-bit integers, and so have [residues](Values::residues).
+    pub is_wide_integer: bool,
 }
 
-/// The state of one reduction in consecutive cells.
+/// The state of one reduction in consecutive cells, like a `GroupsAccumulator` of DataFusion.
+///
+/// # Notes for implementers
+///
+/// - **The result must not depend on the order or the grouping of updates and merges**, to the bit.
+///   So never add floats: use [`Superaccumulators`](super::Superaccumulators) or integers, and
+///   break ties by position. The law suite checks this of every registered reduction.
+/// - Skip NaNs. Valid values are counted for you.
+/// - Merging the state of a cell that has had no value must change nothing.
+/// - Encode the state as [columns](super::column) of 64-bit words.
+/// - A page may come damaged. Then return an error or a wrong result, but do not panic.
+///
+/// `registry/functions/min_max.rs` is a short example, and `docs/extending.md` has a whole one.
 pub(crate) trait Accumulator: Send {
     /// The most that one cell takes, whatever its values.
     fn cell_bytes(&self) -> CellBytes;
 
-    /// Adds a run of values.
-    fn update(&mut self, values: &Values);
+    /// Adds a run of values of each input. Where one input is NaN, all are.
+    fn update(&mut self, inputs: &[Values]);
 
     /// Appends the state of one page of cells.
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>);
@@ -44,6 +62,26 @@ pub(crate) trait Accumulator: Send {
     fn is_additive(&self) -> bool {
         false
     }
+
+    /// The quantile that its result always equals, such as 1 for a maximum. Beside other quantiles
+    /// it can then be selected with them, and readers may still filter values.
+    fn as_quantile(&self) -> Option<f64> {
+        None
+    }
+}
+
+/// The result of a reduction for one cell.
+pub(crate) enum Scalar {
+    Float(f64),
+    /// An integer, which must be written exactly.
+    Integer(i128),
+    /// The [position](Values::position) whose label is the result.
+    Position(u64),
+}
+
+impl Scalar {
+    /// No result: NaN, NaT, or the fill value of an integer array.
+    pub const NONE: Self = Self::Float(f64::NAN);
 }
 
 /// The size of one cell's state. Memory is reserved by these numbers before any value is read.
@@ -84,6 +122,9 @@ pub(crate) struct Values<'a> {
     pub cell: usize,
     /// Whether the values go to consecutive cells, or all to one.
     pub direction: Direction,
+    /// The source index of the first value along the reduced dimension. Only a reduction that
+    /// [uses positions](crate::ReductionSpec::uses_position) may rely on it.
+    pub position: u64,
     /// Each value as the nearest `f64`.
     pub rounded: &'a [f64],
     /// What must be added to each to make it exact. Empty, except for 64-bit integers and for the
@@ -98,6 +139,12 @@ impl Values<'_> {
             .iter()
             .enumerate()
             .map(|(i, &value)| (self.direction.advance(self.cell, i), value))
+    }
+
+    /// The position of each value, in the order of [`each`](Self::each).
+    pub fn positions(&self) -> impl Iterator<Item = u64> {
+        let step = u64::from(self.direction == Direction::Along);
+        (0..self.rounded.len() as u64).map(move |index| self.position + index * step)
     }
 
     /// Applies `step` to each value and the state of its cell, in a vectorised loop.

@@ -10,22 +10,21 @@
 
 mod accumulator;
 pub(crate) mod column;
-pub(crate) mod min_max;
 mod partial;
 mod presum;
 mod state;
-pub(crate) mod sum;
 mod superaccumulator;
-pub(crate) mod variance;
 
 pub use self::partial::PartialAggregate;
-pub(crate) use self::{accumulator::AccumulatorFactory, state::Accumulators};
-use self::{
-    accumulator::{Accumulator, BAD_STATE, CellBytes, Values},
-    column::PAGE_CELLS,
+use self::{accumulator::BAD_STATE, column::PAGE_CELLS, state::DecodeBuffer};
+pub(crate) use self::{
+    accumulator::{Accumulator, AccumulatorArgs, CellBytes, Scalar, Values},
+    state::Accumulators,
+    superaccumulator::{ExactSum, Superaccumulators},
 };
 use crate::{
-    Error, block::check::CheckedBlocks, layout::cells::Cells, values::decode::ValueDecoder,
+    Error, Reduction, block::check::CheckedBlocks, layout::cells::Cells, registry::Algorithm,
+    values::decode::ValueDecoder,
 };
 
 /// What the structures of one accumulator take, apart from its cells.
@@ -34,13 +33,39 @@ const ACCUMULATOR_OVERHEAD_BYTES: usize = 1024;
 /// The reductions of a request that have accumulators, each with the index of its output array.
 /// There may be none: valid values are always counted.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Aggregates(pub Vec<(usize, AccumulatorFactory)>);
+pub(crate) struct Aggregates(pub Vec<(usize, Reduction)>);
+
+/// The accumulator of `reduction` for so many `cells`, if it is a partial aggregate.
+pub(crate) fn accumulator_of(
+    reduction: &Reduction,
+    decoder: &ValueDecoder,
+    cells: usize,
+) -> Option<Box<dyn Accumulator>> {
+    let Algorithm::PartialAggregate(new) = reduction.spec().algorithm else { return None };
+    let (range, is_wide_integer) = (decoder.range(), decoder.is_wide_integer());
+    Some(new(&AccumulatorArgs { reduction, cells, range, is_wide_integer }))
+}
 
 impl Aggregates {
+    /// A new accumulator of each reduction.
+    fn accumulators(&self, decoder: &ValueDecoder, cells: usize) -> Vec<Box<dyn Accumulator>> {
+        let each = self.0.iter().map(|(_, reduction)| accumulator_of(reduction, decoder, cells));
+        each.collect::<Option<_>>().expect("only partial aggregates are listed")
+    }
+
+    /// The number of variables that each input chunk must hold.
+    fn inputs(&self) -> usize {
+        self.0.iter().map(|(_, reduction)| reduction.spec().inputs).max().unwrap_or(1)
+    }
+
+    /// Whether a reduction needs each value's position along the reduced axis.
+    pub fn use_positions(&self) -> bool {
+        self.0.iter().any(|(_, reduction)| reduction.spec().uses_position)
+    }
+
     /// The size of one cell, with its count and all its accumulators.
     pub fn cell_bytes(&self, decoder: &ValueDecoder) -> CellBytes {
-        let each = self.0.iter().map(|(_, factory)| (factory.new)(decoder.range(), 0).cell_bytes());
-        each.fold(Accumulators::COUNT_BYTES, |sum, bytes| sum + bytes)
+        Accumulators::cell_bytes(&self.accumulators(decoder, 0))
     }
 
     /// A guess at the encoded length of one cell, for deciding whether readers should aggregate.
@@ -52,7 +77,13 @@ impl Aggregates {
     pub fn memory_bytes(&self, decoder: &ValueDecoder, cells: usize) -> usize {
         let cell_bytes = self.cell_bytes(decoder);
         let page_bytes = cells.min(PAGE_CELLS) * cell_bytes.encoded;
-        (self.0.len() + 1) * ACCUMULATOR_OVERHEAD_BYTES + page_bytes + cells * cell_bytes.memory
+        // One input is decoded on the stack.
+        let decode_bytes =
+            if self.inputs() > 1 { self.inputs() * size_of::<DecodeBuffer>() } else { 0 };
+        (self.0.len() + 1) * ACCUMULATOR_OVERHEAD_BYTES
+            + decode_bytes
+            + page_bytes
+            + cells * cell_bytes.memory
     }
 
     /// Aggregates all blocks, for as many cells at a time as `room_bytes` hold, and shows the

@@ -1,9 +1,11 @@
 //! Partial aggregation at a reader, which Spark calls a map-side combine.
 
+use smallvec::SmallVec;
+
 use super::{
     Accumulators, Aggregates, Values,
     presum::{MAX_LAYERS, Presummer, Presums},
-    state::DecodeBuffer,
+    state::{DecodeBuffer, RunStart},
 };
 use crate::{
     Chunk, WrittenBlock,
@@ -21,6 +23,7 @@ pub struct PartialAggregate {
     decoder: ValueDecoder,
     /// `None` unless the encoding and all reductions allow several values to be summed first.
     presummer: Option<Presummer>,
+    uses_positions: bool,
     cells: Cells,
     accumulators: Accumulators,
     coverage: Coverage,
@@ -31,14 +34,20 @@ impl PartialAggregate {
         let accumulators = Accumulators::new(aggregates, &decoder, 0..cells.count);
         let is_additive = accumulators.each.iter().all(|each| each.is_additive());
         let presummer = Presummer::new(&decoder).filter(|_| is_additive);
-        PartialAggregate { decoder, presummer, cells, accumulators, coverage: Coverage::default() }
+        let (uses_positions, coverage) = (aggregates.use_positions(), Coverage::default());
+        PartialAggregate { decoder, presummer, uses_positions, cells, accumulators, coverage }
     }
 
-    /// Adds the elements of `chunks` that lie in the tile.
+    /// Adds the elements of `chunks` that lie in the tile. For reductions of several variables,
+    /// the bytes of a chunk are those of each variable, one after the other.
     pub fn add(&mut self, chunks: &[Chunk]) {
-        let PartialAggregate { decoder, presummer, cells, accumulators, coverage } = self;
+        let PartialAggregate { decoder, presummer, uses_positions, cells, accumulators, coverage } =
+            self;
         let inputs = TileInputs::new(cells, chunks);
         inputs.add_to(coverage);
+        if *uses_positions || accumulators.inputs > 1 {
+            return add_run_by_run(decoder, cells, chunks, accumulators);
+        }
         let mut runs = RunBuffer::new(decoder);
         match presummer {
             Some(presummer) => add_presummed(&inputs, presummer, accumulators, &mut runs),
@@ -66,11 +75,37 @@ impl PartialAggregate {
     }
 }
 
+/// Adds each run by itself, with its position and with the same elements of every variable.
+fn add_run_by_run(
+    decoder: &ValueDecoder,
+    cells: &Cells,
+    chunks: &[Chunk],
+    accumulators: &mut Accumulators,
+) {
+    let (width, inputs) = (decoder.element_bytes(), accumulators.inputs);
+    let mut buffers = SmallVec::<[_; 1]>::from_elem(DecodeBuffer::ZERO, inputs);
+    let mut gathered = SmallVec::<[_; 2]>::from_elem([0; 8 * RUN], inputs);
+    for chunk in chunks {
+        let elements = chunk.region.elements() as usize;
+        TileInputs::new(cells, std::slice::from_ref(chunk)).for_each_run(width, |run| {
+            for (input, gathered) in gathered.iter_mut().enumerate() {
+                run.moved_by(input * elements * width)
+                    .copy(width, &mut gathered[..run.len * width]);
+            }
+            let stored: SmallVec<[_; 2]> =
+                gathered.iter().map(|it| &it[..run.len * width]).collect();
+            let position = cells.position_in_chunk(chunk.region, run.start_in(chunk) / width);
+            let start = RunStart { cell: run.cell, direction: run.direction, position };
+            accumulators.add_run(decoder, &stored, start, &mut buffers);
+        });
+    }
+}
+
 /// Joins runs that continue each other, so that they are added in longer vector loops.
 struct RunBuffer<'a> {
     decoder: &'a ValueDecoder,
     stored: [u8; 8 * RUN],
-    decoded: DecodeBuffer,
+    decoded: [DecodeBuffer; 1],
     cell: usize,
     direction: Direction,
     len: usize,
@@ -80,7 +115,14 @@ impl<'a> RunBuffer<'a> {
     #[inline(always)]
     fn new(decoder: &'a ValueDecoder) -> Self {
         let direction = Direction::Across;
-        RunBuffer { decoder, stored: [0; _], decoded: [[0.0; _]; _], cell: 0, direction, len: 0 }
+        RunBuffer {
+            decoder,
+            stored: [0; _],
+            decoded: [DecodeBuffer::ZERO],
+            cell: 0,
+            direction,
+            len: 0,
+        }
     }
 
     #[inline]
@@ -98,8 +140,8 @@ impl<'a> RunBuffer<'a> {
     fn flush(&mut self, accumulators: &mut Accumulators) {
         let stored = &self.stored[..std::mem::take(&mut self.len) * self.decoder.element_bytes()];
         if !stored.is_empty() {
-            let start = (self.cell, self.direction);
-            accumulators.add_run(self.decoder, stored, start, &mut self.decoded);
+            let start = RunStart { cell: self.cell, direction: self.direction, position: 0 };
+            accumulators.add_run(self.decoder, &[stored], start, &mut self.decoded);
         }
     }
 }
@@ -146,6 +188,7 @@ fn add_presums(
     });
     let rounded = &sums.rounded[..len];
     let residues = if presummer.has_residues() { &sums.residues[..len] } else { &[] };
-    let values = Values { isa, cell, direction: Direction::Across, rounded, residues };
-    accumulators.each.iter_mut().for_each(|accumulator| accumulator.update(&values));
+    let inputs =
+        [Values { isa, cell, direction: Direction::Across, position: 0, rounded, residues }];
+    accumulators.each.iter_mut().for_each(|accumulator| accumulator.update(&inputs));
 }

@@ -6,20 +6,39 @@
 
 use std::ops::Range;
 
+use gridshift_grid::NumericLabel;
+use smallvec::SmallVec;
+
 use super::{
-    Accumulator, Aggregates, BAD_STATE, CellBytes, Values,
+    Accumulator, Aggregates, BAD_STATE, CellBytes, Scalar, Values,
     column::{self, PAGE_CELLS},
 };
 use crate::{
     Error,
     block::{Block, Body, RUN, append},
     layout::cells::{Cells, Direction},
-    output::{ResultWriter, Scalar},
+    output::ResultWriter,
     values::decode::ValueDecoder,
 };
 
-/// Room for one run of decoded values, and for their residues.
-pub(super) type DecodeBuffer = [[f64; RUN]; 2];
+/// Room for one run of decoded values of one input.
+#[derive(Clone)]
+pub(super) struct DecodeBuffer {
+    rounded: [f64; RUN],
+    residues: [f64; RUN],
+}
+
+impl DecodeBuffer {
+    pub const ZERO: Self = DecodeBuffer { rounded: [0.0; RUN], residues: [0.0; RUN] };
+}
+
+/// Where a run of elements starts, and which way it goes. See the fields of [`Values`].
+#[derive(Clone, Copy)]
+pub(super) struct RunStart {
+    pub cell: usize,
+    pub direction: Direction,
+    pub position: u64,
+}
 
 /// The state of all of a request's [`Aggregates`] in consecutive cells of a tile.
 pub(crate) struct Accumulators {
@@ -28,47 +47,56 @@ pub(crate) struct Accumulators {
     /// The number of valid values of each cell.
     pub(super) counts: Vec<u64>,
     pub(super) each: Vec<Box<dyn Accumulator>>,
-    page_bytes: usize,
+    /// How many variables the reductions take.
+    pub(super) inputs: usize,
 }
 
 impl Accumulators {
-    /// What a cell takes without any accumulator: its count, and its share of a page's length.
-    pub(super) const COUNT_BYTES: CellBytes = CellBytes {
-        memory: 8,
-        encoded: column::MAX_CELL_BYTES + size_of::<u32>(),
-        usual_encoded: 1,
-    };
+    /// The size of a cell with `each` accumulator, its count, and its share of a page's length.
+    pub(super) fn cell_bytes(each: &[Box<dyn Accumulator>]) -> CellBytes {
+        let encoded = column::MAX_CELL_BYTES + size_of::<u32>();
+        let count = CellBytes { memory: 8, encoded, usual_encoded: 1 };
+        each.iter().fold(count, |sum, accumulator| sum + accumulator.cell_bytes())
+    }
 
     pub(super) fn new(
         aggregates: &Aggregates,
         decoder: &ValueDecoder,
         range: Range<usize>,
     ) -> Self {
-        let new = |(_, factory): &(_, super::AccumulatorFactory)| {
-            (factory.new)(decoder.range(), range.len())
-        };
-        let each = aggregates.0.iter().map(new).collect();
-        let page_bytes = range.len().min(PAGE_CELLS) * aggregates.cell_bytes(decoder).encoded;
-        Accumulators { counts: vec![0; range.len()], range, each, page_bytes }
+        let each = aggregates.accumulators(decoder, range.len());
+        Accumulators { counts: vec![0; range.len()], range, each, inputs: aggregates.inputs() }
     }
 
-    /// Decodes at most [`RUN`] stored elements, and adds them from `cell` on.
+    /// Decodes at most [`RUN`] `stored` elements of each input into its buffer, and adds them.
     pub(super) fn add_run(
         &mut self,
         decoder: &ValueDecoder,
-        stored: &[u8],
-        (cell, direction): (usize, Direction),
-        [rounded, residues]: &mut DecodeBuffer,
+        stored: &[&[u8]],
+        RunStart { cell, direction, position }: RunStart,
+        buffers: &mut [DecodeBuffer],
     ) {
-        let len = stored.len() / decoder.element_bytes();
-        let rounded = &mut rounded[..len];
-        decoder.values(stored, rounded);
-        let residues = decoder.residues(stored, rounded, &mut residues[..len]);
-        let values = Values { isa: decoder.isa, cell, direction, rounded, residues };
-        values.fold_into(&mut self.counts, |count, value| {
+        let len = stored[0].len() / decoder.element_bytes();
+        for (stored, buffer) in stored.iter().zip(&mut *buffers) {
+            decoder.values(stored, &mut buffer.rounded[..len]);
+        }
+        if buffers.len() > 1 {
+            for index in 0..len {
+                if buffers.iter().any(|buffer| buffer.rounded[index].is_nan()) {
+                    buffers.iter_mut().for_each(|buffer| buffer.rounded[index] = f64::NAN);
+                }
+            }
+        }
+        let mut inputs = SmallVec::<[Values; 2]>::new();
+        for (stored, DecodeBuffer { rounded, residues }) in stored.iter().zip(buffers) {
+            let rounded = &rounded[..len];
+            let residues = decoder.residues(stored, rounded, &mut residues[..len]);
+            inputs.push(Values { isa: decoder.isa, cell, direction, position, rounded, residues });
+        }
+        inputs[0].fold_into(&mut self.counts, |count, value| {
             count.wrapping_add(u64::from(!value.is_nan()))
         });
-        self.each.iter_mut().for_each(|accumulator| accumulator.update(&values));
+        self.each.iter_mut().for_each(|accumulator| accumulator.update(&inputs));
     }
 
     /// Adds what a block of values or of partial aggregates holds for these cells.
@@ -80,11 +108,19 @@ impl Accumulators {
     ) -> Result<(), Error> {
         let width = decoder.element_bytes();
         match Block::parse(block, width)?.body {
+            Body::Plain { .. } if self.inputs > 1 => {
+                Err(Error::Malformed("it holds the values of one variable, and several are needed"))
+            }
             Body::Plain { pieces, elements } => {
-                let mut decoded = [[0.0; RUN]; 2];
+                let mut decoded = [DecodeBuffer::ZERO];
                 pieces.for_each_span(cells, &self.range.clone(), |span| {
                     let stored = &elements[span.start * width..][..span.len * width];
-                    self.add_run(decoder, stored, (span.cell, span.direction), &mut decoded);
+                    let start = RunStart {
+                        cell: span.cell,
+                        direction: span.direction,
+                        position: span.position,
+                    };
+                    self.add_run(decoder, &[stored], start, &mut decoded);
                 })
             }
             Body::Partial { records, .. } => self.merge(records),
@@ -114,7 +150,8 @@ impl Accumulators {
 
     /// Writes the pages, and returns their length if they fit.
     pub fn encode(&self, mut out: &mut [u8]) -> Option<usize> {
-        let (mut page, mut len) = (Vec::with_capacity(self.page_bytes), 0);
+        let page_bytes = self.range.len().min(PAGE_CELLS) * Self::cell_bytes(&self.each).encoded;
+        let (mut page, mut len) = (Vec::with_capacity(page_bytes), 0);
         for cells in self.pages() {
             page.clear();
             column::put(self.counts[cells.clone()].iter().copied(), &mut page);
@@ -139,7 +176,7 @@ impl Accumulators {
         output: &mut ResultWriter,
     ) -> Result<(), Error> {
         for (cell, count) in self.counts() {
-            for ((field, _), accumulator) in aggregates.0.iter().zip(&self.each) {
+            for ((array, reduction), accumulator) in aggregates.0.iter().zip(&self.each) {
                 let result = match count {
                     // As in xarray's resample, a period without any element has no sum, not even 0.
                     0 if cells.rows_of(cell) == 0 => Scalar::NONE,
@@ -147,8 +184,17 @@ impl Accumulators {
                     _ => accumulator.finish(cell - self.range.start, count),
                 };
                 match result {
-                    Scalar::Float(value) => output.set(*field, 0, cell, value),
-                    Scalar::Integer(value) => output.set_integer(*field, cell, value)?,
+                    Scalar::Float(value) => output.set(*array, 0, cell, value),
+                    Scalar::Integer(value) => output.set_integer(*array, cell, value)?,
+                    Scalar::Position(index) => {
+                        match reduction.labels().and_then(|it| it.get(index)) {
+                            Some(NumericLabel::Int(label)) => {
+                                output.set_integer(*array, cell, label.into())?
+                            }
+                            Some(NumericLabel::Float(label)) => output.set(*array, 0, cell, label),
+                            None => return Err(Error::Malformed("a position has no label")),
+                        }
+                    }
                 }
             }
         }

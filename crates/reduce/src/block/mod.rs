@@ -205,6 +205,8 @@ pub(crate) struct ElementSpan {
     /// The cell of the first, counted from the start of the slab.
     pub cell: usize,
     pub direction: Direction,
+    /// The source index of the first along the reduced axis, if the pieces are not stacked.
+    pub position: u64,
 }
 
 impl ElementSpan {
@@ -215,6 +217,7 @@ impl ElementSpan {
         self.start += first.len;
         self.len -= first.len;
         self.cell = self.direction.advance(self.cell, first.len);
+        self.position += if self.direction == Direction::Along { first.len as u64 } else { 0 };
         first
     }
 }
@@ -266,13 +269,14 @@ impl Pieces<'_> {
         slab: &Range<usize>,
         mut visit: impl FnMut(ElementSpan),
     ) -> Result<(), Error> {
-        let mut span = |start: usize, len: usize, cell: usize, direction: Direction| {
-            visit(ElementSpan { start, len, cell: cell - slab.start, direction });
-        };
+        let mut span =
+            |start: usize, len: usize, cell: usize, direction: Direction, position: u64| {
+                visit(ElementSpan { start, len, cell: cell - slab.start, direction, position });
+            };
         self.for_each(cells, |piece, copies, mut start| {
             cells.for_each_slice(piece, |slice| {
                 let rows = slice.rows * copies;
-                let walk = cells.walk_cells(slice);
+                let (walk, position) = (cells.walk_cells(slice), cells.position_of(slice));
                 walk.for_each_run(0, slice.first_cell, |place, first| {
                     let wanted = first.max(slab.start)..slab.end.min(first + walk.run.len);
                     let place = place + wanted.start - first;
@@ -280,10 +284,16 @@ impl Pieces<'_> {
                         _ if wanted.is_empty() => {}
                         Direction::Across => (0..rows).for_each(|row| {
                             let start = start + row * slice.cells + place;
-                            span(start, wanted.len(), wanted.start, Direction::Across);
+                            span(
+                                start,
+                                wanted.len(),
+                                wanted.start,
+                                Direction::Across,
+                                position + row as u64,
+                            );
                         }),
                         Direction::Along => (place..).zip(wanted).for_each(|(place, cell)| {
-                            span(start + place * rows, rows, cell, Direction::Along);
+                            span(start + place * rows, rows, cell, Direction::Along, position);
                         }),
                     }
                 });

@@ -137,6 +137,20 @@ impl Cells {
         self.axes.iter().map(|axis| place(axis, cell) * axis.chunk_stride).sum()
     }
 
+    /// The source index, along the first reduced axis, at which `slice` starts.
+    pub fn position_of(&self, slice: &GroupSlice) -> u64 {
+        let reduced = self.axes.iter().zip(&slice.extent).find(|(axis, _)| axis.ends.is_some());
+        reduced.map_or(0, |(axis, range)| axis.start + range.start as u64)
+    }
+
+    /// The source index, along the first reduced axis, of the element at `offset` in `chunk`.
+    pub fn position_in_chunk(&self, chunk: &Region, offset: usize) -> u64 {
+        let Some(axis) = self.axes.iter().position(|axis| axis.ends.is_some()) else { return 0 };
+        let len = |range: &Range<u64>| range.end - range.start;
+        let stride: u64 = chunk.0[axis + 1..].iter().map(len).product();
+        chunk.0[axis].start + offset as u64 / stride % len(&chunk.0[axis])
+    }
+
     /// The part of an input chunk that lies in the tile, axis by axis.
     pub fn clip(&self, chunk: &Region) -> impl Iterator<Item = Range<usize>> {
         self.axes.iter().zip(&chunk.0).map(|(axis, range)| {

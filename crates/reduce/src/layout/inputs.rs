@@ -40,6 +40,16 @@ impl<'a> ElementRun<'a> {
         (self.stride == 1).then_some(self.bytes)
     }
 
+    /// The byte at which it starts in `chunk`, which it must be from.
+    pub fn start_in(&self, chunk: &Chunk) -> usize {
+        chunk.bytes.len() - self.bytes.len()
+    }
+
+    /// The run that lies so many `bytes` further on in its chunk.
+    pub fn moved_by(&self, bytes: usize) -> Self {
+        ElementRun { bytes: &self.bytes[bytes..], ..*self }
+    }
+
     /// Fills `to` with the elements.
     #[inline]
     pub fn copy(&self, width: usize, to: &mut [u8]) {
@@ -167,6 +177,13 @@ impl<'a> TileInputs<'a> {
                 stacks.push(ChunkStack { piece, chunks: stack });
             }
         }
+        TileInputs { cells, stacks }
+    }
+
+    /// The same, but with each chunk's piece listed by itself. Stacked pieces are shorter to
+    /// describe, but a block of them does not say at which positions its elements lie.
+    pub fn unstacked(cells: &'a Cells, chunks: &'a [Chunk<'a>]) -> Self {
+        let stacks = chunks.chunks(1).flat_map(|chunk| Self::new(cells, chunk).stacks).collect();
         TileInputs { cells, stacks }
     }
 

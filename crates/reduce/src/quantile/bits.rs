@@ -21,7 +21,7 @@ impl BitCounts {
     /// Counts the bits of `span` that equal `wanted`.
     #[inline(always)]
     pub fn add(&mut self, bitmap: &[u8], wanted: bool, span: ElementSpan) {
-        let ElementSpan { start, len, cell, direction } = span;
+        let ElementSpan { start, len, cell, direction, .. } = span;
         for done in (0..len).step_by(Self::STEP) {
             let len = Self::STEP.min(len - done);
             let flip = if wanted { 0 } else { (1 << len) - 1 };

@@ -2,7 +2,7 @@
 //!
 //! The answers must equal NumPy's to the bit, so the order of the floating-point operations matters.
 
-use gridshift_grid::Method;
+use crate::QuantileMethod;
 
 /// Two ranks, counted from the least value, that are equal or adjacent.
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +23,7 @@ enum Blend {
 impl Position {
     /// The position of quantile `q` among `count` values, at least one.
     #[allow(clippy::float_cmp, clippy::manual_midpoint)]
-    pub fn of(method: Method, q: f64, count: u64) -> Self {
+    pub fn of(method: QuantileMethod, q: f64, count: u64) -> Self {
         let n = count as f64;
         let rank = |index: f64| (index as u64).min(count - 1);
         let at = |index: f64| Position { ranks: [rank(index); 2], blend: Blend::First };
@@ -36,24 +36,26 @@ impl Position {
             |alpha: f64, beta: f64| continuous(n * q + (alpha + q * (1.0 - alpha - beta)) - 1.0);
         let (linear, stepped) = ((n - 1.0) * q, n * q - 1.0);
         match method {
-            Method::Linear => continuous(linear),
-            Method::Lower => at(linear.floor()),
-            Method::Higher => at(linear.ceil()),
-            Method::Nearest => at(linear.round_ties_even()),
-            Method::Midpoint => between(linear, if linear.fract() == 0.0 { 0.0 } else { 0.5 }),
-            Method::InvertedCdf => at(stepped.ceil()),
-            Method::AveragedInvertedCdf => {
+            QuantileMethod::Linear => continuous(linear),
+            QuantileMethod::Lower => at(linear.floor()),
+            QuantileMethod::Higher => at(linear.ceil()),
+            QuantileMethod::Nearest => at(linear.round_ties_even()),
+            QuantileMethod::Midpoint => {
+                between(linear, if linear.fract() == 0.0 { 0.0 } else { 0.5 })
+            }
+            QuantileMethod::InvertedCdf => at(stepped.ceil()),
+            QuantileMethod::AveragedInvertedCdf => {
                 between(stepped, if stepped.fract() == 0.0 { 0.5 } else { 1.0 })
             }
-            Method::ClosestObservation => {
+            QuantileMethod::ClosestObservation => {
                 let index = stepped - 0.5;
                 at(if index % 2.0 == 1.0 { index } else { index.floor() + 1.0 })
             }
-            Method::InterpolatedInvertedCdf => plotted(0.0, 1.0),
-            Method::Hazen => plotted(0.5, 0.5),
-            Method::Weibull => plotted(0.0, 0.0),
-            Method::MedianUnbiased => plotted(1.0 / 3.0, 1.0 / 3.0),
-            Method::NormalUnbiased => plotted(3.0 / 8.0, 3.0 / 8.0),
+            QuantileMethod::InterpolatedInvertedCdf => plotted(0.0, 1.0),
+            QuantileMethod::Hazen => plotted(0.5, 0.5),
+            QuantileMethod::Weibull => plotted(0.0, 0.0),
+            QuantileMethod::MedianUnbiased => plotted(1.0 / 3.0, 1.0 / 3.0),
+            QuantileMethod::NormalUnbiased => plotted(3.0 / 8.0, 3.0 / 8.0),
         }
     }
 

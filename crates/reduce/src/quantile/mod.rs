@@ -24,12 +24,10 @@ mod top_k;
 
 use std::ops::Range;
 
-use gridshift_grid::{Method, Op};
-
 pub(crate) use self::bounds::Bounds;
 use self::{bounds::Band, method::Position};
 use crate::{
-    Error,
+    Error, QuantileMethod,
     block::BlockBuilder,
     block::check::CheckedBlocks,
     layout::cells::Cells,
@@ -51,7 +49,7 @@ struct Statistic {
     layer: usize,
     q: f64,
     /// `None` for the median.
-    method: Option<Method>,
+    method: Option<QuantileMethod>,
 }
 
 /// The order statistics of a request.
@@ -69,7 +67,7 @@ pub(crate) struct Quantiles {
 
 impl Quantiles {
     /// From each field's quantiles and their method. `None` if there are none.
-    pub fn new(selections: &[(usize, &[f64], Option<Method>)]) -> Option<Self> {
+    pub fn new(selections: &[(usize, &[f64], Option<QuantileMethod>)]) -> Option<Self> {
         let mut statistics = Vec::new();
         for &(field, qs, method) in selections {
             statistics.extend(qs.iter().enumerate().map(|(layer, &q)| Statistic {
@@ -91,13 +89,17 @@ impl Quantiles {
         Some(Quantiles { statistics, are_low, are_in_a_tail, band, are_bytes_dear: true })
     }
 
-    /// Takes over `op` if it is the maximum beside high quantiles, or the minimum beside low ones.
+    /// Takes over the quantile `q` if it is the maximum beside high quantiles, or the minimum beside low ones.
     /// No floor drops that value, so the request can still be sieved, if without ceilings.
-    pub fn adopt(&mut self, field: usize, op: &Op) -> bool {
-        let (extreme, q) = if self.are_low { (Op::Min, 0.0) } else { (Op::Max, 1.0) };
-        let is_adopted = self.are_in_a_tail && *op == extreme;
+    pub fn adopt(&mut self, field: usize, q: f64) -> bool {
+        let is_adopted = self.are_in_a_tail && q == if self.are_low { 0.0 } else { 1.0 };
         if is_adopted {
-            self.statistics.push(Statistic { field, layer: 0, q, method: Some(Method::Lower) });
+            self.statistics.push(Statistic {
+                field,
+                layer: 0,
+                q,
+                method: Some(QuantileMethod::Lower),
+            });
             self.band.top = None;
         }
         is_adopted

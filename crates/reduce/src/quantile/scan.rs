@@ -118,7 +118,7 @@ impl<'a, K: SortKey> Scan<'a, K> {
         from: &Queued,
         sink: &mut impl KeySink<K>,
     ) -> usize {
-        let ElementSpan { start, len, cell, direction } = span;
+        let ElementSpan { start, len, cell, direction, .. } = span;
         let sent = match (&from.marks, direction) {
             (None, _) => len,
             (Some(_), Direction::Along) => from.sent,

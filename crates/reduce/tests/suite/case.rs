@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{Dtype, Encoding, Method, Op, Region, Tile};
+use gridshift_grid::{Dtype, Encoding, Region, Tile};
+use gridshift_reduce::{QuantileMethod, Reduction};
 use rand::prelude::*;
 
 #[derive(Clone, Debug)]
 pub struct Case {
     pub encoding: Encoding,
-    pub ops: Vec<Op>,
-    pub method: Method,
+    pub ops: Vec<Reduction>,
+    pub method: QuantileMethod,
     pub tile: Tile,
     /// Input chunks, which may reach beyond the tile, and the bits of their elements.
     pub inputs: Vec<(Region, Vec<u64>)>,
@@ -35,7 +36,7 @@ impl Case {
     /// `rows` by `cells`, reduced over the rows, which come `rows_per_input` at a time.
     pub fn table(
         encoding: Encoding,
-        ops: &[Op],
+        ops: &[Reduction],
         [rows, cells, rows_per_input]: [u64; 3],
         mut bits: impl FnMut(u64, u64) -> u64,
     ) -> Case {
@@ -48,11 +49,18 @@ impl Case {
         let region = Region(vec![0..rows, 0..cells]);
         let tile =
             Tile { region, groups: vec![Some(vec![rows]), None], chunk_shape: vec![1, cells] };
-        Case { encoding, ops: ops.to_vec(), method: Method::Linear, tile, inputs }
+        Case { encoding, ops: ops.to_vec(), method: QuantileMethod::Linear, tile, inputs }
+    }
+
+    /// The reductions, with the case's method given to those that take one.
+    pub fn reductions(&self) -> Vec<Reduction> {
+        let with_method =
+            |op: &Reduction| op.with("method", self.method).unwrap_or_else(|_| op.clone());
+        self.ops.iter().map(with_method).collect()
     }
 
     /// One cell with these elements.
-    pub fn cell(encoding: Encoding, ops: &[Op], bits: &[u64]) -> Case {
+    pub fn cell(encoding: Encoding, ops: &[Reduction], bits: &[u64]) -> Case {
         Case::table(encoding, ops, [bits.len() as u64, 1, 1], |row, _| bits[row as usize])
     }
 
@@ -85,7 +93,9 @@ impl Case {
             (region, bits)
         };
         let inputs = product(cuts).into_iter().map(input).collect();
-        let method = *[Method::Linear, Method::Lower, Method::Higher].choose(rng).unwrap();
+        let method = *[QuantileMethod::Linear, QuantileMethod::Lower, QuantileMethod::Higher]
+            .choose(rng)
+            .unwrap();
         Case { encoding, ops, method, tile, inputs }
     }
 }
@@ -105,28 +115,28 @@ fn chunks(rng: &mut StdRng, range: Range<u64>, dims: usize) -> Vec<Range<u64>> {
         .collect()
 }
 
-fn ops(rng: &mut StdRng) -> Vec<Op> {
-    let high = Op::Quantile(vec![0.9, rng.random_range(0.7..=1.0)]);
-    let low = Op::Quantile(vec![rng.random_range(0.0..0.3)]);
+fn ops(rng: &mut StdRng) -> Vec<Reduction> {
+    let high = Reduction::quantile([0.9, rng.random_range(0.7..=1.0)]);
+    let low = Reduction::quantile([rng.random_range(0.0..0.3)]);
     let all = [
         high.clone(),
         low.clone(),
-        Op::Quantile(vec![0.0, rng.random(), 1.0]),
-        Op::Median,
-        Op::Mean,
-        Op::Sum,
-        Op::Count,
-        Op::Min,
-        Op::Max,
-        Op::Var,
-        Op::Std,
+        Reduction::quantile([0.0, rng.random(), 1.0]),
+        Reduction::of("median"),
+        Reduction::of("mean"),
+        Reduction::of("sum"),
+        Reduction::of("count"),
+        Reduction::of("min"),
+        Reduction::of("max"),
+        Reduction::of("var"),
+        Reduction::of("std"),
     ];
     match rng.random_range(0..9) {
         0 => vec![],
-        1 => vec![high, Op::Max],
-        2 => vec![Op::Count, Op::Min, low],
-        3 => vec![high, Op::Mean, Op::Min],
-        4 => vec![Op::Median],
+        1 => vec![high, Reduction::of("max")],
+        2 => vec![Reduction::of("count"), Reduction::of("min"), low],
+        3 => vec![high, Reduction::of("mean"), Reduction::of("min")],
+        4 => vec![Reduction::of("median")],
         _ => (0..rng.random_range(1..4)).map(|_| all.choose(rng).unwrap().clone()).collect(),
     }
 }

@@ -1,7 +1,7 @@
 //! Cut-offs save bytes on any data read in a random order, and never change an answer.
 
-use gridshift_grid::{Dtype, Encoding, Op};
-use gridshift_reduce::{Error, InstructionSet};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::{Error, InstructionSet, Reduction};
 use rand::prelude::*;
 
 use crate::{
@@ -21,7 +21,7 @@ fn year(
 ) -> Case {
     let rng = &mut StdRng::seed_from_u64(3);
     let bits = |hour, _| bits_of(value(hour as f64, rng.random()), encoding.dtype);
-    let ops = [Op::Quantile(vec![q]), Op::Count];
+    let ops = [Reduction::quantile([q]), Reduction::of("count")];
     Case::table(encoding.clone(), &ops, [HOURS, CELLS, hours_per_input], bits)
 }
 
@@ -84,7 +84,7 @@ fn either_tail_of_any_type_sends_a_fraction() {
             let share = share_sent(&case);
             assert!(share < 0.12 + 0.55 / width, "{share} of {encoding:?}");
             // The extreme lies above any ceiling.
-            case.ops[1] = if q > 0.5 { Op::Max } else { Op::Min };
+            case.ops[1] = if q > 0.5 { Reduction::of("max") } else { Reduction::of("min") };
             let share = share_sent(&case);
             assert!(share < 0.2 + 0.45 / width, "{share} of {encoding:?} with its extreme");
         }
@@ -117,7 +117,7 @@ fn hours_of_which_nothing_valid_is_sent_still_count() {
                 bits_of(value, encoding.dtype)
             };
             let case =
-                Case::table(encoding.clone(), &[Op::Quantile(vec![q])], [1500, 300, 1], bits);
+                Case::table(encoding.clone(), &[Reduction::quantile([q])], [1500, 300, 1], bits);
             let mut run = sieved(&case, &shuffled(&case), |_| ());
             let expected = Run::plain(&case).finish().unwrap();
             assert!(run.cutoffs.is_some());
@@ -162,12 +162,12 @@ fn chunks_of_many_hours_weaken_the_bound_and_do_not_break_it() {
 #[test]
 fn requests_that_need_every_value_have_no_stages() {
     let mut case = year(&Encoding::plain(Dtype::F32), 0.9, HOURS, trend);
-    let p90 = Op::Quantile(vec![0.9]);
+    let p90 = Reduction::quantile([0.9]);
     for ops in [
         vec![],
-        vec![Op::Quantile(vec![0.1, 0.9])],
-        vec![p90.clone(), Op::Mean],
-        vec![p90, Op::Min],
+        vec![Reduction::quantile([0.1, 0.9])],
+        vec![p90.clone(), Reduction::of("mean")],
+        vec![p90, Reduction::of("min")],
     ] {
         case.ops = ops;
         assert!(Run::new(&case).kernel.cutoff_stages(&case.tile, HOURS).is_empty());

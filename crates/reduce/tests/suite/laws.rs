@@ -1,6 +1,7 @@
 //! Any grouping and any order gives the same bits, and they are the right ones.
 
-use gridshift_grid::{Dtype, Encoding, Op};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::Reduction;
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
 
@@ -25,7 +26,7 @@ proptest! {
     }
 }
 
-fn reduce(op: Op, dtype: Dtype, bits: &[u64]) -> f64 {
+fn reduce(op: Reduction, dtype: Dtype, bits: &[u64]) -> f64 {
     f64::from_bits(
         Run::plain(&Case::cell(Encoding::plain(dtype), &[op], bits)).finish().unwrap().fields[0][0],
     )
@@ -47,21 +48,30 @@ fn sums_are_rounded_once() {
     ];
     for (terms, sum) in sums {
         let bits: Vec<u64> = terms.iter().map(|term| term.to_bits()).collect();
-        assert_eq!(reduce(Op::Sum, Dtype::F64, &bits).to_bits(), sum.to_bits(), "{terms:?}");
+        assert_eq!(
+            reduce(Reduction::of("sum"), Dtype::F64, &bits).to_bits(),
+            sum.to_bits(),
+            "{terms:?}"
+        );
     }
 }
 
 #[test]
 fn integers_too_long_for_a_float_are_exact() {
-    assert_eq!(reduce(Op::Sum, Dtype::I64, &[i64::MAX as u64, i64::MIN as u64]), -1.0);
-    assert_eq!(reduce(Op::Var, Dtype::U64, &[u64::MAX, u64::MAX - 2]), 1.0);
+    assert_eq!(reduce(Reduction::of("sum"), Dtype::I64, &[i64::MAX as u64, i64::MIN as u64]), -1.0);
+    assert_eq!(reduce(Reduction::of("var"), Dtype::U64, &[u64::MAX, u64::MAX - 2]), 1.0);
 }
 
 #[test]
 fn a_folded_mean_takes_about_as_many_bytes_as_guessed() {
     let rng = &mut StdRng::seed_from_u64(1);
     let temperature = |_, _| bits_of(rng.random_range(220.0..320.0), Dtype::F32);
-    let case = Case::table(Encoding::plain(Dtype::F32), &[Op::Mean], [500, 300, 500], temperature);
+    let case = Case::table(
+        Encoding::plain(Dtype::F32),
+        &[Reduction::of("mean")],
+        [500, 300, 500],
+        temperature,
+    );
     let mut run = Run::new(&case);
     run.fold(&[0]);
     assert!(run.sent.len <= 15 * 300, "{}", run.sent.len);
@@ -71,7 +81,7 @@ fn a_folded_mean_takes_about_as_many_bytes_as_guessed() {
 #[test]
 fn a_cell_too_long_for_the_room_is_selected_in_passes() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let ops = [Op::Median, Op::Quantile(vec![0.9])];
+    let ops = [Reduction::of("median"), Reduction::quantile([0.9])];
     let mut case =
         Case::table(Encoding::plain(Dtype::F64), &ops, [300, 1000, 1], |_, _| rng.random());
     (case.tile.groups[1], case.tile.chunk_shape[1]) = (Some(vec![1000]), 1);

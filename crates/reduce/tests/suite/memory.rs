@@ -1,14 +1,14 @@
 //! No call allocates more than it was given.
 
 use allocation_counter::measure;
-use gridshift_grid::{Dtype, Encoding, Op, fields};
-use gridshift_reduce::Chunk;
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::{Chunk, Reduction, output_arrays};
 use rand::prelude::*;
 
 use crate::{case::Case, run::Run};
 
 /// Random bits span the whole range of exponents, which is the worst case for sums.
-fn worst_case(dtype: Dtype, op: &Op, shape: [u64; 3]) -> Case {
+fn worst_case(dtype: Dtype, op: &Reduction, shape: [u64; 3]) -> Case {
     let rng = &mut StdRng::seed_from_u64(8);
     Case::table(Encoding::plain(dtype), std::slice::from_ref(op), shape, |_, _| rng.random())
 }
@@ -16,11 +16,15 @@ fn worst_case(dtype: Dtype, op: &Op, shape: [u64; 3]) -> Case {
 #[test]
 fn finish_stays_within_the_least_and_the_most_room() {
     let (wide, long) = ([300, 2000, 50], [600_000, 1, 100_000]);
-    for (op, shape) in [(Op::Var, [6, 2000, 3]), (Op::Median, wide), (Op::Median, long)] {
+    for (op, shape) in [
+        (Reduction::of("var"), [6, 2000, 3]),
+        (Reduction::of("median"), wide),
+        (Reduction::of("median"), long),
+    ] {
         let case = worst_case(Dtype::F64, &op, shape);
         let mut run = Run::plain(&case);
         // The test's own result chunks are counted too.
-        let chunk_bytes = 8 * shape[1] * fields(&case.ops, &case.encoding).len() as u64;
+        let chunk_bytes = 8 * shape[1] * output_arrays(&case.ops, &case.encoding).len() as u64;
         for is_streamed in [false, true] {
             let range = run.kernel.work_bytes(&case.tile, is_streamed);
             assert!(range.start < 5 << 20);
@@ -39,10 +43,10 @@ fn finish_stays_within_the_least_and_the_most_room() {
 #[test]
 fn a_fold_stays_within_its_bound() {
     for (dtype, op) in [
-        (Dtype::F32, Op::Mean),
-        (Dtype::F32, Op::Std),
-        (Dtype::F64, Op::Var),
-        (Dtype::I64, Op::Var),
+        (Dtype::F32, Reduction::of("mean")),
+        (Dtype::F32, Reduction::of("std")),
+        (Dtype::F64, Reduction::of("var")),
+        (Dtype::I64, Reduction::of("var")),
     ] {
         let case = worst_case(dtype, &op, [4, 5000, 4]);
         let (kernel, (region, bits)) = (Run::new(&case).kernel, &case.inputs[0]);

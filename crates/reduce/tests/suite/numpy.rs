@@ -1,6 +1,7 @@
 //! Against answers recorded from NumPy and xarray by `expected.py`.
 
-use gridshift_grid::{Dtype, Encoding, Op};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::Reduction;
 use serde::Deserialize;
 
 use crate::{case::Case, run::Run};
@@ -29,7 +30,10 @@ fn quantiles_and_decoding_are_those_of_numpy_and_xarray_to_the_bit() {
             }
             Line::Decoded { encoding, stored, expected } => {
                 // A maximum is folded from values, but beside a high quantile it is selected from keys.
-                for ops in [vec![Op::Max], vec![Op::Max, Op::Quantile(vec![0.9])]] {
+                for ops in [
+                    vec![Reduction::of("max")],
+                    vec![Reduction::of("max"), Reduction::quantile([0.9])],
+                ] {
                     let shape = [1, stored.len() as u64, 1];
                     let case =
                         Case::table(encoding.clone(), &ops, shape, |_, cell| stored[cell as usize]);
@@ -46,7 +50,7 @@ fn quantiles_and_decoding_are_those_of_numpy_and_xarray_to_the_bit() {
 
 /// Through a merged tail where there is one, to show that it reaches deep enough for every method.
 fn quantile(values: &[u64], q: f64, method: &str) -> u64 {
-    let mut case = Case::cell(Encoding::plain(Dtype::F64), &[Op::Quantile(vec![q])], values);
+    let mut case = Case::cell(Encoding::plain(Dtype::F64), &[Reduction::quantile([q])], values);
     case.method = method.parse().unwrap();
     let mut run = Run::plain(&case);
     if run.kernel.merged_bound(&case.tile).is_some() {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_grid::{Dtype, Encoding, Method, Op, fields};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::{QuantileMethod, Reduction, output_arrays};
 use num_bigint::BigInt;
 use num_traits::{Float, Signed};
 
@@ -74,7 +75,7 @@ fn cells(case: &Case) -> BTreeMap<Vec<u64>, Vec<u64>> {
 }
 
 pub fn check(case: &Case, finished: &Finished) {
-    let (cells, fields) = (cells(case), fields(&case.ops, &case.encoding));
+    let (cells, fields) = (cells(case), output_arrays(&case.ops, &case.encoding));
     let places = product(case.tile.chunk_shape.iter().map(|&len| 0..len));
     let mut valid = 0;
     for (index, place) in places.iter().enumerate() {
@@ -93,19 +94,19 @@ pub fn check(case: &Case, finished: &Finished) {
         valid += values.len() as u64;
         let last = if case.ops.is_empty() { elements[0] } else { values.len() as u64 };
         assert_eq!(bits(fields.len() - 1, 0), last, "at {place:?}");
-        for (field, op) in case.ops.iter().filter(|&op| *op != Op::Count).enumerate() {
+        for (field, op) in case.ops.iter().filter(|&op| op.name() != "count").enumerate() {
             for layer in 0..fields[field].layers as usize {
                 if fields[field].dtype.is_wide_integer() {
                     let integers = values.iter().filter_map(|it| Some(it.1.clone()? >> 1074));
-                    let extreme = if *op == Op::Min { integers.min() } else { integers.max() };
+                    let extreme = if op.name() == "min" { integers.min() } else { integers.max() };
                     let integer = |bits| stored(bits, &case.encoding).1.map(BigInt::from);
                     let expected = extreme.or(integer(fields[field].fill));
                     assert_eq!(integer(bits(field, layer)), expected, "{op:?} at {place:?}");
                     continue;
                 }
                 let result = f64::from_bits(bits(field, layer));
-                let is_right = match op {
-                    Op::Sum if values.is_empty() && !elements.is_empty() => is(result, 0.0),
+                let is_right = match op.name() {
+                    "sum" if values.is_empty() && !elements.is_empty() => is(result, 0.0),
                     _ if values.is_empty() => is(result, f64::NAN),
                     _ => is_answer(result, op, layer, case.method, &values),
                 };
@@ -121,29 +122,41 @@ fn is(result: f64, expected: f64) -> bool {
     result.to_bits() == if expected.is_nan() { f64::NAN } else { expected }.to_bits()
 }
 
-fn is_answer(result: f64, op: &Op, layer: usize, method: Method, sorted: &[Value]) -> bool {
+fn is_answer(
+    result: f64,
+    op: &Reduction,
+    layer: usize,
+    method: QuantileMethod,
+    sorted: &[Value],
+) -> bool {
     let n = BigInt::from(sorted.len());
     let finite: Option<Vec<&BigInt>> = sorted.iter().map(|value| value.1.as_ref()).collect();
-    match (op, finite) {
-        (Op::Min, _) => is(result, sorted[0].0),
-        (Op::Max, _) => is(result, sorted[sorted.len() - 1].0),
-        (Op::Median, _) => {
+    match (op.name(), finite) {
+        ("min", _) => is(result, sorted[0].0),
+        ("max", _) => is(result, sorted[sorted.len() - 1].0),
+        ("median", _) => {
             let middle = &sorted[(sorted.len() - 1) / 2..=sorted.len() / 2];
             is(result, middle.iter().map(|value| value.0).sum::<f64>() / middle.len() as f64)
         }
-        (Op::Quantile(qs), _) => is(result, quantile(sorted, qs[layer], method)),
-        (Op::Sum | Op::Mean, None) => {
+        ("quantile", _) => {
+            is(result, quantile(sorted, op.quantile_levels().unwrap()[layer], method))
+        }
+        ("sum" | "mean", None) => {
             is(result, sorted.iter().map(|value| value.0).filter(|x| x.is_infinite()).sum())
         }
         (_, None) => is(result, f64::NAN),
-        (Op::Sum, Some(values)) => is_near(result, &values.into_iter().sum(), &1.into(), 1),
-        (Op::Mean, Some(values)) => is_near(result, &values.into_iter().sum(), &n, 2),
+        ("sum", Some(values)) => is_near(result, &values.into_iter().sum(), &1.into(), 1),
+        ("mean", Some(values)) => is_near(result, &values.into_iter().sum(), &n, 2),
         (_, Some(values)) => {
             let sum: BigInt = values.iter().copied().sum();
             let spread = values.iter().map(|&value| (value * &n - &sum).pow(2)).sum();
             let is_variance =
                 |variance, half_ulps| is_near(variance, &spread, &(n.pow(3) << 1074), half_ulps);
-            if *op == Op::Var { is_variance(result, 2) } else { is_variance(result * result, 8) }
+            if op.name() == "var" {
+                is_variance(result, 2)
+            } else {
+                is_variance(result * result, 8)
+            }
         }
     }
 }
@@ -159,13 +172,13 @@ fn is_near(result: f64, numerator: &BigInt, denominator: &BigInt, half_ulps: u8)
     error < limit || error == limit && result.to_bits() & 1 == 0
 }
 
-fn quantile(sorted: &[Value], q: f64, method: Method) -> f64 {
+fn quantile(sorted: &[Value], q: f64, method: QuantileMethod) -> f64 {
     let index = (sorted.len() - 1) as f64 * q;
     let at = |index: f64| sorted[(index as usize).min(sorted.len() - 1)].0;
     let (a, b, t) = (at(index), at(index.floor() + 1.0), index.fract());
     match method {
-        Method::Lower => a,
-        Method::Higher => at(index.ceil()),
+        QuantileMethod::Lower => a,
+        QuantileMethod::Higher => at(index.ceil()),
         _ if t < 0.5 => a + (b - a) * t,
         _ => b - (b - a) * (1.0 - t),
     }

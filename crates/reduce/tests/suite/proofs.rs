@@ -1,8 +1,7 @@
 //! However badly a sample misleads, and however stale a reader's cut-offs are, an answer is right
 //! or is known to be missed.
 
-use gridshift_grid::{Method, Op};
-use gridshift_reduce::Error;
+use gridshift_reduce::{Error, QuantileMethod, Reduction};
 use rand::prelude::*;
 
 use crate::{
@@ -13,12 +12,12 @@ use crate::{
 
 const HOURS: u64 = 2400;
 
-fn ops(rng: &mut StdRng) -> Vec<Op> {
+fn ops(rng: &mut StdRng) -> Vec<Reduction> {
     let q = *[0.9, 0.1, rng.random_range(0.05..0.95)].choose(rng).unwrap();
     match rng.random_range(0..4) {
-        0 => vec![Op::Quantile(vec![q, q - 0.04]), Op::Count],
-        1 => vec![Op::Median, Op::Quantile(vec![q])],
-        _ => vec![Op::Quantile(vec![q])],
+        0 => vec![Reduction::quantile([q, q - 0.04]), Reduction::of("count")],
+        1 => vec![Reduction::of("median"), Reduction::quantile([q])],
+        _ => vec![Reduction::quantile([q])],
     }
 }
 
@@ -39,7 +38,9 @@ fn misleading(rng: &mut StdRng) -> Case {
     }
     let bits = |hour, cell| columns[cell as usize][hour as usize];
     let mut case = Case::table(encoding, &ops(rng), [HOURS, cells, 2], bits);
-    case.method = *[Method::Linear, Method::Lower, Method::Higher].choose(rng).unwrap();
+    case.method = *[QuantileMethod::Linear, QuantileMethod::Lower, QuantileMethod::Higher]
+        .choose(rng)
+        .unwrap();
     if rng.random_ratio(1, 4) {
         // Two periods, whose hours arrive by turns.
         (case.tile.groups[0], case.tile.chunk_shape[0]) = (Some(vec![1101, HOURS - 1101]), 2);

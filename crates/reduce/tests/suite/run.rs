@@ -1,9 +1,8 @@
 //! What readers and owners do with a kernel, in buffers exactly as long as it asks for, and dirty.
 
-use gridshift_grid::fields;
 use gridshift_reduce::{
     BatchSet, BlockVisitor, Blocks, Chunk, Error, InstructionSet, Kernel, WrittenBlock,
-    decompressed_len,
+    decompressed_len, output_arrays,
 };
 use rand::prelude::*;
 
@@ -42,7 +41,7 @@ impl<'a> Run<'a> {
         };
         Run {
             case,
-            kernel: Kernel::new(&case.encoding, &case.ops, case.method),
+            kernel: Kernel::new(&case.encoding, &case.reductions()),
             bytes: case.inputs.iter().map(|(_, bits)| stored(bits)).collect(),
             blocks: vec![],
             cover: BatchSet::default(),
@@ -176,7 +175,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn finish(&self) -> Result<Finished, Error> {
-        let (tile, fields) = (&self.case.tile, fields(&self.case.ops, &self.case.encoding));
+        let (tile, fields) = (&self.case.tile, output_arrays(&self.case.ops, &self.case.encoding));
         let len: u64 = tile.chunk_shape.iter().product();
         let mut chunks: Vec<_> =
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();

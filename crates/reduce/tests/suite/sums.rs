@@ -1,6 +1,7 @@
 //! The shortcuts of exact sums, at the limits of the proofs that allow them.
 
-use gridshift_grid::{Dtype, Encoding, Op};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::Reduction;
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
 
@@ -31,7 +32,7 @@ proptest! {
             _ => f64::NAN,
         };
         let bits = |row, cell| bits_of(value(row, cell), Dtype::F32);
-        let case = Case::table(Encoding::plain(Dtype::F32), &[Op::Sum], [32, 70, 32], bits);
+        let case = Case::table(Encoding::plain(Dtype::F32), &[Reduction::of("sum")], [32, 70, 32], bits);
         check_aggregated(&case, rng);
     }
 
@@ -44,7 +45,7 @@ proptest! {
         let plain = Encoding::plain(*[Dtype::I16, Dtype::U16].choose(rng).unwrap());
         let encoding = Encoding { scale, offset, decoded, missing: vec![0x8001], ..plain };
         let bits = |_, _| *[0x8001, 0x7fff, 0xffff, 1, rng.random_range(0..0x10000)].choose(rng).unwrap();
-        let case = Case::table(encoding, &[Op::Sum, Op::Mean], [40, 70, 20], bits);
+        let case = Case::table(encoding, &[Reduction::of("sum"), Reduction::of("mean")], [40, 70, 20], bits);
         check_aggregated(&case, rng);
     }
 }

@@ -1,8 +1,8 @@
 //! Working out a [`Sizing`]: batches first, then frames, then what owners need.
 
 use gridshift_formats::Source;
-use gridshift_grid::{Tile, fields};
-use gridshift_reduce::Kernel;
+use gridshift_grid::Tile;
+use gridshift_reduce::{Kernel, output_arrays};
 use gridshift_runtime::size_class;
 use gridshift_tuning::tuning;
 
@@ -217,7 +217,7 @@ impl<'a> Sizer<'a> {
         choose(sizing, merge);
 
         let places = task.sub_shuffle.shard(0).tiles.len();
-        let fields = fields(&task.reduce, &task.encoding);
+        let fields = output_arrays(&task.reduce, &task.encoding);
         let results = ShardBuffers::bytes(&task.encoder, &fields, tile, places);
         let in_slabs = size_class(sizing.longest_run_bytes(kernel, tile) + staging_bytes(sizing))
             + kernel.work_bytes(tile, true).start.max(work.start);

@@ -1,7 +1,7 @@
 //! Staging a sub-shuffle's files from the result cache, in place of computing them (journal 013).
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::fields;
+use gridshift_reduce::output_arrays;
 use gridshift_runtime::{Priority, Scope};
 use gridshift_storage::{
     CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version, VersionDigest,
@@ -30,7 +30,7 @@ impl CacheRestore<'_> {
     ) -> Result<Manifest, Outcome> {
         let (task, write_id) = (&self.attempt.task, self.scope.host().random());
         let (cache, memory) = (&self.worker.cache, &self.worker.budgets.memory);
-        let fields = fields(&task.reduce, &task.encoding).len();
+        let fields = output_arrays(&task.reduce, &task.encoding).len();
         let (entry, versions) = futures::join!(cache.entry(key), input_versions);
         let versions = VersionDigest::of(&versions?);
         let entry = entry.filter(|entry| {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use gridshift_formats::ResultEncoder;
-use gridshift_grid::{Field, Tile};
+use gridshift_grid::Tile;
+use gridshift_reduce::OutputArray;
 use gridshift_runtime::{Buffer, Reservation, size_class};
 use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
@@ -29,7 +30,7 @@ struct FileBuffer {
     lengths: Vec<u64>,
 }
 
-fn chunk_bytes(field: &Field, tile: &Tile) -> u64 {
+fn chunk_bytes(field: &OutputArray, tile: &Tile) -> u64 {
     tile.chunk_shape.iter().product::<u64>() * field.cell_bytes()
 }
 
@@ -38,13 +39,18 @@ fn chunk_start(encoder: &ResultEncoder, chunk_bytes: u64, tiles: usize) -> u64 {
     encoder.headroom_bytes(chunk_bytes).unwrap_or(file_bytes.next_multiple_of(64))
 }
 
-fn encoding_bytes(encoder: &ResultEncoder, fields: &[Field], tile: &Tile) -> u64 {
+fn encoding_bytes(encoder: &ResultEncoder, fields: &[OutputArray], tile: &Tile) -> u64 {
     fields.iter().map(|field| encoder.overhead_bytes(chunk_bytes(field, tile))).max().unwrap_or(0)
 }
 
 impl ShardBuffers {
     /// The room for a shard of so many `tiles`, whose chunks are all shaped like `tile`'s.
-    pub fn bytes(encoder: &ResultEncoder, fields: &[Field], tile: &Tile, tiles: usize) -> u64 {
+    pub fn bytes(
+        encoder: &ResultEncoder,
+        fields: &[OutputArray],
+        tile: &Tile,
+        tiles: usize,
+    ) -> u64 {
         let chunks = fields.iter().map(|field| chunk_bytes(field, tile));
         let files = chunks.map(|bytes| size_class(chunk_start(encoder, bytes, tiles) + bytes));
         files.sum::<u64>() + encoding_bytes(encoder, fields, tile)

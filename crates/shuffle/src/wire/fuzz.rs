@@ -1,8 +1,10 @@
 //! Frames, spill, blocks and control messages from a hostile source.
 
 use gridshift_fuzz::{for_each_input, hold};
-use gridshift_grid::{Dtype, Encoding, Method, Op, Region, Tile, fields};
-use gridshift_reduce::{BatchSet, Blocks, Chunk, Kernel, decompressed_len};
+use gridshift_grid::{Dtype, Encoding, Region, Tile};
+use gridshift_reduce::{
+    BatchSet, Blocks, Chunk, Kernel, Reduction, decompressed_len, output_arrays,
+};
 use gridshift_runtime::{AttemptId, BufferPool, MemoryPool, NodeId, Peer, Rpc};
 
 use crate::{
@@ -102,7 +104,7 @@ fn squeezed_blocks() {
         let element = |at: u64| (u64::from(is_set(at)) * (at % 61)).to_le_bytes();
         let values: Vec<u8> =
             (0..700).flat_map(|at| element(at)[..dtype.bytes()].to_vec()).collect();
-        let kernel = Kernel::new(&Encoding::plain(dtype), &[], Method::Linear);
+        let kernel = Kernel::new(&Encoding::plain(dtype), &[]);
         let (mut block, mut squeezed) = ([0; 8192], [0; 8192]);
         let chunks = [Chunk { region: &region, bytes: &values }];
         let len = kernel.pack(&tile, 0, &chunks, None, &mut block).len;
@@ -133,7 +135,7 @@ struct Spilled {
 }
 
 impl Spilled {
-    fn new(reduce: &[Op]) -> Self {
+    fn new(reduce: &[Reduction]) -> Self {
         let encoding = Encoding::plain(Dtype::F32);
         let is_reduced = !reduce.is_empty();
         let tile = Tile {
@@ -142,9 +144,9 @@ impl Spilled {
             chunk_shape: vec![if is_reduced { 1 } else { HOURS }, CELLS],
         };
         let cells = tile.chunk_shape.iter().product::<u64>();
-        let fields = fields(reduce, &encoding).into_iter();
+        let fields = output_arrays(reduce, &encoding).into_iter();
         let chunk_lens = fields.map(|f| (cells * f.cell_bytes()) as usize).collect();
-        let kernel = Kernel::new(&encoding, reduce, Method::Linear);
+        let kernel = Kernel::new(&encoding, reduce);
         let mut spilled = Self { kernel, tile, chunk_lens, cutoffs: None, run: Vec::new() };
 
         let (first, second) = (spilled.pack(0), spilled.pack(1));
@@ -196,8 +198,9 @@ impl Spilled {
 
 #[test]
 fn spill() {
-    let folds = [Op::Mean, Op::Var, Op::Max];
-    let requests = [&[Op::Quantile(vec![0.9])][..], &[Op::Median], &folds, &[]].map(Spilled::new);
+    let folds = [Reduction::of("mean"), Reduction::of("var"), Reduction::of("max")];
+    let requests = [&[Reduction::quantile([0.9])][..], &[Reduction::of("median")], &folds, &[]]
+        .map(Spilled::new);
     for_each_input!(|input: &[u8]| {
         let Some((request, input)) = input.split_first() else { return };
         let spilled = &requests[usize::from(*request) % requests.len()];

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use gridshift_formats::Source;
-use gridshift_grid::{Field, fields};
 use gridshift_plan::SubShuffle;
-use gridshift_reduce::Kernel;
+use gridshift_reduce::{Kernel, OutputArray, output_arrays};
 use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope, SubPool};
 use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
@@ -34,7 +33,7 @@ pub(crate) struct AttemptContext {
     pub attempt: Arc<Attempt>,
     pub batches: Batches,
     pub kernel: Kernel,
-    pub fields: Vec<Field>,
+    pub fields: Vec<OutputArray>,
     pub source: Arc<dyn Source>,
     pub dest: Destination,
     pub memory: AttemptMemory,
@@ -98,7 +97,7 @@ impl AttemptContext {
             open_streams: Semaphore::new(max_streams as usize),
             batches: Batches::new(&attempt),
             kernel: task.kernel(sizing.is_on_one_machine),
-            fields: fields(&task.reduce, &task.encoding),
+            fields: output_arrays(&task.reduce, &task.encoding),
             source: worker.sources.source(&task.source, task.absent_chunks)?,
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
                 .copying_within(worker.copy_budget.clone()),

@@ -1,7 +1,7 @@
 //! The test oracle: the result that a workload must have, and checks of a run against it.
 
-use gridshift_grid::Op;
 use gridshift_plan::Codec;
+use gridshift_reduce::Reduction;
 use gridshift_storage::Manifest;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -71,7 +71,7 @@ impl ReferenceResult {
         let [answers, counts] = ["t2m", "t2m_count"]
             .map(|name| self.array(name, workload.codec).into_iter().map(u64::from_le_bytes));
         let stored: Vec<_> = answers.zip(counts).collect();
-        let ulps = u64::from(*op == Op::Mean);
+        let ulps = u64::from(op.name() == "mean");
         let is_same = |(a, b): (&(u64, u64), &(u64, u64))| a.0.abs_diff(b.0) <= ulps && a.1 == b.1;
         let is_same = stored.len() == expected.len() && stored.iter().zip(&expected).all(is_same);
         Promise::SameBytes.check(is_same, || format!("the {op} is not the oracle's"))
@@ -112,12 +112,12 @@ impl ReferenceResult {
     }
 }
 
-fn reduce(op: &Op, values: &mut [f64]) -> f64 {
-    let level = match op {
+fn reduce(op: &Reduction, values: &mut [f64]) -> f64 {
+    let level = match (op.name(), op.quantile_levels()) {
         _ if values.is_empty() => return f64::NAN,
-        Op::Mean => return values.iter().sum::<f64>() / values.len() as f64,
-        Op::Median => 0.5,
-        Op::Quantile(levels) => levels[0],
+        ("mean", _) => return values.iter().sum::<f64>() / values.len() as f64,
+        ("median", _) => 0.5,
+        (_, Some(levels)) => levels[0],
         _ => unreachable!("no workload asks for {op}"),
     };
     let place = (values.len() - 1) as f64 * level;

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use gridshift_cluster::Submission;
-use gridshift_grid::{Isel, Op, Period};
+use gridshift_grid::{Isel, Period};
 use gridshift_plan::{ChunkRule, ChunkSize, Codec, RequestFlags};
+use gridshift_reduce::Reduction;
 use rand::{Rng, RngExt};
 
 use crate::{host::locations, scenario::random::pick};
@@ -19,7 +20,7 @@ pub struct Workload {
     /// Rows and columns of a tile.
     pub tile: (u64, u64),
     /// The reduction, or `None` for a rechunk.
-    pub reduce: Option<Op>,
+    pub reduce: Option<Reduction>,
     /// The periods of a reduction. A rechunk's chunks are as long as the first of them.
     pub by: Option<Period>,
     /// The result's codec.
@@ -64,7 +65,7 @@ pub enum ChunkFault {
 
 impl Workload {
     /// A workload without faults, with enough work for six nodes in one sub-shuffle.
-    pub fn of(reduce: Option<Op>) -> Self {
+    pub fn of(reduce: Option<Reduction>) -> Self {
         Self {
             hours: 2000,
             grid: (24, 36),
@@ -80,8 +81,8 @@ impl Workload {
 
     pub(crate) fn draw(rng: &mut impl Rng) -> Self {
         use ValuePattern::{Adversarial, Noise, Rain, Sparse, Trend};
-        let p90 = || Some(Op::Quantile(vec![0.9]));
-        let p2 = Some(Op::Quantile(vec![0.02]));
+        let p90 = || Some(Reduction::quantile([0.9]));
+        let p2 = Some(Reduction::quantile([0.02]));
         let by = pick(rng, [None, None, None, Some(Period::Month), Some(Period::Day)]);
         let mut soon = || Duration::from_millis(rng.random_range(0..2000));
         let chunk_faults = [
@@ -93,7 +94,17 @@ impl Workload {
             hours: rng.random_range(if by == Some(Period::Day) { 20..200 } else { 600..2400 }),
             grid: (rng.random_range(12..=24), rng.random_range(24..=40)),
             tile: (rng.random_range(4..=12), rng.random_range(7..=16)),
-            reduce: pick(rng, [p90(), p90(), p2, Some(Op::Median), Some(Op::Mean), None]),
+            reduce: pick(
+                rng,
+                [
+                    p90(),
+                    p90(),
+                    p2,
+                    Some(Reduction::of("median")),
+                    Some(Reduction::of("mean")),
+                    None,
+                ],
+            ),
             by,
             codec: pick(rng, [Codec::None, Codec::None, Codec::Zstd(1)]),
             reuse: rng.random(),

@@ -24,7 +24,13 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
             (7, 10),
             Rain,
         ),
-        shaped(by_month(compressed(Workload::of(Some(Op::Median)))), 1165, (19, 25), (9, 11), Rain),
+        shaped(
+            by_month(compressed(Workload::of(Some(Reduction::of("median"))))),
+            1165,
+            (19, 25),
+            (9, 11),
+            Rain,
+        ),
     ];
     let months = [shaped(by_month(reused(p90())), 1983, (16, 36), (8, 16), Noise)];
     let scenarios = [

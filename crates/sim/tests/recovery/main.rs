@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use gridshift_cluster::JobState::{Cancelled, Committed, Failed};
 use gridshift_events::{Event::*, ExclusionCause, RetryCause};
-use gridshift_grid::{Op, Period};
+use gridshift_grid::Period;
 use gridshift_plan::Codec;
+use gridshift_reduce::Reduction;
 use gridshift_runtime::Capacity;
 use gridshift_sim::{
     ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, Interruption, RunReport,
@@ -21,7 +22,7 @@ use gridshift_sim::{
 use rayon::prelude::*;
 
 fn p90() -> Workload {
-    Workload::of(Some(Op::Quantile(vec![0.9])))
+    Workload::of(Some(Reduction::quantile([0.9])))
 }
 
 fn rechunk() -> Workload {
@@ -124,7 +125,7 @@ fn shaped(
 }
 
 fn quantile(q: f64) -> Workload {
-    Workload::of(Some(Op::Quantile(vec![q])))
+    Workload::of(Some(Reduction::quantile([q])))
 }
 
 fn compressed(workload: Workload) -> Workload {
@@ -263,7 +264,7 @@ fn a_third_or_all_of_the_nodes_killed_in_any_phase() {
 
 #[test]
 fn owner_killed_while_staging() {
-    for reduce in [p90().reduce, Some(Op::Median), Some(Op::Mean), None] {
+    for reduce in [p90().reduce, Some(Reduction::of("median")), Some(Reduction::of("mean")), None] {
         let killed = fault(FaultTarget::Actor, FaultKind::Kill, (FaultPhase::Staging, 3), 60);
         check(&scenario(Workload::of(reduce), &[killed]), never_fails);
     }

@@ -86,7 +86,7 @@ fn a_poison_chunk_is_found_within_three_minutes_on_slow_clusters() {
     use ValuePattern::{Adversarial, Sparse, Trend};
     let alone =
         |nodes, delays, workload| slow_cluster(nodes, delays, &[poisoned(workload)], &[(900, 0)]);
-    let mean = Workload::of(Some(Op::Mean));
+    let mean = Workload::of(Some(Reduction::of("mean")));
     for scenario in [
         alone((2, 700 * KIB, 0), (20, 40), shaped(mean, 2001, (21, 28), (9, 8), Trend)),
         alone(

@@ -87,14 +87,13 @@ impl JobPlan {
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
         let stage = self.physical.stage_of(&sub_shuffle);
-        let branch = stage.branch();
+        let region = sub_shuffle.region();
         Task {
-            source: self.arrays[sub_shuffle.variable].0.clone().within(&sub_shuffle.region()),
+            source: self.arrays[sub_shuffle.variable].0.clone().within(&region),
             absent_chunks: stage.absent_chunks,
             encoding: stage.encoding.clone(),
-            reduce: branch.reduce.clone(),
-            method: branch.method,
-            count_rules: branch.count_rules,
+            reduce: stage.reductions.iter().map(|it| it.within(&region)).collect(),
+            min_count: stage.branch().count_rules.min_count,
             encoder: ResultEncoder::new(&self.physical, &sub_shuffle),
             sub_shuffle,
         }

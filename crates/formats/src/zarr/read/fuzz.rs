@@ -7,8 +7,9 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_fuzz::for_each_mutation;
-use gridshift_grid::{Op, Period};
+use gridshift_grid::Period;
 use gridshift_plan::{PhysicalPlan, RequestFlags};
+use gridshift_reduce::Reduction;
 use gridshift_storage::ObjectReader;
 use object_store::ObjectStore;
 use serde_json::{Value, json};
@@ -126,7 +127,7 @@ fn has_wide_elements(input: &[u8]) -> bool {
 /// Does what the planner does, for a rechunk and for a reduction by month.
 async fn plan(input: &[u8]) -> Result<()> {
     let store: Arc<dyn ObjectStore> = Arc::new(unpack(input, Bytes::copy_from_slice).await);
-    let (location, reduce) = (location(), vec![Op::Mean]);
+    let (location, reduce) = (location(), vec![Reduction::of("mean")]);
     let sel = vec!["time=0001..2100-02-03T04".parse().unwrap()];
     let monthly =
         RequestFlags { sel, reduce, by: Some(Period::Month.into()), ..RequestFlags::default() };

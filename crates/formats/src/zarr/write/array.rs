@@ -1,7 +1,8 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
-use gridshift_grid::{Dtype, Field, fields};
+use gridshift_grid::Dtype;
 use gridshift_plan::{AxisRole, OutputGroup, Stage};
+use gridshift_reduce::{OutputArray, output_arrays};
 use gridshift_storage::key_in;
 use serde_json::{Value, json};
 
@@ -12,13 +13,13 @@ use crate::{Attributes, codec::compress};
 pub(crate) struct ResultArray<'a> {
     pub variable: &'a Stage,
     pub part: &'a OutputGroup,
-    pub field: Field,
+    pub field: OutputArray,
 }
 
 impl<'a> ResultArray<'a> {
-    /// The arrays of `part`, in the order of [`fields`].
+    /// The arrays of `part`, in the order of [`output_arrays`].
     pub fn all(variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
-        let fields = fields(&variable.branch().reduce, &variable.encoding);
+        let fields = output_arrays(&variable.reductions, &variable.encoding);
         fields.into_iter().map(|field| Self { variable, part, field }).collect()
     }
 
@@ -106,7 +107,7 @@ impl<'a> ResultArray<'a> {
     /// What an absent chunk reads as. The source's own fill value is often 0, which would pass for
     /// data. So floats get NaN, and integers a value that is masked, if they have one.
     fn fill_value(&self, attributes: &Attributes) -> Value {
-        let Field { dtype, fill, .. } = self.field;
+        let OutputArray { dtype, fill, .. } = self.field;
         let spare = 64 - 8 * dtype.bytes();
         let integer = |bits: u64| match dtype {
             Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => json!(bits),

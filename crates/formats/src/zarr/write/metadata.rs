@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{Op, Region, fields};
+use gridshift_grid::Region;
 use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
+use gridshift_reduce::{Reduction, output_arrays};
 use gridshift_storage::{Location, ManifestLimits, ResultMetadata};
 
 use super::{
@@ -71,7 +72,7 @@ fn labels_and_limits<'a>(
     let mut labels = Vec::new();
     for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
         let encoding = &plan.stages()[sub_shuffle.variable].encoding;
-        let arrays = fields(&plan.stage_of(&sub_shuffle).branch().reduce, encoding).len() as u64;
+        let arrays = output_arrays(&plan.stage_of(&sub_shuffle).reductions, encoding).len() as u64;
         let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
         limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
         limits.max_periods = limits.max_periods.max(periods);
@@ -147,7 +148,10 @@ impl<'a> Group<'a> {
             let arrays = ResultArray::all(variable, part);
             let count = arrays.last().map(ResultArray::name).unwrap_or_default();
             for array in &arrays {
-                let metadata = array.metadata(attributes::of_array(source, array, &count));
+                let of_coordinate =
+                    |dim: &str| Some(&self.archive.coordinates().get(dim)?.attributes);
+                let metadata =
+                    array.metadata(attributes::of_array(source, array, &count, of_coordinate));
                 tree.add_array(self.name, &array.name(), metadata)?;
             }
         }
@@ -170,10 +174,11 @@ impl<'a> Group<'a> {
     }
 
     fn quantiles(&self) -> Option<&'a [f64]> {
-        self.plan.stages().iter().flat_map(|stage| &stage.branch().reduce).find_map(|op| match op {
-            Op::Quantile(levels) => Some(levels.as_slice()),
-            _ => None,
-        })
+        self.plan
+            .stages()
+            .iter()
+            .flat_map(|stage| &stage.reductions)
+            .find_map(Reduction::quantile_levels)
     }
 }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use gridshift_grid::{Field, Period, Tile, fields};
+use gridshift_grid::{Period, Tile};
 use gridshift_plan::{AbsentChunks, Codec, Layout, RequestFlags};
+use gridshift_reduce::{OutputArray, output_arrays};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArrayBytes, ArraySubset},
@@ -60,7 +61,7 @@ impl Written {
         let variable = &self.plan.stages()[0];
         let part = &variable.parts[sub_shuffle.part];
         for (number, field) in
-            fields(&variable.branch().reduce, &variable.encoding).iter().enumerate()
+            output_arrays(&variable.reductions, &variable.encoding).iter().enumerate()
         {
             for shard in (0..sub_shuffle.shards()).map(|shard| sub_shuffle.shard(shard)) {
                 let (mut file, mut lengths) = (Vec::new(), Vec::new());
@@ -104,7 +105,7 @@ impl Written {
     }
 }
 
-fn places(field: &Field, tile: &Tile, origin: Vec<u64>, shape: &[u64]) -> Vec<u8> {
+fn places(field: &OutputArray, tile: &Tile, origin: Vec<u64>, shape: &[u64]) -> Vec<u8> {
     let chunk = ArraySubset::new_with_start_shape(origin, tile.chunk_shape.clone()).unwrap();
     let mut bytes = Vec::new();
     for level in 0..field.layers {

@@ -1,26 +1,16 @@
-//! What a cell's count of valid values does to its answers.
+//! xarray's `min_count` and `skipna`.
 
 use std::{fmt, str::FromStr};
 
+use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
-use crate::InvalidRequest;
-
-/// xarray's `ddof`, `min_count` and `skipna`. By default a count changes nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CountRules {
-    /// A variance is divided by the count less this.
-    pub ddof: u64,
-    /// With fewer valid values than this, a cell's answers are NaN.
-    pub min_count: MinCount,
-}
-
-/// How many valid values a cell needs: `N` or `all`.
+/// How many valid values a cell needs, or else its results are NaN: `N` or `all`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MinCount {
-    /// So many.
+    /// At least this many.
     AtLeast(u64),
-    /// All that it reduces, as with `skipna=False`.
+    /// Every element that the cell reduces, as with `skipna=False`.
     All,
 }
 

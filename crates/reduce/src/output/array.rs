@@ -1,0 +1,58 @@
+//! The arrays that a request makes of one variable.
+
+use gridshift_grid::{Dtype, Encoding};
+
+use crate::{Reduction, ResultType};
+
+/// One result array of a variable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutputArray {
+    /// The reduction's name, or empty for a rechunk.
+    pub suffix: &'static str,
+    /// The type of its elements.
+    pub dtype: Dtype,
+    /// Values for each cell: the number of quantiles, or 1.
+    pub layers: u64,
+    /// The bits of its fill value, which for a reduction is never a plausible result.
+    pub fill: u64,
+}
+
+impl OutputArray {
+    /// The count of valid values, which is the last array of every request that reduces.
+    pub const COUNT: Self =
+        OutputArray { suffix: "count", dtype: Dtype::I64, layers: 1, fill: -1_i64 as u64 };
+
+    /// The array that `reduction` writes for a variable of this `encoding`.
+    pub fn of(reduction: &Reduction, encoding: &Encoding) -> Self {
+        let dtype = match reduction.spec().result {
+            ResultType::Count => return Self::COUNT,
+            ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
+            ResultType::InputValue => encoding.extreme_type,
+            ResultType::Coordinate => reduction.labels().map_or(Dtype::I64, |it| it.dtype()),
+        };
+        let (dtype, fill) = match dtype {
+            // The least integer is also NumPy's NaT.
+            Dtype::I64 => (dtype, i64::MIN as u64),
+            Dtype::U64 => (dtype, u64::MAX),
+            _ => (Dtype::F64, f64::NAN.to_bits()),
+        };
+        let layers = reduction.quantile_levels().map_or(1, |levels| levels.len() as u64);
+        OutputArray { suffix: reduction.name(), dtype, layers, fill }
+    }
+
+    /// The size of one cell, with all its layers.
+    pub fn cell_bytes(&self) -> u64 {
+        self.layers * self.dtype.bytes() as u64
+    }
+}
+
+/// The result arrays of a variable. A rechunk has one, of the stored type. Otherwise there is one
+/// for each of `reductions` in order, except that the count is always there, and last.
+pub fn output_arrays(reductions: &[Reduction], encoding: &Encoding) -> Vec<OutputArray> {
+    if reductions.is_empty() {
+        let Encoding { dtype, fill, .. } = *encoding;
+        return vec![OutputArray { suffix: "", dtype, layers: 1, fill }];
+    }
+    let arrays = reductions.iter().map(|reduction| OutputArray::of(reduction, encoding));
+    arrays.filter(|array| *array != OutputArray::COUNT).chain([OutputArray::COUNT]).collect()
+}

@@ -1,0 +1,87 @@
+//! Writes the results of a tile's cells into its result chunks.
+
+use gridshift_grid::Dtype;
+
+use super::{MinCount, OutputArray};
+use crate::{Error, layout::cells::Cells};
+
+/// The result chunks of one tile: one for each reduction, and last the count.
+pub(crate) struct ResultWriter<'a, 'b> {
+    cells: &'a Cells,
+    arrays: &'a [OutputArray],
+    /// One for each of `arrays`.
+    chunks: &'a mut [&'b mut [u8]],
+    /// The sum of the counts written so far.
+    pub valid: u64,
+}
+
+impl<'a, 'b> ResultWriter<'a, 'b> {
+    pub fn new(
+        cells: &'a Cells,
+        arrays: &'a [OutputArray],
+        chunks: &'a mut [&'b mut [u8]],
+    ) -> Self {
+        ResultWriter { cells, arrays, chunks, valid: 0 }
+    }
+
+    /// Writes a float. Any NaN becomes the array's fill value, and an integer array takes no other.
+    pub fn set(&mut self, array: usize, layer: usize, cell: usize, value: f64) {
+        debug_assert!(value.is_nan() || self.arrays[array].dtype == Dtype::F64);
+        let bits = if value.is_nan() { self.arrays[array].fill } else { value.to_bits() };
+        *self.slot(array, layer, cell) = bits.to_ne_bytes();
+    }
+
+    /// Writes an integer, or fails if the array's type would round it.
+    pub fn set_integer(&mut self, array: usize, cell: usize, value: i128) -> Result<(), Error> {
+        let OutputArray { dtype, suffix, .. } = self.arrays[array];
+        let exact = match dtype {
+            Dtype::I64 => i64::try_from(value).ok().map(i64::to_ne_bytes),
+            Dtype::U64 => u64::try_from(value).ok().map(u64::to_ne_bytes),
+            _ => Some(value as f64).filter(|&it| it as i128 == value).map(f64::to_ne_bytes),
+        };
+        *self.slot(array, 0, cell) = exact.ok_or(Error::Inexact { op: suffix, value, dtype })?;
+        Ok(())
+    }
+
+    /// Writes a cell's number of valid values.
+    pub fn set_count(&mut self, cell: usize, count: u64) {
+        self.valid = self.valid.saturating_add(count);
+        *self.slot(self.arrays.len() - 1, 0, cell) = count.to_ne_bytes();
+    }
+
+    /// Blanks the results of cells with too few valid values. All counts must have been written.
+    pub fn apply_min_count(&mut self, min_count: MinCount) {
+        if min_count == MinCount::default() {
+            return;
+        }
+        let counts = self.arrays.len() - 1;
+        for cell in 0..self.cells.count {
+            let needed = match min_count {
+                MinCount::AtLeast(needed) => needed,
+                MinCount::All => self.cells.rows_of(cell) as u64,
+            };
+            if u64::from_ne_bytes(*self.slot(counts, 0, cell)) < needed {
+                for array in 0..counts {
+                    for layer in 0..self.arrays[array].layers as usize {
+                        self.set(array, layer, cell, f64::NAN);
+                    }
+                }
+            }
+        }
+    }
+
+    fn slot(&mut self, array: usize, layer: usize, cell: usize) -> &mut [u8; 8] {
+        let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
+        &mut self.chunks[array].as_chunks_mut().0[index]
+    }
+}
+
+/// Fills a chunk with one element of `width` bytes, given by its bits.
+pub(crate) fn fill(chunk: &mut [u8], width: usize, bits: u64) {
+    let element = bits & u64::MAX >> (64 - 8 * width);
+    let word =
+        (0..8).step_by(width).fold(0, |word, byte| word | element << (8 * byte)).to_ne_bytes();
+    let (words, rest) = chunk.as_chunks_mut();
+    words.fill(word);
+    rest.copy_from_slice(&word[..rest.len()]);
+}

@@ -1,0 +1,63 @@
+//! `quantile` and `median`. The code that selects them is in `crate::quantile`.
+
+use gridshift_grid::keyword_enum;
+
+use crate::registry::{Algorithm, ParameterKind, ParameterSpec, ReductionSpec, ResultType};
+
+pub(crate) static QUANTILE: ReductionSpec = ReductionSpec {
+    name: "quantile",
+    help: "Exact quantiles, as numpy.nanquantile gives them in float64.",
+    parameters: &[
+        ParameterSpec {
+            name: "q",
+            help: "the quantile, or a list of them",
+            kind: ParameterKind::Fractions,
+            default: None,
+            example: "0.9",
+        },
+        ParameterSpec {
+            name: "method",
+            help: "how a quantile between two values is estimated, by its name in NumPy",
+            kind: ParameterKind::Keyword(QuantileMethod::NAMES),
+            default: Some("linear"),
+            example: "hazen",
+        },
+    ],
+    inputs: 1,
+    uses_position: false,
+    result: ResultType::Float,
+    cell_method: "quantile (comment: {method} method)",
+    algorithm: Algorithm::OrderStatistics(|reduction| {
+        (reduction.quantile_levels().unwrap_or_default(), Some(reduction.get("method")))
+    }),
+};
+
+pub(crate) static MEDIAN: ReductionSpec = ReductionSpec {
+    name: "median",
+    help: "The exact median.",
+    parameters: &[],
+    cell_method: "median",
+    algorithm: Algorithm::OrderStatistics(|_| (&[0.5], None)),
+    ..QUANTILE
+};
+
+keyword_enum! {
+    /// How a quantile that falls between two values is estimated: the methods of NumPy.
+    #[derive(Default)]
+    QuantileMethod as "quantile method" {
+        InvertedCdf = "inverted_cdf",
+        AveragedInvertedCdf = "averaged_inverted_cdf",
+        ClosestObservation = "closest_observation",
+        InterpolatedInvertedCdf = "interpolated_inverted_cdf",
+        Hazen = "hazen",
+        Weibull = "weibull",
+        #[default]
+        Linear = "linear",
+        MedianUnbiased = "median_unbiased",
+        NormalUnbiased = "normal_unbiased",
+        Lower = "lower",
+        Higher = "higher",
+        Midpoint = "midpoint",
+        Nearest = "nearest",
+    }
+}

@@ -1,0 +1,43 @@
+//! The registry: the one list of reductions, from which everything else takes them.
+//!
+//! ```text
+//!                                       ┌► parsing, validation and `--help`
+//!   functions/NAME.rs ► ReductionSpec ──┼► result arrays and their CF attributes
+//!                                       ├► Python's methods, through `gridshift reductions`
+//!                                       └► the exchange that computes it, and the law suite
+//! ```
+//!
+//! A [`ReductionSpec`] declares a function, and a [`Reduction`] is a call of one. To add a
+//! reduction, write a file in `functions/` and name it below. See `docs/extending.md`.
+
+mod parameter;
+mod reduction;
+mod spec;
+
+pub(crate) use self::spec::Algorithm;
+pub use self::{
+    functions::quantile::QuantileMethod,
+    parameter::{ParameterKind, ParameterSpec, ParameterValue},
+    reduction::Reduction,
+    spec::{ReductionSpec, ResultType},
+};
+
+/// Declares the module of each file in `functions/`, and lists the reductions that it has.
+macro_rules! register {
+    ($($file:ident: $($spec:ident),+;)+) => {
+        mod functions {
+            $(pub(super) mod $file;)+
+        }
+
+        /// Every reduction, in the order in which help lists them.
+        pub static REDUCTIONS: &[&ReductionSpec] = &[$($(&functions::$file::$spec),+),+];
+    };
+}
+
+register! {
+    quantile: QUANTILE, MEDIAN;
+    sum: MEAN, SUM;
+    count: COUNT;
+    min_max: MIN, MAX;
+    variance: VAR, STD, COV;
+}

@@ -1,0 +1,258 @@
+//! A call of a registered reduction, and its form as text.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use gridshift_grid::{InvalidRequest, NumericLabels, Region};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+use super::{ParameterKind, ParameterValue, ReductionSpec};
+
+/// A reduction with a valid value for each of its parameters. No other kind can be made.
+///
+/// As text it is `NAME[:VALUE][:PARAMETER=VALUE]...`, without the parameters that have their
+/// defaults.
+///
+/// ```
+/// use gridshift_reduce::Reduction;
+///
+/// let p90: Reduction = "quantile:0.9:method=hazen".parse()?;
+/// assert_eq!(p90.cell_method(), "quantile (comment: hazen method)");
+/// assert_eq!(p90.with("method", "linear")?.to_string(), "quantile:0.9");
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+#[derive(Clone)]
+pub struct Reduction {
+    spec: &'static ReductionSpec,
+    /// One for each of the parameters of `spec`, in their order.
+    values: Vec<ParameterValue>,
+    /// The reduced axis and its labels, once the planner has bound a reduction that gives one.
+    labels: Option<(usize, NumericLabels)>,
+}
+
+impl Reduction {
+    /// The reduction `name`, with these parameters and the defaults of the others. Values are
+    /// checked in the form in which they print, so they may be text or [`ParameterValue`]s.
+    pub fn new(
+        name: &str,
+        parameters: impl IntoIterator<Item = (impl AsRef<str>, impl fmt::Display)>,
+    ) -> Result<Self, InvalidRequest> {
+        let spec = ReductionSpec::find(name)?;
+        let mut given = BTreeMap::new();
+        for (key, value) in parameters {
+            let parameter = spec.parameter(key.as_ref()).ok_or_else(|| {
+                let known = spec.parameters.iter().map(|parameter| parameter.name);
+                InvalidRequest::unknown(&format!("parameter of {name}"), key.as_ref(), known)
+            })?;
+            given.insert(parameter.name, value.to_string());
+        }
+        let values = spec.parameters.iter().map(|parameter| {
+            let text = given.get(parameter.name).map(String::as_str).or(parameter.default);
+            text.and_then(|text| parameter.parse(text)).ok_or_else(|| {
+                let key = parameter.default.map(|_| format!("{}=", parameter.name));
+                InvalidRequest::option(
+                    format!("--reduce {name}"),
+                    format!(
+                        "{} must be {}, not `{}`",
+                        parameter.name,
+                        parameter.kind,
+                        text.unwrap_or_default()
+                    ),
+                    format!(
+                        "write it as in {name}:{}{}",
+                        key.unwrap_or_default(),
+                        parameter.example
+                    ),
+                )
+            })
+        });
+        Ok(Reduction { spec, values: values.collect::<Result<_, _>>()?, labels: None })
+    }
+
+    /// The reduction that `text` spells, for tests and benchmarks. Panics if there is none.
+    pub fn of(text: &str) -> Self {
+        text.parse().expect("the text spells a reduction")
+    }
+
+    /// These quantiles by the default method, for tests and benchmarks. Panics if one is invalid.
+    pub fn quantile(levels: impl Into<Vec<f64>>) -> Self {
+        Self::of(&format!("quantile:{}", ParameterValue::Numbers(levels.into())))
+    }
+
+    /// A call of `spec` with the example of each of its parameters.
+    pub fn example(spec: &ReductionSpec) -> Self {
+        let examples = spec.parameters.iter().map(|parameter| (parameter.name, parameter.example));
+        Self::new(spec.name, examples).expect("examples are valid")
+    }
+
+    /// The same reduction with another value for one parameter.
+    pub fn with(&self, parameter: &str, value: impl fmt::Display) -> Result<Self, InvalidRequest> {
+        let present = self.parameters().map(|(name, value)| (name, value.to_string()));
+        let changed = Self::new(self.name(), present.chain([(parameter, value.to_string())]))?;
+        Ok(Reduction { labels: self.labels.clone(), ..changed })
+    }
+
+    /// Its declaration.
+    pub fn spec(&self) -> &'static ReductionSpec {
+        self.spec
+    }
+
+    /// Its name, without parameters.
+    pub fn name(&self) -> &'static str {
+        self.spec.name
+    }
+
+    /// The name and the value of each parameter, with those that have their defaults.
+    pub fn parameters(&self) -> impl Iterator<Item = (&str, &ParameterValue)> {
+        self.spec.parameters.iter().map(|parameter| parameter.name).zip(&self.values)
+    }
+
+    /// The same, without those that have their defaults.
+    pub fn given_parameters(&self) -> impl Iterator<Item = (&str, &ParameterValue)> {
+        let all = self.spec.parameters.iter().zip(&self.values);
+        all.filter(|(it, value)| it.default.and_then(|text| it.parse(text)).as_ref() != Some(value))
+            .map(|(it, value)| (it.name, value))
+    }
+
+    /// The value of a parameter, if the reduction takes it.
+    pub fn parameter(&self, name: &str) -> Option<&ParameterValue> {
+        self.parameters().find(|(known, _)| *known == name).map(|(_, value)| value)
+    }
+
+    /// The value of a parameter as a `T`, such as `u64` or `f64`. Panics unless it is declared so.
+    pub fn get<T: FromStr>(&self, name: &str) -> T {
+        let value = self.parameter(name).and_then(|value| value.to_string().parse().ok());
+        value.expect("the parameter is declared with this type")
+    }
+
+    /// The quantiles that it was asked for. Its result has a layer for each, and they are its
+    /// `quantile` coordinate.
+    pub fn quantile_levels(&self) -> Option<&[f64]> {
+        match (self.spec.required_parameter()?.kind, self.values.first()?) {
+            (ParameterKind::Fractions, ParameterValue::Numbers(levels)) => {
+                self.spec.is_order_statistic().then_some(levels)
+            }
+            _ => None,
+        }
+    }
+
+    /// Its entry in the result's CF `cell_methods`.
+    pub fn cell_method(&self) -> String {
+        self.parameters().fold(self.spec.cell_method.into(), |text: String, (name, value)| {
+            text.replace(&format!("{{{name}}}"), &value.to_string())
+        })
+    }
+
+    /// Binds a reduction whose result is a [coordinate](super::ResultType::Coordinate) to the
+    /// `labels` of the reduced `axis`.
+    #[must_use]
+    pub fn with_labels(self, axis: usize, labels: NumericLabels) -> Self {
+        Reduction { labels: Some((axis, labels)), ..self }
+    }
+
+    /// The labels that it is bound to.
+    pub fn labels(&self) -> Option<&NumericLabels> {
+        self.labels.as_ref().map(|(_, labels)| labels)
+    }
+
+    /// The same reduction with only the labels in `region`, so that it is small enough to send.
+    #[must_use]
+    pub fn within(&self, region: &Region) -> Self {
+        let narrow =
+            |(axis, labels): &(usize, NumericLabels)| (*axis, labels.within(&region.0[*axis]));
+        Reduction { labels: self.labels.as_ref().map(narrow), ..self.clone() }
+    }
+}
+
+impl PartialEq for Reduction {
+    fn eq(&self, other: &Self) -> bool {
+        (self.name(), &self.values, &self.labels) == (other.name(), &other.values, &other.labels)
+    }
+}
+
+impl fmt::Debug for Reduction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Display for Reduction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())?;
+        for (name, value) in self.given_parameters() {
+            match self.spec.required_parameter() {
+                Some(required) if required.name == name => write!(f, ":{value}")?,
+                _ => write!(f, ":{name}={value}")?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl FromStr for Reduction {
+    type Err = InvalidRequest;
+
+    fn from_str(text: &str) -> Result<Self, InvalidRequest> {
+        let mut parts = text.split(':');
+        let spec = ReductionSpec::find(parts.next().unwrap_or_default())?;
+        let mut unnamed = spec.required_parameter();
+        let parameters = parts.map(|part| {
+            let named = part.split_once('=').or_else(|| Some((unnamed.take()?.name, part)));
+            named.ok_or_else(|| {
+                let advice = format!("write {}", spec.usage());
+                InvalidRequest::option(format!("--reduce {text}"), "this cannot be read", advice)
+            })
+        });
+        Self::new(spec.name, parameters.collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+/// It is stored as its text and its labels, so a new reduction changes no message's shape.
+impl Serialize for Reduction {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.to_string(), &self.labels).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Reduction {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
+        Ok(Reduction { labels, ..text.parse().map_err(D::Error::custom)? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::REDUCTIONS, *};
+
+    #[test]
+    fn every_reduction_comes_back_from_each_of_its_forms() {
+        for reduction in REDUCTIONS.iter().map(|spec| Reduction::example(spec)) {
+            assert_eq!(reduction.to_string().parse(), Ok(reduction.clone()));
+            assert_eq!(
+                Reduction::new(reduction.name(), reduction.parameters()),
+                Ok(reduction.clone())
+            );
+            let bytes = postcard::to_stdvec(&reduction).unwrap();
+            assert_eq!(postcard::from_bytes(&bytes), Ok(reduction));
+        }
+    }
+
+    #[test]
+    fn bad_calls_are_refused_with_what_to_write() {
+        for (text, expected) in [
+            ("average", "choose from: quantile:Q[,Q...], median, mean"),
+            ("quantile", "quantile:0.9"),
+            ("quantile:90", "between 0 and 1"),
+            ("quantile:0.5:0.6", "write quantile:Q[,Q...]"),
+            ("quantile:0.5:method=best", "median_unbiased"),
+            ("mean:1", "write mean"),
+            ("std:ddof=-1", "std:ddof=1"),
+            ("std:q=1", "choose from: ddof"),
+        ] {
+            let error = text.parse::<Reduction>().unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+        let bytes = postcard::to_stdvec(&("quantile:1.5", None::<u8>)).unwrap();
+        assert!(postcard::from_bytes::<Reduction>(&bytes).is_err());
+    }
+}

@@ -1,0 +1,125 @@
+//! What a reduction declares about itself.
+
+use gridshift_grid::InvalidRequest;
+use serde::Serialize;
+
+use super::{ParameterSpec, QuantileMethod, REDUCTIONS, Reduction};
+use crate::aggregate::{Accumulator, AccumulatorArgs};
+
+/// The declaration of a reduction. Every reduction skips NaNs and masked values.
+///
+/// Its JSON form is what `gridshift reductions --json` prints.
+#[derive(Debug, Serialize)]
+pub struct ReductionSpec {
+    /// Its name in a request, in the names of result arrays, and as a method in Python.
+    pub name: &'static str,
+    /// One sentence for `--help` and for Python's docstring.
+    pub help: &'static str,
+    /// Its parameters. Only the first may lack a default, and is then written without its name.
+    pub parameters: &'static [ParameterSpec],
+    /// How many variables it takes. An element counts only where all of them are valid.
+    pub inputs: usize,
+    /// Whether it needs each value's index along the reduced dimension. There must then be only one.
+    pub uses_position: bool,
+    /// The type and the units of its result.
+    pub result: ResultType,
+    /// Its entry in the result's `cell_methods` (CF conventions, appendix E). `{NAME}` stands for
+    /// the value of a parameter.
+    pub cell_method: &'static str,
+    #[serde(skip)]
+    pub(crate) algorithm: Algorithm,
+}
+
+/// The type and the units of a reduction's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ResultType {
+    /// `float64`, in the units of the input.
+    Float,
+    /// `float64`, in the square of the units of the input.
+    SquaredFloat,
+    /// `float64` without units, such as a fraction or a number of events.
+    Dimensionless,
+    /// One of the input's values: `float64`, or a 64-bit integer if that would round it.
+    InputValue,
+    /// A label of the reduced dimension, with the type, units and calendar of its coordinate.
+    /// The accumulator gives the label's position.
+    Coordinate,
+    /// The `int64` number of valid values, which is written beside every other result too.
+    Count,
+}
+
+/// How a reduction is computed, and so which exchange moves its data.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Algorithm {
+    /// Nothing is needed: every exchange that reduces counts the valid values.
+    Count,
+    /// Partial aggregation, with the accumulator that this function makes.
+    PartialAggregate(fn(&AccumulatorArgs) -> Box<dyn Accumulator>),
+    /// Order statistics. The function gives the quantiles to select and how to interpolate them,
+    /// where `None` is the mean of the two middle values, as NumPy's `median` takes it.
+    OrderStatistics(fn(&Reduction) -> (&[f64], Option<QuantileMethod>)),
+}
+
+impl ReductionSpec {
+    /// The registered reduction of this name.
+    pub fn find(name: &str) -> Result<&'static Self, InvalidRequest> {
+        REDUCTIONS.iter().copied().find(|spec| spec.name == name).ok_or_else(|| {
+            InvalidRequest::unknown("reduction", name, Self::available().map(Self::usage))
+        })
+    }
+
+    /// The reductions that a request can use: those of one variable, since a stage scans only one.
+    pub fn available() -> impl Iterator<Item = &'static Self> {
+        REDUCTIONS.iter().copied().filter(|spec| spec.inputs == 1)
+    }
+
+    /// How it is written in a request, such as `quantile:Q[,Q...]`.
+    pub fn usage(&self) -> String {
+        match self.required_parameter() {
+            Some(parameter) => format!("{}:{}", self.name, parameter.placeholder()),
+            None => self.name.into(),
+        }
+    }
+
+    /// The parameter of this name, if it takes one.
+    pub fn parameter(&self, name: &str) -> Option<&'static ParameterSpec> {
+        self.parameters.iter().find(|parameter| parameter.name == name)
+    }
+
+    /// The parameter that has no default, if there is one.
+    pub fn required_parameter(&self) -> Option<&'static ParameterSpec> {
+        self.parameters.first().filter(|parameter| parameter.default.is_none())
+    }
+
+    /// Whether a tile's owner selects it from the values, so that readers cannot aggregate it.
+    pub fn is_order_statistic(&self) -> bool {
+        matches!(self.algorithm, Algorithm::OrderStatistics(_))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_declaration_is_consistent() {
+        for &spec in REDUCTIONS {
+            let name = spec.name;
+            assert!(
+                std::ptr::eq(ReductionSpec::find(name).unwrap(), spec),
+                "{name} is there twice"
+            );
+            assert!(name.chars().all(|c| c.is_ascii_lowercase() || c == '_'), "{name}");
+            assert!(spec.parameters.iter().skip(1).all(|it| it.default.is_some()), "{name}");
+            assert!(spec.uses_position || spec.result != ResultType::Coordinate, "{name}");
+            let has_accumulator = matches!(spec.algorithm, Algorithm::PartialAggregate(_));
+            assert!(has_accumulator || spec.inputs == 1 && !spec.uses_position, "{name}");
+            for parameter in spec.parameters {
+                let mut texts = parameter.default.into_iter().chain([parameter.example]);
+                assert!(texts.all(|text| parameter.parse(text).is_some()), "{name}");
+            }
+            assert!(!Reduction::example(spec).cell_method().contains('{'), "{name}");
+        }
+    }
+}

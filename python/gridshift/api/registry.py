@@ -1,0 +1,83 @@
+"""The engine's registry of reductions, as `gridshift reductions --json` prints it."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+from gridshift import engine
+
+
+@dataclass(frozen=True)
+class ParameterSpec:
+    """The declaration of one parameter of a reduction."""
+
+    name: str
+    help: str
+    kind: Any
+    """One of "integer", "number", "fractions", or {"keyword": [WORD, ...]}."""
+    default: str | None
+    """As text. None if the parameter is required, which only the first can be."""
+
+    def parse(self, text: str) -> Any:
+        """The value that `text` spells, or else `text`, which the engine then refuses."""
+        try:
+            match self.kind:
+                case "integer":
+                    return int(text)
+                case "number":
+                    return _finite(text)
+                case "fractions":
+                    return [_finite(item) for item in text.split(",")]
+        except ValueError:
+            pass
+        return text
+
+
+@dataclass(frozen=True)
+class ReductionSpec:
+    """The declaration of a reduction."""
+
+    name: str
+    help: str
+    parameters: Mapping[str, ParameterSpec]
+
+    @property
+    def required(self) -> ParameterSpec | None:
+        """The parameter that has no default, if there is one."""
+        return next((it for it in self.parameters.values() if it.default is None), None)
+
+
+@cache
+def reductions() -> Mapping[str, ReductionSpec]:
+    """Every reduction by its name. The engine is asked once, when one is first used."""
+
+    def spec(declared: Mapping[str, Any]) -> ReductionSpec:
+        parameters = {
+            it["name"]: ParameterSpec(it["name"], it["help"], it["kind"], it["default"])
+            for it in declared["parameters"]
+        }
+        return ReductionSpec(declared["name"], declared["help"], parameters)
+
+    return {it["name"]: spec(it) for it in engine.call("reductions")["reductions"]}
+
+
+def parse_call(spelled: str) -> tuple[str, dict[str, Any]]:
+    """The name and the parameters in `NAME[:VALUE][:PARAMETER=VALUE]...`, unchecked."""
+    name, *parts = spelled.split(":")
+    spec = reductions().get(name, ReductionSpec(name, "", {}))
+    parameters, unnamed = {}, spec.required
+    for part in parts:
+        key, is_named, text = part.partition("=")
+        if unnamed and not is_named:
+            key, text, unnamed = unnamed.name, part, None
+        parameters[key] = spec.parameters[key].parse(text) if key in spec.parameters else text
+    return name, parameters
+
+
+def _finite(text: str) -> float:
+    if not abs(number := float(text)) < float("inf"):
+        raise ValueError(text)
+    return number
