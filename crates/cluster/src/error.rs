@@ -1,4 +1,4 @@
-//! What can go wrong around a cluster, and what to do about it.
+//! The errors of nodes, clients and the operator's commands. Each says what to do about it.
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
@@ -9,7 +9,7 @@ use gridshift_storage::Location;
 use crate::{
     JobId, NodeOptions,
     protocol::versions::{PROTOCOL_VERSION, RELEASE},
-    transport::USER_MESSAGE_BYTES,
+    transport::MAX_USER_MESSAGE_BYTES,
 };
 
 /// An error of a node, a client or an operator's command.
@@ -19,11 +19,11 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] gridshift_formats::Error),
 
-    /// No node has ever started on the folder.
+    /// No node has ever started on this CLUSTER.
     #[error("there is no cluster at {0}\n  Start one with `gridshift up {0}`.")]
     NoCluster(Location),
 
-    /// The cluster's secret is there, but not for this account.
+    /// The cluster's private key exists, but this account may not read it.
     #[error(
         "the identity of the cluster at {0} is readable only by its operator\n  \
          Ask them for a token, and put it in GRIDSHIFT_TOKEN."
@@ -33,41 +33,41 @@ pub enum Error {
     /// One of the cluster's own files cannot be read, written or trusted.
     #[error("cannot use {file}: {reason}")]
     ClusterFile {
-        /// The file.
+        /// The file's location.
         file: Location,
-        /// What is wrong with it.
+        /// What is wrong with the file.
         reason: String,
     },
 
-    /// The text given as a token cannot be one. It is not repeated, in case it is another secret.
+    /// The text given as a token is malformed. It is not quoted, in case it is another secret.
     #[error("the token is malformed\n  Copy the whole of it, or ask the operator for a new one.")]
     MalformedToken,
 
-    /// A name that cannot be a user's.
+    /// An invalid user name.
     #[error(
         "{0:?} cannot be a user's name\n  Use up to 64 letters, digits and `._@-`, and not \"operator\"."
     )]
     UserName(String),
 
-    /// The policy does not let this user do that there.
+    /// The policy does not let this user read or write at this location.
     #[error(
         "{user} may not {action} {location}\n  \
-         Ask the cluster's operator to allow it, or the place that a link in it leads to."
+         Ask the cluster's operator to allow it, or the folder that a link in it leads to."
     )]
     Forbidden {
-        /// Who asked.
+        /// The user who asked.
         user: String,
-        /// "read" or "write to".
+        /// What was forbidden: "read" or "write to".
         action: &'static str,
-        /// As the user gave it.
+        /// The location, as the user gave it.
         location: Location,
     },
 
     /// A job may not touch the cluster's keys, tokens and records.
-    #[error("{0} overlaps the cluster's own folder\n  Choose a place outside it.")]
+    #[error("{0} overlaps the cluster's own folder\n  Choose a location outside it.")]
     InCluster(Location),
 
-    /// The nodes are too small for the job, however it is cut.
+    /// The nodes are too small for the job, however it is sized.
     #[error(
         "no plan fits nodes with {} of memory and {} of scratch\n  \
          Give them --memory {}MiB, or ask for smaller tiles with --chunks. \
@@ -78,22 +78,22 @@ pub enum Error {
         ByteSize(*shard_bytes),
     )]
     NoPlanFits {
-        /// The largest node.
+        /// The capacity of the largest node.
         node: Capacity,
-        /// A budget that would do.
+        /// The smallest memory budget with which the job would fit.
         min_memory_bytes: u64,
-        /// The room that the largest shard needs.
+        /// The space that the largest shard needs.
         shard_bytes: u64,
     },
 
-    /// The nodes that the job fitted have gone.
+    /// The nodes that were large enough for the job have gone.
     #[error(
         "no node that is left has the memory and scratch that this job needs\n  \
          Add nodes, and run the same command again."
     )]
     NoNodeFits,
 
-    /// The job fits no node, and some have had to do without their disks.
+    /// The job fits no node, and the scratch disks of some nodes have failed.
     #[error(
         "scratch disks have failed on {failed} of {nodes} nodes ({fault}), \
          and this job does not fit without them\n  \
@@ -101,15 +101,15 @@ pub enum Error {
          A node tries its disk again after a minute."
     )]
     DisksFailed {
-        /// How many.
+        /// How many nodes have a failed disk.
         failed: usize,
-        /// Of how many.
+        /// How many nodes are live.
         nodes: usize,
-        /// What one of them said.
+        /// The error of one of the disks.
         fault: String,
     },
 
-    /// Threads, code and connections alone could pass the budget.
+    /// The memory budget is so small that threads, code and connections alone could exceed it.
     #[error(
         "a node cannot keep within {} of memory\n  Give it --memory {}MiB or more.",
         ByteSize(*.0),
@@ -117,7 +117,7 @@ pub enum Error {
     )]
     TooLittleMemory(u64),
 
-    /// The job's plan, or its result's coordinates, would pass the coordinator's budget.
+    /// The job's plan, or its result's coordinates, would exceed the coordinator's quota.
     #[error(
         "this job's plan and coordinates take {}, which the coordinator cannot spare\n  \
          Give the nodes --memory {}MiB, select less, or ask for longer --chunks.",
@@ -125,9 +125,9 @@ pub enum Error {
         min_memory_bytes.div_ceil(1 << 20)
     )]
     PlanTooLarge {
-        /// What they take.
+        /// The memory that the plan or the coordinates take.
         bytes: u64,
-        /// A budget that would do.
+        /// The smallest memory budget with which the coordinator could hold the job.
         min_memory_bytes: u64,
     },
 
@@ -135,15 +135,15 @@ pub enum Error {
     #[error("there is no job {0}\n  `gridshift status` lists the jobs.")]
     NoSuchJob(JobId),
 
-    /// Even the queue is full, or the coordinator's memory for it.
+    /// The queue is full, or the coordinator's memory for it is.
     #[error("the cluster has too many jobs waiting\n  Submit this one again later.")]
     Overloaded,
 
-    /// The coordinator turned the command down, in these words.
+    /// The coordinator refused the command, with this message.
     #[error("{0}")]
     Refused(String),
 
-    /// The coordinator could not do it, in these words.
+    /// The coordinator tried the command and failed, with this message.
     #[error("{0}")]
     Failed(String),
 
@@ -153,17 +153,17 @@ pub enum Error {
          Its jobs are recorded, and go on when nodes are started again."
     )]
     NoCoordinator {
-        /// The cluster folder.
+        /// The location of CLUSTER.
         cluster: Location,
-        /// The last try's error.
+        /// The error of the last call.
         reason: String,
     },
 
-    /// The coordinator cannot do it now, for this reason, but may later.
+    /// The coordinator cannot handle the command now, for this reason, but may later.
     #[error("the cluster answers, but {0}\n  Try again, or give a longer --patience.")]
     Unavailable(String),
 
-    /// The cluster's nodes speak another version of the protocol, as these words say.
+    /// The cluster's nodes speak another version of the protocol. The message names theirs.
     #[error(
         "the cluster runs another version of gridshift: {0}\n  \
          This is gridshift {RELEASE}, with protocol {PROTOCOL_VERSION}. Use the cluster's version, \
@@ -176,7 +176,7 @@ pub enum Error {
         "the request takes {}, and one that is made with a token may take {}\n  \
          Name fewer variables or quantiles at a time.",
         ByteSize(*.0),
-        ByteSize(USER_MESSAGE_BYTES as u64)
+        ByteSize(MAX_USER_MESSAGE_BYTES as u64)
     )]
     RequestTooLarge(u64),
 
@@ -186,9 +186,9 @@ pub enum Error {
          It may go on when nodes are started. Cancel it then, or ask the operator, who needs no nodes."
     )]
     CancelNeedsNodes {
-        /// The job.
+        /// The job that was to be cancelled.
         job: JobId,
-        /// The last try's error.
+        /// The error of the last call.
         reason: String,
     },
 
@@ -198,22 +198,24 @@ pub enum Error {
          The next coordinator will end the job. Until then, work that has begun may still commit."
     )]
     CancelUnconfirmed {
-        /// The job.
+        /// The job whose cancel is recorded.
         job: JobId,
-        /// What stood in the way.
+        /// Why DEST could not be fenced.
         reason: String,
     },
 
-    /// The answer does not fit the question.
-    #[error("the coordinator's answer makes no sense\n  Use the same version of gridshift as it.")]
-    Misunderstood,
+    /// The coordinator's response is of the wrong kind for the request.
+    #[error(
+        "the coordinator sent an unexpected response\n  Use the cluster's version of gridshift."
+    )]
+    UnexpectedResponse,
 
     /// The node's port cannot be opened.
     #[error("cannot listen on {address}: {cause}\n  Choose another address with --listen.")]
     Listen {
         /// The address that was asked for.
         address: SocketAddr,
-        /// The system's answer.
+        /// The operating system's error.
         cause: io::Error,
     },
 
@@ -222,7 +224,7 @@ pub enum Error {
     Scratch {
         /// The folder that was asked for.
         dir: PathBuf,
-        /// The system's answer.
+        /// The operating system's error.
         cause: io::Error,
     },
 }
@@ -234,7 +236,7 @@ impl From<gridshift_storage::Error> for Error {
 }
 
 impl Error {
-    /// Whether the command was turned down as it stands, with nothing written.
+    /// Whether the command was refused, with nothing written. The exit status is then 2.
     pub fn is_refusal(&self) -> bool {
         match self {
             Self::Store(error) => error.is_refusal(),
@@ -260,7 +262,7 @@ impl Error {
             | Self::Unavailable(_)
             | Self::CancelNeedsNodes { .. }
             | Self::CancelUnconfirmed { .. }
-            | Self::Misunderstood
+            | Self::UnexpectedResponse
             | Self::Listen { .. }
             | Self::Scratch { .. } => false,
         }

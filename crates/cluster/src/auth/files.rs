@@ -16,16 +16,17 @@ use tempfile::NamedTempFile;
 
 use crate::Error;
 
-/// Only the operator may change either kind.
+/// Who may read a file. Only the operator may change it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FileKind {
-    /// Only the operator may read it. It is written if absent, and to lose that race is no error.
+    /// Only the operator may read the file. It is written if absent, and losing that race is no
+    /// error.
     Secret,
-    /// Anyone may read it. It replaces what is there.
+    /// Anyone may read the file. It replaces what is there.
     Public,
 }
 
-/// The folders of CLUSTER, and the rights that others do not get in each. Users must read the
+/// The folders of CLUSTER, and the permission bits that are cleared on each. Users must read the
 /// lease to find the coordinator. Records and logs would show them each other's work.
 const FOLDERS: [(&str, u32); 9] = [
     ("", 0o022),
@@ -40,32 +41,32 @@ const FOLDERS: [(&str, u32); 9] = [
 ];
 const STICKY: u32 = 0o1000;
 
-/// Makes the cluster's folders before the store can, and closes those that are open. Where that
-/// fails the node goes on: some file systems have no permissions to set.
-pub(crate) async fn guard_folders(cluster: &Location) {
+/// Creates the cluster's folders with narrow permissions, and narrows those of existing ones. If
+/// that fails the node goes on, since some file systems have no permissions.
+pub(crate) async fn restrict_folders(cluster: &Location) {
     let Some(root) = cluster.as_path() else { return };
-    for (name, withheld) in FOLDERS {
+    for (name, denied) in FOLDERS {
         let path = root.join(name);
-        let guarded = async {
+        let restricted = async {
             tokio::fs::DirBuilder::new()
                 .recursive(true)
-                .mode(0o777 & !withheld)
+                .mode(0o777 & !denied)
                 .create(&path)
                 .await?;
             let mode = tokio::fs::metadata(&path).await?.permissions().mode();
             // A sticky folder is shared on purpose, and keeps others from replacing what is in it.
-            if mode & withheld != 0 && mode & STICKY == 0 {
-                tokio::fs::set_permissions(&path, Permissions::from_mode(mode & !withheld)).await?;
+            if mode & denied != 0 && mode & STICKY == 0 {
+                tokio::fs::set_permissions(&path, Permissions::from_mode(mode & !denied)).await?;
             }
             io::Result::Ok(())
         };
-        if let Err(error) = guarded.await {
+        if let Err(error) = restricted.await {
             tracing::warn!(folder = %path.display(), %error, "cannot keep other accounts out");
         }
     }
 }
 
-/// Writes the file `name` of the cluster, whole and synced.
+/// Writes the file `name` in CLUSTER, atomically and durably.
 pub(super) async fn write(
     cluster: &Location,
     name: &str,
@@ -84,7 +85,7 @@ pub(super) async fn write(
     outcome.map_err(|error| Error::cluster_file(cluster, name, &error))
 }
 
-/// A temporary file is its owner's alone from the moment that it exists.
+/// Writes through a temporary file, which only its owner can read from the moment that it exists.
 fn write_file(path: &Path, kind: FileKind, text: &str) -> io::Result<()> {
     let folder = path.parent().ok_or(ErrorKind::InvalidInput)?;
     DirBuilder::new().recursive(true).mode(0o755).create(folder)?;

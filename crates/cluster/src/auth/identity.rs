@@ -31,8 +31,8 @@ impl Identity {
     /// The name in the certificate. Nodes come and go, so it names none of them.
     pub(crate) const NAME: &str = "gridshift";
 
-    /// Any number of nodes may race here on an empty folder: the first to write wins, and all
-    /// read back what it wrote.
+    /// Loads the identity, or creates it. Any number of nodes may race here on an empty folder: the
+    /// first to write wins, and all read back what it wrote.
     pub(crate) async fn load_or_create(cluster: &Location) -> Result<Self, Error> {
         let pem = if let Some(pem) = read(cluster, SECRET).await? {
             pem
@@ -42,7 +42,7 @@ impl Identity {
             require(cluster, SECRET).await?
         };
         let identity = Self::parse(cluster, &pem)?;
-        // Every node sees to this, because the winner may have died before it could.
+        // Every node writes the certificate, because the winner may have crashed before it could.
         let public = pem::encode(&pem::Pem::new("CERTIFICATE", identity.certificate.to_vec()));
         if read(cluster, PUBLIC).await?.as_deref() != Some(public.as_bytes()) {
             files::write(cluster, PUBLIC, FileKind::Public, public).await?;
@@ -82,7 +82,7 @@ fn generate() -> Result<String, rcgen::Error> {
     Ok(made.cert.pem() + &made.signing_key.serialize_pem())
 }
 
-/// A parser's own message may quote the file, so it is not passed on.
+/// The error for a damaged file. It leaves out the parser's message, which may quote the key.
 fn damaged(cluster: &Location, name: &str) -> Error {
     let advice = "it is damaged\n  Stop the nodes, remove it, and start them again.";
     Error::cluster_file(cluster, name, &advice)
@@ -167,15 +167,15 @@ mod tests {
     #[tokio::test]
     async fn a_missing_exposed_or_damaged_identity_is_an_error_that_quotes_nothing() {
         let (folder, cluster) = empty_cluster();
-        let complaint = async || Identity::load(&cluster).await.err().unwrap().to_string();
-        assert!(complaint().await.contains("there is no cluster"));
+        let error = async || Identity::load(&cluster).await.err().unwrap().to_string();
+        assert!(error().await.contains("there is no cluster"));
 
         let file = folder.path().join(SECRET);
         fs::write(&file, "-----BEGIN hunter2").unwrap();
         fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
-        assert!(complaint().await.contains("others than its owner"));
+        assert!(error().await.contains("others than its owner"));
         fs::set_permissions(&file, Permissions::from_mode(0o600)).unwrap();
-        assert!(complaint().await.contains("damaged") && !complaint().await.contains("hunter2"));
+        assert!(error().await.contains("damaged") && !error().await.contains("hunter2"));
 
         // The advice works, although a certificate of the old identity is in the way.
         fs::write(folder.path().join(PUBLIC), generate().unwrap()).unwrap();

@@ -1,4 +1,4 @@
-//! Who is calling, and what they may do. All of it is kept in the cluster's folder:
+//! Authentication and authorisation (journal 010). All their state is in CLUSTER:
 //!
 //! ```text
 //! identity.pem      the key of every node: whoever can read it is the operator
@@ -21,14 +21,14 @@ use rustls::pki_types::CertificateDer;
 
 #[cfg(test)]
 pub(crate) use self::policy::Grants;
-pub(crate) use self::{files::guard_folders, identity::Identity, view_keys::ViewKeys};
+pub(crate) use self::{files::restrict_folders, identity::Identity, view_keys::ViewKeys};
 pub use self::{
     policy::{Permitted, Policy},
     tokens::{Token, Tokens},
 };
 use crate::Error;
 
-/// Whose jobs the operator's own are. No user may have this name.
+/// The user name of the operator's own jobs. No user may have it.
 pub(crate) const OPERATOR: &str = "operator";
 
 /// Who sent a request, as proved by the transport.
@@ -50,7 +50,7 @@ impl Caller {
     }
 }
 
-/// What a process shows to the nodes that it calls, and what it expects of them.
+/// What a process authenticates with, and the certificate that it expects of nodes.
 pub(crate) enum Credentials {
     Operator(Identity),
     User { token: Token, cluster: CertificateDer<'static> },
@@ -65,7 +65,7 @@ impl Credentials {
     }
 }
 
-/// Names become parts of file names and appear in logs, so they are kept plain.
+/// Refuses a name that is not safe in file names and in logs.
 fn check_user_name(user: &str) -> Result<(), Error> {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
     let fits = (1..=64).contains(&user.len()) && user.bytes().all(plain) && user != OPERATOR;

@@ -1,8 +1,9 @@
-//! What users may have the nodes read and write, since nodes act with the operator's rights.
+//! The access policy: where users' jobs may read and write. Nodes act with the operator's rights,
+//! so they must check that themselves.
 //!
-//! Places are compared with their symbolic links resolved: those of a granted folder when it is
-//! granted, and those of a job when it is submitted. The job is then given the resolved places,
-//! confined, so that a link inside them, or one swapped in later, is not followed.
+//! Locations are compared with their symbolic links resolved: those of a granted folder when it is
+//! granted, and those of a job when it is submitted. The job then gets the resolved locations,
+//! confined, so that it follows no link inside them, even one that is swapped in later.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,8 @@ use crate::{
 
 const FILE: &str = "policy.json";
 
-/// The operator's lists. With none, users may only read synthetic data, and write nowhere.
+/// The folders that the operator has granted. With none, users may only read synthetic data, and
+/// write nowhere.
 #[derive(Clone, Debug)]
 pub struct Policy {
     cluster: Location,
@@ -52,15 +54,15 @@ impl Grants {
     }
 }
 
-/// The places that a job must use, instead of those that it asked for.
+/// The locations that a job must use, instead of those that it asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "only these locations keep a user's job from following links"]
 pub struct Permitted {
-    /// What it reads.
+    /// The location to read.
     pub source: Location,
-    /// Where it writes.
+    /// The location to write.
     pub dest: Location,
-    /// The same with its links resolved, which is equal for all paths to one DEST.
+    /// DEST with its links resolved, which is equal for all paths to one DEST.
     pub real_dest: Location,
 }
 
@@ -122,14 +124,14 @@ impl Policy {
 
     /// Undoes [`Self::allow_write`], and says whether there was such a grant.
     pub async fn withdraw_write(&mut self, user: &str, folder: &Location) -> Result<bool, Error> {
-        let Some(theirs) = self.grants.write.get_mut(user) else { return Ok(false) };
-        let withdrawn = withdraw(theirs, folder).await?;
+        let Some(own) = self.grants.write.get_mut(user) else { return Ok(false) };
+        let withdrawn = withdraw(own, folder).await?;
         self.grants.write.retain(|_, folders| !folders.is_empty());
         Ok(withdrawn)
     }
 
     /// Decides whether `caller` may run a job from `source` to `dest`. Call it before either is
-    /// opened. It touches the file system only for places that lie on it.
+    /// opened. It touches the file system only for local paths.
     pub async fn permit(
         &self,
         caller: &Caller,
@@ -144,15 +146,15 @@ impl Policy {
         let forbidden = |action, location: &Location| {
             Err(Error::Forbidden { user: user.clone(), action, location: location.clone() })
         };
-        let theirs = || self.grants.write.get(user).into_iter().flatten();
+        let own = || self.grants.write.get(user).into_iter().flatten();
         if source.as_synthetic().is_none()
-            && !theirs().chain(&self.grants.read).any(|folder| is_within(&real_source, folder))
+            && !own().chain(&self.grants.read).any(|folder| is_within(&real_source, folder))
         {
             return forbidden("read", source);
         }
-        // `status` prints it on the operator's terminal, which would obey a control character.
+        // `status` prints it on the operator's terminal, which would act on a control character.
         let is_printable = !real_dest.to_string().contains(char::is_control);
-        if !is_printable || !theirs().any(|folder| is_within(&real_dest, folder)) {
+        if !is_printable || !own().any(|folder| is_within(&real_dest, folder)) {
             return forbidden("write to", dest);
         }
         Ok(Permitted {
@@ -162,38 +164,39 @@ impl Policy {
         })
     }
 
-    /// A place that holds the cluster's folder is as bad as one in it: a name would lead there.
-    async fn resolve_outside_cluster(&self, place: &Location) -> Result<Location, Error> {
-        let (real, cluster) = (resolve(place).await?, resolve(&self.cluster).await?);
+    /// Resolves `location`, and refuses it if it lies in CLUSTER or contains it. From a folder that
+    /// contains CLUSTER, a variable's name could lead there.
+    async fn resolve_outside_cluster(&self, location: &Location) -> Result<Location, Error> {
+        let (real, cluster) = (resolve(location).await?, resolve(&self.cluster).await?);
         if is_within(&real, &cluster) || is_within(&cluster, &real) {
-            return Err(Error::InCluster(place.clone()));
+            return Err(Error::InCluster(location.clone()));
         }
         Ok(real)
     }
 }
 
-/// The folder as it is listed comes first, because it may have become a link since.
+/// Removes a grant. `folder` is first tried as given, because it may have become a link since.
 async fn withdraw(grants: &mut BTreeSet<Location>, folder: &Location) -> Result<bool, Error> {
     Ok(grants.remove(folder) || grants.remove(&resolve(folder).await?))
 }
 
 /// Compares whole names, so `/data` does not hold `/database`, nor `s3://a` `s3://a.example.org`.
-fn is_within(place: &Location, folder: &Location) -> bool {
-    Path::new(&place.to_string()).starts_with(folder.to_string())
+fn is_within(location: &Location, folder: &Location) -> bool {
+    Path::new(&location.to_string()).starts_with(folder.to_string())
 }
 
 /// Resolves the links in as much of a path as exists.
-async fn resolve(place: &Location) -> Result<Location, Error> {
+async fn resolve(location: &Location) -> Result<Location, Error> {
     // Parsing removes any `..` that was joined on.
-    let place: Location = place.to_string().parse()?;
-    let Some(path) = place.as_path() else { return Ok(place) };
+    let location: Location = location.to_string().parse()?;
+    let Some(path) = location.as_path() else { return Ok(location) };
     for (missing, ancestor) in path.ancestors().enumerate() {
         if let Ok(mut real) = tokio::fs::canonicalize(ancestor).await {
             real.extend(path.components().skip(path.components().count() - missing));
             return Ok(real.to_string_lossy().parse()?);
         }
     }
-    Ok(place)
+    Ok(location)
 }
 
 #[cfg(test)]
@@ -203,20 +206,20 @@ mod tests {
     use super::*;
 
     /// All may read `data` and `s3://era/open`, and ada may write in `ada`.
-    struct Institute(tempfile::TempDir);
+    struct Fixture(tempfile::TempDir);
 
-    impl Institute {
+    impl Fixture {
         async fn new() -> Self {
-            let institute = Self(tempfile::tempdir().unwrap());
+            let fixture = Self(tempfile::tempdir().unwrap());
             for folder in ["data", "ada", "private"] {
-                std::fs::create_dir(institute.0.path().join(folder)).unwrap();
+                std::fs::create_dir(fixture.0.path().join(folder)).unwrap();
             }
-            let mut policy = institute.policy().await;
-            policy.allow_read(&institute.at("data")).await.unwrap();
-            policy.allow_read(&institute.at("s3://era/open")).await.unwrap();
-            policy.allow_write("ada", &institute.at("ada")).await.unwrap();
+            let mut policy = fixture.policy().await;
+            policy.allow_read(&fixture.at("data")).await.unwrap();
+            policy.allow_read(&fixture.at("s3://era/open")).await.unwrap();
+            policy.allow_write("ada", &fixture.at("ada")).await.unwrap();
             policy.save().await.unwrap();
-            institute
+            fixture
         }
 
         fn at(&self, name: &str) -> Location {
@@ -242,25 +245,25 @@ mod tests {
 
     #[tokio::test]
     async fn a_user_gets_what_is_listed_resolved_and_confined() {
-        let institute = Institute::new().await;
-        institute.link("shortcut", "data");
+        let fixture = Fixture::new().await;
+        fixture.link("shortcut", "data");
         for (source, real) in [
             ("shortcut/era.zarr", "data/era.zarr"),
             ("ada/earlier.zarr", "ada/earlier.zarr"),
             ("s3://era/open/t2m", "s3://era/open/t2m"),
             ("synth://?seed=1", "synth://?seed=1"),
         ] {
-            let permitted = institute.ask("ada", source, "ada/new/p90.zarr").await.unwrap();
-            assert_eq!(permitted.source, institute.at(real).confined());
-            assert_eq!(permitted.dest, institute.at("ada/new/p90.zarr").confined());
+            let permitted = fixture.ask("ada", source, "ada/new/p90.zarr").await.unwrap();
+            assert_eq!(permitted.source, fixture.at(real).confined());
+            assert_eq!(permitted.dest, fixture.at("ada/new/p90.zarr").confined());
         }
     }
 
     #[tokio::test]
     async fn no_spelling_leads_a_user_elsewhere() {
-        let institute = Institute::new().await;
-        institute.link("ada/out", "private");
-        for place in [
+        let fixture = Fixture::new().await;
+        fixture.link("ada/out", "private");
+        for location in [
             "private/x",
             "ada/../private/x",
             "ada/out/x",
@@ -272,48 +275,50 @@ mod tests {
             "s3://era@example.org:9000/open",
             "s3://era/open?endpoint=example.org",
         ] {
-            for (source, dest) in [(place, "ada/p90"), ("data", place)] {
-                let refusal = institute.ask("ada", source, dest).await;
+            for (source, dest) in [(location, "ada/p90"), ("data", location)] {
+                let refusal = fixture.ask("ada", source, dest).await;
                 assert!(matches!(refusal, Err(Error::Forbidden { .. })), "{source} to {dest}");
             }
         }
-        assert!(institute.ask("ada", "data", "data/p90").await.is_err());
-        assert!(institute.ask("bo", "data", "ada/p90").await.is_err());
+        assert!(fixture.ask("ada", "data", "data/p90").await.is_err());
+        assert!(fixture.ask("bo", "data", "ada/p90").await.is_err());
 
         // To turn the granted folder itself into a link moves no grant.
-        std::fs::remove_dir_all(institute.0.path().join("ada")).unwrap();
-        institute.link("ada", "private");
-        assert!(institute.ask("ada", "data", "ada/p90").await.is_err());
+        std::fs::remove_dir_all(fixture.0.path().join("ada")).unwrap();
+        fixture.link("ada", "private");
+        assert!(fixture.ask("ada", "data", "ada/p90").await.is_err());
     }
 
     #[tokio::test]
     async fn nobody_writes_into_the_cluster_and_no_user_reads_it() {
-        let institute = Institute::new().await;
-        institute.link("ada/in", "service/cluster");
-        let mut policy = institute.policy().await;
-        policy.allow_write("ada", &institute.at("")).await.unwrap();
+        let fixture = Fixture::new().await;
+        fixture.link("ada/in", "service/cluster");
+        let mut policy = fixture.policy().await;
+        policy.allow_write("ada", &fixture.at("")).await.unwrap();
         policy.save().await.unwrap();
-        for place in ["service", "service/cluster", "service/cluster/tokens", "ada/in/x"] {
-            for (user, source, dest) in
-                [("operator", "data", place), ("ada", "data", place), ("ada", place, "ada/p90")]
-            {
-                let refusal = institute.ask(user, source, dest).await;
+        for location in ["service", "service/cluster", "service/cluster/tokens", "ada/in/x"] {
+            for (user, source, dest) in [
+                ("operator", "data", location),
+                ("ada", "data", location),
+                ("ada", location, "ada/p90"),
+            ] {
+                let refusal = fixture.ask(user, source, dest).await;
                 assert!(matches!(refusal, Err(Error::InCluster(_))), "{user}: {source} to {dest}");
             }
         }
-        let anywhere = institute.ask("operator", "private/a", "s3://b/c").await.unwrap();
-        assert_eq!(anywhere.source, institute.at("private/a"));
+        let anywhere = fixture.ask("operator", "private/a", "s3://b/c").await.unwrap();
+        assert_eq!(anywhere.source, fixture.at("private/a"));
     }
 
     #[tokio::test]
     async fn a_withdrawn_grant_is_gone() {
-        let institute = Institute::new().await;
-        let mut policy = institute.policy().await;
-        assert!(policy.withdraw_read(&institute.at("data")).await.unwrap());
-        assert!(!policy.withdraw_write("bo", &institute.at("ada")).await.unwrap());
-        assert!(policy.withdraw_write("ada", &institute.at("ada")).await.unwrap());
+        let fixture = Fixture::new().await;
+        let mut policy = fixture.policy().await;
+        assert!(policy.withdraw_read(&fixture.at("data")).await.unwrap());
+        assert!(!policy.withdraw_write("bo", &fixture.at("ada")).await.unwrap());
+        assert!(policy.withdraw_write("ada", &fixture.at("ada")).await.unwrap());
         policy.save().await.unwrap();
-        let policy = institute.policy().await;
+        let policy = fixture.policy().await;
         assert_eq!((policy.readable().len(), policy.writable().len()), (1, 0));
     }
 }

@@ -19,10 +19,10 @@ use crate::Error;
 const FOLDER: &str = "tokens";
 /// Lets people and secret scanners tell what they have found.
 const PREFIX: &str = "gst_";
-/// How long a revoked token may go on working.
-const TRUST: Duration = Duration::from_secs(1);
+/// How long a listing is cached, and so how long a revoked token may go on working.
+const LISTING_LIFETIME: Duration = Duration::from_secs(1);
 /// However many wrong tokens are tried, the store is listed no more often than this.
-const LEAST_GAP: Duration = Duration::from_millis(100);
+const MIN_LISTING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A user's secret: 256 random bits. Only [`Token::reveal`] shows it.
 #[derive(Clone)]
@@ -34,7 +34,8 @@ impl Token {
         format!("{PREFIX}{}", hex::encode(self.0))
     }
 
-    /// No salt or stretching: unlike a password, the secret is too large to search for.
+    /// The token's SHA-256. It needs no salt or key stretching: unlike a password, it cannot be
+    /// guessed.
     fn hash(&self) -> String {
         hex::encode(digest(&SHA256, &self.0))
     }
@@ -65,7 +66,7 @@ pub struct Tokens {
 }
 
 struct TokenListing {
-    begun: Instant,
+    started_at: Instant,
     users_by_hash: BTreeMap<String, String>,
 }
 
@@ -91,15 +92,15 @@ impl Tokens {
 
     /// Revokes all tokens of `user`, within a second, and says how many there were.
     pub async fn revoke(&self, user: &str) -> Result<usize, Error> {
-        let mut theirs = self.read().await?;
-        theirs.retain(|_, holder| holder == user);
-        for hash in theirs.keys() {
+        let mut own = self.read().await?;
+        own.retain(|_, holder| holder == user);
+        for hash in own.keys() {
             self.store
                 .delete(&file_of(user, hash).into())
                 .await
                 .map_err(|error| self.failed(&error))?;
         }
-        Ok(theirs.len())
+        Ok(own.len())
     }
 
     /// The users who have tokens, and how many each has.
@@ -111,8 +112,8 @@ impl Tokens {
         Ok(counts)
     }
 
-    /// Whose token this is. A "nobody" always comes from a listing begun after the question, so
-    /// a new token works at once.
+    /// The user whose token this is. `None` always comes from a listing that began after this call,
+    /// so a new token works at once.
     pub(crate) async fn user_of(&self, token: &Token) -> Result<Option<String>, Error> {
         let hash = token.hash();
         self.look_up(|listing| listing.users_by_hash.get(&hash).cloned()).await
@@ -121,8 +122,8 @@ impl Tokens {
     /// The hashes of the tokens of `user`.
     pub(super) async fn hashes_of(&self, user: &str) -> Result<Vec<String>, Error> {
         let hashes = self.look_up(|listing| {
-            let theirs = listing.users_by_hash.iter().filter(|(_, holder)| *holder == user);
-            let hashes: Vec<_> = theirs.map(|(hash, _)| hash.clone()).collect();
+            let own = listing.users_by_hash.iter().filter(|(_, holder)| *holder == user);
+            let hashes: Vec<_> = own.map(|(hash, _)| hash.clone()).collect();
             (!hashes.is_empty()).then_some(hashes)
         });
         Ok(hashes.await?.unwrap_or_default())
@@ -133,23 +134,31 @@ impl Tokens {
         find: impl Fn(&TokenListing) -> Option<T>,
     ) -> Result<Option<T>, Error> {
         let asked = Instant::now();
-        let trusted = self.latest.lock().clone().filter(|latest| asked < latest.begun + TRUST);
-        if let Some(found) = trusted.and_then(|latest| find(&latest)) {
+        let cached = self
+            .latest
+            .lock()
+            .clone()
+            .filter(|latest| asked < latest.started_at + LISTING_LIFETIME);
+        if let Some(found) = cached.and_then(|latest| find(&latest)) {
             return Ok(Some(found));
         }
         Ok(find(&*self.listing_since(asked).await?))
     }
 
     async fn listing_since(&self, asked: Instant) -> Result<Arc<TokenListing>, Error> {
-        let _turn = self.listing.lock().await;
+        let _lock = self.listing.lock().await;
         let latest = self.latest.lock().clone();
         match latest {
-            Some(latest) if latest.begun > asked => return Ok(latest),
-            Some(latest) => tokio::time::sleep_until(latest.begun + LEAST_GAP).await,
+            Some(latest) if latest.started_at > asked => return Ok(latest),
+            Some(latest) => {
+                tokio::time::sleep_until(latest.started_at + MIN_LISTING_INTERVAL).await
+            }
             None => {}
         }
-        let fresh =
-            Arc::new(TokenListing { begun: Instant::now(), users_by_hash: self.read().await? });
+        let fresh = Arc::new(TokenListing {
+            started_at: Instant::now(),
+            users_by_hash: self.read().await?,
+        });
         *self.latest.lock() = Some(fresh.clone());
         Ok(fresh)
     }
@@ -194,7 +203,7 @@ mod tests {
         }
 
         assert_eq!(tokens.revoke("ada").await.unwrap(), 2);
-        tokio::time::sleep(TRUST).await;
+        tokio::time::sleep(LISTING_LIFETIME).await;
         for (token, works) in made.iter().zip([false, false, true]) {
             assert_eq!(tokens.user_of(token).await.unwrap().is_some(), works);
         }

@@ -18,7 +18,7 @@ const KEY_BYTES: usize = 16;
 /// The operator's key opens the page for so many days after the one (in UTC) that it was made on.
 const OPERATOR_KEY_LIFETIME_DAYS: u64 = 7;
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
-/// Parts a user's name from the rest. No name holds it.
+/// Separates a user's name from the HMAC. No user name contains it.
 const SEPARATOR: char = '~';
 
 pub(crate) struct ViewKeys {
@@ -36,7 +36,7 @@ impl ViewKeys {
         self.all_for(caller, today()).await.pop()
     }
 
-    /// Whose view `key` opens.
+    /// The caller whose view `key` opens. `None` if the key is invalid.
     pub(crate) async fn viewer(&self, key: &str) -> Option<Caller> {
         self.viewer_on(today(), key).await
     }

@@ -1,4 +1,4 @@
-//! Talking to whichever node coordinates.
+//! The client: finds the coordinator through the lease, and retries calls across failovers.
 
 mod offline_cancel;
 
@@ -18,7 +18,7 @@ use crate::{
     election::{Lease, LeaseState, UnusableLeaseWatcher},
     meta_store::MetaStore,
     protocol::{ClientRequest, ClientResponse, FetchTrace},
-    transport::USER_MESSAGE_BYTES,
+    transport::MAX_USER_MESSAGE_BYTES,
 };
 
 const STORE_TIMED_OUT: &str = "its folder does not answer";
@@ -28,16 +28,18 @@ const STORE_TIMED_OUT: &str = "its folder does not answer";
 pub struct Submitted {
     /// The job that carries it out, which identical submissions for one DEST share.
     pub job: JobId,
-    /// Its own id. It equals `job` if the job is new.
+    /// The submission's own id. It equals `job` if the job is new.
     pub submission: JobId,
 }
 
-/// A cluster, as its users see it. Every call outlives a change of coordinator.
+/// A connection to a cluster. Every call outlives a change of coordinator.
 pub struct Client {
     host: Arc<dyn Host>,
     store: MetaStore,
+    /// How long a call is retried (`--patience`).
     patience: Duration,
     has_token: bool,
+    /// The address that answered the last call.
     coordinator: Mutex<Option<Arc<str>>>,
 }
 
@@ -68,22 +70,22 @@ impl Client {
         let id = JobId(self.host.random());
         let request = ClientRequest::Submit(id, submission.into());
         let bytes = request.encode().map_or(0, |message| message.len());
-        if self.has_token && bytes > USER_MESSAGE_BYTES {
+        if self.has_token && bytes > MAX_USER_MESSAGE_BYTES {
             return Err(Error::RequestTooLarge(bytes as u64));
         }
         match self.call(request).await? {
             ClientResponse::Accepted(job) => Ok(Submitted { job, submission: id }),
-            _ => Err(Error::Misunderstood),
+            _ => Err(Error::UnexpectedResponse),
         }
     }
 
-    /// How `job` stands, at its end or after a quarter of a second.
+    /// The status of `job`, when it ends or after a quarter of a second (a long poll).
     pub async fn watch(&self, job: JobId) -> Result<JobStatus, Error> {
         self.call_for_job(ClientRequest::Watch(job)).await
     }
 
-    /// Ends `job`. Once this returns, nothing more of it can be committed. The operator needs no
-    /// node for that.
+    /// Cancels `job`. Once this returns, nothing more of it can commit. The operator needs no live
+    /// node for this.
     pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
         self.end(job, None).await
     }
@@ -121,7 +123,7 @@ impl Client {
                 answer => answer,
             },
             () = no_nodes, if !self.has_token => match offline().await {
-                // A node may yet come, and reach a DEST that this machine cannot.
+                // A node may still start, and reach a DEST that this machine cannot.
                 Err(error) if !error.is_refusal() => match calling.await {
                     Err(Error::NoCoordinator { .. }) => Err(error),
                     answer => answer,
@@ -144,11 +146,11 @@ impl Client {
         )))
     }
 
-    /// The nodes and the jobs.
+    /// The live nodes, the jobs and the latest faults.
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
         match self.call(ClientRequest::Status).await? {
             ClientResponse::Cluster(status) => Ok(status),
-            _ => Err(Error::Misunderstood),
+            _ => Err(Error::UnexpectedResponse),
         }
     }
 
@@ -174,7 +176,7 @@ impl Client {
     }
 
     /// Whether no node runs at all, as opposed to none that can be reached from here. Any node
-    /// would soon renew the lease or take it over, so this may take some seconds.
+    /// would soon renew the lease or take it over, so this watches the lease for some seconds.
     pub async fn is_deserted(&self) -> Result<bool, Error> {
         let look = async || {
             let newest = self.within_patience(Lease::newest(&self.store)).await?;
@@ -193,12 +195,12 @@ impl Client {
         Ok(true)
     }
 
-    /// How long a store is waited for.
+    /// The deadline for requests to a store.
     fn store_deadline(&self) -> Duration {
         self.patience.max(tuning().cluster.client_rpc_timeout)
     }
 
-    /// Bounds `work` that needs only the cluster's folder, and no node.
+    /// Puts a deadline on `work` that needs only CLUSTER, and no node.
     async fn within_patience<T>(
         &self,
         work: impl Future<Output = Result<T, Error>>,
@@ -214,10 +216,11 @@ impl Client {
     async fn call_for_job(&self, request: ClientRequest) -> Result<JobStatus, Error> {
         match self.call(request).await? {
             ClientResponse::Job(status) => Ok(*status),
-            _ => Err(Error::Misunderstood),
+            _ => Err(Error::UnexpectedResponse),
         }
     }
 
+    /// Calls the coordinator, with retries and exponential backoff.
     async fn call(&self, request: ClientRequest) -> Result<ClientResponse, Error> {
         let (mut since, mut backoff) = (Instant::now(), tuning().cluster.min_client_backoff);
         let mut watcher = UnusableLeaseWatcher::default();
@@ -227,7 +230,8 @@ impl Client {
                 .saturating_sub(since.elapsed())
                 .max(tuning().cluster.client_rpc_timeout);
             let error = match timeout(left, self.call_once(&request, &mut watcher)).await {
-                // To give up on a submission that is being planned would leave a job unwatched.
+                // Giving up on a submission that is being planned would leave a job that nobody
+                // watches.
                 Ok(Ok(ClientResponse::Pending)) if matches!(request, ClientRequest::Submit(..)) => {
                     since = Instant::now();
                     continue;
@@ -258,7 +262,7 @@ impl Client {
         }
     }
 
-    /// The ending of the job that `request` is about, which can be read without any node.
+    /// The final status of the job that `request` is about, which can be read without any node.
     async fn ending(&self, request: &ClientRequest) -> Option<JobStatus> {
         let (ClientRequest::Watch(job)
         | ClientRequest::Cancel(job)
@@ -269,7 +273,7 @@ impl Client {
         records::peek_at_ending(&self.store, *job).await
     }
 
-    /// Of its errors, only [`Error::NoCoordinator`] is worth another try.
+    /// Calls the coordinator once. Of the errors, only [`Error::NoCoordinator`] is worth a retry.
     async fn call_once(
         &self,
         request: &ClientRequest,

@@ -44,7 +44,7 @@ use self::{
     api::ClientApi,
     context::CoordinatorContext,
     jobs::{
-        CacheKeyRequest, EndReason, Finalizer, JobDirectory, JobOutput, JobRecovery,
+        CacheKeyRequest, CommittedOutput, EndReason, Finalizer, JobDirectory, JobRecovery,
         OutputObserver, Planner, Quota, records,
     },
     membership::Departure,
@@ -54,7 +54,7 @@ use crate::{
     Caller, JobId, Sharing,
     election::{Lease, LeaseHolder},
     meta_store::MetaStore,
-    protocol::{ClientRequest, ClientResponse, Heartbeat, NodeCommand},
+    protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
 };
 
 /// What a node gives to each coordinator that it starts.
@@ -131,14 +131,14 @@ impl Coordinator {
     }
 
     /// Returns the node's command, and how much longer than usual its next heartbeat may wait.
-    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> (NodeCommand, Duration) {
+    pub async fn on_heartbeat(&self, heartbeat: Heartbeat) -> (CoordinatorCommand, Duration) {
         let CoordinatorContext { scheduler, timeouts, .. } = &*self.context;
         timeout(timeouts.coordinator_startup_wait(), scheduler.ready()).await.ok();
         let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.status.attempts.is_empty());
         let response = scheduler.update(|it, now| {
             (it.on_heartbeat(now, heartbeat), it.extend_heartbeat_interval(now, id, was_busy))
         });
-        response.unwrap_or((NodeCommand::Continue, Duration::ZERO))
+        response.unwrap_or((CoordinatorCommand::Continue, Duration::ZERO))
     }
 
     /// Answers a node's long poll. `None` if the lease is lost meanwhile.
@@ -157,7 +157,7 @@ impl Coordinator {
     }
 
     /// What the job `id` has committed so far, if it is open.
-    pub fn output(&self, id: JobId) -> Option<JobOutput> {
+    pub fn output(&self, id: JobId) -> Option<CommittedOutput> {
         self.context.scheduler.read(|it| Some(it.jobs().get(id)?.output()))?
     }
 

@@ -1,4 +1,5 @@
-//! One small GET on each connection. The listener bounds their number and their lifetime.
+//! The HTTP routes. Each connection serves one small GET. The listener limits their number and
+//! lifetime.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -16,7 +17,7 @@ use crate::{Caller, JobId};
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The page's own files are all that may run or load, so no text of a user's can become script.
+/// Only the page's own files may run or load, so no user's text can become a script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
@@ -47,7 +48,7 @@ pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>) {
         .keep_alive(false)
         .serve_connection(TokioIo::new(link), service);
     if let Err(error) = served.await {
-        tracing::debug!(%error, "a visit to the page ended badly");
+        tracing::debug!(%error, "a request for the status page failed");
     }
 }
 

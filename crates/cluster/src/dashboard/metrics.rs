@@ -1,7 +1,9 @@
-//! Prometheus metrics, in its text format.
+//! Prometheus metrics, in its [text
+//! format](https://prometheus.io/docs/instrumenting/exposition_formats/).
 //!
-//! Anyone may ask, so there are only totals: no label names a user, a job, a place or a node. That
-//! also fixes the number of series. Each node reports itself, and the coordinator adds the cluster.
+//! Anyone may read them, so there are only totals: no label names a user, a job, a path or a node.
+//! That also fixes the number of series. Each node reports itself, and the coordinator adds the
+//! cluster.
 
 use std::fmt::{Display, Write};
 
@@ -14,11 +16,23 @@ use crate::{JobState, NodeStatus, protocol::limit::explain};
 pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> String {
     let mut text = MetricsText::default();
     text.gauge("node_coordinates", "1 on the coordinator", cluster.is_some().into());
-    text.gauge("node_sub_shuffles", "Sub-shuffles that it works on", node.attempts.len() as u64);
-    text.gauge("node_memory_budget_bytes", "Its memory budget", node.capacity.memory_bytes);
-    text.gauge("node_memory_used_bytes", "Memory reserved", node.memory_used_bytes);
-    text.gauge("node_scratch_budget_bytes", "Its scratch budget", node.capacity.scratch_bytes);
-    text.gauge("node_scratch_used_bytes", "Scratch reserved", node.scratch_used_bytes);
+    text.gauge(
+        "node_sub_shuffles",
+        "Sub-shuffles that this node works on",
+        node.attempts.len() as u64,
+    );
+    text.gauge(
+        "node_memory_budget_bytes",
+        "The memory budget of this node",
+        node.capacity.memory_bytes,
+    );
+    text.gauge("node_memory_used_bytes", "Memory reserved on this node", node.memory_used_bytes);
+    text.gauge(
+        "node_scratch_budget_bytes",
+        "The scratch budget of this node",
+        node.capacity.scratch_bytes,
+    );
+    text.gauge("node_scratch_used_bytes", "Scratch reserved on this node", node.scratch_used_bytes);
     if let Some(cluster) = cluster {
         add_nodes(&mut text, &cluster.latest.nodes);
         add_jobs(&mut text, cluster);
@@ -30,10 +44,26 @@ pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> Str
 fn add_nodes(text: &mut MetricsText, nodes: &[NodeStatus]) {
     let sum = |of: fn(&NodeStatus) -> u64| nodes.iter().map(of).fold(0, u64::saturating_add);
     text.gauge("nodes", "Live nodes", nodes.len() as u64);
-    text.gauge("memory_budget_bytes", "Of all nodes", sum(|node| node.memory_bytes));
-    text.gauge("memory_used_bytes", "Of all nodes", sum(|node| node.memory_used_bytes));
-    text.gauge("scratch_budget_bytes", "Of all nodes", sum(|node| node.scratch_bytes));
-    text.gauge("scratch_used_bytes", "Of all nodes", sum(|node| node.scratch_used_bytes));
+    text.gauge(
+        "memory_budget_bytes",
+        "The memory budgets of all nodes",
+        sum(|node| node.memory_bytes),
+    );
+    text.gauge(
+        "memory_used_bytes",
+        "Memory reserved on all nodes",
+        sum(|node| node.memory_used_bytes),
+    );
+    text.gauge(
+        "scratch_budget_bytes",
+        "The scratch budgets of all nodes",
+        sum(|node| node.scratch_bytes),
+    );
+    text.gauge(
+        "scratch_used_bytes",
+        "Scratch reserved on all nodes",
+        sum(|node| node.scratch_used_bytes),
+    );
 }
 
 fn add_jobs(

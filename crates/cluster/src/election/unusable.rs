@@ -1,8 +1,8 @@
 //! A newest lease that cannot be followed: it is unreadable, or its holder speaks another protocol.
 //!
-//! A holder that lives rewrites its lease twice a second, which repairs damage and shows in the
-//! listing. So such a lease is succeeded only after it has stood still for long, and then as any
-//! other is: by put-if-absent of the next term. It is never removed, so no term is given twice.
+//! A live holder rewrites its lease twice a second, which repairs damage and shows in the listing.
+//! So such a lease is replaced only after it has been unchanged for long, and then like any other:
+//! by put-if-absent of the next term. It is never removed, so no term is given twice (journal 047).
 
 use gridshift_runtime::Peer;
 use gridshift_tuning::Timeouts;
@@ -20,9 +20,10 @@ use crate::{
 /// A holder that is leaving changes its lease once more, so one change does not show that it stays.
 const MIN_CHANGES_OF_LIVE_HOLDER: u32 = 2;
 
+/// A lease that this program cannot follow. Its file name still gives its term.
 pub(crate) struct UnusableLease {
     term: u64,
-    /// Its entry in the listing, which changes with every write.
+    /// The lease's entry in the listing, which changes with every write.
     pub file: Box<ObjectMeta>,
     pub problem: String,
     is_other_version: bool,
@@ -96,7 +97,7 @@ impl UnusableLeaseWatcher {
         Ok(())
     }
 
-    /// Whether the lease has stood still for so long that its holder is taken to be gone.
+    /// Whether the lease has been unchanged for so long that its holder is taken to be gone.
     pub fn has_expired(&self, timeouts: Timeouts) -> bool {
         let wait = tuning().cluster.missed_renewals_if_unusable * timeouts.lease_renewal_interval();
         self.seen.as_ref().is_some_and(|(_, since)| since.elapsed() > wait)

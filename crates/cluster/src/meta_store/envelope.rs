@@ -28,7 +28,7 @@ pub(crate) trait VersionedRecord: Serialize + DeserializeOwned + Sync {
     /// versions, but it cannot get past this, and quotes it in its error.
     const NOTICE_TO_UNVERSIONED: Option<&str> = None;
 
-    /// What is wrong with a record that has parsed.
+    /// Why a record that has parsed is invalid all the same, if it is.
     fn problem(&self) -> Option<&'static str> {
         None
     }

@@ -1,8 +1,8 @@
-//! The cluster folder: the little that must outlast every node, as JSON.
+//! The metadata store: the few records in CLUSTER that must outlast every node, as JSON.
 //!
 //! ```text
 //!   lease/TERM         who coordinates; the highest term counts
-//!   pleas/TERM-NODE    "I cannot reach that coordinator"
+//!   pleas/TERM-NODE    a vote: "I cannot reach that coordinator"
 //!   jobs/JOB           acknowledged, and not yet ended; with its plan
 //!   closing/JOB        why it is ending early
 //!   ended/JOB          how it ended
@@ -11,8 +11,8 @@
 //!   crash-markers/     what is being read, for a job under which nodes keep dying
 //! ```
 //!
-//! A store that fails gives an [`Error`], and is worth asking again. Bytes that are no record give
-//! an [`UnreadableRecord`], and are not.
+//! A store that fails gives an [`Error`], and is worth asking again. Bytes that are not a valid
+//! record give an [`UnreadableRecord`], and are not (journal 047).
 
 mod envelope;
 
@@ -28,13 +28,14 @@ use parking_lot::Mutex;
 pub(crate) use self::envelope::{UNVERSIONED_RELEASE, UnreadableRecord, VersionedRecord};
 use crate::Error;
 
+/// Access to CLUSTER. Clones share the list of faults.
 #[derive(Clone)]
 pub(crate) struct MetaStore {
     pub objects: Arc<dyn ObjectStore>,
     pub location: Location,
     pub cache: Cache,
     pub crash_markers: CrashMarkers,
-    /// What this process has found wrong in the folder, until a coordinator shows it in `status`.
+    /// What this process has found wrong in CLUSTER, until its coordinator shows that in `status`.
     faults: Arc<Mutex<Vec<String>>>,
 }
 
@@ -67,7 +68,8 @@ impl MetaStore {
         }
     }
 
-    /// `None` if it is absent. It is [`UnreadableRecord`] only if two reads give the same bad bytes.
+    /// Reads a record. `None` if it is absent. It counts as unreadable only if two reads give the
+    /// same bad bytes.
     pub async fn read<T: VersionedRecord>(
         &self,
         key: &str,
@@ -80,7 +82,7 @@ impl MetaStore {
         Ok(Some(record))
     }
 
-    /// Moves a record that is unreadable to `damaged/`, and then counts it as absent.
+    /// Reads a record. One that is unreadable is moved to `damaged/`, and counts as absent.
     pub async fn read_or_quarantine<T: VersionedRecord>(
         &self,
         key: &str,
@@ -118,12 +120,12 @@ impl MetaStore {
         self.put(key, envelope::encode(record).into(), PutMode::Overwrite).await.map(drop)
     }
 
-    /// Writes an empty file, whose name says all.
+    /// Writes an empty file, whose name is the whole message.
     pub async fn touch(&self, key: &str) -> Result<(), Error> {
         self.put(key, PutPayload::new(), PutMode::Overwrite).await.map(drop)
     }
 
-    /// Put-if-absent. False if something is there.
+    /// Writes `record` by put-if-absent. False if the key exists.
     pub async fn try_create(
         &self,
         key: &str,
@@ -147,11 +149,11 @@ impl MetaStore {
                 return Ok(Some(first));
             }
         }
-        Err(self.error(key, &"something that is no record has its name"))
+        Err(self.error(key, &"its name is taken by something that is not a record"))
     }
 
-    /// False if `mode` kept it from being written. If the volume or the quota is full, the cache
-    /// gives way.
+    /// False if `mode` kept the object from being written. If the volume or the quota is full,
+    /// evicts results from the cache and tries again.
     async fn put(&self, key: &str, payload: PutPayload, mode: PutMode) -> Result<bool, Error> {
         loop {
             match self.objects.put_opts(&key.into(), payload.clone(), mode.clone().into()).await {
@@ -165,12 +167,12 @@ impl MetaStore {
         }
     }
 
-    /// Tidies up. Nothing depends on it, so failures are ignored.
+    /// Deletes a file that is no longer needed. Nothing depends on that, so failures are ignored.
     pub async fn remove(&self, key: &str) {
         self.objects.delete(&key.into()).await.ok();
     }
 
-    /// What lies directly in `folder`, in any order.
+    /// The objects directly in `folder`, in any order.
     pub async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>, Error> {
         let listed = self.objects.list_with_delimiter(Some(&Path::from(folder))).await;
         Ok(listed.map_err(|error| self.error(folder, &error))?.objects)
@@ -181,7 +183,8 @@ impl MetaStore {
         Ok(self.list_oldest_first(folder).await?.into_iter().map(|(name, _)| name).collect())
     }
 
-    /// The same, and when each was written by the store's clock.
+    /// The names directly in `folder`, oldest first, and when each was written by the store's
+    /// clock.
     pub async fn list_oldest_first(
         &self,
         folder: &str,

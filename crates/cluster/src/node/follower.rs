@@ -14,7 +14,7 @@ use crate::{
     election::{
         ContactFailure, Lease, LeaseState, LeaseWatcher, UnusableLease, UnusableLeaseWatcher,
     },
-    protocol::{NodeCommand, PollCoordinator},
+    protocol::{CoordinatorCommand, PollCoordinator},
 };
 
 /// A holder gets no votes against it until it has renewed its lease more often than this. Before
@@ -153,12 +153,12 @@ impl<'a> Follower<'a> {
             })?;
             let (command, extra_interval) = response.ok_or(ContactFailure::NoResponse)?;
             match command {
-                NodeCommand::Run(assignments, attempts) => {
+                CoordinatorCommand::Run(assignments, attempts) => {
                     node.worker.apply_assignments(&assignments, &attempts);
                     *node.assignments.lock() = Some((lease.clone(), assignments));
                 }
-                NodeCommand::Continue => {}
-                NodeCommand::ShutDown => return Ok(()),
+                CoordinatorCommand::Continue => {}
+                CoordinatorCommand::ShutDown => return Ok(()),
             }
             (self.last_response, self.extra_interval) = (Instant::now(), extra_interval);
             self.watcher.reset(&node.store).await;

@@ -12,7 +12,7 @@ use gridshift_runtime::Capacity;
 use crate::Error;
 
 const MIB: u64 = 1 << 20;
-/// Budgets are counted above an idle node, which takes no more than this.
+/// An upper bound on an idle node's memory. Budgets are counted above that.
 const IDLE_NODE_BYTES: u64 = 30 * MIB;
 const MIN_DEFAULT_MEMORY_BYTES: u64 = 64 * MIB;
 /// Assumed where the system does not say how much memory it has.
@@ -21,11 +21,11 @@ const UNKNOWN_MEMORY_BYTES: u64 = 4096 * MIB;
 /// What one node may use, and where it listens.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeOptions {
-    /// The budget of memory, above what an idle node takes.
+    /// The memory budget, above what an idle node takes.
     pub memory_bytes: u64,
     /// The node keeps its spill in a folder of its own directly under this one.
     pub scratch_dir: PathBuf,
-    /// The budget of spill.
+    /// The budget of scratch space, for spill.
     pub scratch_bytes: u64,
     /// How many threads may compute at once.
     pub threads: usize,
@@ -33,18 +33,19 @@ pub struct NodeOptions {
     pub listen: SocketAddr,
     /// The `HOST` or `HOST:PORT` by which others reach this node, if not where it listens.
     pub advertise: Option<String>,
-    /// How long a node may be silent before it is replaced.
+    /// The failure detector's timeout: how long a node may be silent before it is replaced
+    /// (`--silence`).
     pub peer_timeout: Duration,
     /// How jobs share the cluster while this node coordinates it.
     pub sharing: Sharing,
 }
 
-/// How jobs share a cluster. The coordinator's word counts, so give every node the same.
+/// How jobs share a cluster. Only the coordinator's settings count, so give every node the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sharing {
-    /// Whose turn it is.
+    /// The order in which jobs are served.
     pub queueing: Queueing,
-    /// The most that the results which are kept for reuse may take under CLUSTER.
+    /// The size limit of the result cache in CLUSTER.
     pub cache_bytes: u64,
 }
 
@@ -57,17 +58,18 @@ impl Default for Sharing {
 /// The order in which jobs are served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Queueing {
-    /// Short jobs first, users alike, and no job starves.
+    /// Shortest remaining work first, with ageing and a limit for each user.
     Fair,
     /// First come, first served.
     Arrival,
 }
 
 impl NodeOptions {
-    /// Under less, the slack would not cover what a node takes by coordinating.
+    /// The smallest memory budget. With less, a node's headroom would not cover coordinating
+    /// (journal 025).
     pub const MIN_MEMORY_BYTES: u64 = 40 * MIB;
 
-    /// Refuses a budget of memory that a node could not keep.
+    /// Refuses a memory budget that a node could not keep.
     pub fn check_memory(bytes: u64) -> Result<(), Error> {
         if bytes < Self::MIN_MEMORY_BYTES { Err(Error::TooLittleMemory(bytes)) } else { Ok(()) }
     }
@@ -77,7 +79,7 @@ impl NodeOptions {
         Self::defaults_in(default_scratch_dir(), nodes_on_this_machine)
     }
 
-    /// The same, with budgets that suit the disk under `scratch_dir`.
+    /// Like [`Self::defaults`], with budgets that suit the disk under `scratch_dir`.
     pub fn defaults_in(scratch_dir: PathBuf, nodes_on_this_machine: usize) -> Self {
         let nodes = nodes_on_this_machine.max(1);
         let (memory_bytes, scratch_bytes) = budgets(
@@ -85,7 +87,7 @@ impl NodeOptions {
             ScratchDisk::under(&scratch_dir),
             nodes as u64,
         );
-        // This heeds both the CPU affinity and a cgroup's quota.
+        // This respects both the CPU affinity and a cgroup's quota.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             memory_bytes,
@@ -105,7 +107,8 @@ impl NodeOptions {
     }
 }
 
-/// Each node's memory and scratch. The slack is for sockets, the page cache and other programs.
+/// Each node's memory and scratch budgets: its share of 70% of the memory and 80% of the disk. The
+/// rest is for sockets, the page cache and other programs.
 fn budgets(memory_bytes: u64, disk: ScratchDisk, nodes: u64) -> (u64, u64) {
     let memory = (memory_bytes / 10 * 7).saturating_sub(nodes * IDLE_NODE_BYTES);
     let scratch = disk.free_bytes / 10 * 8;
@@ -120,12 +123,12 @@ fn budgets(memory_bytes: u64, disk: ScratchDisk, nodes: u64) -> (u64, u64) {
 
 /// `TMPDIR`, else `/tmp`, unless that is memory and `/var/tmp` is a disk.
 fn default_scratch_dir() -> PathBuf {
-    let (usual, lasting) = (std::env::temp_dir(), Path::new("/var/tmp"));
-    let prefer_lasting = std::env::var_os("TMPDIR").is_none()
-        && ScratchDisk::under(&usual).is_memory
-        && !ScratchDisk::under(lasting).is_memory
-        && rustix::fs::access(lasting, rustix::fs::Access::WRITE_OK).is_ok();
-    if prefer_lasting { lasting.into() } else { usual }
+    let (temp, var_tmp) = (std::env::temp_dir(), Path::new("/var/tmp"));
+    let prefers_var_tmp = std::env::var_os("TMPDIR").is_none()
+        && ScratchDisk::under(&temp).is_memory
+        && !ScratchDisk::under(var_tmp).is_memory
+        && rustix::fs::access(var_tmp, rustix::fs::Access::WRITE_OK).is_ok();
+    if prefers_var_tmp { var_tmp.into() } else { temp }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -148,7 +151,7 @@ impl ScratchDisk {
     }
 }
 
-/// The least of what the machine has available and of every limit on this process's cgroups.
+/// The smallest of the machine's available memory and the limits of this process's cgroups.
 fn usable_memory_bytes(root: &Path) -> u64 {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
     let available_kib = read(Path::new("proc/meminfo")).lines().find_map(|line| {
@@ -210,7 +213,7 @@ mod tests {
     }
 
     #[test]
-    fn nodes_together_leave_slack_and_spill_in_memory_counts_as_memory() {
+    fn nodes_together_leave_headroom_and_spill_in_memory_counts_as_memory() {
         for nodes in [1, 3, 100] {
             let disk = ScratchDisk { free_bytes: 500 * GIB, is_memory: false };
             let (memory, scratch) = budgets(64 * GIB, disk, nodes);

@@ -1,4 +1,4 @@
-//! The real [`Host`]: this process's runtime, this machine's network and its disk.
+//! The production [`Host`]: this process's runtime, and this machine's network and disk.
 
 use std::{io, sync::Arc};
 
@@ -16,26 +16,26 @@ use tokio::{net::TcpStream, runtime::Handle};
 
 use crate::{
     Error, NodeOptions,
-    auth::{Credentials, Identity, Token, Tokens, guard_folders},
+    auth::{Credentials, Identity, Token, Tokens, restrict_folders},
     transport::{Dialer, Listener},
 };
 
-/// What a node or a client has of the machine that it runs on.
+/// The operating system's services, for a node or a client.
 pub struct OsHost {
     runtime: Handle,
     dialer: Dialer,
-    /// A client has none.
+    /// `None` for a client.
     scratch: Option<Arc<ScratchDir>>,
 }
 
 impl OsHost {
-    /// Takes the cluster's identity (making it, if this is the first node), a scratch folder
-    /// and a port.
+    /// Loads the cluster's identity, or creates it if this is the first node. Then claims a scratch
+    /// folder and binds a port.
     pub async fn for_node(
         cluster: &Location,
         options: &NodeOptions,
     ) -> Result<(Arc<Self>, Listener), Error> {
-        guard_folders(cluster).await;
+        restrict_folders(cluster).await;
         let identity = Identity::load_or_create(cluster).await?;
         let listener = Listener::bind(options, &identity, Tokens::of(cluster)?).await?;
         let dir = &options.scratch_dir;
@@ -45,14 +45,14 @@ impl OsHost {
         Ok((Self::new(&Credentials::Operator(identity), Some(scratch)), listener))
     }
 
-    /// Calls as the token's user, or without a token as the operator.
+    /// A host that calls as the token's user, or without a token as the operator.
     pub async fn for_client(cluster: &Location, token: Option<String>) -> Result<Arc<Self>, Error> {
         let token = token.as_deref().map(str::parse::<Token>).transpose()?;
         Ok(Self::new(&Credentials::load(cluster, token).await?, None))
     }
 
-    /// Removes the scratch folder now. Dropping the machine does so too, but a process may well
-    /// exit while some task still holds it.
+    /// Removes the scratch folder now. Dropping the host does so too, but a process may exit while
+    /// some task still holds it.
     pub fn remove_scratch(&self) {
         if let Some(scratch) = &self.scratch {
             scratch.remove();

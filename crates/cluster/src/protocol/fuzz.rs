@@ -1,4 +1,4 @@
-//! Requests, messages and manifests from a hostile source. Any user with a token may send a wish.
+//! Fuzz targets for requests, messages and manifests, which any user with a token can supply.
 
 use std::panic::AssertUnwindSafe;
 
@@ -15,11 +15,11 @@ use gridshift_storage::{Location, Manifest, Staged, Version};
 use crate::{
     JobId, JobStatus, Submission,
     coordinator::jobs::JobPlan,
-    protocol::{ClientRequest, ClientResponse, Heartbeat, NodeCommand},
+    protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
 };
 
 const MIB: u64 = 1 << 20;
-/// Serde believes a declared length up to a megabyte, at each level of nesting.
+/// Serde preallocates up to a megabyte for a declared length, at each level of nesting.
 const MESSAGE_BYTES: u64 = 4 * MIB;
 
 fn request() -> LogicalPlan {
@@ -72,7 +72,7 @@ fn control_messages() {
             hold(input, sound, MESSAGE_BYTES, |bytes| {
                 drop((ClientRequest::decode_request(bytes), Heartbeat::decode_request(bytes)));
                 postcard::from_bytes::<Option<ClientResponse>>(bytes).ok();
-                postcard::from_bytes::<Option<NodeCommand>>(bytes).ok();
+                postcard::from_bytes::<Option<CoordinatorCommand>>(bytes).ok();
                 postcard::from_bytes::<gridshift_shuffle::Task>(bytes).ok();
                 postcard::from_bytes::<(Attempt, Assignment)>(bytes).ok();
             });
@@ -112,7 +112,7 @@ fn options() {
     });
 }
 
-/// Whoever owns DEST can write one.
+/// The user who owns DEST can write any manifest there.
 #[test]
 fn manifests() {
     let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };

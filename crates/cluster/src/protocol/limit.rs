@@ -1,4 +1,4 @@
-//! What limited a job, and what would help, in the words that users are shown.
+//! A job's bottleneck and what would help, in the words that users are shown (journal 051).
 
 use gridshift_timing::{Activity, Breakdown};
 use serde::{Deserialize, Serialize};
@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 /// The activity that held a job back most.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Limit {
-    /// Which.
+    /// The activity that took the most time.
     pub activity: Activity,
-    /// Its part of the time, from 0 to 1.
+    /// That activity's share of the job's time, from 0 to 1.
     pub share: f64,
-    /// Words that can follow "limited by".
+    /// The activity, in words that follow "limited by".
     pub description: String,
     /// What would make the job faster.
     pub advice: String,
@@ -22,7 +22,8 @@ const MIN_ADVISED_SHARE: f64 = 0.4;
 impl Limit {
     /// The limit of a job whose time went like this. `None` until it has done more than plan.
     pub(crate) fn of(time_s: &Breakdown, is_synthetic: bool, has_ended: bool) -> Option<Self> {
-        // All computing needs the same resource, so it is weighed as one against each wait.
+        // All kinds of computing need the same cores, so they count as one against each kind of
+        // wait.
         let computing_s: f64 = Activity::COMPUTING.iter().map(|&it| time_s[it]).sum();
         let weigh = |(activity, seconds)| {
             (activity, if Activity::COMPUTING.contains(&activity) { computing_s } else { seconds })

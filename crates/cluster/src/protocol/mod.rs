@@ -43,7 +43,7 @@ pub(crate) struct Heartbeat {
 
 /// What the coordinator tells a node to do, in response to a [`Heartbeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum NodeCommand {
+pub(crate) enum CoordinatorCommand {
     /// Change nothing. The coordinator is new, and still finding out what runs.
     Continue,
     /// Run exactly these assignments. The attempts are those that the node has not reported yet.
@@ -56,7 +56,7 @@ impl Rpc for Heartbeat {
     const METHOD: u8 = 10;
     /// The command, and how much longer than usual the next heartbeat may wait. `None` if the node
     /// that was called is not the coordinator.
-    type Response = Option<(NodeCommand, Duration)>;
+    type Response = Option<(CoordinatorCommand, Duration)>;
 }
 
 /// A long poll, which returns when this node should send a heartbeat at once.

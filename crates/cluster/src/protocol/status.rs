@@ -1,4 +1,4 @@
-//! What clients ask for, and what they are shown.
+//! Submissions, and the status of jobs, nodes and the cluster. Field names appear in `--json`.
 
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{NodeId, identifier};
@@ -18,39 +18,39 @@ identifier! {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct Submission {
-    /// What to read.
+    /// The array store to read.
     pub source: Location,
-    /// Where to write.
+    /// The location of the result.
     pub dest: Location,
     /// What to compute.
     pub request: LogicalPlan,
-    /// Whose share it counts against. Only an operator may say; a token says for itself.
+    /// The user whose job it is. Only the operator may set this; a token names its own user.
     pub user: Option<String>,
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.
     pub sink: bool,
-    /// Whether readers may sieve by cut-offs. The answer is the same either way.
+    /// Whether readers may filter values by quantile bounds. The result is the same either way.
     pub cutoffs: bool,
-    /// Whether it may share sub-shuffles with other jobs. The answer is the same either way.
+    /// Whether the job may share sub-shuffles with other jobs. The result is the same either way.
     pub reuse: bool,
-    /// Whether nodes keep its timeline, for its user to fetch with [`crate::Client::trace`].
+    /// Whether nodes keep the job's timeline, for [`crate::Client::trace`].
     #[serde(default)]
     pub trace: bool,
 }
 
-/// Where a job stands.
+/// The state of a job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum JobState {
-    /// Recorded, with nothing admitted yet.
+    /// The job is recorded, and none of its sub-shuffles has started.
     #[default]
     Queued,
-    /// Under way.
+    /// Some of the job's sub-shuffles have started.
     Running,
     /// Every sub-shuffle has a manifest, and is published.
     Committed,
-    /// Ended early. What it committed stands.
+    /// The job ended with an error. What it committed stays.
     Failed,
-    /// Ended on request. What it committed stands.
+    /// The job was cancelled. What it committed stays.
     Cancelled,
 }
 
@@ -61,102 +61,102 @@ impl JobState {
     }
 }
 
-/// All that there is to say about a job.
+/// A job's state, progress and costs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct JobStatus {
-    /// Its name.
+    /// The job's id.
     pub id: JobId,
-    /// Whose it is.
+    /// The user whose job it is.
     pub user: String,
-    /// What it reads.
+    /// The location that the job reads.
     pub source: String,
-    /// Where it writes.
+    /// The location that the job writes.
     pub dest: String,
-    /// Whether it is a benchmark that throws its result away, and writes nothing to `dest`.
+    /// Whether the job is a benchmark that discards its result, and writes nothing to `dest`.
     #[serde(default)]
     pub sink: bool,
-    /// Where it stands.
+    /// Whether the job is queued, is running or has ended.
     pub state: JobState,
-    /// While queued: 1 if it is next.
+    /// A queued job's place in the queue. The next job to start has 1.
     pub queue_place: Option<u32>,
-    /// Since it was submitted, until it ended.
+    /// The seconds from the job's submission until now, or until its end.
     pub wall_s: f64,
-    /// In its plan.
+    /// How many sub-shuffles the job's plan has.
     pub sub_shuffles: u64,
-    /// Those with a manifest, reused ones included.
+    /// How many sub-shuffles have a manifest, including reused ones.
     pub sub_shuffles_committed: u64,
-    /// Those that it did not have to compute.
+    /// How many committed sub-shuffles another job had computed.
     pub sub_shuffles_reused: u64,
-    /// Reads of an input chunk, repeated ones included.
+    /// How many input chunks were read, including repeated reads.
     pub input_chunks: u64,
-    /// The decoded size of those reads.
+    /// The decoded size of all input chunks that were read.
     pub bytes_read: u64,
-    /// Frames from readers to owners, whether or not the two shared a node.
+    /// The size of all frames from readers to owners, even where the two are one node.
     pub bytes_sent: u64,
-    /// Written to scratch.
+    /// The bytes written to scratch disks.
     pub bytes_spilled: u64,
-    /// Written to DEST.
+    /// The bytes written to DEST.
     pub bytes_written: u64,
-    /// Input elements in what is committed.
+    /// How many input elements the committed sub-shuffles cover.
     pub elements: u64,
-    /// Those of them that are not missing.
+    /// How many input elements of the committed sub-shuffles are not missing values.
     pub valid_elements: u64,
-    /// The decoded input in its plan.
+    /// The decoded size of all input in the job's plan.
     pub bytes_planned: u64,
-    /// How much of that has reached its owners.
+    /// How much of the planned input has reached its owners.
     pub bytes_done: u64,
-    /// Where its wall time went, since the present coordinator took it on.
+    /// Where the job's wall time went, since the present coordinator took it on.
     #[serde(default)]
     pub time_s: Breakdown,
-    /// What took most of that time, and what would help.
+    /// What took most of the job's time, and what would help.
     pub limit: Option<Limit>,
-    /// What holds it back.
+    /// What the job waits for, in words that follow "waiting for".
     pub waiting_for: Option<String>,
-    /// What its user should look into.
+    /// What the user should check in the result, such as periods with few valid values.
     pub warnings: Vec<String>,
-    /// Why it ended early, what is committed, and what to do.
+    /// Why the job ended early, what is committed, and what to do.
     pub error: Option<String>,
     /// The result's groups, in the `groups` layout.
     pub groups: Vec<String>,
-    /// Its sub-shuffles in order, or an even sample of 200: `.` waiting, `r` reading,
-    /// `f` finishing, `c` committed.
+    /// One letter for each sub-shuffle, or for an even sample of 200: `.` waiting, `r` reading, `f`
+    /// finishing, `c` committed.
     pub strip: String,
 }
 
 /// One live node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// Its name.
+    /// The node's id.
     pub id: NodeId,
-    /// Its machine.
+    /// The host name of the node's machine.
     pub host: String,
-    /// Its process there.
+    /// The id of the node's process on that machine.
     pub pid: u32,
-    /// Its port.
+    /// The node's `HOST:PORT`.
     pub address: String,
-    /// The cores that it may keep busy.
+    /// How many cores the node may keep busy.
     pub threads: usize,
-    /// Its budget.
+    /// The node's memory budget.
     pub memory_bytes: u64,
-    /// Reserved now.
+    /// The memory that is reserved now.
     pub memory_used_bytes: u64,
-    /// Its budget.
+    /// The node's scratch budget.
     pub scratch_bytes: u64,
-    /// Reserved now.
+    /// The scratch space that is reserved now.
     pub scratch_used_bytes: u64,
 }
 
 /// The cluster, as its coordinator sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Who is speaking.
+    /// The node that is the coordinator.
     pub coordinator: NodeId,
     /// The live nodes.
     pub nodes: Vec<NodeStatus>,
-    /// Those under way in order of priority, then the last that ended.
+    /// The open jobs in queue order, and then those that ended last.
     pub jobs: Vec<JobStatus>,
-    /// The last things that went wrong, oldest first.
+    /// The latest faults, oldest first.
     pub faults: Vec<String>,
     /// The address of the status page.
     pub page: Option<String>,

@@ -8,7 +8,7 @@
 
 pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 
-/// This program's release. It is only ever shown to people, never compared.
+/// This program's release. It appears in messages, and is never compared.
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Covers the encoded plan in a job's record. A job with another version is planned again.

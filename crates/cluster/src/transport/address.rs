@@ -1,14 +1,11 @@
 //! The address that a node tells others to dial.
 
-use std::{
-    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
-    time::Duration,
-};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 
-const NAME_LOOKUP: Duration = Duration::from_secs(2);
+use gridshift_tuning::tuning;
 
-/// What `--advertise` says; else where the node listens; else, if that is everywhere, the address
-/// by which other machines most likely know this one.
+/// The address from `--advertise`, or else the one that is `bound`. If that is a wildcard, the
+/// address by which other machines most likely know this one.
 pub(super) async fn advertised(advertise: Option<&str>, bound: SocketAddr) -> String {
     match advertise {
         Some(host) => with_port(host, bound.port()),
@@ -27,11 +24,14 @@ fn with_port(host: &str, port: u16) -> String {
     }
 }
 
-/// A batch system's machines know each other by name, and often have no default route. Elsewhere
-/// the name often leads only to loopback. Peers are given a number, which spares them the lookup.
+/// This machine's IP address. The host name is tried first, since a batch system's machines often
+/// have no default route. Elsewhere the name often resolves only to loopback.
 async fn this_host(bound: SocketAddr) -> String {
     let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let lookup = tokio::time::timeout(NAME_LOOKUP, tokio::net::lookup_host((name.clone(), 0)));
+    let lookup = tokio::time::timeout(
+        tuning().cluster.name_lookup_timeout,
+        tokio::net::lookup_host((name.clone(), 0)),
+    );
     let named = lookup.await.into_iter().flatten().flatten().map(|address| address.ip());
     let reachable = |ip: &IpAddr| match ip {
         IpAddr::V4(ip) => !ip.is_loopback(),
@@ -40,7 +40,8 @@ async fn this_host(bound: SocketAddr) -> String {
     named.chain(on_default_route()).find(reachable).map_or(name, |ip| ip.to_string())
 }
 
-/// To connect a UDP socket sends nothing, but makes the kernel choose a route.
+/// The source address of the default route. Connecting a UDP socket sends nothing, but makes the
+/// kernel choose a route.
 fn on_default_route() -> Option<IpAddr> {
     let elsewhere = (Ipv4Addr::new(192, 0, 2, 1), 9);
     let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;

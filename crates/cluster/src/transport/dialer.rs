@@ -1,15 +1,16 @@
-//! The calling side: a new connection for each link, and one shared channel for each address.
+//! The client side: a new connection for each frame link, and a pool with one gRPC channel for each
+//! address.
 
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use gridshift_runtime::Stream;
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -18,18 +19,11 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::{AlpnProtocol, HANDSHAKE, grpc::Channel, socket::Socket, tls};
+use super::{AlpnProtocol, HANDSHAKE_TIMEOUT, grpc::Channel, socket::Socket, tls};
 use crate::{
     Token,
     auth::{Credentials, Identity},
 };
-
-/// TCP repeats its first packet after 1 s and 3 s, and then not until 7 s: better to start afresh.
-const CONNECT: Duration = Duration::from_secs(4);
-/// A channel unused for this long is closed, so that a node's connections follow its gangs.
-pub(super) const IDLE: Duration = Duration::from_secs(30);
-/// So much is encrypted for one system call. Each write wakes the peer, and stops its work.
-const WRITE_BYTES: usize = 256 << 10;
 
 pub(crate) struct Dialer {
     calls: TlsConnector,
@@ -65,7 +59,7 @@ impl Dialer {
         dial(&self.frames, address, AlpnProtocol::Frames).await
     }
 
-    /// Never repeats a request: only the caller knows whether that is safe.
+    /// Makes one call. It never retries, since only the caller knows whether that is safe.
     pub(crate) async fn call(&self, address: &str, request: Bytes) -> io::Result<Bytes> {
         let channel = self.channel(address).await;
         let channel = channel.map_err(|error| io::Error::new(error.kind(), error))?;
@@ -79,7 +73,8 @@ impl Dialer {
             return cached.channel.clone();
         }
         let channel = open(self.calls.clone(), address.to_owned()).boxed().shared();
-        // Callers come and go with their deadlines, and a slow handshake must outlast them.
+        // The handshake runs in a task of its own, so that a slow one outlasts its callers'
+        // deadlines.
         tokio::spawn(channel.clone().map(drop));
         channels.insert(
             address.into(),
@@ -95,12 +90,14 @@ impl CachedChannel {
     }
 }
 
-/// A connection closes once its channel is forgotten and its last call has ended.
+/// Drops idle channels. Each connection closes once its last call has ended.
 async fn close_idle(channels: Weak<Channels>) {
     loop {
-        tokio::time::sleep(IDLE / 3).await;
+        tokio::time::sleep(tuning().cluster.idle_connection_lifetime / 3).await;
         let Some(channels) = channels.upgrade() else { return };
-        channels.lock().retain(|_, cached| cached.used.elapsed() < IDLE);
+        channels
+            .lock()
+            .retain(|_, cached| cached.used.elapsed() < tuning().cluster.idle_connection_lifetime);
     }
 }
 
@@ -116,15 +113,17 @@ async fn dial(
     address: &str,
     protocol: AlpnProtocol,
 ) -> io::Result<Box<dyn Stream>> {
-    let socket = Socket::new(timeout(CONNECT, TcpStream::connect(address)).await??)?;
-    socket.break_on_silence(protocol)?;
+    let socket = Socket::new(
+        timeout(tuning().cluster.connect_timeout, TcpStream::connect(address)).await??,
+    )?;
+    socket.set_timeouts(protocol)?;
     let name = ServerName::try_from(Identity::NAME).map_err(io::Error::other)?;
-    match timeout(HANDSHAKE, connector.connect(name, socket)).await? {
+    match timeout(HANDSHAKE_TIMEOUT, connector.connect(name, socket)).await? {
         Ok(mut link) => {
-            link.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+            link.get_mut().1.set_buffer_limit(Some(tuning().cluster.tls_write_bytes));
             Ok(Box::new(link))
         }
-        // Something else has taken the port, so the node that was meant is as gone as can be.
+        // Another program has the port now, so the node that was meant is gone.
         Err(error) if error.kind() == ErrorKind::InvalidData => Err(io::Error::new(
             ErrorKind::ConnectionRefused,
             format!("{address} is not a node of this cluster ({error})"),

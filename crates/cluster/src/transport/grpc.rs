@@ -5,11 +5,11 @@
 use std::{
     io::{self, ErrorKind},
     sync::{Arc, LazyLock},
-    time::Duration,
 };
 
 use bytes::{Buf, BufMut, Bytes};
 use gridshift_runtime::Stream;
+use gridshift_tuning::tuning;
 use http::uri::{PathAndQuery, Uri};
 use hyper::{body::Incoming, client::conn::http2::SendRequest};
 use hyper_util::{
@@ -31,28 +31,20 @@ use crate::{
 };
 
 const ORIGIN: &str = "https://gridshift";
-/// The one method. Its package names the protocol's version, as is usual in gRPC.
+/// The path of the one gRPC method. Its package names the protocol's version, as is usual in gRPC.
 static METHOD: LazyLock<String> =
     LazyLock::new(|| format!("/gridshift.v{PROTOCOL_VERSION}.Node/Call"));
 const BEARER: &str = "Bearer ";
 
-const OPERATOR_MESSAGE_BYTES: usize = 64 << 20;
-pub(crate) const USER_MESSAGE_BYTES: usize = 32 << 10;
-const OPERATOR_WINDOW_BYTES: u32 = 4 << 20;
+const MAX_OPERATOR_MESSAGE_BYTES: usize = 64 << 20;
+pub(crate) const MAX_USER_MESSAGE_BYTES: usize = 32 << 10;
 /// All that a connection can make a node buffer before its token is checked.
 const USER_WINDOW_BYTES: u32 = 64 << 10;
-const OPERATOR_CALLS: u32 = 4096;
-const USER_CALLS: u32 = 64;
-const HEADER_BYTES: u32 = 4 << 10;
+const MAX_OPERATOR_STREAMS: u32 = 4096;
+const MAX_USER_STREAMS: u32 = 64;
+const MAX_HEADER_BYTES: u32 = 4 << 10;
 
-/// A call that waits for its answer sends nothing, and would never learn of a partition. A ping
-/// gives the kernel something to miss an acknowledgement of. It costs as much as a heartbeat,
-/// so it waits for longer than any node rests.
-const PING_AFTER: Duration = Duration::from_secs(10);
-/// Only a paused process takes this long to answer one.
-const PING_PATIENCE: Duration = Duration::from_secs(20);
-
-/// The calling end of a connection. Clones share it.
+/// The client end of a connection. Clones share it.
 #[derive(Clone)]
 pub(super) struct Channel(SendRequest<Body>);
 
@@ -61,8 +53,8 @@ impl Channel {
     pub(super) async fn over(link: Box<dyn Stream>) -> io::Result<(Self, impl Future + Send)> {
         let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
-            .keep_alive_interval(PING_AFTER)
-            .keep_alive_timeout(PING_PATIENCE)
+            .keep_alive_interval(tuning().cluster.ping_interval)
+            .keep_alive_timeout(tuning().cluster.ping_timeout)
             .handshake(TokioIo::new(link))
             .await
             .map_err(io::Error::other)?;
@@ -83,7 +75,7 @@ impl Channel {
         }
         let send = tower::service_fn(move |request| self.0.send_request(request));
         let mut client = tonic::client::Grpc::with_origin(send, Uri::from_static(ORIGIN))
-            .max_decoding_message_size(OPERATOR_MESSAGE_BYTES);
+            .max_decoding_message_size(MAX_OPERATOR_MESSAGE_BYTES);
         let answer = client.unary(request, PathAndQuery::from_static(&METHOD), BytesCodec).await;
         answer.map(tonic::Response::into_inner).map_err(|status| {
             let kind = match status.code() {
@@ -97,15 +89,15 @@ impl Channel {
     }
 }
 
-/// A call that may go ahead.
+/// A call that is authenticated, and within its user's limit.
 pub(super) struct AdmittedCall {
     pub(super) caller: Caller,
-    /// A user's calls take turns, which bounds the memory and the tasks that one user can hold.
-    pub(super) turn: Option<OwnedSemaphorePermit>,
+    /// Limits a user's concurrent calls, and so the memory and the tasks that one user can hold.
+    pub(super) permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Serves calls until the connection closes. Each is first put to `admit` with the token that it
-/// bears, and nothing of its message is read unless that succeeds.
+/// Serves calls until the connection closes. `admit` is first given each call's token, and nothing
+/// of the message is read unless it succeeds.
 pub(super) async fn serve<Admission>(
     link: Box<dyn Stream>,
     is_operator: bool,
@@ -124,17 +116,17 @@ where
             })
         }
     });
-    let (window_bytes, most_calls) = if is_operator {
-        (OPERATOR_WINDOW_BYTES, OPERATOR_CALLS)
+    let (window_bytes, max_calls) = if is_operator {
+        (tuning().cluster.rpc_window_bytes, MAX_OPERATOR_STREAMS)
     } else {
-        (USER_WINDOW_BYTES, USER_CALLS)
+        (USER_WINDOW_BYTES, MAX_USER_STREAMS)
     };
     hyper::server::conn::http2::Builder::new(TokioExecutor::new())
         .initial_stream_window_size(window_bytes)
         .initial_connection_window_size(2 * window_bytes)
-        .max_concurrent_streams(most_calls)
-        .max_pending_accept_reset_streams(most_calls as usize)
-        .max_header_list_size(HEADER_BYTES)
+        .max_concurrent_streams(max_calls)
+        .max_pending_accept_reset_streams(max_calls as usize)
+        .max_header_list_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(link), TowerToHyperService::new(calls))
         .await
         .map_err(io::Error::other)
@@ -142,7 +134,7 @@ where
 
 async fn answer(
     service: Arc<dyn Service>,
-    AdmittedCall { caller, mut turn }: AdmittedCall,
+    AdmittedCall { caller, mut permit }: AdmittedCall,
     request: http::Request<Incoming>,
 ) -> http::Response<Body> {
     if request.uri().path() != *METHOD {
@@ -152,15 +144,15 @@ async fn answer(
         return Status::unimplemented(version).into_http();
     }
     let message_bytes = match caller {
-        Caller::Operator => OPERATOR_MESSAGE_BYTES,
-        Caller::User(_) => USER_MESSAGE_BYTES,
+        Caller::Operator => MAX_OPERATOR_MESSAGE_BYTES,
+        Caller::User(_) => MAX_USER_MESSAGE_BYTES,
     };
     let mut server = tonic::server::Grpc::new(BytesCodec).max_decoding_message_size(message_bytes);
     let method = tower::service_fn(move |request: tonic::Request<Bytes>| {
-        let (service, caller, turn) = (service.clone(), caller.clone(), turn.take());
-        // In a task of its own, so that a caller who hangs up cannot leave a request half done.
+        let (service, caller, permit) = (service.clone(), caller.clone(), permit.take());
+        // In a task of its own, so that a caller who disconnects cannot leave a request half done.
         let answering = tokio::spawn(async move {
-            let _turn = turn;
+            let _permit = permit;
             tonic::Response::new(service.handle_call(caller, request.into_inner()).await)
         });
         async { answering.await.map_err(|_| Status::unavailable("the node is stopping")) }
@@ -173,11 +165,11 @@ fn token_of(request: &http::Request<Incoming>) -> Option<Token> {
     header.to_str().ok()?.strip_prefix(BEARER)?.parse().ok()
 }
 
-/// The codec that leaves bytes as they are.
+/// A gRPC codec that leaves bytes as they are.
 struct BytesCodec;
 
 impl BytesCodec {
-    /// Most messages are heartbeats, and a thousand calls may be open at once.
+    /// Small buffers, since most messages are heartbeats, and a thousand calls may be open at once.
     fn small_buffers() -> BufferSettings {
         BufferSettings::new(512, 32 << 10)
     }

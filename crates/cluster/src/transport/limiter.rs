@@ -1,14 +1,15 @@
-//! A bound on connections that cannot be used to lock anyone out.
+//! A limit on connections that an attacker cannot use to lock others out.
 //!
-//! To turn newcomers away when full would let a few stalled sockets close the port. So a newcomer
-//! always gets a seat, and whoever holds the most seats loses their oldest.
+//! Refusing new connections at the limit would let a few stalled sockets close the port (a
+//! Slowloris attack). So a new connection is always admitted, and whoever has the most connections
+//! loses their oldest.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-/// Seats for connections, grouped by their holder: an address, or a user.
+/// Limits the number of connections, and groups them by their holder: an IP address, or a user.
 pub(super) struct ConnectionLimiter<Holder>(Arc<Mutex<SlotTable<Holder>>>);
 
 struct SlotTable<Holder> {
@@ -17,37 +18,37 @@ struct SlotTable<Holder> {
     taken: BTreeMap<Holder, BTreeMap<u64, CancellationToken>>,
 }
 
-/// A place in a lobby, given up when dropped.
+/// One connection's share of a [`ConnectionLimiter`], released when it is dropped.
 pub(super) struct ConnectionSlot<Holder: Ord> {
-    seats: Arc<Mutex<SlotTable<Holder>>>,
+    slots: Arc<Mutex<SlotTable<Holder>>>,
     holder: Holder,
     arrival: u64,
 }
 
 impl<Holder: Ord + Clone> ConnectionLimiter<Holder> {
-    pub(super) fn new(seats: usize) -> Self {
+    pub(super) fn new(slots: usize) -> Self {
         Self(Arc::new(Mutex::new(SlotTable {
-            free: seats.max(1),
+            free: slots.max(1),
             arrivals: 0,
             taken: BTreeMap::new(),
         })))
     }
 
-    /// Seats a connection. Should it lose the seat, `hang_up` is cancelled.
-    pub(super) fn enter(
+    /// Admits a connection. If it is evicted later, `disconnect` is cancelled.
+    pub(super) fn admit(
         &self,
         holder: Holder,
-        hang_up: &CancellationToken,
+        disconnect: &CancellationToken,
     ) -> ConnectionSlot<Holder> {
-        let mut seats = self.0.lock();
-        if seats.free == 0 {
-            seats.evict();
+        let mut slots = self.0.lock();
+        if slots.free == 0 {
+            slots.evict();
         }
-        seats.free -= 1;
-        seats.arrivals += 1;
-        let arrival = seats.arrivals;
-        seats.taken.entry(holder.clone()).or_default().insert(arrival, hang_up.clone());
-        ConnectionSlot { seats: self.0.clone(), holder, arrival }
+        slots.free -= 1;
+        slots.arrivals += 1;
+        let arrival = slots.arrivals;
+        slots.taken.entry(holder.clone()).or_default().insert(arrival, disconnect.clone());
+        ConnectionSlot { slots: self.0.clone(), holder, arrival }
     }
 }
 
@@ -60,26 +61,26 @@ impl<Holder: Ord> SlotTable<Holder> {
             Some((std::cmp::Reverse(held.len()), *held.keys().next()?, holder))
         });
         if let Some((_, arrival, holder)) = oldest_of_each.min()
-            && let Some(hang_up) = self.vacate(&holder.clone(), arrival)
+            && let Some(disconnect) = self.release(&holder.clone(), arrival)
         {
-            hang_up.cancel();
+            disconnect.cancel();
         }
     }
 
-    fn vacate(&mut self, holder: &Holder, arrival: u64) -> Option<CancellationToken> {
+    fn release(&mut self, holder: &Holder, arrival: u64) -> Option<CancellationToken> {
         let held = self.taken.get_mut(holder)?;
-        let hang_up = held.remove(&arrival)?;
+        let disconnect = held.remove(&arrival)?;
         if held.is_empty() {
             self.taken.remove(holder);
         }
         self.free += 1;
-        Some(hang_up)
+        Some(disconnect)
     }
 }
 
 impl<Holder: Ord> Drop for ConnectionSlot<Holder> {
     fn drop(&mut self) {
-        self.seats.lock().vacate(&self.holder, self.arrival);
+        self.slots.lock().release(&self.holder, self.arrival);
     }
 }
 
@@ -89,20 +90,20 @@ mod tests {
 
     #[test]
     fn a_flood_evicts_only_its_own_oldest() {
-        let lobby = ConnectionLimiter::new(3);
-        let enter = |holder| {
-            let hang_up = CancellationToken::new();
-            (lobby.enter(holder, &hang_up), hang_up)
+        let limiter = ConnectionLimiter::new(3);
+        let admit = |holder| {
+            let disconnect = CancellationToken::new();
+            (limiter.admit(holder, &disconnect), disconnect)
         };
-        let mut all = Vec::from(["peer", "flood", "flood", "flood", "flood"].map(enter));
+        let mut all = Vec::from(["peer", "flood", "flood", "flood", "flood"].map(admit));
         let evicted = |all: &[(_, CancellationToken)]| {
-            all.iter().map(|(_, hang_up)| hang_up.is_cancelled()).collect::<Vec<_>>()
+            all.iter().map(|(_, disconnect)| disconnect.is_cancelled()).collect::<Vec<_>>()
         };
         assert_eq!(evicted(&all), [false, true, true, false, false]);
 
-        // Those that were evicted have no seat to give back; the one that leaves has.
+        // Evicted connections have no slot to release. The one that closes by itself has.
         all.drain(1..4);
-        all.extend(["second", "third"].map(enter));
+        all.extend(["second", "third"].map(admit));
         assert_eq!(evicted(&all), [true, false, false, false]);
     }
 }

@@ -1,4 +1,4 @@
-//! The answering side: accepts connections, finds out whose they are, and hands them on.
+//! The server side: accepts connections, authenticates them, and hands them to the [`Service`].
 
 use std::{
     collections::BTreeMap,
@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
@@ -20,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::{
-    AlpnProtocol, HANDSHAKE, Service, address,
+    AlpnProtocol, HANDSHAKE_TIMEOUT, Service, address,
     grpc::{self, AdmittedCall},
     limiter::{ConnectionLimiter, ConnectionSlot},
     socket::Socket,
@@ -28,22 +29,22 @@ use super::{
 };
 use crate::{Caller, Error, NodeOptions, Token, Tokens, auth::Identity};
 
-/// Room for every node of the largest cluster to greet a new coordinator at once.
-pub(super) const STRANGERS: usize = 1024;
-const BACKLOG: u32 = 4096;
-const USER_CONNECTIONS: usize = 512;
-const PAGE_CONNECTIONS: usize = 128;
-const PAGE_LIFETIME: Duration = Duration::from_mins(1);
+/// Enough for every node of the largest cluster to connect to a new coordinator at once.
+pub(super) const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_USER_CONNECTIONS: usize = 512;
+const MAX_HTTP_CONNECTIONS: usize = 128;
+const MAX_HTTP_CONNECTION_LIFETIME: Duration = Duration::from_mins(1);
 /// How many calls of one user are read and answered at once. The others wait.
-const TURNS_OF_A_USER: usize = 64;
+const MAX_CONCURRENT_CALLS_PER_USER: usize = 64;
 /// The first byte of every TLS connection. That of an HTTP request is a capital letter.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 
-/// A node's port: open, but not yet served.
+/// A node's port, which is bound but not yet served.
 pub struct Listener {
     tcp: TcpListener,
     address: String,
-    door: Arc<ListenerState>,
+    state: Arc<ListenerState>,
 }
 
 impl Listener {
@@ -52,21 +53,23 @@ impl Listener {
         identity: &Identity,
         tokens: Tokens,
     ) -> Result<Self, Error> {
-        // Even where files are few, most are left for peers, inputs and spill.
-        let most_seats = raise_open_files_limit() / 8;
+        // Even under a low limit on open files, most are left for peers, inputs and spill.
+        let max_connections = raise_open_files_limit() / 8;
         let failed = |cause| Error::Listen { address: options.listen, cause };
         let tcp = listen(options.listen).map_err(failed)?;
         let bound = tcp.local_addr().map_err(failed)?;
-        let door = ListenerState {
+        let state = ListenerState {
             tls: tls::acceptor(identity),
             tokens,
-            strangers: ConnectionLimiter::new(STRANGERS.min(2 * most_seats)),
-            users: ConnectionLimiter::new(USER_CONNECTIONS.min(most_seats)),
-            pages: ConnectionLimiter::new(PAGE_CONNECTIONS.min(most_seats)),
-            turns: Mutex::default(),
+            unauthenticated: ConnectionLimiter::new(
+                MAX_UNAUTHENTICATED_CONNECTIONS.min(2 * max_connections),
+            ),
+            users: ConnectionLimiter::new(MAX_USER_CONNECTIONS.min(max_connections)),
+            http: ConnectionLimiter::new(MAX_HTTP_CONNECTIONS.min(max_connections)),
+            permits: Mutex::default(),
         };
         let address = address::advertised(options.advertise.as_deref(), bound).await;
-        Ok(Self { tcp, address, door: Arc::new(door) })
+        Ok(Self { tcp, address, state: Arc::new(state) })
     }
 
     /// The `HOST:PORT` that others should dial.
@@ -81,14 +84,16 @@ impl Listener {
         loop {
             match self.tcp.accept().await {
                 Ok((tcp, peer)) => {
-                    let visit = Connection::begin(&self.door, peer.ip(), stopped.child_token());
-                    tokio::spawn(visit.run(tcp, service.clone()));
-                    // A flood of arrivals must not run ahead of the handshakes that it evicts.
+                    let connection =
+                        Connection::begin(&self.state, peer.ip(), stopped.child_token());
+                    tokio::spawn(connection.run(tcp, service.clone()));
+                    // A flood of new connections must not run ahead of the handshakes that it
+                    // evicts.
                     tokio::task::yield_now().await;
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    sleep(Duration::from_millis(100)).await;
+                    sleep(tuning().cluster.accept_backoff).await;
                 }
             }
         }
@@ -99,7 +104,7 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    socket.listen(LISTEN_BACKLOG)
 }
 
 /// The usual soft limit of 1,024 is too low for a coordinator. Returns the limit now in force.
@@ -115,41 +120,47 @@ fn raise_open_files_limit() -> usize {
 struct ListenerState {
     tls: TlsAcceptor,
     tokens: Tokens,
-    strangers: ConnectionLimiter<IpAddr>,
+    unauthenticated: ConnectionLimiter<IpAddr>,
     users: ConnectionLimiter<String>,
-    pages: ConnectionLimiter<IpAddr>,
-    turns: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+    http: ConnectionLimiter<IpAddr>,
+    permits: Mutex<BTreeMap<String, Arc<Semaphore>>>,
 }
 
-/// One connection.
+/// One accepted connection.
 struct Connection {
-    door: Arc<ListenerState>,
+    state: Arc<ListenerState>,
     peer: IpAddr,
-    hang_up: CancellationToken,
-    /// Held until the connection has shown what it is.
-    stranger: Mutex<Option<ConnectionSlot<IpAddr>>>,
+    disconnect: CancellationToken,
+    /// Held until the connection has authenticated, or has turned out to be plain HTTP.
+    unauthenticated: Mutex<Option<ConnectionSlot<IpAddr>>>,
     user: Mutex<Option<ConnectionSlot<String>>>,
 }
 
 impl Connection {
-    fn begin(door: &Arc<ListenerState>, peer: IpAddr, hang_up: CancellationToken) -> Arc<Self> {
-        let stranger = Mutex::new(Some(door.strangers.enter(peer, &hang_up)));
-        Arc::new(Self { door: door.clone(), peer, hang_up, stranger, user: Mutex::default() })
+    fn begin(state: &Arc<ListenerState>, peer: IpAddr, disconnect: CancellationToken) -> Arc<Self> {
+        let unauthenticated = Mutex::new(Some(state.unauthenticated.admit(peer, &disconnect)));
+        Arc::new(Self {
+            state: state.clone(),
+            peer,
+            disconnect,
+            unauthenticated,
+            user: Mutex::default(),
+        })
     }
 
     async fn run(self: Arc<Self>, tcp: TcpStream, service: Arc<dyn Service>) {
-        let overstayed = async {
-            sleep(HANDSHAKE).await;
-            if self.stranger.lock().is_none() {
+        let handshake_expired = async {
+            sleep(HANDSHAKE_TIMEOUT).await;
+            if self.unauthenticated.lock().is_none() {
                 std::future::pending::<()>().await;
             }
         };
         tokio::select! {
-            () = self.hang_up.cancelled() => {}
-            () = overstayed => {}
+            () = self.disconnect.cancelled() => {}
+            () = handshake_expired => {}
             served = self.serve(tcp, service) => if let Err(error) = served {
                 // Anyone can cause this, so it must not be able to fill a log.
-                tracing::debug!(peer = %self.peer, %error, "a connection ended badly");
+                tracing::debug!(peer = %self.peer, %error, "a connection ended with an error");
             },
         }
     }
@@ -160,9 +171,9 @@ impl Connection {
         match first[0] {
             TLS_HANDSHAKE_RECORD => Box::pin(self.serve_tls(tcp, service)).await,
             b'A'..=b'Z' => {
-                let _seat = self.door.pages.enter(self.peer, &self.hang_up);
-                self.stranger.lock().take();
-                Ok(timeout(PAGE_LIFETIME, service.serve_http(Box::new(tcp))).await?)
+                let _slot = self.state.http.admit(self.peer, &self.disconnect);
+                self.unauthenticated.lock().take();
+                Ok(timeout(MAX_HTTP_CONNECTION_LIFETIME, service.serve_http(Box::new(tcp))).await?)
             }
             _ => Err(io::Error::other("it speaks neither TLS nor HTTP")),
         }
@@ -173,21 +184,21 @@ impl Connection {
         tcp: TcpStream,
         service: Arc<dyn Service>,
     ) -> io::Result<()> {
-        let link = Box::new(self.door.tls.accept(Socket::new(tcp)?).await?);
+        let link = Box::new(self.state.tls.accept(Socket::new(tcp)?).await?);
         let (socket, session) = link.get_ref();
         let chosen = |protocol: &AlpnProtocol| Some(&*protocol.alpn()) == session.alpn_protocol();
         let protocol = AlpnProtocol::ALL.into_iter().find(chosen);
         let protocol = protocol.ok_or_else(|| io::Error::other("it names no protocol"))?;
-        socket.break_on_silence(protocol)?;
+        socket.set_timeouts(protocol)?;
         // The handshake fails for any certificate but the cluster's.
         let is_operator = session.peer_certificates().is_some();
         if is_operator {
-            self.stranger.lock().take();
+            self.unauthenticated.lock().take();
         }
         match protocol {
             AlpnProtocol::Calls => {
-                let visit = self.clone();
-                let admit = move |token| visit.clone().admit(is_operator, token);
+                let connection = self.clone();
+                let admit = move |token| connection.clone().admit(is_operator, token);
                 grpc::serve(link, is_operator, service, admit).await
             }
             AlpnProtocol::Frames if is_operator => {
@@ -198,22 +209,24 @@ impl Connection {
         }
     }
 
-    /// A token is checked at every call, so that revoking it reaches open connections too.
+    /// Authenticates one call. A token is checked each time, so that revoking it affects open
+    /// connections too.
     async fn admit(
         self: Arc<Self>,
         is_operator: bool,
         token: Option<Token>,
     ) -> Result<AdmittedCall, Status> {
         if is_operator {
-            return Ok(AdmittedCall { caller: Caller::Operator, turn: None });
+            return Ok(AdmittedCall { caller: Caller::Operator, permit: None });
         }
         let user = self.user_of(token).await?;
-        if self.stranger.lock().take().is_some() {
-            *self.user.lock() = Some(self.door.users.enter(user.clone(), &self.hang_up));
+        if self.unauthenticated.lock().take().is_some() {
+            *self.user.lock() = Some(self.state.users.admit(user.clone(), &self.disconnect));
         }
-        let new_turns = || Arc::new(Semaphore::new(TURNS_OF_A_USER));
-        let turns = self.door.turns.lock().entry(user.clone()).or_insert_with(new_turns).clone();
-        Ok(AdmittedCall { caller: Caller::User(user), turn: turns.acquire_owned().await.ok() })
+        let new_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS_PER_USER));
+        let permits =
+            self.state.permits.lock().entry(user.clone()).or_insert_with(new_permits).clone();
+        Ok(AdmittedCall { caller: Caller::User(user), permit: permits.acquire_owned().await.ok() })
     }
 
     async fn user_of(&self, token: Option<Token>) -> Result<String, Status> {
@@ -222,7 +235,7 @@ impl Connection {
                 "the token is unknown or revoked: ask the operator for a new one",
             )
         };
-        match self.door.tokens.user_of(&token.ok_or_else(refused)?).await {
+        match self.state.tokens.user_of(&token.ok_or_else(refused)?).await {
             Ok(user) => user.ok_or_else(refused),
             Err(error) => {
                 tracing::debug!(%error, "cannot check a token");

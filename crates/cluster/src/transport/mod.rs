@@ -1,7 +1,7 @@
-//! A node's one port, and how others reach it.
+//! A node's one port, and how others connect to it (journal 009).
 //!
 //! ```text
-//!                    ┌─ ALPN "h2" ────────────► gRPC ─► Service::handle_call        operator or token
+//!                    ┌─ ALPN "h2" ────────────► gRPC ─► Service::handle_call   operator or token
 //!           ┌─ TLS ──┤
 //!  first ───┤        └─ ALPN "gridshift-frames/N" ────► Service::serve_frames  operator only
 //!  byte     └─ plain HTTP ────────────────────────────► Service::serve_page    anyone
@@ -10,7 +10,8 @@
 //! N, and the gRPC method's name, hold the protocol's version. So nothing that another version
 //! sends is ever parsed.
 //!
-//! Until a connection has proved whose it is, it has a deadline and a seat in a bounded lobby.
+//! Until a connection has authenticated, it has a deadline, and counts against a limit
+//! ([`limiter`]).
 
 mod address;
 mod dialer;
@@ -29,20 +30,45 @@ use bytes::Bytes;
 use gridshift_runtime::Stream;
 
 pub(crate) use self::dialer::Dialer;
-pub(crate) use self::grpc::USER_MESSAGE_BYTES;
+pub(crate) use self::grpc::MAX_USER_MESSAGE_BYTES;
 pub use self::listener::Listener;
 use crate::{Caller, protocol::versions::PROTOCOL_VERSION};
 
-/// How long either side waits for the other to prove who it is.
-const HANDSHAKE: Duration = Duration::from_secs(10);
+/// How long either side waits for the other to authenticate.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// What a node does with those who reach it.
+/// What a [`Listener`] hands its connections to.
+///
+/// # Notes for implementers
+///
+/// - The transport authenticates, and the service authorises: any user with a token can send any
+///   bytes to [`Self::handle_call`], so check the [`Caller`] for each kind of request.
+/// - Callers retry when a response is lost, so every call must be idempotent.
+/// - The methods run on async threads, and must not block.
+///
+/// ```
+/// use bytes::Bytes;
+/// use gridshift_cluster::{Caller, Service};
+/// use gridshift_runtime::Stream;
+///
+/// /// Echoes the operator's calls.
+/// struct Echo;
+///
+/// #[async_trait::async_trait]
+/// impl Service for Echo {
+///     async fn handle_call(&self, caller: Caller, request: Bytes) -> Bytes {
+///         if caller == Caller::Operator { request } else { Bytes::new() }
+///     }
+///
+///     async fn serve_frames(&self, _link: Box<dyn Stream>) {}
+/// }
+/// ```
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
-    /// Answers a control message. It runs to its end even if the caller stops waiting.
+    /// Handles one call. It runs to its end even if the caller stops waiting.
     async fn handle_call(&self, caller: Caller, request: Bytes) -> Bytes;
 
-    /// Serves a link for frames. Only a holder of the cluster's identity gets this far.
+    /// Serves a connection for frames. Only a holder of the cluster's identity gets this far.
     async fn serve_frames(&self, link: Box<dyn Stream>);
 
     /// Serves a plain HTTP connection, from anyone, for a minute at most. By default, closes it.
@@ -51,7 +77,8 @@ pub trait Service: Send + Sync + 'static {
     }
 }
 
-/// What a TLS connection carries. Frames have their own, so that control never queues behind them.
+/// What a TLS connection carries, as negotiated by ALPN (RFC 7301). Frames have connections of
+/// their own, so that calls never queue behind them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum AlpnProtocol {
     Calls,

@@ -4,9 +4,9 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -15,11 +15,9 @@ use tokio::{
 
 use super::AlpnProtocol;
 
-const READ_AHEAD_BYTES: usize = 64 << 10;
-
 /// A socket that reads ahead, because rustls asks for only 4 KiB at a time.
 ///
-/// The buffer is given back as soon as it is used up, so that hundreds of quiet links hold none.
+/// The buffer is freed as soon as it is used up, so that hundreds of idle connections hold none.
 pub(super) struct Socket {
     tcp: TcpStream,
     ahead: Vec<u8>,
@@ -32,22 +30,25 @@ impl Socket {
         Ok(Self { tcp, ahead: Vec::new(), taken: 0 })
     }
 
-    /// Has the kernel break the connection once the peer's machine stops acknowledging.
+    /// Has the kernel close the connection once the peer's machine stops acknowledging
+    /// (`TCP_USER_TIMEOUT`, RFC 5482).
     ///
-    /// TCP doubles its pauses for as long as a partition lasts, so an old connection may sleep
-    /// for minutes after it heals, while a new one works at once. A peer that is merely busy is
-    /// safe, because its kernel answers for it, unless it leaves its socket full for this long.
-    pub(super) fn break_on_silence(&self, protocol: AlpnProtocol) -> io::Result<()> {
-        let patience = Duration::from_secs(match protocol {
-            AlpnProtocol::Calls => 5,
-            AlpnProtocol::Frames => 20,
-        });
+    /// TCP's retransmission backoff doubles for as long as a partition lasts, so an old connection
+    /// may sleep for minutes after it heals, while a new one works at once. A peer that is only
+    /// busy is safe, because its kernel answers for it, unless it leaves its socket full until the
+    /// timeout.
+    pub(super) fn set_timeouts(&self, protocol: AlpnProtocol) -> io::Result<()> {
+        let settings = &tuning().cluster;
+        let ack_timeout = match protocol {
+            AlpnProtocol::Calls => settings.rpc_ack_timeout,
+            AlpnProtocol::Frames => settings.frame_ack_timeout,
+        };
         let probes = TcpKeepalive::new()
-            .with_time(Duration::from_secs(10))
-            .with_interval(Duration::from_secs(2));
+            .with_time(settings.tcp_keepalive_idle)
+            .with_interval(settings.tcp_keepalive_interval);
         let socket = SockRef::from(&self.tcp);
         socket.set_tcp_keepalive(&probes)?;
-        socket.set_tcp_user_timeout(Some(patience))
+        socket.set_tcp_user_timeout(Some(ack_timeout))
     }
 }
 
@@ -60,7 +61,7 @@ impl AsyncRead for Socket {
         let Self { tcp, ahead, taken } = self.get_mut();
         if ahead.is_empty() {
             ready!(tcp.poll_read_ready(context))?;
-            let mut buffer = Vec::with_capacity(READ_AHEAD_BYTES);
+            let mut buffer = Vec::with_capacity(tuning().cluster.socket_read_bytes);
             ready!(tokio_util::io::poll_read_buf(Pin::new(tcp), context, &mut buffer))?;
             *ahead = buffer;
         }

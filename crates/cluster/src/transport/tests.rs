@@ -22,7 +22,7 @@ use crate::{
     auth::{Credentials, Identity},
 };
 
-/// Only turns a hang into a failure.
+/// A deadline that only turns a hang into a failure.
 const EVENTUALLY: Duration = Duration::from_mins(1);
 
 /// Says who called and how much they sent, and echoes frames.
@@ -57,7 +57,7 @@ impl Service for Echo {
     }
 }
 
-struct Node {
+struct TestNode {
     folder: TempDir,
     cluster: Location,
     address: String,
@@ -65,7 +65,7 @@ struct Node {
     serving: AbortOnDropHandle<()>,
 }
 
-impl Node {
+impl TestNode {
     async fn start() -> Self {
         Self::start_in(tempfile::tempdir().unwrap(), "127.0.0.1:0").await
     }
@@ -120,7 +120,7 @@ fn noise(seed: u64, len: usize) -> Vec<u8> {
 
 #[tokio::test]
 async fn calls_name_their_caller_and_have_the_callers_size_limit() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     for (caller, name, limit) in [
         (node.operator().await, "Operator", 64 << 20),
         (node.user("ada").await, "User(\"ada\")", 32 << 10),
@@ -134,7 +134,7 @@ async fn calls_name_their_caller_and_have_the_callers_size_limit() {
 
 #[tokio::test]
 async fn frames_arrive_whole_and_in_order() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let link = node.operator().await.connect(&node.address).await.unwrap();
     let (mut from, mut to) = tokio::io::split(link);
     let sent = noise(1, (24 << 20) + 17);
@@ -149,7 +149,7 @@ async fn frames_arrive_whole_and_in_order() {
 
 #[tokio::test]
 async fn a_user_sends_no_frames_and_is_cut_off_by_revocation() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let ada = node.user("ada").await;
     assert!(node.called_by(&ada, 1).await.is_ok());
     assert!(!echoes(ada.connect(&node.address).await).await);
@@ -162,7 +162,7 @@ async fn a_user_sends_no_frames_and_is_cut_off_by_revocation() {
 
 #[tokio::test]
 async fn every_call_needs_its_own_token() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let token = Tokens::of(&node.cluster).unwrap().create("ada").await.unwrap();
     let credentials = Credentials::load(&node.cluster, Some(token.clone())).await.unwrap();
     let name = Identity::NAME.try_into().unwrap();
@@ -178,7 +178,7 @@ async fn every_call_needs_its_own_token() {
 
 #[tokio::test]
 async fn neither_another_identity_nor_the_public_certificate_passes_for_ours() {
-    let (node, other) = (Node::start().await, Node::start().await);
+    let (node, other) = (TestNode::start().await, TestNode::start().await);
     assert_eq!(
         node.called_by(&*other.operator().await, 1).await,
         Err(ErrorKind::ConnectionRefused)
@@ -217,14 +217,14 @@ async fn a_certificate_is_trusted_whatever_the_clock_says() {
             .unwrap();
         std::fs::create_dir(folder.path().join("cluster")).unwrap();
         file.persist(folder.path().join("cluster/identity.pem")).unwrap();
-        let node = Node::start_in(folder, "127.0.0.1:0").await;
+        let node = TestNode::start_in(folder, "127.0.0.1:0").await;
         assert!(node.called_by(&*node.operator().await, 1).await.is_ok());
     }
 }
 
 #[tokio::test]
 async fn a_stopped_node_is_refused_and_its_successor_is_reached() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let operator = node.operator().await;
     assert!(node.called_by(&operator, 1).await.is_ok());
     let link = operator.connect(&node.address).await.unwrap();
@@ -234,7 +234,7 @@ async fn a_stopped_node_is_refused_and_its_successor_is_reached() {
         async { while node.called_by(&operator, 1).await != Err(ErrorKind::ConnectionRefused) {} };
     timeout(EVENTUALLY, refused).await.unwrap();
 
-    let node = Node::start_in(node.folder, &node.address).await;
+    let node = TestNode::start_in(node.folder, &node.address).await;
     assert!(node.called_by(&operator, 1).await.is_ok());
 }
 
@@ -242,7 +242,7 @@ async fn a_stopped_node_is_refused_and_its_successor_is_reached() {
 #[tokio::test]
 async fn a_connection_that_was_cut_off_fails_its_call_and_holds_up_no_later_one() {
     const RETURN: u16 = 0x06;
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let operator = node.operator().await;
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = relay.local_addr().unwrap().to_string();
@@ -271,7 +271,7 @@ async fn a_connection_that_was_cut_off_fails_its_call_and_holds_up_no_later_one(
 
 #[tokio::test]
 async fn calls_share_a_connection_which_closes_when_idle() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let operator = node.operator().await;
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = relay.local_addr().unwrap().to_string();
@@ -283,15 +283,19 @@ async fn calls_share_a_connection_which_closes_when_idle() {
         let calls = (0..300).map(|_| operator.call(&address, Bytes::new()));
         futures::future::try_join_all(calls).await.unwrap();
         tokio::time::pause();
-        tokio::time::advance(dialer::IDLE).await;
+        tokio::time::advance(gridshift_tuning::tuning().cluster.idle_connection_lifetime).await;
         tokio::time::resume();
     };
-    timeout(dialer::IDLE + EVENTUALLY, async { tokio::join!(relay_one, calls) }).await.unwrap();
+    timeout(gridshift_tuning::tuning().cluster.idle_connection_lifetime + EVENTUALLY, async {
+        tokio::join!(relay_one, calls)
+    })
+    .await
+    .unwrap();
 }
 
 #[tokio::test]
 async fn a_waiting_call_holds_up_no_other_and_is_finished_though_abandoned() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let operator = node.operator().await;
     tokio::select! {
         _ = operator.call(&node.address, "wait".into()) => panic!("it did not wait"),
@@ -304,7 +308,7 @@ async fn a_waiting_call_holds_up_no_other_and_is_finished_though_abandoned() {
 
 #[tokio::test]
 async fn plain_http_reaches_the_page_with_its_first_byte() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let mut browser = node.raw().await;
     browser.write_all(b"GET").await.unwrap();
     let mut answer = String::new();
@@ -314,10 +318,11 @@ async fn plain_http_reaches_the_page_with_its_first_byte() {
 
 #[tokio::test]
 async fn garbage_outside_and_inside_tls_harms_no_other_connection() {
-    let node = Node::start().await;
+    let node = TestNode::start().await;
     let link = node.operator().await.connect(&node.address).await;
-    let stranger = Credentials::load(&node.cluster, format!("gst_{:064}", 0).parse().ok()).await;
-    let connector = tls::connector(&stranger.unwrap(), AlpnProtocol::Calls);
+    let unauthenticated =
+        Credentials::load(&node.cluster, format!("gst_{:064}", 0).parse().ok()).await;
+    let connector = tls::connector(&unauthenticated.unwrap(), AlpnProtocol::Calls);
     let http2 = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
     for seed in 0..50 {
         let secured = connector.connect(Identity::NAME.try_into().unwrap(), node.raw().await);
@@ -337,25 +342,25 @@ async fn garbage_outside_and_inside_tls_harms_no_other_connection() {
 }
 
 #[tokio::test]
-async fn stalled_strangers_lock_nobody_out_and_are_shown_the_door() {
-    let node = Node::start().await;
+async fn stalled_unauthenticated_connections_lock_nobody_out_and_are_closed() {
+    let node = TestNode::start().await;
     let link = node.operator().await.connect(&node.address).await;
     let ada = node.user("ada").await;
-    let patient = ada.call(&node.address, "wait".into());
-    let siege = async {
+    let waiting = ada.call(&node.address, "wait".into());
+    let flood = async {
         node.echo.begun.notified().await;
         let mut stalled = Vec::new();
-        for _ in 0..listener::STRANGERS + 200 {
-            let mut stranger = node.raw().await;
-            stranger.write_all(b"\x16\x03").await.unwrap();
-            stalled.push(stranger);
+        for _ in 0..listener::MAX_UNAUTHENTICATED_CONNECTIONS + 200 {
+            let mut unauthenticated = node.raw().await;
+            unauthenticated.write_all(b"\x16\x03").await.unwrap();
+            stalled.push(unauthenticated);
         }
         assert!(node.called_by(&*node.operator().await, 1).await.is_ok());
         assert!(node.called_by(&*node.user("bo").await, 1).await.is_ok());
         futures::future::join_all(stalled.into_iter().map(closed)).await;
         node.echo.resume.notify_one();
     };
-    // Those who had proved themselves outlast both the siege and the strangers' deadline.
-    assert!(tokio::join!(patient, siege).0.is_ok());
+    // Authenticated connections outlast both the flood and the handshake's deadline.
+    assert!(tokio::join!(waiting, flood).0.is_ok());
     assert!(echoes(link).await);
 }

@@ -54,7 +54,7 @@ pub(super) fn connector(credentials: &Credentials, protocol: AlpnProtocol) -> Tl
     Arc::new(config).into()
 }
 
-/// The fastest cipher first: every byte of a shuffle passes through it twice.
+/// Lists the fastest cipher first, since every byte of a shuffle passes through it twice.
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -72,6 +72,7 @@ fn only_tls13<Side: ConfigSide>(
     builder.with_protocol_versions(&[&TLS13]).expect("the provider's ciphers are those of TLS 1.3")
 }
 
+/// Accepts exactly one certificate, from servers and from clients (certificate pinning).
 #[derive(Debug)]
 struct PinnedCertificate {
     certificate: CertificateDer<'static>,

@@ -1,7 +1,8 @@
-//! The submissions that are being checked, and the latest replies, for clients that ask again.
+//! Deduplicates submissions by their ids, so that a client which asks again gets the same response.
 //!
-//! Both are limited for each caller alone, so no caller can use up another's share. A caller at
-//! the limit is not refused: its further submissions wait in their calls (backpressure).
+//! Pending submissions and kept responses are limited for each caller alone, so no caller can use
+//! up another's share. A caller at the limit is not refused: its further submissions wait in their
+//! calls (backpressure; journal 050).
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,10 +18,10 @@ use tokio::{
 
 use crate::{Caller, Error, JobId, protocol::ClientResponse};
 
-/// A user's jobs are planned one at a time, so more would only hold memory.
+/// A user's jobs are planned one at a time, so more pending ones would only hold memory.
 const MAX_PENDING_PER_USER: usize = 8;
 const MAX_PENDING_FOR_OPERATOR: usize = 256;
-/// A reply is kept so that a late copy of a refused submission cannot start a job after all.
+/// A response is kept so that a late copy of a refused submission cannot start a job after all.
 const RESPONSE_LIFETIME: Duration = Duration::from_secs(20);
 const MAX_RESPONSE_BYTES_PER_CALLER: usize = 128 << 10;
 
@@ -35,11 +36,12 @@ struct DedupTable {
 
 struct CallerState {
     permits: Arc<Semaphore>,
-    /// Oldest first.
+    /// The latest responses, oldest first.
     responses: VecDeque<(Instant, JobId, ClientResponse)>,
 }
 
-/// The duty to check one submission, and to [finish](Submissions::finish) it.
+/// Obliges its holder to process one submission, and to [finish](SubmissionDeduplicator::finish)
+/// it.
 pub(super) struct SubmissionTicket {
     id: JobId,
     response: watch::Sender<ClientResponse>,
@@ -47,8 +49,8 @@ pub(super) struct SubmissionTicket {
 }
 
 impl SubmissionDeduplicator {
-    /// Where the reply to the submission `id` will appear. If `id` is new, the caller of this
-    /// function gets the duty to check it too.
+    /// Returns where the response to the submission `id` will appear. If `id` is new, also returns
+    /// the ticket for processing it.
     pub async fn begin(
         &self,
         caller: &Caller,
@@ -71,7 +73,7 @@ impl SubmissionDeduplicator {
         (receiver, Some(SubmissionTicket { id, response, _permit: permit }))
     }
 
-    /// Gives `response` to those who wait for it, and keeps it for a while.
+    /// Gives `response` to all who wait for it, and keeps it for a while.
     pub fn finish(&self, ticket: SubmissionTicket, response: ClientResponse) {
         let mut table = self.0.lock();
         if let Some((caller, _)) = table.pending.remove(&ticket.id) {
@@ -114,7 +116,7 @@ impl DedupTable {
         })
     }
 
-    /// Forgets old replies, and the callers that have none left and nothing pending.
+    /// Forgets old responses, and the callers that have none left and nothing pending.
     fn expire(&mut self) {
         self.callers.retain(|_, CallerState { permits, responses }| {
             responses
@@ -165,7 +167,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_of_long_refusals_displaces_only_its_own_replies() {
+    async fn a_flood_of_long_refusals_displaces_only_its_own_responses() {
         let (table, ada) = (SubmissionDeduplicator::default(), Caller::User("ada".into()));
         let submit = |caller, id, response| {
             table.finish(begin(&table, caller, id).unwrap().1.unwrap(), response)

@@ -2,20 +2,20 @@
 //!
 //! Half of each limit is reserved, in equal parts, for the operator and for each user who may write
 //! somewhere. The other half goes to whoever comes first. So however many users flood the cluster,
-//! each of the others still has room for some jobs (journal 050).
+//! each of the others can still submit some jobs (journal 050).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Caller, coordinator::jobs::Quota};
 
 const MAX_JOBS: u64 = 2000;
-const MAX_JOBS_OF_A_USER: u64 = 200;
+const MAX_JOBS_PER_USER: u64 = 200;
 
-/// The limits for one submission.
+/// The limits on open jobs, as they apply to one submission.
 pub(super) struct OpenJobLimits<'a> {
     pub quota: Quota,
     pub caller: &'a Caller,
-    /// Those with a reserved part. Jobs under any other name count as the operator's.
+    /// The users who have a reserved part. Jobs under any other name count as the operator's.
     pub users: &'a BTreeSet<String>,
 }
 
@@ -27,7 +27,7 @@ impl OpenJobLimits<'_> {
         bytes: u64,
     ) -> bool {
         let own_bytes = self.quota.share_of(self.caller).bytes;
-        self.fits(open.clone().map(|(user, _)| (user, 1)), 1, MAX_JOBS_OF_A_USER, MAX_JOBS)
+        self.fits(open.clone().map(|(user, _)| (user, 1)), 1, MAX_JOBS_PER_USER, MAX_JOBS)
             && self.fits(open, bytes, own_bytes, self.quota.bytes)
     }
 
@@ -35,7 +35,7 @@ impl OpenJobLimits<'_> {
         &self,
         open: impl Iterator<Item = (&'j str, u64)>,
         wanted: u64,
-        max_of_a_user: u64,
+        max_per_user: u64,
         max: u64,
     ) -> bool {
         let mut used: BTreeMap<Option<&str>, u64> = BTreeMap::new();
@@ -48,9 +48,9 @@ impl OpenJobLimits<'_> {
         let used_by = |holder| used.get(&holder).copied().unwrap_or(0);
         let part = max / 2 / (self.users.len() as u64 + 1);
         let others = self.users.iter().filter(|user| *user != caller).map(|it| Some(it.as_str()));
-        let kept: u64 = others.chain([None]).map(|it| part.saturating_sub(used_by(it))).sum();
+        let reserved: u64 = others.chain([None]).map(|it| part.saturating_sub(used_by(it))).sum();
         let own = used_by(Some(caller)) + wanted;
-        own <= max_of_a_user && (own <= part || free >= kept)
+        own <= max_per_user && (own <= part || free >= reserved)
     }
 }
 
@@ -61,11 +61,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn however_many_users_flood_each_of_the_others_has_room() {
+    fn however_many_users_flood_each_of_the_others_can_submit() {
         let quota = Quota::of(Capacity { memory_bytes: 8 << 30, scratch_bytes: 0, threads: 1 });
         let users: BTreeSet<_> = (0..15).map(|number| format!("user{number:02}")).collect();
         // First the number of jobs is the limit, and then their memory.
-        for (bytes, least) in [(1, 62), (1 << 20, 8)] {
+        for (bytes, expected) in [(1, 62), (1 << 20, 8)] {
             let (mut open, mut counts) = (Vec::new(), Vec::new());
             let callers = users.iter().map(|user| (Caller::User(user.clone()), user.as_str()));
             for (caller, name) in callers.chain([(Caller::Operator, "operator")]) {
@@ -76,8 +76,8 @@ mod tests {
                 }
                 counts.push(open.len() - before);
             }
-            assert!(counts.iter().all(|&count| count >= least), "{counts:?}");
-            assert!(counts[0] > 3 * least, "one user may take what others leave: {counts:?}");
+            assert!(counts.iter().all(|&count| count >= expected), "{counts:?}");
+            assert!(counts[0] > 3 * expected, "one user may take what others leave: {counts:?}");
             assert!(open.len() as u64 <= MAX_JOBS.min(quota.bytes / bytes));
         }
     }

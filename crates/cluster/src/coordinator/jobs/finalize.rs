@@ -14,11 +14,11 @@ use gridshift_storage::{Claim, Costs, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{EndReason, FenceResult, Job, JobDirectory, JobOutput, records};
+use super::{CommittedOutput, EndReason, FenceResult, Job, JobDirectory, records};
 use crate::{JobId, JobState, JobStatus, coordinator::context::CoordinatorContext};
 
 /// Is given the output of each job that ends, just before clients learn of the end.
-pub(crate) type OutputObserver = Arc<dyn Fn(&JobOutput) + Send + Sync>;
+pub(crate) type OutputObserver = Arc<dyn Fn(&CommittedOutput) + Send + Sync>;
 
 /// Ends jobs.
 pub(crate) struct Finalizer {

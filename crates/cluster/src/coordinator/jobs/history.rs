@@ -1,4 +1,5 @@
-//! Which ended jobs are remembered. One user's burst of jobs displaces only that user's own.
+//! Which ended jobs are kept. One user's burst of jobs displaces only that user's own (journal
+//! 050).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,7 +32,7 @@ pub(crate) fn truncate_fairly<T>(
     removed.into_iter().rev().filter_map(|at| items.remove(at)).collect()
 }
 
-/// Removes the endings that are too many from the cluster folder, and the oldest damaged records.
+/// Removes the surplus endings from CLUSTER, and the oldest damaged records.
 pub(crate) async fn clean_up(store: &MetaStore) -> Result<(), Error> {
     for name in store.names("damaged").await?.iter().rev().skip(MAX_DAMAGED_RECORDS) {
         store.remove(&format!("damaged/{name}")).await;
@@ -40,7 +41,7 @@ pub(crate) async fn clean_up(store: &MetaStore) -> Result<(), Error> {
     if names.len() <= MAX_STORED_ENDINGS {
         return Ok(());
     }
-    // Those that cannot be read count as one user's.
+    // Endings that cannot be read count as one user's.
     let with_user = |name: String| async move {
         let ending = async { records::peek_at_ending(store, name.parse().ok()?).await }.await;
         (name, ending.map(|job| job.user).unwrap_or_default())

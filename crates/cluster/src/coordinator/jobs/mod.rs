@@ -22,7 +22,7 @@ pub(crate) use self::{
     directory::JobDirectory,
     finalize::{Finalizer, OutputObserver},
     job::{
-        CacheCandidate, CacheKeyRequest, CacheKeys, EndReason, FenceResult, Job, JobOutput,
+        CacheCandidate, CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
         PendingReason,
     },
     plan::JobPlan,

@@ -1,4 +1,4 @@
-//! A request, planned against its source: where sub-shuffles and their costs come from.
+//! A request that is bound to its source: where a job's sub-shuffles and its estimate come from.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -13,25 +13,27 @@ use crate::{
     Error, NodeOptions, coordinator::scheduler::GangDemand, protocol::versions::PLAN_FORMAT,
 };
 
-/// Where nobody says how many nodes there are, one is assumed for this much of a sub-shuffle.
+/// An estimate that is given no cluster assumes one node for this much input of a sub-shuffle.
 const ASSUMED_NODE_BYTES: u64 = 64 << 30;
 
-/// What the coordinator holds for any open job, for each group of its result, and for each
-/// sub-shuffle. A plan also takes up to so many times the length of its encoding.
+/// The coordinator's memory for any open job (journal 025).
 const JOB_BYTES: u64 = 12 << 10;
+/// The coordinator's memory for each group of a job's result.
 const OUTPUT_GROUP_BYTES: u64 = 512;
+/// The coordinator's memory for each sub-shuffle of a job.
 const SUB_SHUFFLE_BYTES: u64 = 64;
+/// A plan in memory is at most this many times as large as its encoding.
 const DECODED_SIZE_FACTOR: u64 = 4;
 
-/// What an encoded plan holds, after its format's version.
+/// What an encoded plan holds, after the version of its format.
 pub(crate) type StoredPlan = (PhysicalPlan, Vec<SourceArray>);
 
-/// What is kept of a planned request while its job runs. Nothing in it grows with the chunks.
+/// A job's plan and its source arrays. Nothing in it grows with the number of chunks.
 pub(crate) struct JobPlan {
     pub physical: PhysicalPlan,
-    /// The most that the coordinator holds for a job with this plan.
+    /// An upper bound on the coordinator's memory for a job with this plan.
     pub memory_bytes: u64,
-    /// For each variable.
+    /// The array that each stage reads.
     arrays: Vec<(SourceArray, Arc<dyn Source>)>,
 }
 
@@ -44,14 +46,14 @@ impl JobPlan {
         Self::open(plan, arrays)
     }
 
-    /// The same, for a result that holds the `copied` coordinates.
+    /// This plan, for a result that holds the `copied` coordinates. Those must not change either.
     pub fn beside(self, copied: &Copied) -> Result<Self, Error> {
         let arrays = self.arrays.into_iter().zip(self.physical.stages());
         let arrays = arrays.map(|((array, _), it)| array.beside(copied, &it.dims)).collect();
         Self::open(self.physical, arrays)
     }
 
-    /// Touches no source.
+    /// Opens the `arrays`, which reads nothing from the source.
     fn open(plan: PhysicalPlan, arrays: Vec<SourceArray>) -> Result<Self, Error> {
         let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
         let parts: usize = plan.stages().iter().map(|variable| variable.parts.len()).sum();
@@ -147,11 +149,13 @@ impl JobPlan {
         error
     }
 
+    /// The tasks of the largest sub-shuffles, which decide whether the job fits.
     fn largest(&self) -> impl Iterator<Item = Task> {
         self.physical.largest().into_iter().map(|sub_shuffle| self.task(sub_shuffle))
     }
 
-    /// What the job would cost on so many nodes like `node`. Refuses if it cannot run on them.
+    /// What the job would cost on so many `nodes` with the capacity of `node`. Refuses it if it
+    /// cannot run on them.
     pub fn estimate(&self, nodes: usize, node: Capacity) -> Result<Estimate, Error> {
         let plan = &self.physical;
         let (mut least_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
@@ -205,34 +209,35 @@ impl JobPlan {
 pub struct Estimate {
     /// What each stage of the plan does.
     pub stages: Explain,
-    /// Exactly.
+    /// How many sub-shuffles the plan has.
     pub sub_shuffles: u64,
-    /// Exactly, in one pass. A chunk that straddles two sub-shuffles counts twice.
+    /// How many input chunks one pass reads. A chunk that two sub-shuffles share counts twice.
     pub input_chunks: u64,
-    /// Decoded, over all passes.
+    /// The decoded size of the input that is read, over all passes.
     pub bytes_read: u64,
-    /// Roughly: it depends on the data.
+    /// About how much is sent from readers to owners. It depends on the data.
     pub bytes_sent: u64,
-    /// Roughly.
+    /// About how much is written to scratch disks.
     pub bytes_spilled: u64,
-    /// Before compression.
+    /// The size of the result before compression.
     pub bytes_written: u64,
-    /// Selected input elements.
+    /// How many input elements are selected.
     pub elements: u64,
-    /// In the largest sub-shuffle.
+    /// How many tiles the largest sub-shuffle has.
     pub tiles: u64,
-    /// Chunks or shards.
+    /// How many files, chunks or shards, the result has.
     pub result_files: u64,
-    /// How often the largest sub-shuffle's input is read, for want of room.
+    /// How often the largest sub-shuffle's input is read. Over 1 if its tiles do not all fit at
+    /// once.
     pub passes: u64,
-    /// How many nodes this was worked out for.
+    /// How many nodes the estimate is for.
     pub nodes: usize,
-    /// The least `--memory` that would do, with these nodes and this scratch budget.
+    /// The smallest `--memory` with which the job fits these nodes and this scratch budget.
     pub least_memory_bytes: u64,
 }
 
-/// Plans `request` without reading a data chunk, for so many nodes with these budgets. Without
-/// budgets, for as many nodes as its size calls for, with all the room that they could want.
+/// Plans `request` without reading a data chunk, for so many nodes with these `budgets`. Without
+/// those, it assumes as many nodes as the job's size calls for, with unlimited scratch.
 pub async fn estimate(
     source: &Location,
     request: &LogicalPlan,

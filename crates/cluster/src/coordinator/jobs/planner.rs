@@ -1,12 +1,13 @@
-//! Planning a job in a process of its own, where that can do the coordinator no harm.
+//! Plans a job in a sandboxed subprocess, where hostile or huge metadata cannot harm the
+//! coordinator (journals 010 and 032).
 //!
 //! ```text
-//!   coordinator ── source, request ──► child: reads metadata and coordinates, and plans
+//!   coordinator ── source, request ──► subprocess: reads metadata and coordinates, and plans
 //!        ▲                               │     or is killed by the kernel, and the job is refused
-//!        └──── plan and outline ─────────┘     if they are small enough to keep
+//!        └──── plan and metadata ────────┘     if they are small enough to keep
 //! ```
 //!
-//! The hours of 45 years take 10 MB to read, for a plan of a few kilobytes.
+//! Reading the time axis of 45 hourly years takes 10 MB, for a plan of a few kilobytes.
 
 use bytes::Bytes;
 use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{JobPlan, Quota};
 use crate::{Caller, Error, NodeOptions, Submission};
 
-/// What is to be planned.
+/// The call to a subprocess that plans one job.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PlanRequest {
     pub source: Location,
@@ -27,16 +28,18 @@ pub(crate) struct PlanRequest {
     pub quota: Quota,
 }
 
-/// All that the coordinator needs of a source.
+/// What planning returns: all that the coordinator needs to know of the source.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PlannedJob {
-    /// For [`JobPlan::decode`].
+    /// The encoded plan, for [`JobPlan::decode`].
     pub plan: Bytes,
+    /// The result's metadata and coordinates, which claiming DEST writes.
     pub metadata: ResultMetadata,
+    /// Identifies the request and the source's metadata. A DEST holds only one such hash.
     pub request_hash: u128,
 }
 
-/// What kind of error it was that the child has put into words.
+/// The kind of a subprocess's error, which itself comes back only as text.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PlanErrorKind {
     Refused,
@@ -136,8 +139,8 @@ impl PlanRequest {
         let plan = JobPlan::new(&archive, request)?;
         quota.check(plan.memory_bytes)?;
         if source.is_confined() {
-            // The coordinator will size this plan too, so if that can kill a process, let it be
-            // this one. The answer is dropped: only the coordinator knows the nodes.
+            // The coordinator will size this plan too. If that can kill a process, it should be
+            // this one. The estimate is dropped, since only the coordinator knows the nodes.
             plan.estimate(1, NodeOptions::defaults(1).capacity()).ok();
         }
         let (metadata, copied) = outline(&archive, &plan.physical, source).await?;

@@ -56,7 +56,7 @@ use super::{
 use crate::{
     JobId, JobStatus, Sharing,
     election::LeaseUpdate,
-    protocol::{Heartbeat, NodeCommand},
+    protocol::{CoordinatorCommand, Heartbeat},
 };
 
 /// Work that the scheduler asks for, because it needs I/O or takes too long for the lock.
@@ -252,7 +252,7 @@ impl Scheduler {
     }
 
     /// Takes in a node's report, and returns what the node is to do.
-    pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> NodeCommand {
+    pub fn on_heartbeat(&mut self, now: Instant, heartbeat: Heartbeat) -> CoordinatorCommand {
         let Heartbeat { node, mut status, inherited, is_leaving } = heartbeat;
         let (id, capacity) = (node.peer.id, status.capacity);
         if is_leaving {
@@ -261,13 +261,13 @@ impl Scheduler {
         let members = &mut self.state.members;
         // An ordinary heartbeat can arrive after the one that said that its node is leaving.
         if members.has_left(id) {
-            return NodeCommand::Continue;
+            return CoordinatorCommand::Continue;
         }
         self.to_probe.extend(status.refusing.iter().filter_map(|&id| members.peer(id)).cloned());
         let reports = std::mem::take(&mut status.attempts);
         let is_new = members.on_heartbeat(now, node, status);
         if self.is_shutting_down {
-            return NodeCommand::ShutDown;
+            return CoordinatorCommand::ShutDown;
         }
         if !inherited.is_empty() {
             if is_new {
@@ -276,7 +276,7 @@ impl Scheduler {
             adopt_attempts(&mut self.state, id, capacity, inherited, &self.recovery_window);
         }
         if self.recovery_window.is_open() {
-            return NodeCommand::Continue;
+            return CoordinatorCommand::Continue;
         }
         for report in &reports {
             self.on_attempt_report(now, id, report);
@@ -301,7 +301,7 @@ impl Scheduler {
     }
 
     /// All that the node `id` is to run. It is sent in full only the attempts that are not `known`.
-    fn assignments(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> NodeCommand {
+    fn assignments(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> CoordinatorCommand {
         let ClusterState { members, attempts, jobs, .. } = &self.state;
         let assigned = attempts.on_node(id).filter(|running| {
             let must_wait = jobs.get(running.job()).is_some_and(Job::awaits_save);
@@ -320,7 +320,7 @@ impl Scheduler {
             }
         });
         let new = assigned.map(|running| &running.attempt).filter(|it| !known.contains(&it.id));
-        NodeCommand::Run(assignments.collect(), new.cloned().collect())
+        CoordinatorCommand::Run(assignments.collect(), new.cloned().collect())
     }
 
     /// Returns how much longer than usual the node `id`, which has just reported, may wait before

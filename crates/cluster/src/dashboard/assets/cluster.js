@@ -4,23 +4,23 @@ import { budget, bytes, duration, element, show } from "./elements.js";
 
 const FLOWS = ["read", "sent", "spilled", "written"];
 /** Leaders report in bursts, so a rate is taken over this many samples. */
-const SMOOTHING = 3;
-const SHORTEST_SPAN_S = 30;
+const RATE_WINDOW_SAMPLES = 3;
+const MIN_CHART_SPAN_S = 30;
 
 const RESOURCES = ["memory", "scratch"];
 /** With more nodes than this, each gets a cell, and only the fullest a row. */
-const MOST_ROWS = 12;
+const MAX_NODE_ROWS = 12;
 const FULLEST_SHOWN = 3;
-const NEARLY_FULL = 0.9;
+const NEARLY_FULL_SHARE = 0.9;
 
 export function showThroughput(parent, traffic) {
-  const points = traffic.slice(1).map(([age, totals], place) => {
-    const [earlierAge, earlier] = traffic[Math.max(0, place + 1 - SMOOTHING)];
+  const points = traffic.slice(1).map(([age, totals], index) => {
+    const [earlierAge, earlier] = traffic[Math.max(0, index + 1 - RATE_WINDOW_SAMPLES)];
     const rates = FLOWS.map((flow) => (totals[flow] - earlier[flow]) / (earlierAge - age));
     return { age, rates };
   });
   const peak = Math.max(0, ...points.flatMap((point) => point.rates));
-  const span = Math.max(SHORTEST_SPAN_S, points[0]?.age ?? 0);
+  const span = Math.max(MIN_CHART_SPAN_S, points[0]?.age ?? 0);
   const line = (flow) =>
     points.map(
       ({ age, rates }) => `${100 - (100 * age) / span},${99 - (96 * rates[flow]) / (peak || 1)}`,
@@ -52,9 +52,9 @@ export function showThroughput(parent, traffic) {
 }
 
 function shape(tag, attributes) {
-  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
-  return made;
+  const created = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) created.setAttribute(name, value);
+  return created;
 }
 
 export function showNodes(parent, nodes, coordinator) {
@@ -67,7 +67,7 @@ export function showNodes(parent, nodes, coordinator) {
       [text, ...RESOURCES].map((word) => element("span", word)),
     );
   const rows = (some) => some.map((node) => row(node, coordinator));
-  if (nodes.length <= MOST_ROWS) return show(parent, [heading("host and process"), ...rows(nodes)]);
+  if (nodes.length <= MAX_NODE_ROWS) return show(parent, [heading("host and process"), ...rows(nodes)]);
   const fullness = (node) => Math.max(...RESOURCES.map((resource) => share(node, resource)));
   const fullest = nodes.toSorted((a, b) => fullness(b) - fullness(a)).slice(0, FULLEST_SHOWN);
   const grids = RESOURCES.flatMap((resource) => grid(nodes, resource));
@@ -75,7 +75,7 @@ export function showNodes(parent, nodes, coordinator) {
 }
 
 const share = (node, resource) => node[`${resource}_used_bytes`] / (node[`${resource}_bytes`] || 1);
-const tint = (node, resource) => (share(node, resource) >= NEARLY_FULL ? "full" : resource);
+const colourClass = (node, resource) => (share(node, resource) >= NEARLY_FULL_SHARE ? "full" : resource);
 
 function usage(nodes, resource) {
   const sum = (field) => budget(nodes.reduce((total, node) => total + node[field], 0));
@@ -84,7 +84,7 @@ function usage(nodes, resource) {
 
 function row(node, coordinator) {
   const gauge = (resource) => {
-    const fill = element(`i.${tint(node, resource)}`);
+    const fill = element(`i.${colourClass(node, resource)}`);
     fill.style.width = `${100 * share(node, resource)}%`;
     return element(
       "div",
@@ -101,25 +101,25 @@ function row(node, coordinator) {
   );
 }
 
-/** A cell for each node: the darker, the fuller. */
+/** A heat map with one cell for each node. A darker cell is a fuller node. */
 function grid(nodes, resource) {
   const cells = nodes.map((node) => {
     const title = `${node.host}, process ${node.pid}: ${usage([node], resource)}`;
-    const cell = element(`i.${tint(node, resource)}`, { title });
+    const cell = element(`i.${colourClass(node, resource)}`, { title });
     cell.style.setProperty("--used", `${Math.min(100, Math.round(100 * share(node, resource)))}%`);
     return cell;
   });
-  const made = element("div.cells", cells);
-  made.style.setProperty(
+  const created = element("div.cells", cells);
+  created.style.setProperty(
     "--columns",
     Math.max(20, 10 * Math.ceil(Math.sqrt(3 * nodes.length) / 10)),
   );
-  const full = nodes.filter((node) => tint(node, resource) === "full").length;
+  const full = nodes.filter((node) => colourClass(node, resource) === "full").length;
   const legend =
     full > 0 && element("span.legend", element("span", element("i.full"), `${full} nearly full`));
   return [
     element("p.spread.small", element("span", `${resource}: ${usage(nodes, resource)}`), legend),
-    made,
+    created,
   ];
 }
 

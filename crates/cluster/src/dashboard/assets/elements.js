@@ -1,22 +1,22 @@
-// Elements and numbers. All text goes in as text nodes, never as markup, so nothing needs escaping.
+// Builds DOM elements and formats numbers. Text is never parsed as markup, so it needs no escaping.
 
 /** `element("p.faint", {title}, "text", child)`. Empty children are left out. */
 export function element(selector, ...contents) {
   const [tag, ...classes] = selector.split(".");
-  const made = document.createElement(tag);
-  made.classList.add(...classes);
+  const created = document.createElement(tag);
+  created.classList.add(...classes);
   for (const content of contents.flat().filter(Boolean)) {
-    if (content.constructor === Object) Object.assign(made, content);
-    else made.append(content);
+    if (content.constructor === Object) Object.assign(created, content);
+    else created.append(content);
   }
-  return made;
+  return created;
 }
 
 /** Redraws only what has changed, so that a selection or a tooltip outlives the next update. */
 export function show(parent, children) {
   children = children.filter(Boolean);
-  children.forEach((child, place) => {
-    const old = parent.children[place];
+  children.forEach((child, index) => {
+    const old = parent.children[index];
     if (!old) parent.append(child);
     else if (!old.isEqualNode(child)) old.replaceWith(child);
   });

@@ -4,40 +4,40 @@ import { bytes, count, duration, element, show } from "./elements.js";
 import { Gallery } from "./maps.js";
 
 const PHASES = { ".": "waiting", r: "reading", f: "finishing", c: "committed" };
-const ENDED_SHOWN = 12;
+const MAX_ENDED_SHOWN = 12;
 
-/** By job. A card stays in place, since its maps are drawn only once. */
+/** Each shown job's card, by job id. Cards are reused, so that maps are drawn only once. */
 let cards = new Map();
 
-export function showJobs({ jobs, queued, viewer }, ask) {
-  // A job that is just ending may be listed twice. Its ending comes last, and counts.
+export function showJobs({ jobs, queued, viewer }, request) {
+  // If a job is listed twice, its last entry counts, which is its ending.
   jobs = [...new Map(jobs.map((job) => [job.id, job])).values()];
-  const those = (...states) => jobs.filter((job) => states.includes(job.state));
-  const ended = those("committed", "failed", "cancelled").slice(0, ENDED_SHOWN);
+  const withState = (...states) => jobs.filter((job) => states.includes(job.state));
+  const ended = withState("committed", "failed", "cancelled").slice(0, MAX_ENDED_SHOWN);
   const earlier = cards;
   cards = new Map();
   for (const [id, list] of [
-    ["running", those("running")],
+    ["running", withState("running")],
     ["ended", ended],
   ]) {
     const articles = list.map((job) => {
-      const card = earlier.get(job.id) ?? newCard(job, ask);
+      const card = earlier.get(job.id) ?? newCard(job, request);
       cards.set(job.id, card);
       show(card.text, describe(job));
       if (viewer === null || viewer === job.user) card.gallery.update(job.sub_shuffles_committed);
       return card.article;
     });
     const parent = document.getElementById(id);
-    const isSame = articles.every((article, place) => parent.children[place] === article);
+    const isSame = articles.every((article, index) => parent.children[index] === article);
     if (!isSame || parent.children.length !== articles.length) parent.replaceChildren(...articles);
   }
-  const more = queued - those("queued").length;
+  const more = queued - withState("queued").length;
   const rest = more > 0 && element("article.faint", `and ${more.toLocaleString("en")} more`);
-  show(document.getElementById("queue"), [...those("queued").map(queueRow), rest]);
+  show(document.getElementById("queue"), [...withState("queued").map(queueRow), rest]);
 }
 
-function newCard(job, ask) {
-  const [text, gallery] = [element("div"), new Gallery(job.id, ask)];
+function newCard(job, request) {
+  const [text, gallery] = [element("div"), new Gallery(job.id, request)];
   return {
     text,
     gallery,
@@ -61,7 +61,7 @@ function queueRow(job) {
   const place = element("b.faint", job.queue_place ? `${job.queue_place}.` : "");
   return element(
     "article.spread",
-    title(job, place),
+    title(job, index),
     element("span.faint.figure", facts.join(" · ")),
   );
 }

@@ -2,8 +2,8 @@
 
 import { element, number } from "./elements.js";
 
-/** From low to high, steadily lighter, so that the order survives colour blindness. */
-const RAMP = [
+/** Colours from low to high values. They grow steadily lighter, which suits colour blindness. */
+const COLOUR_RAMP = [
   [28, 37, 84],
   [44, 88, 140],
   [58, 143, 156],
@@ -20,8 +20,8 @@ export class Gallery {
   #maps = new Map();
   #committed = 0;
 
-  constructor(job, ask) {
-    this.fetch = async (path) => (await ask(`maps/${job}${path}`)).json();
+  constructor(job, request) {
+    this.fetch = async (path) => (await request(`maps/${job}${path}`)).json();
   }
 
   /** Looks for new maps, if more sub-shuffles are committed than before. */
@@ -51,11 +51,11 @@ export class Gallery {
   #draw() {
     const maps = [...this.#maps.values()].sort((a, b) => a.number - b.number);
     const figures = maps.map((map) => {
-      const kin = maps.filter((other) => other.name === map.name);
-      const low = Math.min(...kin.map((other) => other.low));
-      const high = Math.max(...kin.map((other) => other.high));
+      const sameArray = maps.filter((other) => other.name === map.name);
+      const low = Math.min(...sameArray.map((other) => other.low));
+      const high = Math.max(...sameArray.map((other) => other.high));
       const label =
-        kin.length === maps.length && map.label ? map.label : `${map.name} ${map.label}`;
+        sameArray.length === maps.length && map.label ? map.label : `${map.name} ${map.label}`;
       const range = map.low <= map.high ? `${number(map.low)} to ${number(map.high)}` : "no values";
       const caption = [element("span.clipped", label), element("span.faint.figure", range)];
       const title = `${map.name} ${map.label}: ${range}`;
@@ -74,10 +74,10 @@ function paint({ columns, values }, low, high) {
   const image = new ImageData(columns, values.length / columns);
   values.forEach((value, cell) => {
     if (value === null) return;
-    const height = (high > low ? (value - low) / (high - low) : 0.5) * (RAMP.length - 1);
-    const stop = Math.min(Math.floor(height), RAMP.length - 2);
-    const blend = (from, channel) => from + (RAMP[stop + 1][channel] - from) * (height - stop);
-    image.data.set([...RAMP[stop].map(blend), 255], 4 * cell);
+    const height = (high > low ? (value - low) / (high - low) : 0.5) * (COLOUR_RAMP.length - 1);
+    const stop = Math.min(Math.floor(height), COLOUR_RAMP.length - 2);
+    const blend = (from, channel) => from + (COLOUR_RAMP[stop + 1][channel] - from) * (height - stop);
+    image.data.set([...COLOUR_RAMP[stop].map(blend), 255], 4 * cell);
   });
   const canvas = element("canvas", { width: image.width, height: image.height });
   canvas.getContext("2d").putImageData(image, 0, 0);

@@ -1,16 +1,16 @@
-// Asks the coordinator how things stand, once a second, and shows it.
+// Fetches the cluster's status from the coordinator once a second, and shows it.
 
 import { showFaults, showNodes, showThroughput } from "./cluster.js";
 import { count, element } from "./elements.js";
 import { showJobs } from "./jobs.js";
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 5000;
+const TIMEOUT_MS = 5000;
 const byId = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 let nodes = [];
 
-function ask(path, options) {
+function request(path, options) {
   const headers = { authorization: `Bearer ${location.hash.slice(1)}` };
   return fetch(path, { headers, redirect: "manual", ...options });
 }
@@ -22,7 +22,7 @@ function showAll(view) {
   summary.push(`${count(running, "job")} running`, `${view.queued.toLocaleString("en")} queued`);
   byId("summary").textContent = summary.join(" · ");
   byId("viewer").textContent = `as ${view.viewer ?? "the operator"} sees it`;
-  showJobs(view, ask);
+  showJobs(view, request);
   showThroughput(byId("throughput"), view.traffic);
   showNodes(byId("nodes"), view.nodes, view.coordinator);
   showFaults(byId("faults"), view.faults);
@@ -36,8 +36,8 @@ function notify(...message) {
   main.classList.toggle("stale", message.length > 0);
 }
 
-/** Any live node leads to the next coordinator. */
-function notifyOfSilence() {
+/** Offers links to other nodes, which redirect to the next coordinator. */
+function notifyUnreachable() {
   const link = ({ address }) =>
     element("a", { href: `http://${address}/${location.hash}` }, address);
   const links = nodes.slice(0, 3).flatMap((node) => [" ", link(node)]);
@@ -46,7 +46,7 @@ function notifyOfSilence() {
 }
 
 async function update() {
-  const response = await ask("status", { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(
+  const response = await request("status", { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(
     () => {},
   );
   const view = response?.ok && (await response.json().catch(() => {}));
@@ -61,11 +61,11 @@ async function update() {
   } else if (response?.status === 503) {
     notify("Waiting for a coordinator…");
   } else {
-    notifyOfSilence();
+    notifyUnreachable();
   }
 }
 
 for (;;) {
   if (!document.hidden) await update();
-  await new Promise((wake) => setTimeout(wake, POLL_MS));
+  await new Promise((resolve) => setTimeout(resolve, POLL_MS));
 }

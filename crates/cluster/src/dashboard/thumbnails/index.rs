@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Caller, JobId,
-    coordinator::jobs::{JobOutput, history::truncate_fairly},
+    coordinator::jobs::{CommittedOutput, history::truncate_fairly},
 };
 
 /// Enough for every year of a long archive.
@@ -35,7 +35,7 @@ struct EndedJob {
 pub(crate) struct ThumbnailIndex(Mutex<VecDeque<EndedJob>>);
 
 impl ThumbnailIndex {
-    pub fn add_ended(&self, output: &JobOutput) {
+    pub fn add_ended(&self, output: &CommittedOutput) {
         let job = EndedJob { id: output.id, user: output.user.clone(), entries: entries(output) };
         let mut ended = self.0.lock();
         ended.push_front(job);
@@ -43,7 +43,12 @@ impl ThumbnailIndex {
     }
 
     /// The thumbnails of the job `id`, if `viewer` may see them. `open` is set if the job is open.
-    pub fn list(&self, id: JobId, open: Option<JobOutput>, viewer: &Caller) -> Vec<ThumbnailEntry> {
+    pub fn list(
+        &self,
+        id: JobId,
+        open: Option<CommittedOutput>,
+        viewer: &Caller,
+    ) -> Vec<ThumbnailEntry> {
         let ended = self.0.lock();
         if let Some(job) = ended.iter().find(|it| it.id == id && viewer.may_act_for(&it.user)) {
             return job.entries.clone();
@@ -54,7 +59,7 @@ impl ThumbnailIndex {
 }
 
 /// The committed periods of `output` that are small enough to draw.
-fn entries(output: &JobOutput) -> Vec<ThumbnailEntry> {
+fn entries(output: &CommittedOutput) -> Vec<ThumbnailEntry> {
     let (plan, Some(dest)) = (&output.plan.physical, &output.dest) else { return Vec::new() };
     let maps = plan.result_maps().take(MAX_THUMBNAILS_PER_JOB).enumerate();
     let committed =

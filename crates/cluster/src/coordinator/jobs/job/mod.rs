@@ -45,7 +45,7 @@ pub(crate) enum PendingReason {
 }
 
 /// What a job has written so far, for those who read its result.
-pub(crate) struct JobOutput {
+pub(crate) struct CommittedOutput {
     pub id: JobId,
     pub user: String,
     /// `None` for a `--sink` job, which writes nothing.
@@ -54,7 +54,7 @@ pub(crate) struct JobOutput {
     tally: Arc<CommitTally>,
 }
 
-impl JobOutput {
+impl CommittedOutput {
     pub fn is_committed(&self, sub_shuffle: u64) -> bool {
         self.tally.contains(sub_shuffle)
     }
@@ -367,11 +367,11 @@ impl Job {
 
     // Reports.
 
-    pub fn output(&self) -> JobOutput {
+    pub fn output(&self) -> CommittedOutput {
         let JobRecord { id, user, submission, .. } = &self.record;
         let dest = (!submission.sink).then(|| submission.dest.clone());
         let (plan, tally) = (self.plan.clone(), self.tally.clone());
-        JobOutput { id: *id, user: user.clone(), dest, plan, tally }
+        CommittedOutput { id: *id, user: user.clone(), dest, plan, tally }
     }
 
     /// The job's status, given the progress of its `running` sub-shuffles by their indices.

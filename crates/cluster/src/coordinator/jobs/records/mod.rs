@@ -1,4 +1,4 @@
-//! Job records: all that a new coordinator needs to carry on.
+//! The job records in CLUSTER, which hold all that a new coordinator needs to carry on.
 
 mod retry_budget;
 mod subscribers;
@@ -25,28 +25,30 @@ pub(crate) struct JobRecord {
     pub id: JobId,
     pub user: String,
     pub submission: Submission,
-    /// Of the request and the source's metadata, as they were when DEST was claimed.
+    /// The hash of the request and the source's metadata, as they were when DEST was claimed.
     pub request_hash: String,
-    /// Its right to write to DEST. A `--sink` job has none, and never touches DEST.
+    /// The job's fencing token for DEST. A `--sink` job has none, and never touches DEST.
     pub claim: Option<Claim>,
-    /// The term that took it in, and its number in that term. A successor keeps this order.
+    /// The lease term in which the job was accepted, and its number in that term. A new coordinator
+    /// keeps this order.
     pub arrival: (u64, u64),
     /// DEST with its links resolved, by which an identical request finds this job.
     #[serde(default)]
     pub real_dest: Option<Location>,
+    /// The submissions that want this job.
     #[serde(default)]
     pub subscribers: Subscribers,
-    /// What its failures have cost so far.
+    /// What the job's failures have cost so far.
     #[serde(default)]
     pub retries: RetryBudget,
-    /// The term of the coordinator under which it runs, and whose crash it would be charged for.
-    /// `None` if it has only waited since the last takeover.
+    /// The term of the coordinator under which the job runs, and whose crash it would be charged
+    /// for. `None` if it has only waited since the last failover.
     #[serde(default)]
     pub running_in_term: Option<u64>,
 }
 
 impl JobRecord {
-    /// What can be said of the job without its plan.
+    /// The part of the job's status that is known without its plan.
     pub fn blank_status(&self) -> JobStatus {
         JobStatus {
             id: self.id,
@@ -58,7 +60,7 @@ impl JobRecord {
         }
     }
 
-    /// Files the job, which is so old now, with its plan.
+    /// Writes the record to CLUSTER, with the job's `plan` and its present `age`.
     pub async fn save(
         &self,
         store: &MetaStore,
@@ -70,12 +72,14 @@ impl JobRecord {
     }
 }
 
-/// A job as the folder has it. With its plan, so that a successor need not look at any source.
+/// The contents of `jobs/JOB`. The plan is included, so that a new coordinator need not open any
+/// source.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredJob {
     #[serde(flatten)]
     pub record: JobRecord,
-    /// When it was written. Nodes' clocks may say anything, so it is not a time of day.
+    /// The job's age when this was written. It is not a time of day, since nodes' clocks may be
+    /// wrong.
     pub age: Duration,
     #[serde(rename = "blueprint", with = "hex")]
     pub plan: Vec<u8>,
@@ -185,12 +189,12 @@ pub(crate) async fn read_open_job(
     Ok(stored)
 }
 
-/// How `job` ended. An unreadable ending is set aside, so only the operator may call this.
+/// The final status of `job`. An unreadable one is moved aside, so only the operator may call this.
 pub(crate) async fn read_ending(store: &MetaStore, job: JobId) -> Result<Option<JobStatus>, Error> {
     store.read_or_quarantine(&format!("ended/{job}")).await
 }
 
-/// How `job` ended, if that can be read. Writes nothing.
+/// The final status of `job`, if it can be read. Writes nothing.
 pub(crate) async fn peek_at_ending(store: &MetaStore, job: JobId) -> Option<JobStatus> {
     store.read(&format!("ended/{job}")).await.ok()??.ok()
 }
@@ -200,8 +204,8 @@ pub(crate) async fn closing_jobs(store: &MetaStore) -> Result<Vec<JobId>, Error>
     Ok(store.names("closing").await?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
-/// Records why a job ends early, before DEST is fenced. A successor that runs into that fence
-/// then gives this reason, and not the fence. An earlier word stands, and is returned.
+/// Records why a job ends early, before DEST is fenced. A new coordinator that runs into that fence
+/// then reports this reason. If a reason is recorded already, it stands, and is returned.
 pub(crate) async fn begin_closing(
     store: &MetaStore,
     job: JobId,
@@ -210,7 +214,7 @@ pub(crate) async fn begin_closing(
     store.create(&format!("closing/{job}"), reason).await
 }
 
-/// Records how a job ended. If another coordinator was first, its word stands, and is returned.
+/// Records a job's final status. If one is recorded already, it stands, and is returned.
 pub(crate) async fn write_ending(
     store: &MetaStore,
     status: &JobStatus,

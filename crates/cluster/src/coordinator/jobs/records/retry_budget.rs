@@ -25,11 +25,11 @@ pub(crate) const COORDINATORS_LOST: &str = "one coordinator after another was lo
 /// Why a sub-shuffle must be tried again.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum AttemptFailure {
-    /// Its leader crashed or fell silent.
+    /// The sub-shuffle's leader crashed or fell silent.
     LeaderLost,
-    /// The store denied its leader.
+    /// A store denied the sub-shuffle's leader.
     Denied,
-    /// Its leader or its gang gave up, usually after trying for half a minute.
+    /// The sub-shuffle's leader or gang gave up, usually after trying for half a minute.
     GaveUp,
 }
 
@@ -92,8 +92,8 @@ impl RetryBudget {
         self.shared + self.own.values().max().copied().unwrap_or(0) > MAX_SPENT
     }
 
-    /// Whether coordinators go on crashing even as they end the job, so that its very plan may be
-    /// what kills them.
+    /// Whether coordinators keep crashing even while they end the job, so that decoding its plan
+    /// may be what kills them.
     pub fn is_far_overspent(&self) -> bool {
         self.shared > 2 * MAX_SPENT
     }

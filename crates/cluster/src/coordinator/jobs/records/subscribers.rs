@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Caller, JobId};
 
-/// A job that is joined more often than this can only be cancelled outright.
+/// A job that is joined more often than this can be ended only by `gridshift cancel`.
 const MAX_JOINED: usize = 64;
 
-/// The default is a job that only its first submission wants.
+/// The submissions that want one job. By default, that is only the one which started it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Subscribers {
     first_has_withdrawn: bool,
     /// The user of each later submission, by the id that its client gave it.
     joined: BTreeMap<JobId, String>,
-    /// Some were too many to list.
+    /// Whether more than [`MAX_JOINED`] have joined, so that some are not listed.
     has_overflowed: bool,
 }
 
@@ -29,8 +29,8 @@ impl Subscribers {
         }
     }
 
-    /// Withdraws `submission`, if `caller` made it. The `first` one has the job's id and user.
-    /// Says whether anything has changed.
+    /// Withdraws `submission`, if `caller` made it. The `first` submission has the job's id and
+    /// user. Returns whether anything has changed.
     pub fn withdraw(&mut self, caller: &Caller, submission: JobId, first: (JobId, &str)) -> bool {
         if submission == first.0 {
             return caller.may_act_for(first.1)

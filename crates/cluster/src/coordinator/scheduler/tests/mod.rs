@@ -23,7 +23,7 @@ use crate::{
         },
         membership::Departure,
     },
-    protocol::{Heartbeat, NodeCommand},
+    protocol::{CoordinatorCommand, Heartbeat},
 };
 
 const NODES: u64 = 4;
@@ -66,7 +66,7 @@ impl TestCluster {
         cluster
     }
 
-    fn heartbeat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> NodeCommand {
+    fn heartbeat(&mut self, id: NodeId, attempts: Vec<AttemptStatus>) -> CoordinatorCommand {
         let status = WorkerStatus {
             capacity: self.node,
             memory_used_bytes: 0,

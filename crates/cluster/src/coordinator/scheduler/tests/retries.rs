@@ -52,7 +52,8 @@ async fn a_gang_is_told_nothing_until_the_saved_record_says_that_its_job_runs() 
     assert_eq!(cluster.saved, [JobId(1)]);
 
     let leader = cluster.first().unwrap().leader.id;
-    let has_work = |command| matches!(command, NodeCommand::Run(work, _) if !work.is_empty());
+    let has_work =
+        |command| matches!(command, CoordinatorCommand::Run(work, _) if !work.is_empty());
     assert!(!has_work(cluster.heartbeat(leader, Vec::new())));
     cluster.scheduler.on_saved_as_running(JobId(1));
     assert!(has_work(cluster.heartbeat(leader, Vec::new())));
