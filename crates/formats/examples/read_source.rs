@@ -1,36 +1,38 @@
 //! Reads every chunk of a variable on one thread, and says how fast that was.
 //!
-//!     cargo run --release --example read_source -- SOURCE VARIABLE [MOST_CHUNKS]
+//!     cargo run --release --example read_source -- SOURCE VARIABLE [MAX_CHUNKS]
 
 use std::time::Instant;
 
-use gridshift_formats::{Archive, CatalogQuery};
+use gridshift_formats::{CatalogQuery, open_catalog};
 use gridshift_grid::{AxisChunks, Input, Region};
 use gridshift_plan::AbsentChunks;
+use gridshift_storage::OsStores;
 use zarrs::array::ArraySubset;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [location, name, most @ ..] = &arguments[..] else {
+    let [location, name, max_chunks @ ..] = &arguments[..] else {
         return Err("give a source and a variable".into());
     };
-    let most = most.first().map_or(Ok(usize::MAX), |most| most.parse())?;
+    let max_chunks = max_chunks.first().map_or(Ok(usize::MAX), |max_chunks| max_chunks.parse())?;
     let runtime = tokio::runtime::Runtime::new()?;
     let _inside = runtime.enter();
 
     let start = Instant::now();
     let request = CatalogQuery::of_variables(&[name]);
-    let archive = runtime.block_on(Archive::open(&location.parse()?, &request))?;
+    let catalog = runtime.block_on(open_catalog(&OsStores, &location.parse()?, &request))?;
     println!("opened in {:.1?}", start.elapsed());
-    let variable = archive.dataset().variables.get(name).ok_or("there is no such variable")?;
-    let source = archive.array(name).open(AbsentChunks::Fill)?;
+    let variable = catalog.dataset().variables.get(name).ok_or("there is no such variable")?;
+    let source = catalog.array(name).open(&OsStores, AbsentChunks::Fill)?;
     let cuts = &variable.chunks;
     let grid = ArraySubset::new_with_shape(cuts.iter().map(AxisChunks::count).collect());
     let input = |index: &[u64]| Input {
         index: index.to_vec(),
         region: Region(cuts.iter().zip(index).map(|(cuts, &chunk)| cuts.range(chunk)).collect()),
     };
-    let inputs: Vec<Input> = grid.indices().iter().take(most).map(|index| input(&index)).collect();
+    let inputs: Vec<Input> =
+        grid.indices().iter().take(max_chunks).map(|index| input(&index)).collect();
 
     let start = Instant::now();
     runtime.block_on(source.versions(&inputs))?;

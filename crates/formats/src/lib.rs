@@ -13,6 +13,8 @@ mod error;
 #[cfg(test)]
 mod fuzz;
 mod json;
+mod registry;
+mod sink;
 mod source;
 mod synthetic;
 mod thumbnail;
@@ -20,17 +22,12 @@ mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
-pub use source::query::CatalogQuery;
+pub use registry::{ResultEncoder, SourceArray, metadata_format, open_catalog};
+pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
-    Attributes, Source, SourceArray, SourceOpener,
-    buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
+    ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, FetchMemory,
+    FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
 pub use thumbnail::{Thumbnail, ThumbnailRecipe};
-pub use zarr::{
-    read::{
-        catalog::{Archive, Coordinate},
-        fingerprint::Copied,
-    },
-    write::{document::metadata_format, encoder::ResultEncoder, metadata::outline, request_hash},
-};
+pub use zarr::ZarrSink;

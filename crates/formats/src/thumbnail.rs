@@ -5,11 +5,13 @@
 
 use gridshift_grid::{AxisChunks, Encoding, Input, Region};
 use gridshift_plan::{AbsentChunks, PhysicalPlan, ResultMap};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores};
 use serde::Serialize;
 
 use crate::{
-    Attributes, Result, SourceArray, cf::decode::masked_value, zarr::write::array::ResultArray,
+    ArrayDescriptor, Attributes, Result,
+    cf::decode::masked_value,
+    zarr::{ZarrArray, write::array::ResultArray},
 };
 
 const LONGEST_SIDE: u64 = 120;
@@ -32,7 +34,7 @@ pub struct Thumbnail {
 pub struct ThumbnailRecipe {
     /// The array's name.
     pub name: String,
-    array: SourceArray,
+    array: ZarrArray,
     encoding: Encoding,
     /// The chunk that holds the first cell, and that cell.
     corner: (Input, Vec<u64>),
@@ -101,7 +103,7 @@ impl ThumbnailRecipe {
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
         Some(Self {
             name: array.name(),
-            array: SourceArray::new(dest, array.path(), &array.metadata(Attributes::new())),
+            array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
             encoding: if is_rechunk { variable.encoding.clone() } else { reduced },
             corner: (Input { index, region }, origin),
             rows,
@@ -113,7 +115,7 @@ impl ThumbnailRecipe {
     /// Reads the cells. It blocks, and must be called from a tokio runtime's blocking thread.
     pub fn read(&self) -> Result<Thumbnail> {
         let Self { rows, columns, encoding, .. } = self;
-        let source = self.array.open(AbsentChunks::Error)?;
+        let source = self.array.open(&OsStores, AbsentChunks::Error)?;
         let (mut input, mut cell) = self.corner.clone();
         let (element_bytes, mut chunk) = (encoding.dtype.bytes(), Vec::new());
         let mut picture = vec![vec![f32::NAN; columns.indices.len()]; rows.indices.len()];

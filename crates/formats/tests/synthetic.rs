@@ -2,31 +2,32 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{Archive, CatalogQuery, Result, SynthOptions, Synthetic, write_synthetic};
+use gridshift_formats::{
+    Catalog, CatalogQuery, Result, SynthOptions, Synthetic, open_catalog, write_synthetic,
+};
 use gridshift_grid::{Input, Labels, Region};
 use gridshift_plan::AbsentChunks;
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores};
 use zarrs::{array::Array, filesystem::FilesystemStore};
 
-async fn open(location: &str) -> Result<Archive> {
+async fn open(location: &str) -> Result<Box<dyn Catalog>> {
     let location: Location = location.parse()?;
-    let opening =
-        tokio::spawn(
-            async move { Archive::open(&location, &CatalogQuery::of_variables(&[])).await },
-        );
+    let opening = tokio::spawn(async move {
+        open_catalog(&OsStores, &location, &CatalogQuery::of_variables(&[])).await
+    });
     opening.await.expect("opening does not panic")
 }
 
 /// The bits of `t2m` in these hours of the source.
 async fn read(location: &str, hours: impl Iterator<Item = u64>) -> Result<Vec<u32>> {
-    let archive = open(location).await?;
-    let shape = &archive.dataset().variables["t2m"].shape;
+    let catalog = open(location).await?;
+    let shape = &catalog.dataset().variables["t2m"].shape;
     let region = |hour| Region(vec![hour..hour + 1, 0..shape[1], 0..shape[2]]);
     let input = |hour| Input { index: vec![hour, 0, 0], region: region(hour) };
     let inputs: Vec<Input> = hours.map(input).collect();
     let cells = (shape[1] * shape[2]) as usize;
     let mut bits = vec![0; inputs.len() * cells];
-    let source = archive.array("t2m").open(AbsentChunks::Error)?;
+    let source = catalog.array("t2m").open(&OsStores, AbsentChunks::Error)?;
     let versions = gridshift_formats::read_chunks(
         &*source,
         &inputs,
@@ -39,9 +40,9 @@ async fn read(location: &str, hours: impl Iterator<Item = u64>) -> Result<Vec<u3
 
 #[tokio::test]
 async fn the_full_size_has_real_calendar_years() {
-    let archive = open("synth://?years=1980..2024&grid=11250x22500&seed=7").await.unwrap();
-    assert_eq!(archive.dataset().variables["t2m"].shape, [394_488, 11250, 22500]);
-    let Labels::Times(times) = &archive.dataset().labels["time"] else { panic!("not times") };
+    let catalog = open("synth://?years=1980..2024&grid=11250x22500&seed=7").await.unwrap();
+    assert_eq!(catalog.dataset().variables["t2m"].shape, [394_488, 11250, 22500]);
+    let Labels::Times(times) = &catalog.dataset().labels["time"] else { panic!("not times") };
     assert_eq!([times.label(0), times.label(394_487)], ["1980-01-01 00:00", "2024-12-31 23:00"]);
 }
 
@@ -98,6 +99,15 @@ async fn what_is_written_is_what_is_made_as_it_is_read() {
         assert_eq!(t2m.chunk_grid_shape(), [9, 1, 3]);
         let stored: Vec<f32> = t2m.retrieve_array_subset(&t2m.subset_all()).unwrap();
         assert!(bytemuck::cast_slice::<_, u32>(&stored) == made, "{codec}");
+
+        let stored = open(&dest.to_string()).await.unwrap();
+        let made = open("synth://?years=2020&grid=3x5&seed=7").await.unwrap();
+        let describe = |catalog: &dyn Catalog| {
+            let mut schema = catalog.schema().clone();
+            schema.dataset.variables.values_mut().for_each(|variable| variable.chunks.clear());
+            format!("{schema:?}")
+        };
+        assert_eq!(describe(&*stored), describe(&*made));
 
         let again = write_synthetic(&dest, &spec, &options, |_, _| ()).await;
         assert!(again.unwrap_err().is_refusal());

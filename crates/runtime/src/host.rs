@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_storage::{Error as StoreError, Location};
+use gridshift_storage::{Error as StoreError, Location, StoreProvider};
 use object_store::ObjectStore;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -30,11 +30,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// - To inject a fault or a throttle, wrap the host or what it returns.
 ///
 /// ```
-/// # use std::{io, sync::Arc};
+/// # use std::io;
 /// # use bytes::Bytes;
 /// # use futures::future::BoxFuture;
-/// # use gridshift_storage::{Error, Location};
-/// # use object_store::ObjectStore;
+/// # use gridshift_storage::{OsStores, StoreProvider};
 /// use gridshift_runtime::{Host, SpillFile, Stream, compute_pool};
 ///
 /// /// A machine with neither a network nor a scratch disk.
@@ -63,8 +62,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 ///     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
 ///         Err(io::ErrorKind::StorageFull.into())
 ///     }
-///     fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, Error> {
-///         location.open()
+///     fn stores(&self) -> &dyn StoreProvider {
+///         &OsStores
 ///     }
 /// }
 /// ```
@@ -104,8 +103,13 @@ pub trait Host: Send + Sync + 'static {
     /// Creates an empty file on the scratch disk, which is removed when it is dropped.
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>>;
 
-    /// Opens the store that is rooted at `location`.
-    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError>;
+    /// The file systems and object stores that hold sources, results and the cluster's records.
+    fn stores(&self) -> &dyn StoreProvider;
+
+    /// Opens the store that is rooted at `location`. Short for [`StoreProvider::store`].
+    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError> {
+        self.stores().store(location)
+    }
 }
 
 /// A temporary file on the scratch disk.

@@ -38,7 +38,7 @@ impl Task {
             self;
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
         let input = (source.identity(), sub_shuffle.input_grid(), absent_chunks, encoding);
-        let work = (sub_shuffle.geometry_hash(), reduce, min_count, encoder.format());
+        let work = (sub_shuffle.geometry_hash(), reduce, min_count, encoder.identity());
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
     }
 

@@ -182,11 +182,12 @@ impl<T> PerInputBox<T> {
 
 #[cfg(test)]
 mod tests {
-    use gridshift_formats::Archive;
+    use gridshift_formats::open_catalog;
     use gridshift_grid::{Dtype, Encoding, Tile};
     use gridshift_plan::{PhysicalPlan, RequestFlags};
     use gridshift_reduce::Reduction;
     use gridshift_reduce::{Blocks, Chunk, Kernel};
+    use gridshift_storage::OsStores;
 
     use super::*;
 
@@ -200,8 +201,8 @@ mod tests {
         .to_plan()
         .unwrap();
         let source = "synth://?years=2019&grid=2x2".parse().unwrap();
-        let archive = Archive::open(&source, &(&request).into()).await.unwrap();
-        let sub_shuffle = PhysicalPlan::new(archive.dataset(), &request).unwrap().sub_shuffle(0);
+        let catalog = open_catalog(&OsStores, &source, &(&request).into()).await.unwrap();
+        let sub_shuffle = PhysicalPlan::new(catalog.dataset(), &request).unwrap().sub_shuffle(0);
         let version_hashes = [0, 1, 2].map(|input| version_hash(input, Version(7)));
         let version_hashes = version_hashes.into_iter().fold(0, u64::wrapping_add);
         let receipt = |shard| Receipt {

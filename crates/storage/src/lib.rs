@@ -16,6 +16,7 @@ mod fs;
 mod location;
 mod multipart;
 pub mod panics;
+mod provider;
 mod read;
 mod remote;
 mod retry;
@@ -30,6 +31,8 @@ pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result, is_full};
 pub use location::{Location, key_in};
 pub use multipart::{FilePart, PartHasher, part_bytes};
+
+pub use provider::{OsStores, StoreProvider};
 pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,

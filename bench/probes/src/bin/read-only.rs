@@ -6,10 +6,10 @@ use std::{num::NonZeroUsize, time::Instant};
 
 use anyhow::Result;
 use clap::Parser;
-use gridshift_formats::{Archive, Source, read_chunks};
+use gridshift_formats::{Source, open_catalog, read_chunks};
 use gridshift_grid::Sel;
 use gridshift_plan::{PhysicalPlan, RequestFlags};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores};
 use tokio::task::JoinSet;
 
 /// Small chunks are read many to a call, so that an object store is asked for them concurrently.
@@ -47,9 +47,10 @@ async fn main() -> Result<()> {
         ..RequestFlags::default()
     }
     .to_plan()?;
-    let archive = Archive::open(&options.source, &(&request).into()).await?;
-    let plan = std::sync::Arc::new(PhysicalPlan::new(archive.dataset(), &request)?);
-    let source = archive.array(&options.var).open(gridshift_plan::AbsentChunks::Error)?;
+    let catalog = open_catalog(&OsStores, &options.source, &(&request).into()).await?;
+    let plan = std::sync::Arc::new(PhysicalPlan::new(catalog.dataset(), &request)?);
+    let source =
+        catalog.array(&options.var).open(&OsStores, gridshift_plan::AbsentChunks::Error)?;
 
     let began = Instant::now();
     let mut readers = JoinSet::new();

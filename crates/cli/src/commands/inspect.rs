@@ -5,10 +5,10 @@ use std::{num::NonZeroUsize, path::PathBuf};
 use anyhow::Result;
 use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, estimate};
-use gridshift_formats::Archive;
+use gridshift_formats::{CatalogQuery, open_catalog};
 use gridshift_grid::Variable;
 use gridshift_plan::LogicalPlan;
-use gridshift_storage::{Destination, Location};
+use gridshift_storage::{Destination, Location, OsStores};
 use serde::Serialize;
 use serde_json::{Map, json};
 
@@ -44,7 +44,7 @@ impl PlanCommand {
         let options = self.node.resolve(nodes);
         let limited = self.nodes.is_some() || self.node != NodeArgs::default();
         let budgets = limited.then_some((nodes, &options));
-        let mut estimate = estimate(&self.source, &logical_plan, budgets).await?;
+        let mut estimate = estimate(&OsStores, &self.source, &logical_plan, budgets).await?;
         estimate.least_memory_bytes =
             estimate.least_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
         if let Some(path) = &self.save {
@@ -99,15 +99,15 @@ pub struct DescribeCommand {
 
 impl DescribeCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let archive = Archive::survey(&self.source).await?;
+        let catalog = open_catalog(&OsStores, &self.source, &CatalogQuery::schema_only()).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
-        for (name, Variable { dims, shape, encoding, .. }) in &archive.dataset().variables {
+        for (name, Variable { dims, shape, encoding, .. }) in &catalog.dataset().variables {
             let dtype = encoding.dtype.to_string();
             variables.insert(name.clone(), json!({ "dims": dims, "shape": shape, "dtype": dtype }));
             let axes: Vec<_> = dims.iter().zip(shape).map(|(d, n)| format!("{d}: {n}")).collect();
             rows.push([name.clone(), dtype, format!("({})", axes.join(", "))]);
         }
-        let left_out = archive.left_out();
+        let left_out = &catalog.schema().left_out;
         let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
         let lines: Vec<_> =
             [self.source.to_string(), table(rows)].into_iter().chain(reasons).collect();

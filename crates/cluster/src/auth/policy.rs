@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
@@ -105,14 +105,14 @@ impl Policy {
 
     /// Lets every user read all that is under `folder`.
     pub async fn allow_read(&mut self, folder: &Location) -> Result<(), Error> {
-        self.grants.read.insert(resolve(folder).await?);
+        self.grants.read.insert(OsStores.resolve_links(folder).await?);
         Ok(())
     }
 
     /// Lets `user` write and read all that is under `folder`.
     pub async fn allow_write(&mut self, user: &str, folder: &Location) -> Result<(), Error> {
         check_user_name(user)?;
-        let folder = resolve(folder).await?;
+        let folder = OsStores.resolve_links(folder).await?;
         self.grants.write.entry(user.to_owned()).or_default().insert(folder);
         Ok(())
     }
@@ -137,12 +137,13 @@ impl Policy {
         caller: &Caller,
         source: &Location,
         dest: &Location,
+        stores: &dyn StoreProvider,
     ) -> Result<Permitted, Error> {
-        let real_dest = self.resolve_outside_cluster(dest).await?;
+        let real_dest = self.resolve_outside_cluster(dest, stores).await?;
         let Caller::User(user) = caller else {
             return Ok(Permitted { source: source.clone(), dest: dest.clone(), real_dest });
         };
-        let real_source = self.resolve_outside_cluster(source).await?;
+        let real_source = self.resolve_outside_cluster(source, stores).await?;
         let forbidden = |action, location: &Location| {
             Err(Error::Forbidden { user: user.clone(), action, location: location.clone() })
         };
@@ -166,8 +167,13 @@ impl Policy {
 
     /// Resolves `location`, and refuses it if it lies in CLUSTER or contains it. From a folder that
     /// contains CLUSTER, a variable's name could lead there.
-    async fn resolve_outside_cluster(&self, location: &Location) -> Result<Location, Error> {
-        let (real, cluster) = (resolve(location).await?, resolve(&self.cluster).await?);
+    async fn resolve_outside_cluster(
+        &self,
+        location: &Location,
+        stores: &dyn StoreProvider,
+    ) -> Result<Location, Error> {
+        let (real, cluster) =
+            (stores.resolve_links(location).await?, stores.resolve_links(&self.cluster).await?);
         if is_within(&real, &cluster) || is_within(&cluster, &real) {
             return Err(Error::InCluster(location.clone()));
         }
@@ -177,26 +183,12 @@ impl Policy {
 
 /// Removes a grant. `folder` is first tried as given, because it may have become a link since.
 async fn withdraw(grants: &mut BTreeSet<Location>, folder: &Location) -> Result<bool, Error> {
-    Ok(grants.remove(folder) || grants.remove(&resolve(folder).await?))
+    Ok(grants.remove(folder) || grants.remove(&OsStores.resolve_links(folder).await?))
 }
 
 /// Compares whole names, so `/data` does not hold `/database`, nor `s3://a` `s3://a.example.org`.
 fn is_within(location: &Location, folder: &Location) -> bool {
     Path::new(&location.to_string()).starts_with(folder.to_string())
-}
-
-/// Resolves the links in as much of a path as exists.
-async fn resolve(location: &Location) -> Result<Location, Error> {
-    // Parsing removes any `..` that was joined on.
-    let location: Location = location.to_string().parse()?;
-    let Some(path) = location.as_path() else { return Ok(location) };
-    for (missing, ancestor) in path.ancestors().enumerate() {
-        if let Ok(mut real) = tokio::fs::canonicalize(ancestor).await {
-            real.extend(path.components().skip(path.components().count() - missing));
-            return Ok(real.to_string_lossy().parse()?);
-        }
-    }
-    Ok(location)
 }
 
 #[cfg(test)]
@@ -239,7 +231,7 @@ mod tests {
         async fn ask(&self, user: &str, source: &str, dest: &str) -> Result<Permitted, Error> {
             let caller =
                 if user == "operator" { Caller::Operator } else { Caller::User(user.into()) };
-            self.policy().await.permit(&caller, &self.at(source), &self.at(dest)).await
+            self.policy().await.permit(&caller, &self.at(source), &self.at(dest), &OsStores).await
         }
     }
 

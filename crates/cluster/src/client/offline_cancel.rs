@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use gridshift_runtime::Host;
-use gridshift_storage::Destination;
+use gridshift_storage::{Destination, StoreProvider};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -75,7 +75,7 @@ async fn cancel(
     let manifests = fencing.await.map_err(|error| unconfirmed(&error))?;
     let fence = FenceResult { manifests, error: None };
 
-    let status = match stored.ok().and_then(restore) {
+    let status = match stored.ok().and_then(|stored| restore(stored, host.stores())) {
         Some(mut job) => {
             let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
             job.add_manifests(&fence.manifests, |manifest| manifest.costs);
@@ -89,7 +89,7 @@ async fn cancel(
 }
 
 /// `None` if the job's plan cannot be read.
-fn restore(stored: StoredJob) -> Option<Job> {
-    let plan = JobPlan::decode(&stored.plan).ok()?;
+fn restore(stored: StoredJob, stores: &dyn StoreProvider) -> Option<Job> {
+    let plan = JobPlan::decode(&stored.plan, stores).ok()?;
     Some(Job::new(Instant::now(), stored.age, stored.record, plan.into()))
 }

@@ -10,8 +10,7 @@ use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
-use gridshift_storage::{Error as StoreError, Location};
-use object_store::ObjectStore;
+use gridshift_storage::{Location, OsStores, StoreProvider};
 use tokio::{net::TcpStream, runtime::Handle};
 
 use crate::{
@@ -99,8 +98,8 @@ impl Host for OsHost {
         scratch.ok_or_else(|| io::Error::other("a client has no scratch folder"))?.spill_file()
     }
 
-    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>, StoreError> {
-        location.open()
+    fn stores(&self) -> &dyn StoreProvider {
+        &OsStores
     }
 }
 
@@ -111,6 +110,6 @@ impl SourceOpener for OsHost {
         absent: AbsentChunks,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let _inside = self.runtime.enter();
-        array.open(absent)
+        array.open(&OsStores, absent)
     }
 }

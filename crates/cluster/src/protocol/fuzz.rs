@@ -3,14 +3,14 @@
 use std::panic::AssertUnwindSafe;
 
 use futures::executor::block_on;
-use gridshift_formats::Archive;
+use gridshift_formats::{Catalog, open_catalog};
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Isel, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
 use gridshift_reduce::Reduction;
 use gridshift_runtime::{Capacity, Rpc};
 use gridshift_shuffle::{Assignment, Attempt};
-use gridshift_storage::{Location, Manifest, Staged, Version};
+use gridshift_storage::{Location, Manifest, OsStores, Staged, Version};
 
 use crate::{
     JobId, JobStatus, Submission,
@@ -41,8 +41,8 @@ fn synthetic(grid: &str) -> Location {
     format!("synth://?years=2019&grid={grid}").parse().unwrap()
 }
 
-fn archive(grid: &str) -> Archive {
-    block_on(Archive::open(&synthetic(grid), &(&request()).into())).unwrap()
+fn catalog(grid: &str) -> Box<dyn Catalog> {
+    block_on(open_catalog(&OsStores, &synthetic(grid), &(&request()).into())).unwrap()
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn control_messages() {
         cutoffs: true,
         reuse: true,
     };
-    let plan = JobPlan::new(&archive("4x6"), &request()).unwrap();
+    let plan = JobPlan::new(&*catalog("4x6"), &request(), &OsStores).unwrap();
     let task = postcard::to_stdvec(&plan.task_at(0)).unwrap();
     let submit = postcard::to_extend(
         &ClientRequest::Submit(JobId(1), submission.into()),
@@ -84,13 +84,13 @@ fn control_messages() {
 #[test]
 fn requests() {
     let sound = postcard::to_stdvec(&request()).unwrap();
-    let [full_size, small] = ["11250x22500", "4x6"].map(archive).map(AssertUnwindSafe);
+    let [full_size, small] = ["11250x22500", "4x6"].map(catalog).map(AssertUnwindSafe);
     let node = Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 2 };
     for_each_input!(|input: &[u8]| {
         hold(input, &sound, 16 * MIB, |bytes| {
             let Ok(request) = postcard::from_bytes::<LogicalPlan>(bytes) else { return };
             if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
-                && let Ok(plan) = JobPlan::new(&small, &request)
+                && let Ok(plan) = JobPlan::new(&**small, &request, &OsStores)
             {
                 plan.estimate(3, node).ok();
             }

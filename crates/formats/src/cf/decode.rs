@@ -15,7 +15,7 @@ const MISSING_VALUE: &str = "missing_value";
 const MAX_MASKED_VALUES: usize = 256;
 
 /// The attributes that say what stored numbers stand for.
-pub(crate) const DECODING: [&str; 8] = [
+pub(crate) const DECODING_ATTRIBUTES: [&str; 8] = [
     FILL_VALUE,
     MISSING_VALUE,
     "scale_factor",
@@ -131,7 +131,7 @@ fn restate_fill_value(attributes: &mut Attributes, dtype: Dtype, fill_values: &[
 }
 
 /// The number that the stored `bits` stand for, once masked and scaled.
-pub(crate) fn decode(encoding: &Encoding, bits: u64) -> Number {
+pub(crate) fn decode_value(encoding: &Encoding, bits: u64) -> Number {
     if encoding.missing.contains(&bits) {
         return Number::Float(f64::NAN);
     }
@@ -150,7 +150,7 @@ pub(crate) fn decode(encoding: &Encoding, bits: u64) -> Number {
 
 /// The value of one element in native byte order, NaN if it is missing.
 pub(crate) fn masked_value(encoding: &Encoding, element: &[u8]) -> f64 {
-    decode(encoding, bits_of(element)).float()
+    decode_value(encoding, bits_of(element)).float()
 }
 
 /// The bits of one element in native byte order, zero-extended.

@@ -1,7 +1,7 @@
 //! Reading a dimension's coordinate as labels.
 
-use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Region, Times};
-use gridshift_storage::{ObjectReader, with_retries};
+use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Times};
+use gridshift_storage::Location;
 use serde_json::Value;
 use zarrs::{
     array::{ArrayBytes, ElementOwned},
@@ -9,50 +9,28 @@ use zarrs::{
 };
 
 use super::{
-    decode::{bits_of, decode},
+    decode::{bits_of, decode_value},
     scalar::Number,
 };
 use crate::{
-    Coordinate, Result, SourceError,
-    zarr::{data_type::byte_string_len, read::coordinate_digests::CoordinateDigests},
+    CatalogQuery, Coordinate, CoordinateValues, Result, SourceError,
+    zarr::data_type::byte_string_len,
 };
 
-/// Coordinates are read whole, so a shape that claims more than this is not believed.
-const MOST_LABELS: u64 = 1 << 27;
-
-/// Reads `coordinate`, which lies in `folder`, for its premise and for its labels. It has none if
-/// its type has none, or if they are times that cannot be decoded and that `request` can do without.
-pub(crate) async fn read(
+/// The labels that all the `values` of a dimension's `coordinate` stand for. There are none if its
+/// type has none, or if they are dates that cannot be decoded and that `query` does not need.
+pub(crate) fn decode(
     coordinate: &Coordinate,
-    objects: &ObjectReader,
-    folder: &str,
-    request: &crate::CatalogQuery,
-) -> Result<(CoordinateDigests, Option<Labels>)> {
-    let (array, address) = (&coordinate.array, objects.address(folder));
-    let chunk = array.chunk_shape(&[0]).map_or(0, |shape| shape[0].get());
-    if array.shape()[0].max(chunk) > MOST_LABELS {
-        return Err(SourceError::unsupported(address, "it is too long for a coordinate"));
-    }
-    let all = Region(array.subset_all().to_ranges());
-    let (stretches, bytes) =
-        with_retries(|| CoordinateDigests::read(array, &all, objects, folder)).await?;
-    let labels = if array.data_type().name_v3().as_deref() == Some("string") {
-        let texts = String::from_array_bytes(array.data_type(), bytes);
-        Some(Labels::Text(texts.map_err(|error| SourceError::corrupt(&address, error))?))
-    } else if let ArrayBytes::Fixed(bytes) = bytes {
-        of_fixed_width(coordinate, &bytes, request)?
-    } else {
-        None
-    };
-    Ok((stretches, labels))
-}
-
-fn of_fixed_width(
-    coordinate: &Coordinate,
-    bytes: &[u8],
-    request: &crate::CatalogQuery,
+    values: CoordinateValues,
+    address: &Location,
+    query: &CatalogQuery,
 ) -> Result<Option<Labels>> {
-    let data_type = coordinate.array.data_type();
+    let CoordinateValues { data_type, bytes, .. } = values;
+    if data_type.name_v3().as_deref() == Some("string") {
+        let texts = String::from_array_bytes(&data_type, bytes);
+        return Ok(Some(Labels::Text(texts.map_err(|it| SourceError::corrupt(address, it))?)));
+    }
+    let ArrayBytes::Fixed(bytes) = bytes else { return Ok(None) };
     let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };
     let elements = bytes.chunks_exact(width);
     let Some(encoding) = &coordinate.encoding else {
@@ -63,9 +41,9 @@ fn of_fixed_width(
         };
         return Ok(Some(Labels::Text(elements.map(text).collect())));
     };
-    let numbers = elements.map(|element| decode(encoding, bits_of(element)));
+    let numbers = elements.map(|element| decode_value(encoding, bits_of(element)));
     match numeric(coordinate, encoding, &numbers) {
-        Err(refusal) if request.needs_dates(&coordinate.dims[0]) => Err(refusal.into()),
+        Err(refusal) if query.needs_dates(&coordinate.dims[0]) => Err(refusal.into()),
         labels => Ok(labels.ok()),
     }
 }

@@ -13,7 +13,14 @@
 
 use std::{io, ops::Range};
 
-use super::{Decompressors, too_long, unshuffle};
+use serde_json::Value;
+
+use super::{
+    BytesDecoder, DecodeContext, Decompressors,
+    decompress::{DECOMPRESSOR_BYTES, block_compressor_bound},
+    shuffle::unshuffle,
+    too_long,
+};
 
 const HEADER_BYTES: usize = 16;
 const FORMAT_VERSION: u8 = 2;
@@ -28,6 +35,43 @@ const NOT_SPLIT: u8 = 0x10;
 /// Blosc splits a block into streams only if its elements are at most this wide, and this many.
 const MAX_SPLIT_ELEMENT_BYTES: usize = 16;
 const MIN_SPLIT_ELEMENTS: usize = 128;
+
+/// The Blosc codec. Each chunk's header names its own compressor and shuffle.
+#[derive(Debug)]
+pub(super) struct Blosc {
+    max_block_bytes: u64,
+}
+
+impl Blosc {
+    /// Twice the largest block size that Blosc chooses by itself.
+    const DEFAULT_MAX_BLOCK_BYTES: u64 = 2 << 20;
+
+    pub fn new(settings: &Value) -> Self {
+        let chosen_bytes = settings["blocksize"].as_u64().unwrap_or(0);
+        Self { max_block_bytes: chosen_bytes.max(Self::DEFAULT_MAX_BLOCK_BYTES) }
+    }
+}
+
+impl BytesDecoder for Blosc {
+    fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
+        block_compressor_bound(decoded_bytes)
+    }
+
+    /// The blocks are for the C library, which decodes the unusual chunks.
+    fn heap_bytes(&self, max_bytes: u64) -> u64 {
+        DECOMPRESSOR_BYTES + 2 * self.block_bytes(max_bytes)
+    }
+
+    fn block_bytes(&self, max_bytes: u64) -> u64 {
+        max_bytes.min(self.max_block_bytes)
+    }
+
+    fn decode(&self, stored: &[u8], into: &mut [u8], context: DecodeContext) -> io::Result<usize> {
+        let chunk = BloscChunk::parse(stored, into.len())?;
+        chunk.decompress(context.wanted, into, context.block, context.decompressors)?;
+        Ok(chunk.len)
+    }
+}
 
 /// A chunk whose header has been checked.
 pub(crate) struct BloscChunk<'a> {
@@ -141,8 +185,8 @@ impl<'a> BloscChunk<'a> {
                 Compressor::Lz4 => {
                     lz4::block::decompress_to_buffer(stream, Some(into.len() as i32), into)?
                 }
-                Compressor::Zlib => decompressors.zlib(stream, into)?,
-                Compressor::Zstd => decompressors.zstd(stream, into)?,
+                Compressor::Zlib => decompressors.deflate().zlib(stream, into)?,
+                Compressor::Zstd => decompressors.zstd().decompress_to_buffer(stream, into)?,
             };
             if len != into.len() {
                 return Err(damaged());

@@ -2,79 +2,96 @@
 //!
 //! Each is undone with the roundings that NumPy makes, since answers are compared bit for bit.
 
+use std::io;
+
 use gridshift_grid::Dtype;
-use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::{BytesDecoder, DecodeContext, too_long};
 use crate::cf::scalar::Number;
 
 /// `delta`, `fixedscaleoffset`, `astype`, or a `quantize` that narrows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Filter {
-    rule: Rule,
-    stored: Element,
-    decoded: Element,
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ElementFilter {
+    rule: FilterRule,
+    stored: ElementType,
+    decoded: ElementType,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Rule {
+#[derive(Clone, Copy, Debug)]
+enum FilterRule {
     Cast,
     Delta,
     Scale { scale: f64, offset: f64 },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Element {
+#[derive(Clone, Copy, Debug)]
+struct ElementType {
     dtype: Dtype,
     is_big_endian: bool,
 }
 
-impl Filter {
-    pub fn parse(id: &str, settings: &Value) -> Option<Self> {
+impl ElementFilter {
+    /// `None` if the `settings` are incomplete, or name a type that is not a number.
+    pub fn new(id: &str, settings: &Value) -> Option<Self> {
         let number = |key| settings[key].as_f64();
         let (rule, decoded, stored) = match id {
-            "astype" => (Rule::Cast, "decode_dtype", "encode_dtype"),
-            "quantize" => (Rule::Cast, "dtype", "astype"),
-            "delta" => (Rule::Delta, "dtype", "astype"),
+            "astype" => (FilterRule::Cast, "decode_dtype", "encode_dtype"),
+            "quantize" => (FilterRule::Cast, "dtype", "astype"),
+            "delta" => (FilterRule::Delta, "dtype", "astype"),
             "fixedscaleoffset" => {
-                let rule = Rule::Scale { scale: number("scale")?, offset: number("offset")? };
+                let rule = FilterRule::Scale { scale: number("scale")?, offset: number("offset")? };
                 (rule, "dtype", "astype")
             }
             _ => return None,
         };
-        let decoded = Element::parse(settings[decoded].as_str()?)?;
-        let stored = settings[stored].as_str().map_or(Some(decoded), Element::parse)?;
+        let decoded = ElementType::parse(settings[decoded].as_str()?)?;
+        let stored = settings[stored].as_str().map_or(Some(decoded), ElementType::parse)?;
         Some(Self { rule, stored, decoded })
     }
+}
 
-    /// What so many bytes of elements take once they are filtered.
-    pub fn stored_bytes(&self, decoded_bytes: u64) -> u64 {
+impl BytesDecoder for ElementFilter {
+    fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
         decoded_bytes.div_ceil(self.decoded.dtype.bytes() as u64) * self.stored.dtype.bytes() as u64
     }
 
-    pub fn undo(&self, bytes: &[u8]) -> Vec<u8> {
+    fn heap_bytes(&self, _: u64) -> u64 {
+        0
+    }
+
+    fn decoded_bytes(&self, stored: &[u8]) -> Option<u64> {
+        Some((stored.len() / self.stored.dtype.bytes() * self.decoded.dtype.bytes()) as u64)
+    }
+
+    fn decode(&self, bytes: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
         let Self { rule, stored, decoded } = *self;
         let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|it| stored.read(it));
+        let into = into.get_mut(..numbers.len() * decoded.dtype.bytes()).ok_or_else(too_long)?;
         match rule {
-            Rule::Cast => decoded.write(numbers),
-            Rule::Delta => {
+            FilterRule::Cast => decoded.write(into, numbers),
+            FilterRule::Delta => {
                 // `np.cumsum(stored, out=decoded)` sums in a type that holds both.
                 let common = result_type(stored.dtype, decoded.dtype);
-                decoded.write(numbers.scan(None, |sum: &mut Option<Number>, step| {
-                    let step = step.cast(common);
-                    *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(common)));
-                    *sum
-                }))
+                decoded.write(
+                    into,
+                    numbers.scan(None, |sum: &mut Option<Number>, step| {
+                        let step = step.cast(common);
+                        *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(common)));
+                        *sum
+                    }),
+                );
             }
-            Rule::Scale { scale, offset } => {
+            FilterRule::Scale { scale, offset } => {
                 // NumPy divides integers as float64, and floats in their own precision.
                 let precision = if stored.dtype.is_float() { stored.dtype } else { Dtype::F64 };
                 let round = |value| Number::Float(value).cast(precision).float();
                 let (scale, offset) = (round(scale), round(offset));
                 let unscale = |it: Number| Number::Float(round(round(it.float() / scale) + offset));
-                decoded.write(numbers.map(unscale))
+                decoded.write(into, numbers.map(unscale));
             }
         }
+        Ok(into.len())
     }
 }
 
@@ -92,7 +109,7 @@ fn result_type(a: Dtype, b: Dtype) -> Dtype {
     smallest_first.find(|&it| holds(it, a) && holds(it, b)).unwrap_or(F64)
 }
 
-impl Element {
+impl ElementType {
     /// From any of NumPy's spellings: `<f4`, `f4` or `float32`.
     fn parse(name: &str) -> Option<Self> {
         let bare = name.trim_start_matches(['<', '>', '|', '=']);
@@ -110,13 +127,12 @@ impl Element {
         Number::of(self.dtype, self.in_order(bits))
     }
 
-    fn write(self, numbers: impl Iterator<Item = Number>) -> Vec<u8> {
+    fn write(self, into: &mut [u8], numbers: impl Iterator<Item = Number>) {
         let width = self.dtype.bytes();
-        let mut bytes = Vec::with_capacity(numbers.size_hint().1.unwrap_or(0) * width);
-        for number in numbers {
-            bytes.extend(&self.in_order(number.to_bits(self.dtype)).to_le_bytes()[..width]);
+        for (element, number) in into.chunks_exact_mut(width).zip(numbers) {
+            let bits = self.in_order(number.to_bits(self.dtype));
+            element.copy_from_slice(&bits.to_le_bytes()[..width]);
         }
-        bytes
     }
 
     /// From little-endian to its own byte order, or back.

@@ -1,60 +1,146 @@
-//! Decompressing bytes that are not trusted, into buffers that the caller has reserved.
+//! Codecs, for every format. [`find`] lists those that can be read, and [`compress`] those that
+//! results can be written with.
 //!
-//! Nothing here allocates by what the bytes claim, and the usual codecs allocate nothing at all
-//! for a chunk: fresh memory costs more than decompressing into it (journal 052).
+//! Stored bytes are untrusted. They are decoded into buffers that the caller has reserved, and
+//! nothing is allocated by what the bytes claim. The usual codecs allocate nothing at all for a
+//! chunk, because fresh memory costs more than decompressing into it (journal 052).
 
 pub(crate) mod blosc;
+mod checksum;
 pub(crate) mod compress;
-pub(crate) mod deflate;
-pub(crate) mod filter;
-pub(crate) mod fletcher32;
-pub(crate) mod layer;
-pub(crate) mod pipeline;
+mod decompress;
+mod deflate;
+mod filter;
+mod pipeline;
+mod shuffle;
 pub(crate) mod stream;
-pub(crate) mod unshuffle;
 
-use std::io::{self, Read};
+use std::{fmt::Debug, io, ops::Range, sync::Arc};
 
-use self::deflate::Inflater;
-pub(crate) use self::{blosc::BloscChunk, unshuffle::unshuffle};
+use serde_json::Value;
 
-/// The libraries' decompressor states. Each is made on first use, and used for chunk after chunk.
-#[derive(Default)]
-pub(crate) struct Decompressors {
-    zstd: Option<zstd::bulk::Decompressor<'static>>,
-    deflate: Option<Inflater>,
+use self::{
+    blosc::Blosc,
+    checksum::Adler32,
+    decompress::{Bzip2, Deflate, Lz4, Zstd},
+    filter::ElementFilter,
+    shuffle::ByteShuffle,
+};
+pub(crate) use self::{
+    decompress::Decompressors,
+    pipeline::{CodecPipeline, StoredChunk},
+};
+
+/// The codec that [numcodecs](https://numcodecs.readthedocs.io/en/stable/) calls `name`, with these
+/// `settings`. A new codec is one line here. The error says why it cannot be read.
+pub(crate) fn find(name: &str, settings: &Value) -> Result<CodecStep, String> {
+    Ok(match name {
+        "zstd" => CodecStep::of(Zstd),
+        "gzip" => CodecStep::of(Deflate::Gzip),
+        "zlib" => CodecStep::of(Deflate::Zlib),
+        "bz2" => CodecStep::of(Bzip2),
+        "lz4" => CodecStep::of(Lz4),
+        "blosc" => CodecStep::of(Blosc::new(settings)),
+        "shuffle" => CodecStep::of(ByteShuffle::new(settings)?),
+        "adler32" => CodecStep::of(Adler32::new(settings)),
+        "crc32c" => CodecStep::Checksum(crc32c::crc32c),
+        "fletcher32" => CodecStep::Checksum(checksum::fletcher32),
+        "astype" | "delta" | "fixedscaleoffset" | "quantize" => {
+            CodecStep::of(ElementFilter::new(name, settings).ok_or_else(|| unsupported(name))?)
+        }
+        _ => return Err(unsupported(name)),
+    })
 }
 
-/// Each method returns how much of `into` it filled, and fails rather than pass its end.
-impl Decompressors {
-    pub fn zstd(&mut self, bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
-        self.zstd.get_or_insert_default().decompress_to_buffer(bytes, into)
+/// Why an array with the codec `name` cannot be read.
+pub(crate) fn unsupported(name: &str) -> String {
+    format!("its codec {name} is not supported")
+}
+
+/// One codec from bytes to bytes.
+#[derive(Clone, Debug)]
+pub(crate) enum CodecStep {
+    /// It reads one buffer and writes another.
+    Decoder(Arc<dyn BytesDecoder>),
+    /// This function of the data follows it, in four little-endian bytes. Verifying it copies nothing.
+    Checksum(fn(&[u8]) -> u32),
+}
+
+impl CodecStep {
+    /// No node could hold this much, and below it a chain of widening filters cannot overflow.
+    const MAX_STORED_BYTES: u64 = 1 << 52;
+
+    fn of(decoder: impl BytesDecoder + 'static) -> Self {
+        Self::Decoder(Arc::new(decoder))
     }
 
-    pub fn zlib(&mut self, bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
-        self.deflate.get_or_insert_with(Inflater::new).zlib(bytes, into)
-    }
-
-    pub fn gzip(&mut self, bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
-        self.deflate.get_or_insert_with(Inflater::new).gzip(bytes, into)
-    }
-
-    pub fn bzip2(bytes: &[u8], into: &mut [u8]) -> io::Result<usize> {
-        let (mut stream, mut filled) = (bzip2::bufread::MultiBzDecoder::new(bytes), 0);
-        while filled < into.len() {
-            match stream.read(&mut into[filled..])? {
-                0 => return Ok(filled),
-                len => filled += len,
-            }
+    /// The most that `decoded_bytes` take once this codec has encoded them.
+    pub fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
+        match self {
+            Self::Decoder(decoder) => decoder.max_stored_bytes(decoded_bytes),
+            Self::Checksum(_) => decoded_bytes + checksum::CHECKSUM_BYTES as u64,
         }
-        // Reading on to the end is also what verifies the stream's checksum.
-        match stream.read(&mut [0])? {
-            0 => Ok(filled),
-            _ => Err(too_long()),
-        }
+        .min(Self::MAX_STORED_BYTES)
+    }
+
+    /// Decodes `stored` into a new buffer, whose size the stored bytes may decide. So this is only
+    /// for coordinates, which are read in a subprocess. `max_bytes` bounds the output, if it is known.
+    pub fn decode_to_vec(&self, stored: &[u8], max_bytes: Option<u64>) -> io::Result<Vec<u8>> {
+        let decoder = match self {
+            Self::Decoder(decoder) => decoder,
+            Self::Checksum(sum) => return Ok(checksum::verify_trailing(*sum, stored)?.to_vec()),
+        };
+        let max_bytes = (decoder.decoded_bytes(stored).or(max_bytes))
+            .ok_or_else(|| io::Error::other("its decoded size is not known"))?;
+        let mut into = vec![0; max_bytes as usize];
+        let context = DecodeContext {
+            wanted: 0..into.len(),
+            block: &mut vec![0; decoder.block_bytes(max_bytes) as usize],
+            decompressors: &mut Decompressors::default(),
+        };
+        let len = decoder.decode(stored, &mut into, context)?;
+        into.truncate(len);
+        Ok(into)
     }
 }
 
+/// Undoes one codec. It runs inside a node, on bytes that a user controls.
+pub(crate) trait BytesDecoder: Debug + Send + Sync {
+    /// The most that `decoded_bytes` take once encoded. Compressors expand what they cannot shrink.
+    /// A longer chunk is reported as corrupt without being read.
+    fn max_stored_bytes(&self, decoded_bytes: u64) -> u64;
+
+    /// The most that [`decode`](Self::decode) allocates, in Rust or in C, if its input and its
+    /// output are at most `max_bytes`.
+    fn heap_bytes(&self, max_bytes: u64) -> u64;
+
+    /// The length of [`DecodeContext::block`] that it needs, if its output is at most `max_bytes`.
+    fn block_bytes(&self, _max_bytes: u64) -> u64 {
+        0
+    }
+
+    /// The length that `stored` claims to decode to, if it says. This is used only for coordinates,
+    /// where the metadata does not give the size of a chunk of strings.
+    fn decoded_bytes(&self, _stored: &[u8]) -> Option<u64> {
+        None
+    }
+
+    /// Decodes `stored` into the start of `into`, and returns the length of the output. Fails if
+    /// `into` is too short.
+    fn decode(&self, stored: &[u8], into: &mut [u8], context: DecodeContext) -> io::Result<usize>;
+}
+
+/// What a [`BytesDecoder`] may use beside its input and output.
+pub(crate) struct DecodeContext<'a> {
+    /// The part of the output that is needed. The rest may be left unwritten.
+    pub wanted: Range<usize>,
+    /// Scratch space, as long as [`BytesDecoder::block_bytes`].
+    pub block: &'a mut [u8],
+    /// Library states that are reused from chunk to chunk.
+    pub decompressors: &'a mut Decompressors,
+}
+
+/// The error of a decoder whose output does not fit.
 fn too_long() -> io::Error {
     io::Error::other("it holds more than a chunk")
 }

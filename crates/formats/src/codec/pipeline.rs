@@ -1,28 +1,24 @@
 //! From a chunk's stored bytes to its elements, in memory that is known beforehand.
 //!
-//! The metadata says how large a chunk is, so every layer is undone into a buffer of a fixed size.
+//! The metadata says how large a chunk is, so every step is undone into a buffer of a fixed size.
 //! What the stored bytes claim about themselves never decides an allocation.
 
 use std::ops::Range;
 
 use ndarray::{ArrayViewD, ArrayViewMutD};
-use zarrs::array::CodecChain;
 
-use super::{
-    Decompressors,
-    layer::{Checksum, Layer, configuration, name, undo_filter, unknown},
-};
+use super::{BytesDecoder, CodecStep, DecodeContext, Decompressors, checksum::verify_trailing};
 
 /// Each compressor may expand its input, so the size bound of a longer chain could overflow.
-const MAX_LAYERS: usize = 32;
+const MAX_STEPS: usize = 32;
 
 /// The codecs of one array. Its errors say what is wrong, and leave it to the caller to say where.
 pub(crate) struct CodecPipeline {
     /// From the elements outwards.
-    layers: Vec<Layer>,
+    steps: Vec<CodecStep>,
     /// The axis of the chunk that each stored axis is, unless they are in C order.
     stored_axes: Option<Vec<usize>>,
-    swapped: bool,
+    is_byte_swapped: bool,
     element_bytes: usize,
 }
 
@@ -37,45 +33,31 @@ pub(crate) struct StoredChunk<'a> {
 }
 
 impl CodecPipeline {
+    /// `steps` are in the order in which they were applied. `stored_axes` gives the chunk's axis for
+    /// each stored axis. Fails if there are too many steps.
     pub(crate) fn new(
-        chain: &CodecChain,
+        steps: Vec<CodecStep>,
+        stored_axes: Vec<usize>,
         element_bytes: usize,
-        rank: usize,
+        is_byte_swapped: bool,
     ) -> Result<Self, String> {
-        let mut axes: Vec<usize> = (0..rank).collect();
-        for codec in chain.array_to_array_codecs() {
-            match name(codec.as_ref()).as_ref() {
-                // Rounding changed the values as they were written, and leaves nothing to undo.
-                "bitround" => {}
-                "transpose" => {
-                    let order = configuration(codec.as_ref())["order"].take();
-                    let order: Vec<usize> = serde_json::from_value(order).unwrap_or_default();
-                    if order.len() != rank {
-                        return Err("its transpose codec has another number of dimensions".into());
-                    }
-                    axes = order.iter().map(|&axis| axes[axis]).collect();
-                }
-                other => return Err(unknown(other)),
-            }
+        if steps.len() > MAX_STEPS {
+            return Err(format!("it has more than {MAX_STEPS} compressors and filters"));
         }
-        let bytes = chain.array_to_bytes_codec().as_ref();
-        if name(bytes) != "bytes" {
-            return Err(unknown(&name(bytes)));
-        }
-        if chain.bytes_to_bytes_codecs().len() > MAX_LAYERS {
-            return Err(format!("it has more than {MAX_LAYERS} compressors and filters"));
-        }
-        let foreign = if cfg!(target_endian = "little") { "big" } else { "little" };
-        Ok(Self {
-            layers: chain
-                .bytes_to_bytes_codecs()
-                .iter()
-                .map(Layer::new)
-                .collect::<Result<_, _>>()?,
-            stored_axes: (!axes.is_sorted()).then_some(axes),
-            swapped: configuration(bytes)["endian"] == foreign,
-            element_bytes,
+        let stored_axes = (!stored_axes.is_sorted()).then_some(stored_axes);
+        Ok(Self { steps, stored_axes, is_byte_swapped, element_bytes })
+    }
+
+    fn decoders(&self) -> impl Iterator<Item = &dyn BytesDecoder> {
+        self.steps.iter().filter_map(|step| match step {
+            CodecStep::Decoder(decoder) => Some(&**decoder),
+            CodecStep::Checksum(_) => None,
         })
+    }
+
+    /// The most that a chunk of `chunk_bytes` takes in the store, or in any buffer on the way there.
+    pub(crate) fn max_stored_bytes(&self, chunk_bytes: u64) -> u64 {
+        if self.is_in_place() { chunk_bytes } else { self.buffered_bytes(chunk_bytes) }
     }
 
     pub(crate) fn element_bytes(&self) -> usize {
@@ -84,20 +66,18 @@ impl CodecPipeline {
 
     /// Whether stored bytes can be read to where the elements belong.
     pub(crate) fn is_in_place(&self) -> bool {
-        self.layers.is_empty() && self.stored_axes.is_none()
+        self.steps.is_empty() && self.stored_axes.is_none()
     }
 
     /// The stored size of a chunk of `chunk_bytes`, if nothing but checksums is added to it.
     pub(crate) fn exact_stored_bytes(&self, chunk_bytes: u64) -> Option<u64> {
-        let exact =
-            self.layers.iter().all(|layer| matches!(layer, Layer::Checksum(Checksum::Crc32c)));
-        exact.then(|| stored_bound(&self.layers, chunk_bytes))
+        self.decoders().next().is_none().then(|| stored_bound(&self.steps, chunk_bytes))
     }
 
     pub(crate) fn check_stored_len(&self, len: u64, chunk_bytes: u64) -> Result<(), String> {
         match self.exact_stored_bytes(chunk_bytes) {
             Some(exact) if len != exact => Err(format!("it has {len} bytes instead of {exact}")),
-            _ if len > stored_bound(&self.layers, chunk_bytes) => {
+            _ if len > stored_bound(&self.steps, chunk_bytes) => {
                 Err(format!("it has {len} bytes, too many for a chunk of {chunk_bytes}"))
             }
             _ => Ok(()),
@@ -107,14 +87,14 @@ impl CodecPipeline {
     /// The most that the stored bytes of one chunk take, where they need a buffer.
     pub(crate) fn buffered_bytes(&self, chunk_bytes: u64) -> u64 {
         // A filter that narrows makes the stored bytes fewer than those on the way to them.
-        let sizes = (0..=self.layers.len()).map(|n| stored_bound(&self.layers[..n], chunk_bytes));
+        let sizes = (0..=self.steps.len()).map(|n| stored_bound(&self.steps[..n], chunk_bytes));
         sizes.max().filter(|_| !self.is_in_place()).unwrap_or(0)
     }
 
     /// The length of the scratch space that [`Self::decode`] needs.
     pub(crate) fn scratch_bytes(&self, chunk_bytes: u64) -> u64 {
-        let needs_second_buffer = (self.layers.iter().enumerate())
-            .any(|(depth, layer)| matches!(layer, Layer::Transform(_)) && !self.is_final(depth));
+        let needs_second_buffer = (self.steps.iter().enumerate())
+            .any(|(depth, step)| matches!(step, CodecStep::Decoder(_)) && !self.is_final(depth));
         self.block_bytes(chunk_bytes)
             + if needs_second_buffer { self.buffered_bytes(chunk_bytes) } else { 0 }
     }
@@ -122,15 +102,15 @@ impl CodecPipeline {
     /// The most that [`Self::decode`] allocates.
     pub(crate) fn heap_bytes(&self, chunk_bytes: u64) -> u64 {
         let buffered_bytes = self.buffered_bytes(chunk_bytes);
-        self.layers.iter().map(|layer| layer.heap_bytes(buffered_bytes)).sum()
+        self.decoders().map(|it| it.heap_bytes(buffered_bytes)).sum()
     }
 
     fn block_bytes(&self, chunk_bytes: u64) -> u64 {
         let buffered_bytes = self.buffered_bytes(chunk_bytes);
-        self.layers.iter().map(|layer| layer.block_bytes(buffered_bytes)).max().unwrap_or(0)
+        self.decoders().map(|it| it.block_bytes(buffered_bytes)).max().unwrap_or(0)
     }
 
-    /// Whether undoing the layer at `depth` gives the elements in the order in which they should lie.
+    /// Whether undoing the step at `depth` gives the elements in the order in which they should lie.
     fn is_final(&self, depth: usize) -> bool {
         depth == 0 && self.stored_axes.is_none()
     }
@@ -146,21 +126,23 @@ impl CodecPipeline {
         let StoredChunk { buffer: mut bytes, mut len, shape, wanted } = chunk;
         let (block, mut spare) = scratch.split_at_mut(self.block_bytes(into.len() as u64) as usize);
         let mut is_placed = false;
-        for (depth, layer) in self.layers.iter().enumerate().rev() {
-            let max_bytes = stored_bound(&self.layers[..depth], into.len() as u64);
-            len = match layer {
-                Layer::Checksum(checksum) => checksum.verify(&bytes[..len])?,
-                Layer::Filter(filter) => undo_filter(&**filter, bytes, len, max_bytes)?,
-                Layer::Transform(transform) if self.is_final(depth) => {
+        for (depth, step) in self.steps.iter().enumerate().rev() {
+            let max_bytes = stored_bound(&self.steps[..depth], into.len() as u64);
+            let decoded = match step {
+                CodecStep::Checksum(sum) => verify_trailing(*sum, &bytes[..len]).map(<[u8]>::len),
+                CodecStep::Decoder(decoder) if self.is_final(depth) => {
                     is_placed = true;
-                    transform.undo(&bytes[..len], wanted.clone(), into, block, decompressors)?
+                    let context = DecodeContext { wanted: wanted.clone(), block, decompressors };
+                    decoder.decode(&bytes[..len], into, context)
                 }
-                Layer::Transform(transform) => {
+                CodecStep::Decoder(decoder) => {
                     std::mem::swap(&mut bytes, &mut spare);
                     let output = &mut bytes[..max_bytes as usize];
-                    transform.undo(&spare[..len], 0..output.len(), output, block, decompressors)?
+                    let context = DecodeContext { wanted: 0..output.len(), block, decompressors };
+                    decoder.decode(&spare[..len], output, context)
                 }
             };
+            len = decoded.map_err(|error| format!("it cannot be decoded ({error})"))?;
         }
         if len != into.len() {
             return Err(format!("it decodes to {len} bytes instead of {}", into.len()));
@@ -197,7 +179,7 @@ impl CodecPipeline {
         fn reverse_each<const N: usize>(bytes: &mut [u8]) {
             bytes.as_chunks_mut::<N>().0.iter_mut().for_each(|element| element.reverse());
         }
-        match (self.swapped, self.element_bytes) {
+        match (self.is_byte_swapped, self.element_bytes) {
             (true, 2) => reverse_each::<2>(elements),
             (true, 4) => reverse_each::<4>(elements),
             (true, 8) => reverse_each::<8>(elements),
@@ -206,9 +188,9 @@ impl CodecPipeline {
     }
 }
 
-/// The most that `bytes` become under `layers`.
-fn stored_bound(layers: &[Layer], bytes: u64) -> u64 {
-    layers.iter().fold(bytes, |bytes, layer| layer.stored_bound(bytes))
+/// The most that `bytes` become under `steps`.
+fn stored_bound(steps: &[CodecStep], bytes: u64) -> u64 {
+    steps.iter().fold(bytes, |bytes, step| step.max_stored_bytes(bytes))
 }
 
 fn transpose<const N: usize>(stored: &[u8], axes: &[usize], shape: &[u64], into: &mut [u8]) {

@@ -1,48 +1,108 @@
-//! Where input chunks come from.
+//! The interfaces that a format implements in order to be read.
 //!
 //! ```text
-//!   once a job                               on every node
-//!   SOURCE ──► Archive ──► SourceArray ═════► Source::read ──► chunk, version
-//!              metadata,   one variable,      Zarr or synthetic
-//!              labels      on the wire
+//!   once for each job, in a subprocess          on every node
+//!   SOURCE ──► Catalog ──► ArrayDescriptor ═══► Source ──► elements, version
+//!              schema,     one variable,        fetch, read
+//!              labels      sent as SourceArray
 //! ```
 //!
-//! The invariant: a chunk's bytes and its [`Version`] always belong together, and a read allocates
-//! no more than it announced, whatever the store holds.
+//! A format whose chunks are byte ranges of objects need not implement [`Source`]. It implements
+//! [`ChunkResolver`], and [`ChunkSource`] does the fetching, retrying and decoding.
 
-pub(crate) mod buffers;
-pub(crate) mod query;
-
+mod buffers;
+mod catalog;
+mod chunk_source;
+mod coordinate;
+mod descriptor;
 mod opener;
-
-use std::sync::Arc;
+mod query;
+mod schema;
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
-use gridshift_plan::AbsentChunks;
-use gridshift_storage::{FetchLimits, Location, ObjectReader, Version};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use gridshift_storage::{FetchLimits, Version};
 
-pub use self::opener::SourceOpener;
-use crate::{
-    FetchedChunk, ReadBuffers, ReadMemory, Result, Synthetic,
-    zarr::read::{
-        chunks::ZarrSource,
-        fingerprint::{Copied, SourceFingerprint},
-    },
+pub(crate) use self::chunk_source::{ChunkResolver, ChunkSource};
+pub use self::{
+    buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
+    catalog::Catalog,
+    coordinate::{Coordinate, CoordinateValues},
+    descriptor::ArrayDescriptor,
+    opener::SourceOpener,
+    query::CatalogQuery,
+    schema::{Attributes, SourceSchema},
 };
+use crate::Result;
 
-/// The attributes of a Zarr group or array.
-pub type Attributes = serde_json::Map<String, serde_json::Value>;
-
-/// The input chunks of one variable.
+/// Reads the input chunks of one variable.
+///
+/// Reading has two steps. [`fetch`](Self::fetch) waits for stored bytes, far ahead of their use.
+/// [`read`](Self::read) decodes them on a compute thread. A source with nothing to wait for, such as
+/// local files, asks for no fetch and does both in `read`.
+///
+/// # Notes for implementers
+///
+/// - A chunk's bytes must all come from the one [`Version`] that is returned with them. The commit
+///   compares those versions with [`versions`](Self::versions), so the two must agree.
+/// - Allocate no more than [`read_memory`](Self::read_memory) announced, whatever the stored bytes
+///   claim, and start no threads.
+/// - Stored bytes are untrusted. Report damage as an error that names the chunk.
+/// - To cache stored bytes, wrap a source. Announce its [`fetch_memory`](Self::fetch_memory), serve
+///   `fetch` from the cache or from the inner source, and pass `read` on. `read` decodes whatever is
+///   in [`ReadBuffers::fetched`], also for a source that did not ask for a fetch itself.
+///
+/// # Example
+///
+/// ```
+/// use gridshift_formats::{ReadBuffers, ReadMemory, Result, Source, read_chunks};
+/// use gridshift_grid::{Input, Region};
+/// use gridshift_storage::Version;
+///
+/// /// An array of bytes, in which each element is the index of its chunk.
+/// struct Numbered;
+///
+/// #[async_trait::async_trait]
+/// impl Source for Numbered {
+///     fn read_memory(&self, inputs: usize, _chunk_bytes: u64) -> ReadMemory {
+///         ReadMemory { heap_bytes: 8 * inputs as u64, ..ReadMemory::default() }
+///     }
+///
+///     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+///         for (input, into) in inputs.iter().zip(buffers.into.chunks_mut(buffers.stride)) {
+///             into[..input.region.elements() as usize].fill(input.index[0] as u8);
+///         }
+///         Ok(vec![Version::of(b"constant"); inputs.len()])
+///     }
+///
+///     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+///         Ok(vec![Version::of(b"constant"); inputs.len()])
+///     }
+///
+///     fn name(&self, input: &Input) -> String {
+///         format!("numbered/{}", input.index[0])
+///     }
+/// }
+///
+/// let (input, mut elements) = (Input { index: vec![3], region: Region(vec![6..8]) }, [0; 2]);
+/// read_chunks(&Numbered, &[input], &mut elements, 2)?;
+/// assert_eq!(elements, [3, 3]);
+/// # Result::<()>::Ok(())
+/// ```
 #[async_trait]
 pub trait Source: Send + Sync {
-    /// What reading `inputs` chunks of up to `chunk_bytes` needs, and whether it needs a fetch.
+    /// The memory needed to read `inputs` chunks of up to `chunk_bytes` each, and whether they
+    /// should be fetched first.
     fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory;
 
-    /// Puts the stored bytes of input `i` at `into[i * stride..]`. Waits, and computes little.
+    /// The memory that [`fetch`](Self::fetch) needs, even if [`read_memory`](Self::read_memory) asks
+    /// for no fetch. `None` if this source has no stored bytes.
+    fn fetch_memory(&self, inputs: usize, chunk_bytes: u64) -> Option<FetchMemory> {
+        self.read_memory(inputs, chunk_bytes).fetch
+    }
+
+    /// Puts the stored bytes of input `i` at `into[i * stride..]`, without decoding them. If the
+    /// source did not ask for a fetch, this may block on a file system.
     async fn fetch(
         &self,
         _inputs: &[Input],
@@ -53,119 +113,29 @@ pub trait Source: Send + Sync {
         Ok(Vec::new())
     }
 
-    /// How many requests the store should have under way now, to hide its delay from this node.
+    /// How many requests should be in flight now, to hide the store's latency from this node.
     fn request_window(&self) -> u32 {
         0
     }
 
-    /// Decodes `inputs`, after reading them unless they were fetched. Returns the version that was
-    /// read of each. Blocks, and computes on the calling thread alone.
+    /// Decodes `inputs`, after reading them unless they were fetched, and returns the version that
+    /// was read of each. Blocks, and computes only on the calling thread.
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>>;
 
-    /// The smallest part of `input` that can be read by itself and holds all of it that is `wanted`.
+    /// The smallest part of `input` that can be read by itself and covers its overlap with `wanted`.
     fn narrow(&self, input: Input, _wanted: &Region) -> Input {
         input
     }
 
-    /// The version that each chunk has now. Reads no data.
+    /// The version that each of `inputs` has now. Reads no data.
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>>;
 
-    /// Whether [`Self::versions`] is faster for each chunk the more of them it is asked for.
+    /// Whether [`versions`](Self::versions) uses listings, and so costs less for each chunk when it
+    /// is given many at once.
     fn lists_versions(&self) -> bool {
         false
     }
 
-    /// Whether the metadata and the labels that it was planned with have kept their versions. If
-    /// not, ask [`SourceArray::check_premises`].
-    async fn premises_are_untouched(&self) -> Result<bool> {
-        Ok(true)
-    }
-
-    /// The chunk's key, for errors.
+    /// What error messages call the chunk: usually its key.
     fn name(&self, input: &Input) -> String;
-}
-
-/// All that a node needs to read one variable.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SourceArray {
-    pub(crate) location: Location,
-    /// The array's folder under `location`; empty for a lone array.
-    pub(crate) folder: String,
-    /// Its Zarr metadata as JSON, without attributes.
-    pub(crate) metadata: String,
-    /// The [`storage_hash`] of `metadata`.
-    pub(crate) storage_hash: u128,
-    pub(crate) premises: SourceFingerprint,
-}
-
-impl SourceArray {
-    /// The array in `folder` under `location`, taken to have this `metadata`.
-    pub(crate) fn new(location: &Location, folder: String, metadata: &impl ToString) -> Self {
-        let metadata = metadata.to_string();
-        Self {
-            location: location.clone(),
-            folder,
-            storage_hash: storage_hash(&metadata),
-            metadata,
-            premises: SourceFingerprint::default(),
-        }
-    }
-
-    /// A reader of the variable. Does no I/O, and must be called inside a tokio runtime.
-    pub fn open(&self, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
-        if let Some(spec) = Synthetic::at(&self.location)? {
-            return Ok(Arc::new(spec));
-        }
-        let objects = ObjectReader::at(&self.location)?;
-        Ok(Arc::new(ZarrSource::new(self, objects, absent)?))
-    }
-
-    /// The same array along `dims`, for a result that also holds the `copied` coordinates.
-    #[must_use]
-    pub fn beside(mut self, copied: &Copied, dims: &[String]) -> Self {
-        self.premises.add(copied, dims);
-        self
-    }
-
-    /// The same array, for one who reads only `region` and so depends on no other labels.
-    #[must_use]
-    pub fn within(mut self, region: &Region) -> Self {
-        self.premises.narrow(&region.0);
-        self
-    }
-
-    /// Fails unless the chunks still have the meaning, and the labels, that they were planned with.
-    /// Like planning, this takes as much memory as the store's contents ask for.
-    pub async fn check_premises(&self) -> Result<()> {
-        self.premises.check(&self.location).await
-    }
-
-    /// Equal for two arrays only if a chunk with the same index and the same extent would be read
-    /// from them in the same way. An append does not change it.
-    pub fn identity(&self) -> impl Serialize {
-        let Self { location, folder, metadata: _, storage_hash, premises: _ } = self;
-        (location, folder, storage_hash)
-    }
-
-    /// The source that holds the variable.
-    pub fn location(&self) -> &Location {
-        &self.location
-    }
-}
-
-/// A hash of an array's `metadata`, without what an append changes: the shape, and the list of
-/// chunks in a rectilinear grid. Plans have both for the chunks that they read. They do not know
-/// where shards end, so a rectilinear grid of shards stays in the hash.
-fn storage_hash(metadata: &str) -> u128 {
-    let Ok(mut fields) = serde_json::from_str::<Attributes>(metadata) else {
-        return xxh3_128(metadata.as_bytes());
-    };
-    fields.remove("shape");
-    let is_sharded = fields.get("codecs").is_some_and(|it| it.to_string().contains("sharding"));
-    if let Some(grid) = fields.get_mut("chunk_grid").filter(|it| it["name"] == "rectilinear")
-        && !is_sharded
-    {
-        grid["configuration"].take();
-    }
-    xxh3_128(serde_json::Value::Object(fields).to_string().as_bytes())
 }

@@ -6,7 +6,7 @@ use gridshift_plan::AbsentChunks;
 
 use crate::{Result, Source, SourceArray};
 
-/// Opens sources for a node. A real node calls [`SourceArray::open`], and the simulation returns
+/// Opens sources for a node. A real node calls [`open`](crate::ArrayDescriptor::open), and the simulation returns
 /// sources that it can slow down, change or fail.
 ///
 /// # Notes for implementers
@@ -21,7 +21,7 @@ use crate::{Result, Source, SourceArray};
 ///
 /// impl SourceOpener for Direct {
 ///     fn source(&self, array: &SourceArray, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
-///         array.open(absent)
+///         array.open(&gridshift_storage::OsStores, absent)
 ///     }
 /// }
 /// ```

@@ -1,34 +1,56 @@
-//! What a plan needs to know of a source before it can be bound to it.
+//! Which parts of a source a request needs.
+
+use std::collections::BTreeSet;
 
 use gridshift_plan::LogicalPlan;
 
-/// The part of a source's metadata that has to be readable. A fault elsewhere is not an error.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Tells a catalog which labels to read, and which faults in the source are errors. A faulty array
+/// that is not needed is only left out. The default needs every variable, and no dates.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CatalogQuery {
-    /// The variables. If empty, all of them.
-    pub variables: Vec<String>,
-    /// The dimensions whose dates must be decodable. `None` stands for all.
-    pub dates: Option<Vec<String>>,
+    /// The variables that are needed. `None` means all that can be processed.
+    pub variables: Option<BTreeSet<String>>,
+    /// The dimensions whose labels must be decoded, if they are dates.
+    pub date_dims: BTreeSet<String>,
+    /// Whether that holds for every dimension, because the request groups by time without naming one.
+    pub needs_all_dates: bool,
 }
 
 impl CatalogQuery {
-    /// Asks for these variables, or for all if there are none, and needs no dates.
-    pub fn of_variables(variables: &[&str]) -> Self {
-        Self { variables: owned(variables), dates: Some(Vec::new()) }
+    /// Asks only what the source holds. No labels are read, and no faulty array is an error.
+    pub fn schema_only() -> Self {
+        Self::of_variables(&[])
     }
 
-    pub(crate) fn needs_dates(&self, dim: &str) -> bool {
-        self.dates.as_ref().is_none_or(|dims| dims.iter().any(|it| it == dim))
+    /// Needs only these variables, and no dates.
+    pub fn of_variables(names: &[&str]) -> Self {
+        Self { variables: Some(names.iter().map(|&name| name.into()).collect()), ..Self::default() }
+    }
+
+    /// Whether the variable `name` is needed, by name or because all are.
+    pub fn includes(&self, name: &str) -> bool {
+        self.variables.is_none() || self.names(name)
+    }
+
+    /// Whether `name` was asked for by name.
+    pub fn names(&self, name: &str) -> bool {
+        self.variables.as_ref().is_some_and(|names| names.contains(name))
+    }
+
+    /// Whether it is an error if the labels of `dim` are dates that cannot be decoded.
+    pub fn needs_dates(&self, dim: &str) -> bool {
+        self.needs_all_dates || self.date_dims.contains(dim)
     }
 }
 
 impl From<&LogicalPlan> for CatalogQuery {
     fn from(plan: &LogicalPlan) -> Self {
-        let variables = owned(&plan.variables().unwrap_or_default());
-        Self { variables, dates: plan.labelled_dims().as_deref().map(owned) }
+        let owned = |names: Vec<&str>| names.into_iter().map(String::from).collect();
+        let date_dims = plan.labelled_dims();
+        Self {
+            variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
+            needs_all_dates: date_dims.is_none(),
+            date_dims: date_dims.map(owned).unwrap_or_default(),
+        }
     }
-}
-
-fn owned(names: &[&str]) -> Vec<String> {
-    names.iter().map(|&name| name.into()).collect()
 }

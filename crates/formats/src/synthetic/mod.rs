@@ -1,11 +1,11 @@
 //! A synthetic hourly `t2m` of any size, made as it is read.
 //!
-//! It describes itself with the same Zarr metadata that it is written with, so the rest of the
-//! engine cannot tell it from a stored array.
+//! It is also written as Zarr, with the same schema and values, by [`write_synthetic`].
 
-pub(crate) mod climate;
-pub(crate) mod store;
-pub(crate) mod write;
+mod catalog;
+mod climate;
+mod write;
+mod zarr_metadata;
 
 use std::ops::{Range, RangeInclusive};
 
@@ -13,9 +13,16 @@ use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{Location, Version};
 
+pub use self::catalog::SyntheticArray;
+pub(crate) use self::catalog::SyntheticCatalog;
 use self::climate::Hour;
 pub use self::write::{SynthOptions, write_synthetic};
 use crate::{ReadBuffers, ReadMemory, Result, Source};
+
+/// The name of the one data variable.
+const VARIABLE: &str = "t2m";
+/// The dimensions of [`VARIABLE`].
+const DIMS: [&str; 3] = ["time", "lat", "lon"];
 
 /// The years that xarray can hold as nanoseconds.
 const YEARS: RangeInclusive<i32> = 1678..=2261;
@@ -35,7 +42,11 @@ pub struct Synthetic {
 impl Synthetic {
     /// The data that `location` names, if it is a `synth://` URL.
     pub fn at(location: &Location) -> Result<Option<Self>> {
-        let spec = location.as_synthetic().map(Self::from_query).transpose();
+        location.as_synthetic().map(|_| Self::parse(location)).transpose()
+    }
+
+    fn parse(location: &Location) -> Result<Self> {
+        let spec = Self::from_query(location.as_synthetic().unwrap_or_default());
         spec.map_err(|problem| {
             gridshift_storage::Error::BadLocation {
                 location: location.to_string(),
@@ -134,6 +145,6 @@ impl Source for Synthetic {
     }
 
     fn name(&self, input: &Input) -> String {
-        store::chunk_key(&input.index)
+        zarr_metadata::chunk_key(&input.index)
     }
 }

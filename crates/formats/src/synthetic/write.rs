@@ -9,7 +9,7 @@ use gridshift_storage::Location;
 use object_store::ObjectStoreExt;
 use zarrs::array::ArraySubset;
 
-use super::store::{DIMS, chunk_key};
+use super::{DIMS, zarr_metadata::chunk_key};
 use crate::{Error, Result, Synthetic, codec::compress};
 
 /// How much the chunks that are being written may hold, unless one alone is larger.

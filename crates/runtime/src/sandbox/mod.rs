@@ -19,6 +19,7 @@ pub mod subprocess;
 
 use std::{io, sync::Arc};
 
+use gridshift_storage::StoreProvider;
 use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +55,7 @@ const MAX_CONFINED_CPU_S: u64 = 5;
 ///     fn is_confined(&self) -> bool {
 ///         true
 ///     }
-///     async fn execute(&self) -> usize {
+///     async fn execute(&self, _: &dyn gridshift_storage::StoreProvider) -> usize {
 ///         self.0.lines().count()
 ///     }
 ///     fn may_be_out_of_memory(_: &usize) -> bool {
@@ -66,8 +67,8 @@ pub trait SandboxCall: Rpc<Response: Send> {
     /// Whether the call is made for the holder of a token, and so gets tighter limits.
     fn is_confined(&self) -> bool;
 
-    /// Does the work in this process.
-    fn execute(&self) -> impl Future<Output = Self::Response> + Send;
+    /// Does the work in this process. It may reach stores only through `stores`.
+    fn execute(&self, stores: &dyn StoreProvider) -> impl Future<Output = Self::Response> + Send;
 
     /// Whether `response` could be a library's way of saying that an allocation failed, as when a
     /// decompressor calls its input corrupt. It is believed if it recurs with twice the memory.
@@ -135,7 +136,7 @@ impl Sandbox {
                 Ok(response) if unconfirmed.is_some() || is_last => return Ok(response),
                 Ok(response) => unconfirmed = Some(response),
                 Err(error) => match error.kind() {
-                    io::ErrorKind::Unsupported => return Ok(call.execute().await),
+                    io::ErrorKind::Unsupported => return Ok(call.execute(host.stores()).await),
                     io::ErrorKind::OutOfMemory if !is_last => unconfirmed = None,
                     io::ErrorKind::OutOfMemory | io::ErrorKind::QuotaExceeded => {
                         let highest = ProcessLimits { memory_bytes: max_bytes, cpu_s };

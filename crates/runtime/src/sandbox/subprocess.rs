@@ -90,7 +90,9 @@ pub fn receive() -> io::Result<Vec<u8>> {
 pub fn respond<C: SandboxCall>(call: &C) -> io::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.max_blocking_threads(4).enable_all().build()?;
-    io::stdout().write_all(&C::encode_response(&runtime.block_on(call.execute())))?;
+    io::stdout().write_all(&C::encode_response(
+        &runtime.block_on(call.execute(&gridshift_storage::OsStores)),
+    ))?;
     io::stdout().flush()
 }
 

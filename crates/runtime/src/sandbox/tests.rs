@@ -1,8 +1,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_storage::Location;
-use object_store::ObjectStore;
+use gridshift_storage::{OsStores, StoreProvider};
 use parking_lot::Mutex;
 
 use super::*;
@@ -22,7 +21,7 @@ impl SandboxCall for Decode {
         true
     }
 
-    async fn execute(&self) -> bool {
+    async fn execute(&self, _: &dyn StoreProvider) -> bool {
         unreachable!("the host has subprocesses")
     }
 
@@ -65,8 +64,8 @@ impl Host for ScriptedHost {
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
         unreachable!()
     }
-    fn store(&self, _: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
-        unreachable!()
+    fn stores(&self) -> &dyn StoreProvider {
+        &OsStores
     }
 }
 

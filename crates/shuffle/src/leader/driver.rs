@@ -186,7 +186,7 @@ impl LeaderDriver {
                 let restore = CacheRestore { worker, scope, attempt, dest: &dest, claim, priority };
                 let manifest = restore.stage(key, inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
-                self.check_source(&inputs).await?;
+                self.check_source().await?;
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
@@ -281,14 +281,14 @@ impl LeaderDriver {
         };
         let advice = "Run the same command again once the source is at rest.";
         let unchanged = inputs.check(&versions, "the job began", advice);
-        let source_unchanged = self.check_source(inputs);
+        let source_unchanged = self.check_source();
         let ((), (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
         Ok((receipts, versions))
     }
 
-    async fn check_source(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
+    async fn check_source(&self) -> Result<(), Outcome> {
         let array = &self.attempt.task.source;
-        source_check::check(&self.worker, self.scope.host(), array, &*inputs.source).await
+        source_check::check(&self.worker, self.scope.host(), array).await
     }
 
     /// Waits for the state machine's next action. Returns `None` when reading has ended, and the

@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{Source, SourceArray};
+use gridshift_formats::SourceArray;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
+use gridshift_storage::StoreProvider;
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;
@@ -25,8 +26,8 @@ impl SandboxCall for SourceCheck {
         self.0.location().is_confined()
     }
 
-    async fn execute(&self) -> Self::Response {
-        Ok(self.0.check_premises().await?)
+    async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
+        Ok(self.0.check_unchanged(stores).await?)
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
@@ -34,15 +35,14 @@ impl SandboxCall for SourceCheck {
     }
 }
 
-/// Fails if `array`, which is open as `source`, no longer matches the plan. A subprocess is started
+/// Fails if `array` no longer matches the plan. A subprocess is started
 /// only if its metadata or coordinates were written to.
 pub(super) async fn check(
     worker: &Arc<WorkerContext>,
     host: &dyn Host,
     array: &SourceArray,
-    source: &dyn Source,
 ) -> Result<(), Outcome> {
-    if source.premises_are_untouched().await? {
+    if array.is_untouched(host.stores()).await? {
         return Ok(());
     }
     Sandbox::new(worker.budgets.clone()).run(host, &SourceCheck(array.clone())).await.map_err(

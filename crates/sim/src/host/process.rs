@@ -16,7 +16,7 @@ use gridshift_cluster::{Node, NodeInfo, Sharing};
 use gridshift_formats::{Source, SourceArray, SourceOpener, Synthetic};
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -31,10 +31,10 @@ use crate::{
         network::SimNetwork,
         source::{InputData, SimSource},
     },
-    world::log,
     world::{
         World,
         condition::{Condition, Pid, SIMULATOR},
+        log,
     },
 };
 
@@ -191,8 +191,20 @@ impl Host for SimProcess {
         self.disk.create()
     }
 
+    fn stores(&self) -> &dyn StoreProvider {
+        self
+    }
+}
+
+#[async_trait]
+impl StoreProvider for SimProcess {
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
         Ok(self.sim.bucket.clone().open(self.world.clone(), self.pid, location))
+    }
+
+    /// A bucket has no links.
+    async fn resolve_links(&self, location: &Location) -> gridshift_storage::Result<Location> {
+        Ok(location.clone())
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::executor::block_on;
 use gridshift_cluster::{Error, Estimate, NodeOptions, Submission, estimate};
 use gridshift_runtime::Capacity;
+use gridshift_storage::OsStores;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{Fault, Workload, scenario::random::pick};
@@ -171,7 +172,8 @@ impl Scenario {
             ..NodeOptions::defaults(1)
         };
         let Submission { source, request, .. } = self.workloads[index].submission(index, "dest");
-        [1, self.nodes].map(|nodes| block_on(estimate(&source, &request, Some((nodes, &options)))))
+        [1, self.nodes]
+            .map(|nodes| block_on(estimate(&OsStores, &source, &request, Some((nodes, &options)))))
     }
 
     /// Gives each node `spare_bytes` more memory than the minimum that the engine asks for.

@@ -23,7 +23,10 @@ use self::{
     bulk_stat::bulk_stat,
     download::{Download, DownloadError, RemoteReader, version_of, version_of_tag},
 };
-use crate::{Error, FetchLimits, Location, Result, Version, fs::PathHandle, with_retries};
+use crate::{
+    Error, FetchLimits, Location, Result, Version, fs::PathHandle, remote::BucketTraffic,
+    with_retries,
+};
 
 const CONCURRENT_HEADS: usize = 64;
 
@@ -109,14 +112,21 @@ impl ObjectReader {
                 let files = Files { root: root.to_owned(), confined: location.is_confined() };
                 Ok(Self { location: location.clone(), backend: Backend::Files(files) })
             }
-            None => Ok(Self::in_store(location, location.open()?)),
+            None => Ok(Self::remote(location, location.open()?, location.traffic())),
         }
     }
 
     /// The objects of `store`, which errors call `location`.
     pub fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
-        let remote =
-            RemoteReader { store, traffic: location.traffic(), limits: None, max_ranges: 1 };
+        Self::remote(location, store, Arc::default())
+    }
+
+    fn remote(
+        location: &Location,
+        store: Arc<dyn ObjectStore>,
+        traffic: Arc<BucketTraffic>,
+    ) -> Self {
+        let remote = RemoteReader { store, traffic, limits: None, max_ranges: 1 };
         Self { location: location.clone(), backend: Backend::Store(remote) }
     }
 

@@ -9,7 +9,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
-use gridshift_storage::{Destination, Location};
+use gridshift_storage::{Destination, Location, OsStores};
 use gridshift_tuning::tuning;
 use tokio_util::sync::CancellationToken;
 
@@ -117,7 +117,8 @@ async fn run_locally(
     let start = async {
         // A request that would be refused is refused before any node is started.
         let options = node.resolve(nodes);
-        estimate(&submission.source, &submission.request, Some((nodes, &options))).await?;
+        estimate(&OsStores, &submission.source, &submission.request, Some((nodes, &options)))
+            .await?;
         PrivateCluster::start(nodes, node).await
     };
     let (mut cluster, client) = unless_stopped(stop, start).await?;

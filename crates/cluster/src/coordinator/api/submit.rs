@@ -119,8 +119,14 @@ impl SubmissionPipeline {
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
         let (policy, is_known) = futures::join!(self.load_policy(&caller), is_known);
         let policy = policy?;
-        let Permitted { source, dest, real_dest } =
-            policy.permit(&caller, &submission.source, &submission.dest).await?;
+        let Permitted { source, dest, real_dest } = policy
+            .permit(
+                &caller,
+                &submission.source,
+                &submission.dest,
+                self.context.scope.host().stores(),
+            )
+            .await?;
         if is_known? {
             return Ok(id);
         }
@@ -167,7 +173,10 @@ impl SubmissionPipeline {
         let context = &self.context;
         let PlannedJob { plan, metadata, request_hash: hash } =
             self.planner.plan(context.scope.host(), &caller, &submission).await?;
-        let (plan, request_hash) = (Arc::new(JobPlan::decode(&plan)?), format!("{hash:032x}"));
+        let (plan, request_hash) = (
+            Arc::new(JobPlan::decode(&plan, self.context.scope.host().stores())?),
+            format!("{hash:032x}"),
+        );
         let user = match &caller {
             Caller::User(user) => user.clone(),
             Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),

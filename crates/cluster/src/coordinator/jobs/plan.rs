@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridshift_formats::{Archive, Copied, ResultEncoder, Source, SourceArray};
+use gridshift_formats::{Catalog, ResultEncoder, Source, SourceArray, open_catalog};
 use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, StoreProvider};
 use serde::Serialize;
 
 use crate::{
@@ -38,23 +38,33 @@ pub(crate) struct JobPlan {
 }
 
 impl JobPlan {
-    pub fn new(archive: &Archive, request: &LogicalPlan) -> Result<Self, Error> {
-        let plan = PhysicalPlan::new(archive.dataset(), request)
+    pub fn new(
+        catalog: &dyn Catalog,
+        request: &LogicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self, Error> {
+        let plan = PhysicalPlan::new(catalog.dataset(), request)
             .map_err(gridshift_formats::Error::from)?;
-        let array = |it: &Stage| archive.array(&it.name).within(&it.selection);
-        let arrays = plan.stages().iter().map(array).collect();
-        Self::open(plan, arrays)
+        Self::bind(catalog, plan, stores)
     }
 
-    /// This plan, for a result that holds the `copied` coordinates. Those must not change either.
-    pub fn beside(self, copied: &Copied) -> Result<Self, Error> {
-        let arrays = self.arrays.into_iter().zip(self.physical.stages());
-        let arrays = arrays.map(|((array, _), it)| array.beside(copied, &it.dims)).collect();
-        Self::open(self.physical, arrays)
+    /// Takes the descriptors of the plan's variables from `catalog`, as they are now.
+    pub fn bind(
+        catalog: &dyn Catalog,
+        plan: PhysicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self, Error> {
+        let array = |it: &Stage| catalog.array(&it.name).within(&it.selection);
+        let arrays = plan.stages().iter().map(array).collect();
+        Self::open(plan, arrays, stores)
     }
 
     /// Opens the `arrays`, which reads nothing from the source.
-    fn open(plan: PhysicalPlan, arrays: Vec<SourceArray>) -> Result<Self, Error> {
+    fn open(
+        plan: PhysicalPlan,
+        arrays: Vec<SourceArray>,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self, Error> {
         let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
         let parts: usize = plan.stages().iter().map(|variable| variable.parts.len()).sum();
         let memory_bytes = JOB_BYTES
@@ -62,7 +72,7 @@ impl JobPlan {
             + OUTPUT_GROUP_BYTES * parts as u64
             + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
         let open = |(it, stage): (SourceArray, &Stage)| {
-            it.open(stage.absent_chunks).map(|open| (it, open))
+            it.open(stores, stage.absent_chunks).map(|open| (it, open))
         };
         let arrays = arrays.into_iter().zip(plan.stages()).map(open).collect::<Result<_, _>>()?;
         Ok(Self { physical: plan, memory_bytes, arrays })
@@ -79,12 +89,12 @@ impl JobPlan {
         bytes.starts_with(&PLAN_FORMAT.to_le_bytes())
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+    pub fn decode(bytes: &[u8], stores: &dyn StoreProvider) -> Result<Self, Error> {
         let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
         let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
         let (plan, arrays) =
             decoded.ok_or_else(|| Error::Failed("the job's plan cannot be read".into()))?;
-        Self::open(plan, arrays)
+        Self::open(plan, arrays, stores)
     }
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
@@ -239,11 +249,13 @@ pub struct Estimate {
 /// Plans `request` without reading a data chunk, for so many nodes with these `budgets`. Without
 /// those, it assumes as many nodes as the job's size calls for, with unlimited scratch.
 pub async fn estimate(
+    stores: &dyn StoreProvider,
     source: &Location,
     request: &LogicalPlan,
     budgets: Option<(usize, &NodeOptions)>,
 ) -> Result<Estimate, Error> {
-    let plan = JobPlan::new(&Archive::open(source, &request.into()).await?, request)?;
+    let plan =
+        JobPlan::new(&*open_catalog(stores, source, &request.into()).await?, request, stores)?;
     if let Some((nodes, options)) = budgets {
         return plan.estimate(nodes.max(1), options.capacity());
     }

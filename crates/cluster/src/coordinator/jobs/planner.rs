@@ -10,10 +10,12 @@
 //! Reading the time axis of 45 hourly years takes 10 MB, for a plan of a few kilobytes.
 
 use bytes::Bytes;
-use gridshift_formats::{Archive, Error as StoreError, SourceError, outline, request_hash};
+use gridshift_formats::{
+    Error as StoreError, SourceError, open_catalog, request_hash, result_metadata,
+};
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
-use gridshift_storage::{Location, ResultMetadata};
+use gridshift_storage::{Location, ResultMetadata, StoreProvider};
 use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
@@ -67,8 +69,8 @@ impl SandboxCall for PlanRequest {
         self.source.is_confined()
     }
 
-    async fn execute(&self) -> Self::Response {
-        self.plan().await.map_err(|error| (PlanErrorKind::of(&error), error.to_string()))
+    async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
+        self.plan(stores).await.map_err(|error| (PlanErrorKind::of(&error), error.to_string()))
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
@@ -133,25 +135,26 @@ impl Planner {
 
 impl PlanRequest {
     /// Runs in the subprocess.
-    async fn plan(&self) -> Result<PlannedJob, Error> {
+    async fn plan(&self, stores: &dyn StoreProvider) -> Result<PlannedJob, Error> {
         let Self { source, request, quota } = self;
-        let archive = Archive::open(source, &request.into()).await?;
-        let plan = JobPlan::new(&archive, request)?;
+        let catalog = open_catalog(stores, source, &request.into()).await?;
+        let plan = JobPlan::new(&*catalog, request, stores)?;
         quota.check(plan.memory_bytes)?;
         if source.is_confined() {
             // The coordinator will size this plan too. If that can kill a process, it should be
             // this one. The estimate is dropped, since only the coordinator knows the nodes.
             plan.estimate(1, NodeOptions::defaults(1).capacity()).ok();
         }
-        let (metadata, copied) = outline(&archive, &plan.physical, source).await?;
-        let plan = plan.beside(&copied)?;
+        let metadata = result_metadata(&*catalog, &plan.physical, source).await?;
+        // The descriptors now also cover the coordinates that were copied into the result.
+        let plan = JobPlan::bind(&*catalog, plan.physical, stores)?;
         let metadata_bytes = metadata.objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         quota.check(plan.memory_bytes.max(metadata_bytes))?;
         if source.is_confined() {
             // The coordinator reads manifests when the job ends, and a user can forge the largest.
             quota.check(metadata.limits.max_manifest_bytes())?;
         }
-        let request_hash = request_hash(&archive, &plan.physical, source);
+        let request_hash = request_hash(&*catalog, &plan.physical, source);
         Ok(PlannedJob { plan: plan.encode().into(), metadata, request_hash })
     }
 }

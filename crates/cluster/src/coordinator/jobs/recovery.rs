@@ -98,7 +98,7 @@ impl JobRecovery {
         let plan = if record.retries.is_far_overspent() {
             Err(Error::Failed(COORDINATORS_LOST.to_owned()))
         } else if JobPlan::has_current_format(&plan) {
-            JobPlan::decode(&plan)
+            JobPlan::decode(&plan, self.context.scope.host().stores())
         } else {
             self.plan_again(&record).await
         };
@@ -190,7 +190,7 @@ impl JobRecovery {
                 return Err(Error::Failed(format!("the new plan does not fit DEST\n  {advice}")));
             }
             tracing::info!(job = %id, "a job of another release was planned again");
-            JobPlan::decode(&plan)
+            JobPlan::decode(&plan, self.context.scope.host().stores())
         };
         let doing = || "planning the job again".into();
         Box::pin(panics::as_error(planning, doing)).await.map_err(|error| {

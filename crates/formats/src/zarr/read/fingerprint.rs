@@ -17,7 +17,8 @@ use futures::{
     TryFutureExt,
     future::{try_join, try_join_all},
 };
-use gridshift_storage::{Location, ObjectReader, Version, with_retries};
+use gridshift_storage::{ObjectReader, Version, with_retries};
+use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,11 +56,6 @@ pub(crate) struct SourceFingerprint {
     pub coordinates: Vec<(Option<usize>, ArrayFingerprint)>,
 }
 
-/// Those of the coordinates that were copied into a result and label no dimension: auxiliary ones,
-/// bounds and grid mappings. Each is with the name of its first dimension.
-#[derive(Default)]
-pub struct Copied(pub(crate) Vec<(Option<String>, ArrayFingerprint)>);
-
 impl SourceFingerprint {
     /// Keeps only the labels along these ranges, of which there is one for each axis.
     pub fn narrow(&mut self, axes: &[Range<u64>]) {
@@ -70,28 +66,20 @@ impl SourceFingerprint {
         }
     }
 
-    /// Adds those of `copied`, for a variable along `dims`.
-    pub fn add(&mut self, copied: &Copied, dims: &[String]) {
-        self.coordinates.extend(copied.0.iter().map(|(first, premise)| {
-            (dims.iter().position(|dim| Some(dim) == first.as_ref()), premise.clone())
-        }));
-    }
-
     /// Whether nothing that they were read from has been written to. Reads nothing.
-    pub async fn are_untouched(&self, objects: &ObjectReader) -> Result<bool> {
+    pub async fn is_untouched(&self, objects: &ObjectReader) -> Result<bool> {
         let each = try_join_all(self.all().map(|premise| premise.is_untouched(objects))).await?;
         Ok(!each.contains(&false))
     }
 
     /// Fails, naming an array, unless all hold.
-    pub async fn check(&self, location: &Location) -> Result<()> {
-        let objects = &ObjectReader::at(location)?;
+    pub async fn check(&self, objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<()> {
         for premise in self.all() {
-            if premise.is_untouched(objects).await? || premise.holds(objects).await? {
+            if premise.is_untouched(objects).await? || premise.holds(objects, store).await? {
                 continue;
             }
             tokio::time::sleep(SECOND_LOOK_AFTER).await;
-            if !premise.holds(objects).await? {
+            if !premise.holds(objects, store).await? {
                 return Err(SourceError::Redefined(objects.address(&premise.folder)).into());
             }
         }
@@ -123,8 +111,8 @@ impl ArrayFingerprint {
         Ok(versions == planned && labels_are_untouched)
     }
 
-    async fn holds(&self, objects: &ObjectReader) -> Result<bool> {
-        match with_retries(|| self.reads_alike(objects)).await {
+    async fn holds(&self, objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<bool> {
+        match with_retries(|| self.reads_alike(objects, store)).await {
             // What is malformed or corrupt may mean anything.
             Err(Error::Source(_) | Error::Storage(gridshift_storage::Error::Changing(_))) => {
                 Ok(false)
@@ -134,10 +122,14 @@ impl ArrayFingerprint {
     }
 
     /// Whether the store still says the same of every chunk that was planned with.
-    async fn reads_alike(&self, objects: &ObjectReader) -> Result<bool> {
+    async fn reads_alike(
+        &self,
+        objects: &ObjectReader,
+        store: &Arc<dyn ObjectStore>,
+    ) -> Result<bool> {
         let array = metadata::describe(objects, self.format, &self.folder).await?;
         let Some(array) = array.filter(|array| self.describes(array)) else { return Ok(false) };
-        let storage = Arc::new(AsyncObjectStore::new(objects.address("").open()?));
+        let storage = Arc::new(AsyncObjectStore::new(Arc::clone(store)));
         let path = format!("/{}", self.folder);
         let labels = LabelArray::new_with_metadata(storage, &path, array.metadata)
             .map_err(|error| SourceError::malformed(&array.object, error))?;
@@ -163,6 +155,6 @@ fn meaning(array: &ArrayDescription, shape: &[u64]) -> u64 {
     {
         metadata["chunk_grid"] = json!(grid_cuts(&grid, shape));
     }
-    let attributes = decode::DECODING.map(|key| array.attributes.get(key));
+    let attributes = decode::DECODING_ATTRIBUTES.map(|key| array.attributes.get(key));
     xxh3_64(json!([metadata, array.dims, attributes]).to_string().as_bytes())
 }

@@ -14,10 +14,11 @@ use gridshift_storage::ObjectReader;
 use object_store::ObjectStore;
 use serde_json::{Value, json};
 
+use super::ZarrCatalog;
 use crate::{
-    Archive, Result, ResultEncoder, ThumbnailRecipe,
+    Catalog, Result, ResultEncoder, ThumbnailRecipe,
     fuzz::{location, pack, runtime, split_once, unpack},
-    outline, request_hash,
+    request_hash, result_metadata,
 };
 
 /// An array: its type's name in Zarr v2 and in v3, its fill value and its attributes.
@@ -134,10 +135,11 @@ async fn plan(input: &[u8]) -> Result<()> {
     for request in [RequestFlags::default(), monthly] {
         let request = request.to_plan()?;
         let objects = ObjectReader::in_store(&location, store.clone());
-        let archive = Archive::read(&location, store.clone(), objects, &(&request).into()).await?;
-        let plan = PhysicalPlan::new(archive.dataset(), &request)?;
-        outline(&archive, &plan, &location).await?;
-        request_hash(&archive, &plan, &location);
+        let catalog = ZarrCatalog::read(store.clone(), objects, &(&request).into()).await?;
+        let catalog: &dyn Catalog = &catalog;
+        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
+        result_metadata(catalog, &plan, &location).await?;
+        request_hash(catalog, &plan, &location);
         for sub_shuffle in plan.largest() {
             ResultEncoder::new(&plan, &sub_shuffle);
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 
-use super::{chunk_grid, numcodecs};
+use super::{chunk_grid, codecs};
 use crate::{Attributes, Error, Result, SourceError, json, zarr::data_type};
 
 const CONCURRENT_ARRAYS: usize = 32;
@@ -143,7 +143,7 @@ impl Documents<'_> {
         }
         chunk_grid::check_rectilinear_size(&document)
             .map_err(|problem| SourceError::unsupported(self.location.join(folder), problem))?;
-        numcodecs::standardise(&mut document);
+        codecs::normalize(&mut document);
         let implied = data_type::as_stored(&mut document);
         let (rank, names, mut attributes, metadata): (_, Option<Vec<_>>, _, _) = match format {
             Format::V3 => {

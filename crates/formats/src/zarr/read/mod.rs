@@ -1,11 +1,19 @@
 //! Reading Zarr v2 and v3.
+//!
+//! zarrs says what the metadata means, and reads coordinates. The bytes of data chunks do not pass
+//! through it, because it would allocate as much as a chunk claims to hold, and use threads that a
+//! node has not budgeted (journal 005).
 
-pub(crate) mod catalog;
-pub(crate) mod chunk_grid;
-pub(crate) mod chunks;
-pub(crate) mod coordinate_digests;
-pub(crate) mod fingerprint;
+mod catalog;
+mod chunk_grid;
+mod chunks;
+mod codecs;
+mod coordinate_digests;
+mod descriptor;
+mod fingerprint;
 #[cfg(test)]
 mod fuzz;
-pub(crate) mod metadata;
-pub(crate) mod numcodecs;
+mod metadata;
+
+pub(crate) use self::catalog::ZarrCatalog;
+pub use self::descriptor::ZarrArray;

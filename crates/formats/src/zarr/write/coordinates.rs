@@ -10,14 +10,15 @@ use gridshift_grid::{InvalidRequest, Region};
 use serde_json::{Value, json};
 use zarrs::{
     array::{
-        ArrayBuilder, ArrayBytes, ArrayError, ArraySubset, ArrayToBytesCodecTraits, CodecOptions,
-        DataType, FillValue, codec::ZstdCodec, data_type,
+        ArrayBuilder, ArrayError, ArraySubset, ArrayToBytesCodecTraits, CodecOptions,
+        codec::ZstdCodec,
     },
     storage::store::MemoryStore,
 };
 
 use crate::{
-    Archive, Attributes, Coordinate, Copied, Error, Result, zarr::data_type::restore_byte_strings,
+    Attributes, Catalog, Coordinate, CoordinateValues, Error, Result,
+    zarr::data_type::restore_byte_strings,
 };
 
 /// A coordinate is held in memory whole, so there is a limit to it.
@@ -40,7 +41,7 @@ pub(crate) struct Encoded {
 pub(crate) struct Selected<'a> {
     coordinate: &'a Coordinate,
     ranges: Vec<Range<u64>>,
-    values: ArrayBytes<'static>,
+    values: CoordinateValues,
     /// The part that was last asked for, which for most coordinates is the same in every group.
     last: Option<(Vec<Range<u64>>, Encoded)>,
 }
@@ -48,11 +49,10 @@ pub(crate) struct Selected<'a> {
 impl<'a> Selected<'a> {
     pub async fn read(
         name: &str,
-        archive: &'a Archive,
+        catalog: &'a dyn Catalog,
         selection: &Extent<'_>,
-        copied: &mut Copied,
     ) -> Result<Self> {
-        let coordinate = &archive.coordinates()[name];
+        let coordinate = &catalog.coordinates()[name];
         let region = Region(ranges_of(coordinate, selection));
         if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
             let problem = "is too large for a coordinate";
@@ -60,7 +60,7 @@ impl<'a> Selected<'a> {
                 InvalidRequest::variable(name, problem, "select less of it at a time").into()
             );
         }
-        let values = archive.copy_coordinate(name, &region, copied).await?;
+        let values = catalog.read_coordinate(name, &region).await?;
         Ok(Self { coordinate, ranges: region.0, values, last: None })
     }
 
@@ -70,12 +70,17 @@ impl<'a> Selected<'a> {
         if let Some((_, encoded)) = self.last.as_ref().filter(|(ranges, _)| *ranges == wanted) {
             return Ok(encoded.clone());
         }
-        let Coordinate { array, dims, attributes, .. } = self.coordinate;
+        let Coordinate { dims, attributes, .. } = self.coordinate;
+        let CoordinateValues { data_type, fill_value, bytes } = &self.values;
         let held = ArraySubset::new_with_ranges(&self.ranges);
         let part = ArraySubset::new_with_ranges(&wanted).relative_to(held.start())?;
-        let values = self.values.extract_array_subset(&part, held.shape(), array.data_type())?;
-        let element = (array.data_type().clone(), array.fill_value().clone());
-        let encoded = encode(dims, part.shape(), element, values, attributes.clone())?;
+        let bytes = bytes.extract_array_subset(&part, held.shape(), data_type)?.into_owned();
+        let values = CoordinateValues {
+            data_type: data_type.clone(),
+            fill_value: fill_value.clone(),
+            bytes,
+        };
+        let encoded = encode(dims, part.shape(), values, attributes.clone())?;
         self.last = Some((wanted, encoded.clone()));
         Ok(encoded)
     }
@@ -88,8 +93,7 @@ pub(crate) fn integers(
     values: &[i64],
     attributes: Attributes,
 ) -> Result<Encoded, ArrayError> {
-    let element = (data_type::int64(), FillValue::from(i64::MIN));
-    encode(dims, shape, element, bytemuck::cast_slice::<_, u8>(values).into(), attributes)
+    encode(dims, shape, CoordinateValues::integers(values, i64::MIN), attributes)
 }
 
 /// A coordinate along one dimension, or a scalar one if there are no `dims`.
@@ -99,23 +103,21 @@ pub(crate) fn floats(
     attributes: Attributes,
 ) -> Result<Encoded, ArrayError> {
     let shape = vec![values.len() as u64; dims.len()];
-    let element = (data_type::float64(), FillValue::from(f64::NAN));
-    encode(dims, &shape, element, bytemuck::cast_slice::<_, u8>(values).into(), attributes)
+    encode(dims, &shape, CoordinateValues::floats(values), attributes)
 }
 
 fn ranges_of(coordinate: &Coordinate, extent: &Extent) -> Vec<Range<u64>> {
-    let axes = coordinate.dims.iter().zip(coordinate.array.shape());
+    let axes = coordinate.dims.iter().zip(&coordinate.shape);
     axes.map(|(dim, &len)| extent.get(dim.as_str()).cloned().unwrap_or(0..len)).collect()
 }
 
 fn encode(
     dims: &[String],
     shape: &[u64],
-    (data_type, fill): (DataType, FillValue),
-    values: ArrayBytes,
+    CoordinateValues { data_type, fill_value, bytes }: CoordinateValues,
     attributes: Attributes,
 ) -> Result<Encoded, ArrayError> {
-    let array = ArrayBuilder::new(shape, shape, data_type, fill)
+    let array = ArrayBuilder::new(shape, shape, data_type, fill_value)
         .bytes_to_bytes_codecs(vec![Arc::new(ZstdCodec::new(1, false))])
         .chunk_key_encoding_default_separator(zarrs::metadata::ChunkKeySeparator::Dot)
         .dimension_names(Some(dims.iter().map(String::as_str)))
@@ -125,7 +127,7 @@ fn encode(
     let origin = vec![0; shape.len()];
     let (shape, options) = (array.chunk_shape(&origin)?, CodecOptions::default());
     let (data_type, fill) = (array.data_type(), array.fill_value());
-    let chunk = array.codecs().encode(values, &shape, data_type, fill, &options)?;
+    let chunk = array.codecs().encode(bytes, &shape, data_type, fill, &options)?;
     let mut metadata = json!(array.metadata());
     restore_byte_strings(&mut metadata);
     Ok(Encoded {

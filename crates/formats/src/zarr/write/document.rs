@@ -16,7 +16,7 @@ use serde::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SPLIT;
-use crate::{cf::decode::DECODING, json};
+use crate::{cf::decode::DECODING_ATTRIBUTES, json};
 
 /// The name of every array's and group's metadata.
 pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
@@ -55,12 +55,6 @@ impl MetadataFormat for ZarrDocuments {
         let has_groups = nodes.any(|node| node.contains('/'));
         (!has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
     }
-}
-
-/// What [`Destination::claim`](gridshift_storage::Destination::claim) and
-/// [`verify`](gridshift_storage::Destination::verify) need to know about results.
-pub fn metadata_format() -> &'static dyn MetadataFormat {
-    &ZarrDocuments
 }
 
 /// What is compared of one `zarr.json`.
@@ -176,7 +170,9 @@ impl<'de> Deserialize<'de> for Digest {
 }
 
 fn decoding_attributes<'de, D: Deserializer<'de>>(from: D) -> Result<Digest, D::Error> {
-    from.deserialize_any(Digester { includes_key: |key| DECODING.contains(&key) || key == SPLIT })
+    from.deserialize_any(Digester {
+        includes_key: |key| DECODING_ATTRIBUTES.contains(&key) || key == SPLIT,
+    })
 }
 
 struct Digester {

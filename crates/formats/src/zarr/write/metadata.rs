@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use gridshift_grid::Region;
 use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
-use gridshift_reduce::{Reduction, output_arrays};
-use gridshift_storage::{Location, ManifestLimits, ResultMetadata};
+use gridshift_reduce::Reduction;
 
 use super::{
     QUANTILE, SPLIT,
@@ -14,28 +14,24 @@ use super::{
     hierarchy::Hierarchy,
     periods,
 };
-use crate::{Archive, Attributes, Coordinate, Copied, Result, cf::attributes};
+use crate::{Attributes, Catalog, Coordinate, Result, cf::attributes};
 
-/// The metadata and the coordinates of the result of `plan`, and the premises of those that were
-/// read from the source for it.
-pub async fn outline(
-    archive: &Archive,
+/// The metadata and the coordinates of the result of `plan`, by key, with the root's document last.
+pub(super) async fn objects(
+    catalog: &dyn Catalog,
     plan: &PhysicalPlan,
-    source: &Location,
-) -> Result<(ResultMetadata, Copied)> {
+) -> Result<Vec<(String, Bytes)>> {
     let request = plan.canonical_flags();
     let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
-    let mut inherited = attributes::of_group(archive.attributes(), &request);
-    let auxiliary = auxiliary_coordinates(archive);
-    let (mut tree, mut selected, mut copied) =
-        (Hierarchy::default(), BTreeMap::new(), Copied::default());
+    let mut inherited = attributes::of_group(catalog.attributes(), &request);
+    let auxiliary = auxiliary_coordinates(catalog);
+    let (mut tree, mut selected) = (Hierarchy::default(), BTreeMap::new());
     for (name, members) in groups(plan) {
-        let group = Group { archive, plan, name, members, auxiliary: &auxiliary };
+        let group = Group { catalog, plan, name, members, auxiliary: &auxiliary };
         let extent = extent(group.members.iter().map(|(variable, part)| (*variable, &part.region)));
         for name in group.carried_coordinates().into_keys() {
             if !selected.contains_key(name) {
-                selected
-                    .insert(name, Selected::read(name, archive, &selection, &mut copied).await?);
+                selected.insert(name, Selected::read(name, catalog, &selection).await?);
             }
             let selected = selected.get_mut(name).expect("it has just been read");
             tree.add_coordinate(group.name, name, selected.within(&extent).map_err(failed(name))?)?;
@@ -48,45 +44,14 @@ pub async fn outline(
         tree.add_group(name, inherited.clone());
     }
     tree.add_group("", root_attributes(inherited, plan));
-    let (objects, description) = (tree.into_objects(), format!("{source} {request}"));
-    let (labels, limits) = labels_and_limits(plan, objects.iter().map(|(key, _)| key.as_str()));
-    Ok((ResultMetadata { objects, labels, limits, description }, copied))
-}
-
-/// The label of each sub-shuffle, and the limits of their manifests, in one pass over the plan.
-/// `keys` are those of the result's metadata.
-fn labels_and_limits<'a>(
-    plan: &PhysicalPlan,
-    keys: impl Iterator<Item = &'a str>,
-) -> (Vec<String>, ManifestLimits) {
-    let json_bytes = |text: &str| serde_json::json!(text).to_string().len() as u64;
-    // A chunk's key has its array's folder, and a number for each axis and for the quantile.
-    let axes = plan.stages().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
-    let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
-    let max_key_bytes = keys.map(json_bytes).max().unwrap_or(0) + index_bytes;
-    let mut limits = ManifestLimits {
-        sub_shuffles: plan.sub_shuffles(),
-        max_key_bytes,
-        ..ManifestLimits::default()
-    };
-    let mut labels = Vec::new();
-    for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
-        let encoding = &plan.stages()[sub_shuffle.variable].encoding;
-        let arrays = output_arrays(&plan.stage_of(&sub_shuffle).reductions, encoding).len() as u64;
-        let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
-        limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
-        limits.max_periods = limits.max_periods.max(periods);
-        limits.max_label_bytes = limits.max_label_bytes.max(json_bytes(&sub_shuffle.label));
-        labels.push(sub_shuffle.label);
-    }
-    (labels, limits)
+    Ok(tree.into_objects())
 }
 
 type Members<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
 
 /// One Zarr group of the result, with its share of each variable.
 struct Group<'a> {
-    archive: &'a Archive,
+    catalog: &'a dyn Catalog,
     plan: &'a PhysicalPlan,
     name: &'a str,
     members: Members<'a>,
@@ -100,7 +65,7 @@ impl<'a> Group<'a> {
         let variables = || self.members.iter().map(|(variable, _)| *variable);
         let roles: BTreeMap<_, _> =
             variables().flat_map(|variable| variable.dims.iter().zip(&variable.roles)).collect();
-        let all = self.archive.coordinates().iter().map(|(name, it)| (name.as_str(), it));
+        let all = self.catalog.coordinates().iter().map(|(name, it)| (name.as_str(), it));
         let unreduced = all.filter(|(_, coordinate)| {
             coordinate.dims.iter().all(|dim| roles.get(dim).is_none_or(|it| **it == AxisRole::Kept))
         });
@@ -110,7 +75,7 @@ impl<'a> Group<'a> {
                     && it.dims.iter().all(|dim| roles.contains_key(dim))
             });
         let named: BTreeSet<_> = (carried.values().map(|it| &it.attributes))
-            .chain(variables().map(|variable| self.archive.variable_attributes(&variable.name)))
+            .chain(variables().map(|variable| self.catalog.variable_attributes(&variable.name)))
             .flat_map(attributes::references)
             .collect();
         carried.extend(others.into_iter().filter(|(name, _)| named.contains(name)));
@@ -128,7 +93,7 @@ impl<'a> Group<'a> {
             Some((&variable.dims[axis], variable.period_edges.as_ref()?))
         });
         let add = |(dim, edges): (&String, &Vec<i64>)| {
-            periods::add(tree, self.name, dim, &self.archive.coordinates()[dim].attributes, edges)
+            periods::add(tree, self.name, dim, &self.catalog.coordinates()[dim].attributes, edges)
         };
         grouped.collect::<BTreeMap<_, _>>().into_iter().map(add).collect()
     }
@@ -149,7 +114,7 @@ impl<'a> Group<'a> {
             let count = arrays.last().map(ResultArray::name).unwrap_or_default();
             for array in &arrays {
                 let of_coordinate =
-                    |dim: &str| Some(&self.archive.coordinates().get(dim)?.attributes);
+                    |dim: &str| Some(&self.catalog.coordinates().get(dim)?.attributes);
                 let metadata =
                     array.metadata(attributes::of_array(source, array, &count, of_coordinate));
                 tree.add_array(self.name, &array.name(), metadata)?;
@@ -161,9 +126,9 @@ impl<'a> Group<'a> {
     /// Its own attributes, naming every auxiliary coordinate that applies to it. In the source
     /// another variable may have named them, which the result need not include.
     fn attributes_of(&self, variable: &Stage) -> Attributes {
-        let mut attributes = self.archive.variable_attributes(&variable.name).clone();
+        let mut attributes = self.catalog.variable_attributes(&variable.name).clone();
         let applies = |name: &&str| {
-            let coordinate = self.archive.coordinates().get(*name);
+            let coordinate = self.catalog.coordinates().get(*name);
             coordinate.is_some_and(|it| it.dims.iter().all(|dim| variable.dims.contains(dim)))
         };
         attributes::add_coordinates(
@@ -183,9 +148,9 @@ impl<'a> Group<'a> {
 }
 
 /// What any `coordinates` attribute of the source names.
-fn auxiliary_coordinates(archive: &Archive) -> BTreeSet<&str> {
-    let of_variables = archive.dataset().variables.keys().map(|it| archive.variable_attributes(it));
-    of_variables.chain([archive.attributes()]).flat_map(attributes::coordinates).collect()
+fn auxiliary_coordinates(catalog: &dyn Catalog) -> BTreeSet<&str> {
+    let of_variables = catalog.dataset().variables.keys().map(|it| catalog.variable_attributes(it));
+    of_variables.chain([catalog.attributes()]).flat_map(attributes::coordinates).collect()
 }
 
 fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, Members<'_>> {

@@ -25,11 +25,12 @@ pub(crate) mod shard;
 #[cfg(test)]
 mod tests;
 
-use gridshift_plan::PhysicalPlan;
-use gridshift_storage::Location;
-use xxhash_rust::xxh3::xxh3_128;
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridshift_plan::{PhysicalPlan, SubShuffle};
 
-use crate::Archive;
+use self::encoder::ZarrEncoder;
+use crate::{Catalog, Result, ResultEncoder, ResultSink, sink::json_bytes};
 
 /// The name of the coordinate that holds the Q of `quantile:Q`.
 pub(crate) const QUANTILE: &str = "quantile";
@@ -37,21 +38,27 @@ pub(crate) const QUANTILE: &str = "quantile";
 /// The root's attribute that names the dimensions along which its groups are joined again.
 pub(crate) const SPLIT: &str = "split_into_groups";
 
-/// Equal for two jobs only if one may resume the other: they write the same files, and number
-/// their sub-shuffles alike.
-pub fn request_hash(archive: &Archive, plan: &PhysicalPlan, source: &Location) -> u128 {
-    // The fingerprint has no labels and no shapes, so what the plan has made of them is added.
-    let variables: Vec<_> = (plan.stages().iter())
-        .map(|it| {
-            let parts =
-                it.parts.iter().map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
-            (&it.name, &it.period_edges, it.geometry(), parts.collect::<Vec<_>>())
-        })
-        .collect();
-    let fingerprint = archive.fingerprint().to_string();
-    let request = plan.canonical();
-    // As text, which is the same whether or not the job is confined, and so whoever submits it.
-    let source = source.to_string();
-    let all = serde_json::json!([source, fingerprint, request, plan.sub_shuffles(), variables]);
-    xxh3_128(all.to_string().as_bytes())
+/// The [`ResultSink`] that writes a Zarr v3 group which xarray opens.
+pub struct ZarrSink;
+
+#[async_trait]
+impl ResultSink for ZarrSink {
+    async fn metadata(
+        &self,
+        catalog: &dyn Catalog,
+        plan: &PhysicalPlan,
+    ) -> Result<Vec<(String, Bytes)>> {
+        metadata::objects(catalog, plan).await
+    }
+
+    /// A chunk's key has its array's folder, and a number for each axis and for the quantile.
+    fn max_key_bytes(&self, plan: &PhysicalPlan, metadata: &[(String, Bytes)]) -> u64 {
+        let axes = plan.stages().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
+        let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
+        metadata.iter().map(|(key, _)| json_bytes(key)).max().unwrap_or(0) + index_bytes
+    }
+
+    fn encoder(&self, plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> ResultEncoder {
+        ResultEncoder::Zarr(ZarrEncoder::new(plan, sub_shuffle))
+    }
 }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use gridshift_grid::{Period, Tile};
-use gridshift_plan::{AbsentChunks, Codec, Layout, RequestFlags};
+use gridshift_plan::{AbsentChunks, Codec, Layout, PhysicalPlan, RequestFlags};
 use gridshift_reduce::{OutputArray, output_arrays};
+use gridshift_storage::{Location, OsStores};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArrayBytes, ArraySubset},
     storage::{StoreKey, WritableStorageTraits, store::MemoryStore},
 };
 
-use super::*;
-use crate::{ResultEncoder, outline};
+use crate::{Catalog, ResultEncoder, open_catalog, request_hash, result_metadata};
 
 const SOURCE: &str = "synth://?years=2018..2021&grid=41x53&seed=7";
 
@@ -26,12 +26,12 @@ fn request(sel: &str, chunks: &str, reduce: &str) -> RequestFlags {
     }
 }
 
-async fn planned(request: &RequestFlags) -> (Archive, PhysicalPlan, Location) {
+async fn planned(request: &RequestFlags) -> (Box<dyn Catalog>, PhysicalPlan, Location) {
     let request = &request.to_plan().unwrap();
     let source = SOURCE.parse().unwrap();
-    let archive = Archive::open(&source, &request.into()).await.unwrap();
-    let plan = PhysicalPlan::new(archive.dataset(), request).unwrap();
-    (archive, plan, source)
+    let catalog = open_catalog(&OsStores, &source, &request.into()).await.unwrap();
+    let plan = PhysicalPlan::new(catalog.dataset(), request).unwrap();
+    (catalog, plan, source)
 }
 
 /// A result in which each element holds its own place, were the result one array in C order.
@@ -42,10 +42,11 @@ struct Written {
 
 impl Written {
     async fn new(request: &RequestFlags) -> Self {
-        let (archive, plan, source) = planned(request).await;
+        let (catalog, plan, source) = planned(request).await;
         let written = Self { store: Arc::default(), plan };
         // Boxed, as a coordinator needs it to be, which holds only if it is `Send`.
-        let objects = outline(&archive, &written.plan, &source).boxed().await.unwrap().0.objects;
+        let objects =
+            result_metadata(&*catalog, &written.plan, &source).boxed().await.unwrap().objects;
         assert_eq!(objects.last().unwrap().0, "zarr.json");
         for (key, bytes) in objects {
             written.store.set(&StoreKey::new(key).unwrap(), bytes).unwrap();
@@ -186,8 +187,8 @@ async fn a_lone_count_keeps_the_name() {
 #[tokio::test]
 async fn only_the_same_result_has_the_same_hash() {
     let hash = async |request: RequestFlags| {
-        let (archive, plan, source) = planned(&request).await;
-        request_hash(&archive, &plan, &source)
+        let (catalog, plan, source) = planned(&request).await;
+        request_hash(&*catalog, &plan, &source)
     };
     let base = || request("time=2019", "lat=3 lon=4", "mean");
     let ours = hash(base()).await;

@@ -5,11 +5,12 @@ mod unequal_nodes;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use gridshift_formats::open_catalog;
 use gridshift_grid::Period;
 use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
-use gridshift_storage::{Claim, Costs, Counts};
+use gridshift_storage::{Claim, Costs, Counts, OsStores};
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
@@ -165,7 +166,7 @@ impl TestCluster {
 }
 
 fn size(request: &SizingRequest) -> SizedSubShuffle {
-    request.run(|task| task.source.open(task.absent_chunks)).unwrap()
+    request.run(|task| task.source.open(&OsStores, task.absent_chunks)).unwrap()
 }
 
 async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {
@@ -183,8 +184,8 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
     }
     .to_plan()
     .unwrap();
-    let archive = gridshift_formats::Archive::open(&source, &(&request).into()).await.unwrap();
-    let plan = JobPlan::new(&archive, &request).unwrap();
+    let catalog = open_catalog(&OsStores, &source, &(&request).into()).await.unwrap();
+    let plan = JobPlan::new(&*catalog, &request, &OsStores).unwrap();
     let dest = format!("/results/{id}").parse().unwrap();
     let record = JobRecord {
         id: JobId(id),

@@ -14,13 +14,14 @@ use zarrs::{
     storage::{ReadableStorageTraits, StoreKey, store::MemoryStore},
 };
 
-use super::{ZarrSource, layout::ChunkLayout};
+use super::layout::ChunkLayout;
 use crate::{
-    Attributes, Error, Source, SourceArray,
-    codec::{BloscChunk, Decompressors, pipeline::StoredChunk},
+    Attributes, Error, Source,
+    codec::{Decompressors, StoredChunk, blosc::BloscChunk},
     fuzz::{location, runtime, split_once},
     read_chunks,
-    zarr::read::numcodecs,
+    source::ChunkResolver,
+    zarr::{ZarrArray, read::codecs},
 };
 
 /// Of `int32`. Long enough for several Blosc blocks, and no multiple of a vector's length.
@@ -49,9 +50,9 @@ fn array(codecs: &Value) -> Value {
 }
 
 /// The metadata as planning hands it to nodes.
-fn standardised(metadata: &[u8]) -> Option<Value> {
+fn normalized(metadata: &[u8]) -> Option<Value> {
     let mut metadata: Attributes = serde_json::from_slice(metadata).ok()?;
-    numcodecs::standardise(&mut metadata);
+    codecs::normalize(&mut metadata);
     Some(metadata.into())
 }
 
@@ -136,14 +137,14 @@ fn numbered(chains: &[(Value, Vec<u8>)]) -> Vec<Vec<u8>> {
 }
 
 fn chunking(codecs: &Value) -> ChunkLayout {
-    let metadata = standardised(array(codecs).to_string().as_bytes()).unwrap();
+    let metadata = normalized(array(codecs).to_string().as_bytes()).unwrap();
     let metadata = serde_json::from_value(metadata).unwrap();
     ChunkLayout::of(&Array::new_with_metadata(Arc::new(()), "/", metadata).unwrap()).unwrap()
 }
 
 /// Calls the decoder as a read does, and holds it to the memory that it announces. Decoding only
 /// a part of a valid chunk must give the same bytes there.
-fn decode(ChunkLayout { decoder, .. }: &ChunkLayout, stored: &[u8]) -> bool {
+fn decode(ChunkLayout { codecs: decoder, .. }: &ChunkLayout, stored: &[u8]) -> bool {
     let chunk_bytes = CHUNK_BYTES as u64;
     if decoder.check_stored_len(stored.len() as u64, chunk_bytes).is_err() {
         return false;
@@ -176,10 +177,11 @@ fn background_runtime() -> Handle {
 /// Reads the first few inputs of the array with `metadata`, whose every chunk or shard is `stored`.
 fn read(runtime: &Handle, metadata: &Value, stored: &[u8]) -> Option<()> {
     let (store, _inside) = (Arc::new(InMemory::new()), runtime.enter());
-    let array = SourceArray::new(&location(), String::new(), metadata);
+    let array = ZarrArray::new(&location(), String::new(), metadata);
     let objects = ObjectReader::in_store(&location(), store.clone());
-    let source = ZarrSource::new(&array, objects, AbsentChunks::Fill).ok()?;
-    let (cuts, chunk_bytes) = (&source.chunking.cuts, source.chunking.largest_bytes);
+    let source = array.source(objects, AbsentChunks::Fill).ok()?;
+    let (cuts, chunk_bytes) =
+        (&source.resolver.layout.chunks, source.resolver.layout.max_chunk_bytes);
     let announced = source.read_memory(1, chunk_bytes).total_bytes(1);
     if chunk_bytes + announced > MAX_READ_BYTES || cuts.iter().any(|cuts| cuts.count() == 0) {
         return None;
@@ -189,7 +191,7 @@ fn read(runtime: &Handle, metadata: &Value, stored: &[u8]) -> Option<()> {
         let index: Vec<_> = cuts.iter().enumerate().map(at).collect();
         let region = Region(cuts.iter().zip(&index).map(|(cuts, &at)| cuts.range(at)).collect());
         let (input, mut into) = (Input { index, region }, vec![0; chunk_bytes as usize]);
-        let key = source.key(&input).into();
+        let key = source.resolver.key(&input).into();
         futures::executor::block_on(store.put(&key, stored.to_vec().into())).unwrap();
         let read =
             within(announced, || read_chunks(&source, &[input], &mut into, chunk_bytes as usize));
@@ -279,6 +281,6 @@ fn codec_chains() {
     let seeds: Vec<_> = arrays.map(|it| [format!("{}\n", it.0).into(), it.1].concat()).collect();
     for_each_mutation!(&seeds, |input: &[u8]| {
         let (metadata, stored) = split_once(input, b"\n").unwrap_or((input, &[]));
-        standardised(metadata).and_then(|it| read(&runtime, &it, stored)).is_some()
+        normalized(metadata).and_then(|it| read(&runtime, &it, stored)).is_some()
     });
 }

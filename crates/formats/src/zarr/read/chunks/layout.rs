@@ -13,12 +13,15 @@ use zarrs::{
 
 use super::shards::Shards;
 use crate::{
-    codec::{layer::configuration, pipeline::CodecPipeline},
-    zarr::read::chunk_grid::{grid_cuts, regular_cuts},
+    codec::CodecPipeline,
+    zarr::read::{
+        chunk_grid::{grid_cuts, regular_cuts},
+        codecs::{configuration, pipeline},
+    },
 };
 
 /// No node could hold a larger chunk, and sums of sizes up to it cannot overflow.
-const LARGEST_CHUNK_BYTES: u64 = 1 << 48;
+const MAX_CHUNK_BYTES: u64 = 1 << 48;
 
 /// The type of the array's elements, if it is one that can be shuffled and reduced.
 pub(crate) fn numeric_type<S: ?Sized>(array: &Array<S>) -> Option<Dtype> {
@@ -27,9 +30,9 @@ pub(crate) fn numeric_type<S: ?Sized>(array: &Array<S>) -> Option<Dtype> {
 
 /// The input chunks of a numeric array: its chunks or, if it is sharded, their inner chunks.
 pub(crate) struct ChunkLayout {
-    pub(crate) cuts: Vec<AxisChunks>,
-    pub(crate) largest_bytes: u64,
-    pub(crate) decoder: CodecPipeline,
+    pub(crate) chunks: Vec<AxisChunks>,
+    pub(crate) max_chunk_bytes: u64,
+    pub(crate) codecs: CodecPipeline,
     pub(crate) shards: Option<Shards>,
 }
 
@@ -40,36 +43,32 @@ impl ChunkLayout {
         if !array.storage_transformers().create_metadatas().is_empty() {
             return Err("it has storage transformers".into());
         }
-        let (rank, codecs) = (array.dimensionality(), array.codecs());
+        let (rank, outer_chain) = (array.dimensionality(), array.codecs());
         let outer = grid_cuts(array.chunk_grid(), array.shape())?;
-        let (cuts, decoder, shards) = match sharding(&codecs, rank)? {
-            None => (outer, CodecPipeline::new(&codecs, element_bytes, rank)?, None),
+        let (chunks, codecs, shards) = match sharding(&outer_chain, rank)? {
+            None => (outer, pipeline(&outer_chain, element_bytes, rank)?, None),
             Some(sharding) => {
                 let chain = |codecs| CodecChain::from_metadata(codecs).map_err(|it| it.to_string());
                 let inner: Vec<u64> = sharding.chunk_shape.iter().map(|it| it.get()).collect();
-                let index = CodecPipeline::new(&chain(&sharding.index_codecs)?, 8, rank + 1)?;
+                let index = pipeline(&chain(&sharding.index_codecs)?, 8, rank + 1)?;
                 let at_start = sharding.index_location == ShardingIndexLocation::Start;
                 (
                     regular_cuts(array.shape(), &sharding.chunk_shape),
-                    CodecPipeline::new(&chain(&sharding.codecs)?, element_bytes, rank)?,
+                    pipeline(&chain(&sharding.codecs)?, element_bytes, rank)?,
                     Some(Shards::new(outer, inner, index, at_start)?),
                 )
             }
         };
-        let largest_bytes = (cuts.iter().map(AxisChunks::longest))
+        let max_chunk_bytes = (chunks.iter().map(AxisChunks::longest))
             .try_fold(element_bytes as u64, u64::checked_mul)
-            .filter(|&bytes| bytes <= LARGEST_CHUNK_BYTES)
+            .filter(|&bytes| bytes <= MAX_CHUNK_BYTES)
             .ok_or("its chunks are impossibly large")?;
-        Ok(Self { cuts, largest_bytes, decoder, shards })
-    }
-
-    pub(crate) fn cuts(self) -> Vec<AxisChunks> {
-        self.cuts
+        Ok(Self { chunks, max_chunk_bytes, codecs, shards })
     }
 
     /// Whether each element has a known place in its object, and no checksum needs the others.
     fn is_addressable(&self) -> bool {
-        self.shards.is_none() && self.decoder.is_in_place()
+        self.shards.is_none() && self.codecs.is_in_place()
     }
 
     /// Narrows `chunk` towards `wanted`, as far as it stays one range of stored bytes.
@@ -85,27 +84,15 @@ impl ChunkLayout {
         }
     }
 
-    /// The decoded bytes of `input` from its first element in `wanted` to its last.
-    pub(crate) fn wanted_bytes(&self, input: &Input, wanted: &Region) -> Range<usize> {
-        let Some(shared) = input.region.intersect(wanted) else { return 0..0 };
-        let (mut first, mut last) = (0, 0);
-        for (chunk, shared) in input.region.0.iter().zip(&shared.0) {
-            first = first * (chunk.end - chunk.start) + (shared.start - chunk.start);
-            last = last * (chunk.end - chunk.start) + (shared.end - 1 - chunk.start);
-        }
-        let width = self.decoder.element_bytes();
-        first as usize * width..(last as usize + 1) * width
-    }
-
     /// If `input` was narrowed: its bytes, and the size of the chunk that they lie in.
-    pub(crate) fn part(&self, input: &Input) -> Option<(Range<u64>, u64)> {
+    pub(crate) fn narrowed_range(&self, input: &Input) -> Option<(Range<u64>, u64)> {
         let (mut before, mut all) = (0, 1);
-        for ((cuts, &index), part) in self.cuts.iter().zip(&input.index).zip(&input.region.0) {
-            let Range { start, end } = cuts.range(index);
+        for ((chunks, &index), part) in self.chunks.iter().zip(&input.index).zip(&input.region.0) {
+            let Range { start, end } = chunks.range(index);
             before = before * (end - start) + (part.start - start);
             all *= end - start;
         }
-        let (len, width) = (input.region.elements(), self.decoder.element_bytes() as u64);
+        let (len, width) = (input.region.elements(), self.codecs.element_bytes() as u64);
         (len < all).then_some((before * width..(before + len) * width, all * width))
     }
 }

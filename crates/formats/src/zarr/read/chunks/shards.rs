@@ -6,7 +6,7 @@ use gridshift_grid::{AxisChunks, Input};
 use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
 use parking_lot::Mutex;
 
-use crate::{Result, SourceError, codec::pipeline::CodecPipeline};
+use crate::{Result, SourceError, codec::CodecPipeline};
 
 const CACHE_BYTES: u64 = 4 << 20;
 const MOST_CACHED_INDEXES: u64 = 256;
@@ -70,7 +70,7 @@ impl Shards {
         Ok(Self { cuts, inner_shape, index_decoder, index_at_start, index_bytes, cache })
     }
 
-    pub(crate) fn place(&self, input: &Input) -> Place {
+    pub(crate) fn locate(&self, input: &Input) -> Place {
         let mut place = Place { shard: Vec::new(), grid: Vec::new(), entry: 0 };
         for ((cuts, inner), range) in self.cuts.iter().zip(&self.inner_shape).zip(&input.region.0) {
             let shard = cuts.chunk_at(range.start);
@@ -105,7 +105,7 @@ impl Shards {
         key: &'a str,
         input: &Input,
     ) -> Result<(Version, Option<ObjectBody<'a>>)> {
-        let place = self.place(input);
+        let place = self.locate(input);
         let cached = self.cache.lock().iter().rev().find(|index| index.key == key).cloned();
         // Whatever goes wrong with a cached index may be down to its age, so a fresh one decides.
         if let Some(index) = cached

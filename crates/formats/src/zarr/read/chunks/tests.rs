@@ -1,18 +1,26 @@
 //! Arrays are written by zarrs, and read back both as files and through an object store.
 
-use std::{cell::Cell, fs, path::PathBuf};
+use std::{cell::Cell, fs, path::PathBuf, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Region};
-use gridshift_storage::with_retries;
+use gridshift_plan::AbsentChunks;
+use gridshift_storage::{FetchLimits, Location, OsStores, with_retries};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
-use zarrs::{array::ArraySubset, filesystem::FilesystemStore};
+use tokio::runtime::{Handle, Runtime};
+use zarrs::{
+    array::{Array, ArraySubset},
+    filesystem::FilesystemStore,
+};
 
 use super::*;
-use crate::{Archive, Error};
+use crate::{
+    CatalogQuery, Error, ReadBuffers, Source, SourceArray, open_catalog, source::ChunkSource,
+};
 
 const FILL: i32 = -7;
+
+type ZarrSource = ChunkSource<ZarrChunks>;
 
 impl ZarrSource {
     /// Fetches and decodes, on a thread that need not be inside the runtime.
@@ -22,7 +30,7 @@ impl ZarrSource {
         into: &mut [u8],
         stride: usize,
     ) -> Result<Vec<Version>> {
-        let _inside = self.runtime.enter();
+        let _inside = self.runtime.as_ref().map(Handle::enter);
         crate::read_chunks(self, inputs, into, stride)
     }
 }
@@ -73,29 +81,29 @@ impl Fixture {
     /// A source on each backend, and all the inputs.
     fn open(&self, absent: AbsentChunks) -> ([ZarrSource; 2], Vec<Input>) {
         let location: Location = self.dir.path().to_str().unwrap().parse().unwrap();
-        let archive = self
+        let catalog = self
             .runtime
-            .block_on(Archive::open(&location, &crate::CatalogQuery::of_variables(&[])))
+            .block_on(open_catalog(&OsStores, &location, &CatalogQuery::of_variables(&[])))
             .unwrap();
-        let array = postcard::from_bytes(&postcard::to_allocvec(&archive.array("v")).unwrap());
-        let array = array.unwrap();
+        let array = postcard::from_bytes(&postcard::to_allocvec(&catalog.array("v")).unwrap());
+        let Ok(SourceArray::Zarr(array)) = array else { panic!("it is a Zarr array") };
         let _inside = self.runtime.enter();
         let in_store = ObjectReader::in_store(&location, location.open().unwrap());
         let backends = [ObjectReader::at(&location).unwrap(), in_store];
 
-        let cuts = &archive.dataset().variables["v"].chunks;
+        let cuts = &catalog.dataset().variables["v"].chunks;
         let grid = ArraySubset::new_with_shape(cuts.iter().map(AxisChunks::count).collect());
         let input = |index: &[u64]| Input {
             index: index.to_vec(),
             region: Region(cuts.iter().zip(index).map(|(cuts, &at)| cuts.range(at)).collect()),
         };
         let inputs = grid.indices().iter().map(|index| input(&index)).collect();
-        (backends.map(|objects| ZarrSource::new(&array, objects, absent).unwrap()), inputs)
+        (backends.map(|objects| array.source(objects, absent).unwrap()), inputs)
     }
 
     /// Reads `inputs` in one call, and compares the values with zarrs's and the versions with a stat.
     fn assert_reads(&self, source: &ZarrSource, inputs: &[Input]) -> Vec<Version> {
-        let stride = source.chunking.largest_bytes as usize + 8;
+        let stride = source.resolver.layout.max_chunk_bytes as usize + 8;
         let mut bytes = vec![0xaa; stride * inputs.len()];
         let versions = source.read_whole(inputs, &mut bytes, stride).unwrap();
         for (input, slot) in inputs.iter().zip(bytes.chunks(stride)) {
@@ -123,7 +131,7 @@ impl Fixture {
     fn assert_fails(&self, words: &[&str]) {
         let (sources, inputs) = self.open(AbsentChunks::Error);
         for source in sources {
-            let stride = source.chunking.largest_bytes as usize;
+            let stride = source.resolver.layout.max_chunk_bytes as usize;
             let error = source.read_whole(&inputs, &mut vec![0; stride * inputs.len()], stride);
             let error = error.unwrap_err().to_string();
             assert!(words.iter().all(|word| error.contains(word)), "{error}");
@@ -234,6 +242,26 @@ fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
     assert!(expected.eq(values));
 }
 
+/// This is what a cache of stored bytes relies on.
+#[test]
+fn fetched_bytes_are_decoded_without_going_back_to_the_file() {
+    let fixture = Fixture::small(&json!([bytes("little"), compressors()[0]]));
+    let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
+    let (inputs, [mut expected, mut found]) = (&inputs[..1], [[0; 384]; 2]);
+    let versions = source.read_whole(inputs, &mut expected, 384).unwrap();
+
+    let stored_stride = source.fetch_memory(1, 384).unwrap().stored_stride_bytes.unwrap() as usize;
+    let stored = &mut vec![0; stored_stride];
+    let fetching = source.fetch(inputs, stored, stored_stride, FetchLimits::default());
+    let fetched = &fixture.runtime.block_on(fetching).unwrap();
+    fs::remove_file(fixture.file("v/c/0/0/0")).unwrap();
+    let scratch = &mut vec![0; source.read_memory(1, 384).scratch_bytes as usize];
+    let (into, stride, wanted) = (&mut found[..], 384, None);
+    let buffers = ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch };
+    assert_eq!(source.read(inputs, buffers).unwrap(), versions);
+    assert_eq!(found, expected);
+}
+
 #[test]
 fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
     let fixture = Fixture::small(&json!([bytes("little")]));
@@ -301,7 +329,7 @@ fn a_panic_in_a_read_is_an_error_that_names_the_chunk() {
     fs::remove_file(fixture.file("v/c/1/0/1")).unwrap();
     let ([mut source, _], inputs) = fixture.open(AbsentChunks::Fill);
     // No metadata gives a fill value of no bytes, and filling with one panics.
-    source.fill = Some(FillValue::new(Vec::new()));
+    source.fill = Some(Vec::new());
     let error = source.read_whole(&inputs, &mut vec![0; 384 * inputs.len()], 384).unwrap_err();
     assert!(
         matches!(error, Error::Storage(gridshift_storage::Error::Panicked { .. }))
@@ -350,7 +378,7 @@ fn a_file_that_changes_under_a_read_is_noticed() {
 /// Reads the first chunk from files, and checks what that took of Rust's heap.
 fn read_within_overhead(fixture: &Fixture) -> Result<Vec<Version>> {
     let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
-    let chunk_bytes = source.chunking.largest_bytes;
+    let chunk_bytes = source.resolver.layout.max_chunk_bytes;
     let (mut into, mut outcome) = (vec![0; chunk_bytes as usize], Ok(Vec::new()));
     let used = allocation_counter::measure(|| {
         outcome = source.read_whole(&inputs[..1], &mut into, chunk_bytes as usize);

@@ -2,15 +2,16 @@
 
 use std::fs;
 
-use gridshift_formats::{Archive, CatalogQuery, Result};
+use gridshift_formats::{Catalog, CatalogQuery, Result, open_catalog};
 use gridshift_grid::{Dtype, Labels};
+use gridshift_storage::OsStores;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// A Zarr v2 group with `t2m` on `time` and `lat`.
-struct Group(TempDir);
+struct V2Group(TempDir);
 
-impl Group {
+impl V2Group {
     fn new() -> Self {
         let group = Self(TempDir::new().expect("there is a temporary folder"));
         group.write(".zgroup", r#"{"zarr_format": 2}"#);
@@ -45,8 +46,9 @@ impl Group {
         fs::write(path, bytes).expect("a file is written");
     }
 
-    async fn open(&self, folder: &str, request: &CatalogQuery) -> Result<Archive> {
-        Archive::open(&self.0.path().join(folder).to_string_lossy().parse()?, request).await
+    async fn open(&self, folder: &str, request: &CatalogQuery) -> Result<Box<dyn Catalog>> {
+        open_catalog(&OsStores, &self.0.path().join(folder).to_string_lossy().parse()?, request)
+            .await
     }
 
     async fn error(&self, request: &CatalogQuery) -> String {
@@ -58,23 +60,23 @@ fn of(var: &str) -> CatalogQuery {
     CatalogQuery::of_variables(&[var])
 }
 
-fn time_label(archive: &Archive, index: u64) -> String {
-    let Labels::Times(times) = &archive.dataset().labels["time"] else { panic!("not times") };
+fn time_label(catalog: &dyn Catalog, index: u64) -> String {
+    let Labels::Times(times) = &catalog.dataset().labels["time"] else { panic!("not times") };
     times.label(index)
 }
 
 #[tokio::test]
 async fn coordinates_are_told_from_data_and_decoded() {
-    let archive = Group::new().open("", &CatalogQuery::of_variables(&[])).await.unwrap();
-    let dataset = archive.dataset();
+    let catalog = V2Group::new().open("", &CatalogQuery::of_variables(&[])).await.unwrap();
+    let dataset = catalog.dataset();
     assert_eq!(dataset.variables.keys().collect::<Vec<_>>(), ["t2m"]);
-    let coordinates = archive.coordinates().keys().collect::<Vec<_>>();
+    let coordinates = catalog.coordinates().keys().collect::<Vec<_>>();
     assert_eq!(coordinates, ["crs", "height", "lat", "lat_bounds", "time"]);
     let encoding = &dataset.variables["t2m"].encoding;
     assert_eq!((&encoding.missing[..], encoding.decoded), (&[0xffff][..], Dtype::F64));
-    assert_eq!(archive.variable_attributes("t2m")["_FillValue"], -1);
-    assert_eq!(archive.attributes()["limit"], "NaN");
-    assert_eq!(time_label(&archive, 1), "2000-03-01 00:00");
+    assert_eq!(catalog.variable_attributes("t2m")["_FillValue"], -1);
+    assert_eq!(catalog.attributes()["limit"], "NaN");
+    assert_eq!(time_label(&*catalog, 1), "2000-03-01 00:00");
     let lat = &dataset.labels["lat"];
     assert!(
         matches!(lat, Labels::Floats { values, single_precision: true } if values == &[0.5, -0.5])
@@ -83,20 +85,20 @@ async fn coordinates_are_told_from_data_and_decoded() {
 
 #[tokio::test]
 async fn datetime64_is_time_too() {
-    let group = Group::new();
+    let group = V2Group::new();
     group.array("time", ">M8[h]", &["time"], json!({}));
-    assert_eq!(time_label(&group.open("", &of("t2m")).await.unwrap(), 1), "1970-01-01 01:00");
+    assert_eq!(time_label(&*group.open("", &of("t2m")).await.unwrap(), 1), "1970-01-01 01:00");
 }
 
 #[tokio::test]
 async fn a_lone_array_is_named_after_its_folder() {
-    let archive = Group::new().open("t2m", &of("t2m")).await.unwrap();
-    assert_eq!(archive.dataset().variables["t2m"].dims, ["time", "lat"]);
+    let catalog = V2Group::new().open("t2m", &of("t2m")).await.unwrap();
+    assert_eq!(catalog.dataset().variables["t2m"].dims, ["time", "lat"]);
 }
 
 #[tokio::test]
 async fn a_faulty_array_fails_only_those_who_need_it() {
-    let group = Group::new();
+    let group = V2Group::new();
     group.array("land", "<U1", &["lat"], json!({}));
     group.write("torn/.zarray", r#"{"zarr_format": 2, "sha"#);
     group.open("", &of("t2m")).await.unwrap();
@@ -115,29 +117,29 @@ async fn a_faulty_array_fails_only_those_who_need_it() {
 
 #[tokio::test]
 async fn times_that_cannot_be_decoded_stop_only_requests_that_use_them() {
-    let group = Group::new();
+    let group = V2Group::new();
     group.array("time", ">i8", &["time"], json!({ "units": "days since the flood" }));
     group.open("", &of("t2m")).await.unwrap();
-    let by_label = CatalogQuery { dates: Some(vec!["time".into()]), ..of("t2m") };
+    let by_label = CatalogQuery { date_dims: ["time".into()].into(), ..of("t2m") };
     assert!(group.error(&by_label).await.contains("the flood"));
 }
 
 #[tokio::test]
 async fn names_in_metadata_lead_nowhere() {
-    let group = Group::new();
+    let group = V2Group::new();
     group.write("inner/.zgroup", r#"{"zarr_format": 2}"#);
     group.array("inner/v", "<f4", &["../time"], json!({ "coordinates": "../lat /height" }));
     let outside = fs::read_to_string(group.0.path().join("t2m/.zarray")).unwrap();
     group.write("inner/.zmetadata", format!(r#"{{"metadata": {{"../t2m/.zarray": {outside}}}}}"#));
-    let archive = group.open("inner", &CatalogQuery::of_variables(&[])).await.unwrap();
-    assert_eq!(archive.dataset().variables.keys().collect::<Vec<_>>(), ["v"]);
-    assert!(archive.coordinates().is_empty() && archive.dataset().labels.is_empty());
+    let catalog = group.open("inner", &CatalogQuery::of_variables(&[])).await.unwrap();
+    assert_eq!(catalog.dataset().variables.keys().collect::<Vec<_>>(), ["v"]);
+    assert!(catalog.coordinates().is_empty() && catalog.dataset().labels.is_empty());
 }
 
 #[tokio::test]
 async fn the_fingerprint_follows_the_requested_variables_alone() {
-    let group = Group::new();
-    let fingerprint = async || group.open("", &of("t2m")).await.unwrap().fingerprint();
+    let group = V2Group::new();
+    let fingerprint = async || group.open("", &of("t2m")).await.unwrap().fingerprint(["t2m"]);
     let before = fingerprint().await;
     group.array("wind", "<f4", &["time"], json!({}));
     assert_eq!(fingerprint().await, before);
@@ -147,5 +149,5 @@ async fn the_fingerprint_follows_the_requested_variables_alone() {
 
 #[tokio::test]
 async fn a_folder_without_zarr_is_refused() {
-    assert!(Group::new().open("nothing", &of("t2m")).await.err().unwrap().is_refusal());
+    assert!(V2Group::new().open("nothing", &of("t2m")).await.err().unwrap().is_refusal());
 }

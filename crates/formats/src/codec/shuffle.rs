@@ -3,8 +3,44 @@
 //! A shuffle stores the first byte of every element, then the second byte of every element, and so
 //! on. Bytes after the last whole element stay where they are.
 
+use std::io;
+
+use serde_json::Value;
+
+use super::{BytesDecoder, DecodeContext, too_long};
+
+/// The byte shuffle, as a codec of its own.
+#[derive(Debug)]
+pub(super) struct ByteShuffle {
+    element_bytes: usize,
+}
+
+impl ByteShuffle {
+    pub fn new(settings: &Value) -> Result<Self, String> {
+        match settings["elementsize"].as_u64() {
+            Some(bytes @ 1..) => Ok(Self { element_bytes: bytes as usize }),
+            _ => Err("its shuffle filter has an elementsize of 0".into()),
+        }
+    }
+}
+
+impl BytesDecoder for ByteShuffle {
+    fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
+        decoded_bytes
+    }
+
+    fn heap_bytes(&self, _: u64) -> u64 {
+        0
+    }
+
+    fn decode(&self, stored: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
+        unshuffle(self.element_bytes, stored, into.get_mut(..stored.len()).ok_or_else(too_long)?);
+        Ok(stored.len())
+    }
+}
+
 /// Fills `into`, which is as long as `shuffled`, with the bytes in their order before the shuffle.
-pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
+pub(super) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
     let count = shuffled.len() / element_bytes;
     let (planes, rest) = shuffled.split_at(count * element_bytes);
     let (elements, after) = into.split_at_mut(planes.len());

@@ -1,0 +1,98 @@
+//! The list of formats. This is the only file that chooses between them.
+//!
+//! Descriptors and encoders travel between nodes, so each has an enum here with a variant for every
+//! format. Add variants at the end: postcard numbers them by position.
+
+use std::ops::Deref;
+
+use gridshift_grid::Region;
+use gridshift_plan::{PhysicalPlan, SubShuffle};
+use gridshift_storage::{Location, MetadataFormat, StoreProvider};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ArrayDescriptor, Catalog, CatalogQuery, Result, ResultSink, Synthetic, TileEncoder, ZarrSink,
+    synthetic::{SyntheticArray, SyntheticCatalog},
+    zarr::{ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
+};
+
+/// Reads the metadata of the source at `location`, and the labels that `query` asks for.
+///
+/// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess.
+pub async fn open_catalog(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Box<dyn Catalog>> {
+    if let Some(spec) = Synthetic::at(location)? {
+        return Ok(Box::new(SyntheticCatalog::new(location, spec, query)?));
+    }
+    Ok(Box::new(ZarrCatalog::open(stores, location, query).await?))
+}
+
+/// The [`ArrayDescriptor`] of one variable in any format, as it is sent to nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceArray {
+    /// An array in a Zarr store.
+    Zarr(Box<ZarrArray>),
+    /// The `t2m` of a `synth://` URL.
+    Synthetic(SyntheticArray),
+}
+
+impl SourceArray {
+    /// The same array, for a reader of only `region`. See [`ArrayDescriptor::restrict`].
+    #[must_use]
+    pub fn within(mut self, region: &Region) -> Self {
+        match &mut self {
+            Self::Zarr(array) => array.restrict(region),
+            Self::Synthetic(array) => array.restrict(region),
+        }
+        self
+    }
+}
+
+impl Deref for SourceArray {
+    type Target = dyn ArrayDescriptor;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Zarr(array) => &**array,
+            Self::Synthetic(array) => array,
+        }
+    }
+}
+
+/// The sink that writes the result of a plan. Plans do not name a format yet, so it is always Zarr.
+pub(crate) fn sink_for(_plan: &PhysicalPlan) -> &'static dyn ResultSink {
+    &ZarrSink
+}
+
+/// What the commit protocol needs to claim and verify a result. DEST does not record its format, so
+/// this must recognise the documents of every sink by their keys.
+pub fn metadata_format() -> &'static dyn MetadataFormat {
+    &ZarrDocuments
+}
+
+/// The [`TileEncoder`] of one sub-shuffle in any format, as it is sent to nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ResultEncoder {
+    /// Chunks or shards of Zarr v3 arrays.
+    Zarr(ZarrEncoder),
+}
+
+impl ResultEncoder {
+    /// The encoder for one of the plan's sub-shuffles.
+    pub fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
+        sink_for(plan).encoder(plan, sub_shuffle)
+    }
+}
+
+impl Deref for ResultEncoder {
+    type Target = dyn TileEncoder;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Zarr(encoder) => encoder,
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! What a source holds, in the same terms for every format.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridshift_grid::{Dataset, InvalidRequest, Variable};
+
+use crate::{CatalogQuery, Coordinate, Result};
+
+/// The attributes of a dataset or of an array.
+pub type Attributes = serde_json::Map<String, serde_json::Value>;
+
+/// The variables, coordinates and attributes of a source: an xarray `Dataset` without its values.
+#[derive(Clone, Debug, Default)]
+pub struct SourceSchema {
+    /// The data variables that can be processed, and the labels of the queried ones' dimensions.
+    pub dataset: Dataset,
+    /// The dataset's own attributes.
+    pub attributes: Attributes,
+    /// The attributes of each variable in `dataset`, as xarray would write them in Zarr v3. For
+    /// example, a Zarr v2 fill value has become `_FillValue`, in base64 for floats.
+    pub variable_attributes: BTreeMap<String, Attributes>,
+    /// The coordinates of all variables.
+    pub coordinates: BTreeMap<String, Coordinate>,
+    /// The arrays that cannot be processed, each with the reason.
+    pub left_out: BTreeMap<String, String>,
+}
+
+impl SourceSchema {
+    /// Adds a data variable.
+    pub fn add_variable(&mut self, name: &str, variable: Variable, attributes: Attributes) {
+        self.dataset.variables.insert(name.to_owned(), variable);
+        self.variable_attributes.insert(name.to_owned(), attributes);
+    }
+
+    /// Adds a coordinate. Refuses the request if `query` names it as a variable.
+    pub fn add_coordinate(
+        &mut self,
+        name: &str,
+        coordinate: Coordinate,
+        query: &CatalogQuery,
+    ) -> Result<()> {
+        if query.names(name) {
+            let advice = "name a data variable, and its coordinates are carried over with it";
+            return Err(InvalidRequest::variable(name, "is a coordinate", advice).into());
+        }
+        self.coordinates.insert(name.to_owned(), coordinate);
+        Ok(())
+    }
+
+    /// Each dimension of the variables that `query` needs, with each length that it has among them.
+    pub fn queried_dims(&self, query: &CatalogQuery) -> BTreeSet<(String, u64)> {
+        let queried = self.dataset.variables.iter().filter(|(name, _)| query.includes(name));
+        queried.flat_map(|(_, it)| it.dims.iter().cloned().zip(it.shape.clone())).collect()
+    }
+}

@@ -1,0 +1,112 @@
+//! One Zarr array, as it is described to the nodes that read it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use gridshift_grid::Region;
+use gridshift_plan::AbsentChunks;
+use gridshift_storage::{Location, ObjectReader, StoreProvider};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+use zarrs::array::Array;
+
+use super::{
+    chunks::{ChunkLayout, ZarrChunks},
+    fingerprint::SourceFingerprint,
+};
+use crate::{ArrayDescriptor, Attributes, Result, Source, SourceError, source::ChunkSource};
+
+/// The [`ArrayDescriptor`] of an array in a Zarr store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZarrArray {
+    location: Location,
+    /// The array's folder under `location`. It is empty if the store is a lone array.
+    folder: String,
+    /// The array's Zarr metadata as JSON, without attributes.
+    metadata: String,
+    /// The [`storage_hash`] of `metadata`.
+    pub(super) storage_hash: u128,
+    /// The metadata and labels that the job was planned from.
+    pub(super) fingerprint: SourceFingerprint,
+}
+
+impl ZarrArray {
+    /// The array in `folder` under `location`, taken to have this `metadata` whatever is stored there.
+    pub(crate) fn new(location: &Location, folder: String, metadata: &impl ToString) -> Self {
+        let metadata = metadata.to_string();
+        Self {
+            location: location.clone(),
+            folder,
+            storage_hash: storage_hash(&metadata),
+            metadata,
+            fingerprint: SourceFingerprint::default(),
+        }
+    }
+
+    /// A reader of the array's chunks, which `objects` holds.
+    pub(super) fn source(
+        &self,
+        objects: ObjectReader,
+        absent: AbsentChunks,
+    ) -> Result<ChunkSource<ZarrChunks>> {
+        let address = self.location.join(&self.folder);
+        let metadata = serde_json::from_str(&self.metadata)
+            .map_err(|error| SourceError::malformed(&address, error))?;
+        let array = Array::new_with_metadata(Arc::new(()), "/", metadata)
+            .map_err(|error| SourceError::malformed(&address, error))?;
+        let chunks = ZarrChunks {
+            folder: self.folder.clone(),
+            keys: array.chunk_key_encoding().clone(),
+            layout: ChunkLayout::of(&array).map_err(|it| SourceError::unsupported(address, it))?,
+        };
+        let fill = (absent == AbsentChunks::Fill).then(|| array.fill_value().as_ne_bytes().into());
+        Ok(ChunkSource::new(objects, chunks, fill))
+    }
+}
+
+#[async_trait]
+impl ArrayDescriptor for ZarrArray {
+    fn location(&self) -> &Location {
+        &self.location
+    }
+
+    fn identity(&self) -> String {
+        // No `..` here: whoever adds a field must decide whether it changes what is read.
+        let Self { location, folder, metadata: _, storage_hash, fingerprint: _ } = self;
+        serde_json::json!(["zarr", location, folder, storage_hash.to_string()]).to_string()
+    }
+
+    fn open(&self, stores: &dyn StoreProvider, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
+        Ok(Arc::new(self.source(stores.reader(&self.location)?, absent)?))
+    }
+
+    fn restrict(&mut self, region: &Region) {
+        self.fingerprint.narrow(&region.0);
+    }
+
+    async fn is_untouched(&self, stores: &dyn StoreProvider) -> Result<bool> {
+        self.fingerprint.is_untouched(&stores.reader(&self.location)?).await
+    }
+
+    async fn check_unchanged(&self, stores: &dyn StoreProvider) -> Result<()> {
+        let (objects, store) = (stores.reader(&self.location)?, stores.store(&self.location)?);
+        self.fingerprint.check(&objects, &store).await
+    }
+}
+
+/// A hash of an array's `metadata`, without what an append changes: the shape, and the list of
+/// chunks in a rectilinear grid. A plan has both for the chunks that it reads. It does not know
+/// where shards end, so a rectilinear grid of shards stays in the hash.
+fn storage_hash(metadata: &str) -> u128 {
+    let Ok(mut fields) = serde_json::from_str::<Attributes>(metadata) else {
+        return xxh3_128(metadata.as_bytes());
+    };
+    fields.remove("shape");
+    let is_sharded = fields.get("codecs").is_some_and(|it| it.to_string().contains("sharding"));
+    if let Some(grid) = fields.get_mut("chunk_grid").filter(|it| it["name"] == "rectilinear")
+        && !is_sharded
+    {
+        grid["configuration"].take();
+    }
+    xxh3_128(serde_json::Value::Object(fields).to_string().as_bytes())
+}

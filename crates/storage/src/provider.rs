@@ -1,0 +1,82 @@
+//! The interface through which a node reaches every store, so that a simulation can replace them.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use object_store::ObjectStore;
+
+use crate::{Location, ObjectReader, Result};
+
+/// Opens stores by location. A real node uses [`OsStores`], and the simulation has a bucket in
+/// memory that injects faults.
+///
+/// # Notes for implementers
+///
+/// - Opening is called on async threads, so it must not wait for the store.
+/// - A store must support put-if-absent, and make a write durable before it answers.
+/// - If a location [is confined](Location::is_confined), nothing reached through it may lie outside it.
+///
+/// # Example
+///
+/// ```
+/// use std::sync::Arc;
+///
+/// use gridshift_storage::{Location, Result, StoreProvider};
+/// use object_store::{ObjectStore, memory::InMemory, prefix::PrefixStore};
+///
+/// /// Keeps every bucket in memory.
+/// struct Memory(Arc<InMemory>);
+///
+/// #[async_trait::async_trait]
+/// impl StoreProvider for Memory {
+///     fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>> {
+///         Ok(Arc::new(PrefixStore::new(self.0.clone(), location.to_string())))
+///     }
+///
+///     async fn resolve_links(&self, location: &Location) -> Result<Location> {
+///         Ok(location.clone())
+///     }
+/// }
+/// ```
+#[async_trait]
+pub trait StoreProvider: Send + Sync {
+    /// The store that is rooted at `location`.
+    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>>;
+
+    /// A reader that gives the objects under `location` together with their versions.
+    fn reader(&self, location: &Location) -> Result<ObjectReader> {
+        Ok(ObjectReader::in_store(location, self.store(location)?))
+    }
+
+    /// `location` with its symbolic links resolved, as far as it exists. Access checks compare the
+    /// results, so two names for one place must give the same result.
+    async fn resolve_links(&self, location: &Location) -> Result<Location>;
+}
+
+/// This machine's file systems, and the object stores that its environment variables configure.
+#[derive(Clone, Copy, Debug)]
+pub struct OsStores;
+
+#[async_trait]
+impl StoreProvider for OsStores {
+    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>> {
+        location.open()
+    }
+
+    fn reader(&self, location: &Location) -> Result<ObjectReader> {
+        ObjectReader::at(location)
+    }
+
+    async fn resolve_links(&self, location: &Location) -> Result<Location> {
+        // Parsing removes any `..` that was joined on.
+        let location: Location = location.to_string().parse()?;
+        let Some(path) = location.as_path() else { return Ok(location) };
+        for (missing, ancestor) in path.ancestors().enumerate() {
+            if let Ok(mut real) = tokio::fs::canonicalize(ancestor).await {
+                real.extend(path.components().skip(path.components().count() - missing));
+                return real.to_string_lossy().parse();
+            }
+        }
+        Ok(location)
+    }
+}
