@@ -28,8 +28,11 @@ use super::{
 };
 use crate::{ChunkSize, Codec, CountRules, Grouping, Layout};
 
-/// The most branches in a lowered plan. Each may copy most of the plan, so this bounds the memory.
+/// The most branches in a lowered plan. Each copies its selections and chunks, so this bounds the
+/// memory of lowering.
 const MAX_BRANCHES: usize = 32;
+/// The most dimensions that a branch may chunk or reduce: NumPy's limit for an array.
+const MAX_DIMS: usize = 64;
 
 /// One scan, and the branches that it feeds.
 #[derive(Debug, PartialEq)]
@@ -45,10 +48,10 @@ pub(crate) struct LoweredStage {
 }
 
 /// What a stage reads.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum StageInput {
-    /// The source.
-    Source(Scan),
+    /// The source, as this scan reads it. Of equal scans it is the first.
+    Source(OperatorId),
     /// The output of a branch of an earlier stage, on which this stage therefore depends.
     Branch { stage: usize, branch: usize },
 }
@@ -103,20 +106,24 @@ impl Branch {
 
     /// Whether both reduce, and differ in nothing but their functions.
     fn can_fuse_with(&self, other: &Self) -> bool {
-        let without_functions = |it: &Self| Self { reduce: Vec::new(), ..it.clone() };
+        // No `..` here, so that a new field cannot be ignored by accident.
+        let Self { reduce: _, chunks, grouping, over, method, count_rules, layout, codec } = self;
         !self.is_rechunk()
             && !other.is_rechunk()
-            && without_functions(self) == without_functions(other)
+            && (chunks, grouping, over) == (&other.chunks, &other.grouping, &other.over)
+            && (method, count_rules) == (&other.method, &other.count_rules)
+            && (layout, codec) == (&other.layout, &other.codec)
     }
 }
 
 impl LogicalPlan {
     /// Lowers the plan to what the executor runs: one scan of the source, with one branch.
-    pub(crate) fn lower_for_execution(&self) -> Result<(Scan, LoweredStage), InvalidRequest> {
+    pub(crate) fn lower_for_execution(&self) -> Result<(&Scan, LoweredStage), InvalidRequest> {
         let mut stages = self.lower()?;
         let is_chained = stages.iter().any(|it| matches!(it.input, StageInput::Branch { .. }));
-        let problem = match (&stages[0].input, stages.len(), stages[0].branches.len()) {
-            (StageInput::Source(scan), 1, 1) => return Ok((scan.clone(), stages.remove(0))),
+        let problem = match (&self.operators[0], stages.len(), stages[0].branches.len()) {
+            // The first operator can have no input, and one stage means that all scans are equal.
+            (Operator::Scan(scan), 1, 1) => return Ok((scan, stages.remove(0))),
             _ if is_chained => "it selects, rechunks or reduces the output of a reduction",
             (_, 1, _) => "its outputs differ in more than their reduction functions",
             _ => "its outputs scan different variables or selections",
@@ -203,8 +210,11 @@ impl Lowering<'_> {
         let (mut chain, mut id) = (Vec::new(), last);
         let input = loop {
             match (&self.plan.operators[id], self.branches.get(&id)) {
-                (Operator::Scan(scan), _) => break StageInput::Source(scan.clone()),
-                (_, Some(output)) if id != last => break output.clone(),
+                (scan @ Operator::Scan(_), _) => {
+                    let first = self.plan.operators.iter().position(|other| other == scan);
+                    break StageInput::Source(first.unwrap_or(id));
+                }
+                (_, Some(output)) if id != last => break *output,
                 (operator, _) => {
                     chain.push((id, operator));
                     id = operator.inputs()[0];
@@ -220,6 +230,12 @@ impl Lowering<'_> {
                 Operator::Rechunk(rechunk) => branch.chunks.extend(rechunk.chunks.clone()),
                 Operator::Aggregate(aggregate) => add_aggregate(id, aggregate, &mut branch)?,
                 Operator::Scan(_) | Operator::Write(_) => unreachable!("they only end a chain"),
+            }
+            if branch.chunks.len().max(branch.over.len()) > MAX_DIMS {
+                return Err(invalid_operator(
+                    id,
+                    format!("it names more than {MAX_DIMS} dimensions"),
+                ));
             }
         }
         Ok((stage, branch))
@@ -263,6 +279,12 @@ fn add_aggregate(
     if let Some(FunctionCall { name, .. }) = functions.iter().find(|it| !it.inputs.is_empty()) {
         let problem = format!("`{name}` cannot be given inputs; choose its variables in the scan");
         return Err(invalid_operator(id, problem));
+    }
+    for (name, is_set) in [("method", *method != QuantileMethod::default()), ("ddof", *ddof != 0)] {
+        if is_set && functions.iter().any(|function| function.parameters.contains_key(name)) {
+            let problem = format!("`{name}` is given both for one function and for all of them");
+            return Err(invalid_operator(id, problem));
+        }
     }
     branch.reduce = functions.iter().map(FunctionCall::resolve).collect::<Result<_, _>>()?;
     branch.grouping.clone_from(grouping);

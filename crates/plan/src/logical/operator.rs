@@ -106,10 +106,10 @@ pub struct Aggregate {
     pub over: Vec<String>,
     /// What to compute for each cell and group. There is at least one.
     pub functions: Vec<FunctionCall>,
-    /// How its quantiles interpolate between two values.
+    /// The `method` of all its functions that take one: how quantiles interpolate.
     #[serde(default, with = "scalar")]
     pub method: QuantileMethod,
-    /// Delta degrees of freedom: its variances are divided by the count minus this.
+    /// The `ddof` of all its functions that take one: a variance is divided by the count minus this.
     #[serde(default)]
     pub ddof: u64,
     /// A cell with fewer valid values than this is NaN.

@@ -55,9 +55,9 @@ impl PhysicalPlan {
     /// Lowers `logical` and binds it to the source's metadata, or says what to change about it.
     pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
         let (scan, lowered) = logical.lower_for_execution()?;
-        let stages: Vec<_> = bind::variables(dataset, &scan, &lowered)?
+        let stages: Vec<_> = bind::variables(dataset, scan, &lowered)?
             .into_iter()
-            .map(|(name, variable)| Stage::new(dataset, &scan, &lowered, name, variable))
+            .map(|(name, variable)| Stage::new(dataset, scan, &lowered, name, variable))
             .collect::<Result<_, _>>()?;
         let bytes_read = total(stages.iter().map(Stage::bytes_read));
         let plan = Self { stages, sel: lowered.sel, isel: lowered.isel, bytes_read };

@@ -152,6 +152,13 @@ fn what_this_version_does_not_know_is_refused_and_never_ignored() {
 }
 
 #[test]
+fn a_parameter_that_is_given_twice_is_refused() {
+    let functions = [json!({"name": "std", "parameters": {"ddof": 0}})];
+    let both = json!({"op": "aggregate", "input": 0, "functions": functions, "ddof": 1});
+    assert_refused(&document([scan(), both, write(&[1])]), "`ddof` is given both");
+}
+
+#[test]
 fn a_plan_that_the_executor_cannot_run_is_refused() {
     let (year, first) = (json!({"label": "2000"}), json!({"indices": [0, 9]}));
     let daily_max = || aggregate(0, "max", "day");
@@ -189,6 +196,10 @@ fn a_huge_plan_is_refused_at_its_limits() {
     let all = write(&(1..=100).collect::<Vec<_>>());
     let wide: Vec<_> = [scan()].into_iter().chain(ranges).chain([all]).collect();
     assert_refused(&document(wide), "more than 32 branches");
+
+    let chunks: serde_json::Map<_, _> = (0..65).map(|dim| (dim.to_string(), json!(1))).collect();
+    let rechunk = json!({"op": "rechunk", "input": 0, "chunks": chunks});
+    assert_refused(&document([scan(), rechunk, write(&[1])]), "more than 64 dimensions");
 }
 
 proptest! {
