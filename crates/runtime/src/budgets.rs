@@ -92,8 +92,9 @@ impl Budgets {
     /// reading and finishing to stay parallel.
     pub fn optional_reservation(&self, bytes: u64) -> Option<Reservation> {
         let pool_bytes = self.memory.capacity();
-        let min_free_bytes = tuning().memory.min_free_after_optional_bytes;
-        self.memory.try_borrow(bytes, (pool_bytes / 10).max(min_free_bytes).min(pool_bytes / 4))
+        let min_free_bytes = (pool_bytes / tuning().memory.free_after_optional_divisor)
+            .max(tuning().memory.min_free_after_optional_bytes);
+        self.memory.try_borrow(bytes, min_free_bytes.min(pool_bytes / 4))
     }
 
     /// Records that the process's RSS is `resident_bytes` above an idle node's.

@@ -22,6 +22,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 
@@ -127,8 +128,10 @@ impl SpillFile for ScratchFile {
 
 /// The more nodes share a disk, the less often each sweeps it: together, every second or so.
 async fn keep_sweeping(dir: PathBuf, mut neighbours: u64, scratch: Weak<ScratchDir>) {
+    let memory = &tuning().memory;
     loop {
-        let pause = Duration::from_secs(neighbours.clamp(4, 300));
+        let pause = Duration::from_secs(neighbours)
+            .clamp(memory.min_scratch_sweep_interval, memory.max_scratch_sweep_interval);
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
         if scratch.strong_count() == 0 {
             return;

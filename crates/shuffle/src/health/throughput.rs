@@ -23,7 +23,6 @@ pub(crate) struct RelativeThroughput(u8);
 
 impl RelativeThroughput {
     pub const AVERAGE: Self = Self(100);
-    const MIN: Self = Self(33);
 
     /// The throughput of a member with these shares of its gang's `cores`, of the `owned` elements
     /// and of the bytes `read`. Owning and reading are about equally much work.
@@ -36,7 +35,7 @@ impl RelativeThroughput {
     }
 
     fn bounded(self) -> Self {
-        Self(self.0.clamp(Self::MIN.0, Self::AVERAGE.0))
+        Self(self.0.clamp(tuning().gang.min_throughput_percent, Self::AVERAGE.0))
     }
 }
 
@@ -76,7 +75,7 @@ mod tests {
     async fn slowness_is_forgotten() {
         let estimate = ThroughputEstimate::default();
         estimate.set(RelativeThroughput::of(1.0, 0.0, 0.0));
-        assert_eq!(estimate.get(), RelativeThroughput::MIN);
+        assert_eq!(estimate.get(), RelativeThroughput(33));
         tokio::time::advance(tuning().gang.estimate_lifetime).await;
         assert_eq!(estimate.get(), RelativeThroughput::AVERAGE);
     }

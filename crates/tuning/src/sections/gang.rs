@@ -24,6 +24,9 @@ section! {
         /// A straggler's shards move only until this share of the sub-shuffle is done, because
         /// their inputs must be read again (journal 033).
         max_reassigned_progress_share: f64 = 0.75, 0.0..=1.0;
+        /// A leader excludes at most its gang's size divided by this as stragglers. Beyond that, the
+        /// detector is more likely wrong. A guess.
+        max_stragglers_divisor: usize = 4, 1..=1000;
         /// The last owners lose their shards once they have taken this many times as long as half
         /// of the owners did. Healthy owners differ by up to two (journal 033).
         late_owner_factor: u32 = 3, 2..=1000;
@@ -36,6 +39,9 @@ section! {
         /// An estimate also needs this many batches for each member, because the first ones are
         /// assigned regardless of speed (journal 039). A guess.
         min_estimate_batches_per_member: u64 = 2, 0..=1_000_000;
+        /// The lowest throughput that a node is credited with, in percent of its gang's mean. At 100,
+        /// shards are assigned by cores alone. A guess.
+        min_throughput_percent: u8 = 33, 1..=100;
         /// How long a node's throughput estimate is used. A guess.
         estimate_lifetime: Duration = secs(600), secs(0)..=secs(86_400);
         /// A batch that this many readers crashed with is taken to hold a poison input

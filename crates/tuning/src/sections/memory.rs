@@ -15,8 +15,10 @@ section! {
         short_job_divisor: u64 = 16, 2..=1024;
         /// The most memory that is left free for a short job (journal 049).
         max_short_job_bytes: u64 = 128 * MIB, 0..=64 * GIB;
-        /// Optional buffers leave a tenth of the pool free, and at least this much unless that is
-        /// over a quarter, so that reading and finishing stay parallel. A guess.
+        /// Optional buffers leave the pool's size divided by this free, so that reading and
+        /// finishing stay parallel. A guess.
+        free_after_optional_divisor: u64 = 10, 2..=1024;
+        /// Optional buffers leave at least this much free, or a quarter of a small pool. A guess.
         min_free_after_optional_bytes: u64 = 64 * MIB, 0..=64 * GIB;
         /// The fixed part of a node's send window: the frames that it may have sent and not had
         /// acknowledged. A longer window gained nothing (journal 039).
@@ -52,6 +54,11 @@ section! {
         /// How long a subprocess waits for more than its initial memory. Running attempts may hold
         /// theirs for hours, and a leader's attempt waits for the subprocess. A guess.
         subprocess_memory_wait: Duration = secs(10), millis(1)..=secs(600);
+        /// A node sweeps its scratch disk for dead nodes' folders after about one second for each
+        /// node on that disk, and at least this long. A guess.
+        min_scratch_sweep_interval: Duration = secs(4), secs(1)..=secs(300);
+        /// The longest time between two such sweeps. A guess.
+        max_scratch_sweep_interval: Duration = secs(300), secs(300)..=secs(86_400);
         /// How long a scratch disk that has failed is left unused. A guess.
         scratch_quarantine: Duration = secs(60), secs(1)..=secs(3600);
     }

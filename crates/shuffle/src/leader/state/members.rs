@@ -293,9 +293,10 @@ impl Members {
         node.filter(|_| member.straggled_for >= min_duration)
     }
 
-    /// Excludes a straggler, unless a quarter of the gang has been: then the detector is in doubt.
+    /// Excludes a straggler, unless too much of the gang has been: then the detector is in doubt.
     pub fn exclude_straggler(&mut self, node: NodeId) {
-        if self.stragglers_excluded < self.all.len().div_ceil(4) {
+        if self.stragglers_excluded < self.all.len().div_ceil(tuning().gang.max_stragglers_divisor)
+        {
             self.stragglers_excluded += 1;
             self.exclude(node, ExclusionReason::Straggler);
         }
