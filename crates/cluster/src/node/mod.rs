@@ -55,6 +55,7 @@ pub async fn run_node(
     let info = NodeInfo {
         peer: Peer { id: NodeId(host.random()), address: listener.address().into() },
         host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+        cores: options::machine_cores(),
         pid: std::process::id(),
     };
     tracing::info!(id = %info.peer.id, address = %info.peer.address, "the node listens");

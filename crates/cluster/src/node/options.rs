@@ -121,6 +121,13 @@ fn budgets(memory_bytes: u64, disk: ScratchDisk, nodes: u64) -> (u64, u64) {
     ((memory / nodes / MIB * MIB).max(MIN_DEFAULT_MEMORY_BYTES), scratch / nodes / MIB * MIB)
 }
 
+/// All of this machine's cores, whichever this process may use. `u32::MAX` if that is unknown.
+pub(super) fn machine_cores() -> u32 {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let cores = stat.lines().filter(|line| line.starts_with("cpu") && !line.starts_with("cpu "));
+    Some(cores.count() as u32).filter(|&cores| cores > 0).unwrap_or(u32::MAX)
+}
+
 /// `TMPDIR`, else `/tmp`, unless that is memory and `/var/tmp` is a disk.
 fn default_scratch_dir() -> PathBuf {
     let (temp, var_tmp) = (std::env::temp_dir(), Path::new("/var/tmp"));

@@ -26,6 +26,8 @@ pub struct NodeInfo {
     pub peer: Peer,
     /// The host name of the node's machine.
     pub host: String,
+    /// All the cores of that machine, which other nodes may share.
+    pub cores: u32,
     /// The id of the node's process on that machine.
     pub pid: u32,
 }

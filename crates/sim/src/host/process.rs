@@ -97,7 +97,7 @@ impl SimProcess {
         let id = NodeId(world.draw(0..0x100) << 56 | u64::from(pid));
         log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
-        let info = NodeInfo { peer, host: address.to_string(), pid };
+        let info = NodeInfo { peer, host: address.to_string(), cores: size.threads, pid };
         let node = Node::new(process.clone(), &cluster(), info, size, SILENCE, Sharing::default());
         let node = node.expect("the simulated store always opens");
         sim.network.listen(address, pid, node.clone());

@@ -40,6 +40,8 @@ pub(crate) struct EligibleNode {
     pub capacity: Capacity,
     /// Equal for the nodes of one machine.
     pub machine: usize,
+    /// The node's threads, as a share of its machine's cores.
+    pub core_share: f64,
 }
 
 /// The live nodes, and those that have gone recently.
@@ -261,6 +263,7 @@ impl Membership {
             id: info.peer.id,
             capacity: status.capacity,
             machine: *machine,
+            core_share: f64::from(status.capacity.threads) / f64::from(info.cores.max(1)),
         })
     }
 

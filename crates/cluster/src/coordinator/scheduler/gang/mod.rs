@@ -7,6 +7,7 @@
 //!                      (sizing_table waits for it)
 //! ```
 
+mod machine_load;
 mod placement;
 mod sizing;
 mod sizing_table;

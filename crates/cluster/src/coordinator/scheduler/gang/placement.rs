@@ -3,10 +3,13 @@
 //! Nodes enforce their budgets themselves. Admission only avoids promising the same space twice,
 //! so that a sub-shuffle waits at the coordinator, where it holds nothing.
 
+use std::collections::BTreeMap;
+
 use gridshift_runtime::{Capacity, NodeId};
 use gridshift_shuffle::Sizing;
 use gridshift_tuning::tuning;
 
+use super::machine_load::MachineLoad;
 use crate::coordinator::{jobs::PendingReason, membership::EligibleNode, scheduler::ClusterState};
 
 /// What attempts take on one node.
@@ -55,9 +58,14 @@ pub(crate) struct Offer {
     pub capacity: Capacity,
     /// Equal for the nodes of one machine.
     pub machine: usize,
+    /// The node's threads, as a share of its machine's cores.
+    core_share: f64,
+    /// Below 1 if the node takes turns at those cores with the machine's other nodes.
+    time_share: f64,
     /// The demand of all attempts on the node.
     allocated: ResourceDemand,
-    /// The load of this job and of those ahead of it in the queue. The others yield to it.
+    /// The load of this job and of those ahead of it in the queue, on the node or on its machine,
+    /// whichever is higher. The other jobs yield to this one.
     load_ahead: f64,
     last_placement: u64,
 }
@@ -93,19 +101,42 @@ pub(in crate::coordinator::scheduler) fn offers(
     state: &ClusterState,
     position: usize,
 ) -> Vec<Offer> {
-    let offer = |EligibleNode { id, capacity, machine }| {
+    let mut machines: BTreeMap<usize, MachineLoad> = BTreeMap::new();
+    let offer = |EligibleNode { id, capacity, machine, core_share }| {
+        let machine_load = machines.entry(machine).or_default();
+        machine_load.add_node(core_share);
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
         for running in state.attempts.on_node(id).filter(|running| !running.is_copy()) {
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             allocated += demand;
             if running.position <= position {
                 load_ahead += demand.load;
+                machine_load.add_member(running.attempt.id, demand.load * core_share);
             }
         }
         let last_placement = state.attempts.last_placement(id);
-        Offer { id, capacity, machine, allocated, load_ahead, last_placement }
+        Offer {
+            id,
+            capacity,
+            machine,
+            core_share,
+            time_share: 1.0,
+            allocated,
+            load_ahead,
+            last_placement,
+        }
     };
-    state.members.eligible(state.coordinator).map(offer).collect()
+    let mut offers: Vec<_> = state.members.eligible(state.coordinator).map(offer).collect();
+    for offer in &mut offers {
+        offer.load_ahead = offer.load_ahead.max(machines[&offer.machine].total());
+        offer.time_share = machines[&offer.machine].time_share();
+    }
+    offers
+}
+
+/// How many of the nodes on offer can run at one time. Fewer than all, if they share cores.
+pub(super) fn effective_nodes(offers: &[Offer]) -> f64 {
+    offers.iter().map(|offer| offer.time_share).sum()
 }
 
 /// Chooses a gang from `offers`, which are all large enough for `sizing`. It waits until most of
@@ -117,9 +148,12 @@ pub(crate) fn choose(
     is_long: bool,
 ) -> Result<Vec<NodeId>, PendingReason> {
     let width = offers.len().min(desired_width as usize);
-    let min_width = ((width as f64 * tuning().scheduler.min_gang_share).ceil() as usize).max(1);
+    let min_share = tuning().scheduler.min_gang_share;
+    let min_width = ((width as f64 * min_share).ceil() as usize).max(1);
+    // A little lower, to allow for rounding in the sums.
+    let min_effective = effective_nodes(&offers).min(width as f64) * (min_share - 0.001);
     offers.retain(Offer::has_free_cores);
-    if offers.len() < min_width {
+    if offers.len() < min_width || effective_nodes(&offers) < min_effective {
         return Err(PendingReason::Priority);
     }
     offers.retain(|offer| offer.has_space(sizing, width, is_long));
@@ -129,9 +163,17 @@ pub(crate) fn choose(
     Ok(least_loaded(offers, width))
 }
 
-/// The `count` least loaded nodes among `offers`. Equal nodes are taken round-robin.
+/// The `count` least loaded nodes among `offers`. Equal nodes are taken round-robin, and spread
+/// over machines: each one that is taken adds to the load of the others on its machine.
 pub(crate) fn least_loaded(mut offers: Vec<Offer>, count: usize) -> Vec<NodeId> {
     let key = |offer: &Offer| (offer.load_ahead, offer.allocated.load, offer.last_placement);
     offers.sort_by(|a, b| key(a).partial_cmp(&key(b)).unwrap_or(std::cmp::Ordering::Equal));
+    let mut taken: BTreeMap<usize, f64> = BTreeMap::new();
+    for offer in &mut offers {
+        let core_share = taken.entry(offer.machine).or_default();
+        offer.load_ahead += *core_share;
+        *core_share += offer.core_share;
+    }
+    offers.sort_by(|a, b| a.load_ahead.total_cmp(&b.load_ahead));
     offers.iter().take(count).map(|offer| offer.id).collect()
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
+use gridshift_tuning::tuning;
 
-use super::{GangDemand, Offer};
+use super::{GangDemand, Offer, placement::effective_nodes};
 use crate::{
     JobId,
     coordinator::{
@@ -85,13 +86,18 @@ impl SizingRequest {
     ) -> (u32, Option<Sizing>) {
         let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
         let (smallest, median) = (typical_node(&nodes, 0.0), typical_node(&nodes, 0.5));
+        let narrow_gang = tuning().scheduler.narrow_gang_width.min(nodes.len() as u64);
         let demand = GangDemand {
-            nodes: nodes.len() as u64,
+            nodes: (effective_nodes(offers).round() as u64).max(narrow_gang),
             node: smallest,
             sub_shuffles: self.plan.physical.sub_shuffles(),
             uncommitted: self.uncommitted,
         };
         let mut desired_width = demand.desired_width(task);
+        if demand.nodes < nodes.len() as u64 {
+            // The nodes share cores, and a core with two owners would hold up those with one.
+            desired_width = desired_width.min(demand.nodes as u32);
+        }
         let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
         let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));

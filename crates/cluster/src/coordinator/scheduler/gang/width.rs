@@ -17,7 +17,7 @@ use gridshift_tuning::tuning;
 /// The nodes that a sub-shuffle can count on, and how many others of its job want them too.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct GangDemand {
-    /// How many nodes there are.
+    /// How many nodes can run at one time.
     pub nodes: u64,
     /// The capacity that is assumed of each.
     pub node: Capacity,

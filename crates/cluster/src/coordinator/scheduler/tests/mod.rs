@@ -48,7 +48,7 @@ impl TestCluster {
         Self::of(queueing, NODES, 1, NODE)
     }
 
-    /// With `per_machine` nodes on each machine.
+    /// With `per_machine` nodes on each machine, which has one core.
     fn of(queueing: Queueing, nodes: u64, per_machine: u64, node: Capacity) -> Self {
         let sharing = Sharing { queueing, ..Sharing::default() };
         let scheduler =
@@ -77,7 +77,7 @@ impl TestCluster {
             refusing: BTreeSet::new(),
         };
         let host = (id.0 / self.per_machine).to_string();
-        let node = NodeInfo { peer: Peer { id, address: "".into() }, host, pid: 0 };
+        let node = NodeInfo { peer: Peer { id, address: "".into() }, host, cores: 1, pid: 0 };
         let heartbeat = Heartbeat { node, status, inherited: Vec::new(), is_leaving: false };
         let command = self.scheduler.on_heartbeat(Instant::now(), heartbeat);
         self.settle();
@@ -313,20 +313,25 @@ async fn two_thousand_jobs_queue_in_order_and_few_are_ever_looked_into() {
 }
 
 #[tokio::test]
-async fn a_thousand_nodes_run_narrow_gangs_and_leave_out_the_coordinators_machine() {
+async fn oversubscribed_machines_run_few_narrow_gangs_that_are_spread_over_all_of_them() {
     let node = Capacity { memory_bytes: 300 << 20, scratch_bytes: 1 << 30, threads: 1 };
-    let mut cluster = TestCluster::of(Queueing::Fair, 1000, 8, node);
-    cluster.add([job_on("1000x2000", 1, "ada", 1, "1980..2024").await]);
-    let gangs = cluster.scheduler.state.attempts.iter().map(|running| &running.gang);
-    let mut machines = BTreeSet::new();
-    for gang in gangs {
-        assert!(gang.len() <= 64, "{} wide", gang.len());
-        machines.extend(gang.iter().map(|node| node.0 / 8));
+    for (years, at_once, widths) in [("1980..2024", 6..=8, 30..=45), ("2019..2020", 2..=2, 62..=63)]
+    {
+        let mut cluster = TestCluster::of(Queueing::Fair, 1000, 8, node);
+        cluster.add([job_on("1000x2000", 1, "ada", 1, years).await]);
+        let running: Vec<_> = cluster.scheduler.state.attempts.iter().collect();
+        assert!(at_once.contains(&running.len()), "{} gangs", running.len());
+        let mut used = BTreeSet::new();
+        for RunningAttempt { gang, attempt, .. } in running {
+            let machines: BTreeSet<_> = gang.iter().map(|node| node.0 / 8).collect();
+            assert!(widths.contains(&gang.len()), "{} wide", gang.len());
+            assert!(machines.len() + 2 >= gang.len() && attempt.sizing.batching.most >= 6);
+            used.extend(machines);
+        }
+        assert!(used.len() == 124 && !used.contains(&0), "all but the coordinator's");
+        cluster.drain();
+        assert_eq!(cluster.ended, [1]);
     }
-    // Fewer nodes than make a gang may be left idle.
-    assert!(machines.len() > 124 - 64 / 8 && !machines.contains(&0), "{machines:?}");
-    cluster.drain();
-    assert_eq!(cluster.ended, [1]);
 }
 
 #[tokio::test(start_paused = true)]
