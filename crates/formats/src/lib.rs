@@ -17,7 +17,6 @@ mod registry;
 mod sink;
 mod source;
 mod synthetic;
-mod thumbnail;
 mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
@@ -29,5 +28,5 @@ pub use source::{
     FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
-pub use thumbnail::{Thumbnail, ThumbnailRecipe};
 pub use zarr::ZarrSink;
+pub use zarr::write::read_back::ResultReader;

@@ -35,7 +35,7 @@ mod request;
 mod sub_shuffle;
 
 pub use logical::{Branch, LogicalPlan, operator};
-pub use physical::{AxisRole, Explain, OutputGroup, PhysicalPlan, ResultMap, Stage};
+pub use physical::{AxisRole, Explain, OutputGroup, PhysicalPlan, ResultPeriod, Stage};
 pub use request::{
     AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, CountRules, Grouping, Layout,
     RequestFlags,

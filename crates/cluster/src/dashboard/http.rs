@@ -79,7 +79,7 @@ async fn respond(dashboard: &Dashboard, request: &Parts) -> Result<Response, Sta
         }
         ["maps", id] => {
             let maps = thumbnails(job(id)?).into_iter().map(
-                |map| json!({ "number": map.number, "label": map.label, "name": map.recipe.name }),
+                |map| json!({ "number": map.number, "label": map.label, "name": map.layout.name() }),
             );
             Ok(content(JSON, maps.collect::<serde_json::Value>().to_string()))
         }

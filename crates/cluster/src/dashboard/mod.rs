@@ -13,7 +13,7 @@
 mod history;
 mod http;
 mod metrics;
-mod thumbnails;
+pub(crate) mod thumbnails;
 mod view;
 
 use std::{convert::Infallible, sync::Arc};

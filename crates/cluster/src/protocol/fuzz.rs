@@ -15,6 +15,7 @@ use gridshift_storage::{Location, Manifest, OsStores, Staged, Version};
 use crate::{
     JobId, JobStatus, Submission,
     coordinator::jobs::JobPlan,
+    dashboard::thumbnails::layout::ThumbnailLayout,
     protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
 };
 
@@ -93,6 +94,10 @@ fn requests() {
                 && let Ok(plan) = JobPlan::new(&**small, &request, &OsStores)
             {
                 plan.estimate(3, node).ok();
+                let (plan, dest) = (&plan.physical, synthetic("4x6"));
+                plan.result_periods(0)
+                    .next()
+                    .map(|it| ThumbnailLayout::new(&plan.stages()[0], &it, &dest));
             }
         });
     });

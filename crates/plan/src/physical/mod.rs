@@ -9,7 +9,7 @@ mod bind;
 mod canonical;
 mod explain;
 mod reductions;
-mod result_map;
+mod result_period;
 mod sharding;
 mod stage;
 mod tiling;
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     explain::Explain,
-    result_map::ResultMap,
+    result_period::ResultPeriod,
     stage::{OutputGroup, Stage},
     tiling::AxisRole,
 };

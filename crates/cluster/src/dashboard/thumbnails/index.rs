@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use gridshift_formats::ThumbnailRecipe;
 use gridshift_storage::panics;
 use parking_lot::Mutex;
 
+use super::layout::{ThumbnailLayout, map_axes};
 use crate::{
     Caller, JobId,
     coordinator::jobs::{CommittedOutput, history::truncate_fairly},
@@ -21,7 +21,7 @@ pub(crate) struct ThumbnailEntry {
     /// Its place among the job's periods, committed or not.
     pub number: usize,
     pub label: String,
-    pub recipe: ThumbnailRecipe,
+    pub layout: ThumbnailLayout,
 }
 
 struct EndedJob {
@@ -61,12 +61,13 @@ impl ThumbnailIndex {
 /// The committed periods of `output` that are small enough to draw.
 fn entries(output: &CommittedOutput) -> Vec<ThumbnailEntry> {
     let (plan, Some(dest)) = (&output.plan.physical, &output.dest) else { return Vec::new() };
-    let maps = plan.result_maps().take(MAX_THUMBNAILS_PER_JOB).enumerate();
-    let committed =
-        maps.filter(|(_, map)| map.sub_shuffles.clone().all(|it| output.is_committed(it)));
-    let entries = committed.filter_map(|(number, map)| {
-        let recipe = panics::catch(|| ThumbnailRecipe::new(plan, &map, dest)).ok()??;
-        Some(ThumbnailEntry { number, label: map.label, recipe })
+    let maps = plan.stages().iter().enumerate().filter(|(_, stage)| map_axes(stage).is_some());
+    let periods = maps.flat_map(|(at, stage)| plan.result_periods(at).map(move |it| (stage, it)));
+    let shown = periods.take(MAX_THUMBNAILS_PER_JOB).enumerate();
+    let entries = shown.filter_map(|(number, (stage, period))| {
+        period.sub_shuffles.clone().all(|index| output.is_committed(index)).then_some(())?;
+        let layout = panics::catch(|| ThumbnailLayout::new(stage, &period, dest)).ok()??;
+        Some(ThumbnailEntry { number, label: period.label, layout })
     });
     entries.collect()
 }

@@ -4,6 +4,7 @@
 //! time, for a small share of one thread's time, and is then cached.
 
 mod index;
+pub(crate) mod layout;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -44,7 +45,7 @@ impl ThumbnailCache {
         let this = self.clone();
         let reading = tokio::task::spawn_blocking(move || {
             let start = Instant::now();
-            let read = panics::catch(|| entry.recipe.read());
+            let read = panics::catch(|| entry.layout.read());
             let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
             let pause = tuning().cluster.thumbnail_pause_factor * start.elapsed();
             *next_read = Some(Instant::now() + pause);

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use super::ZarrCatalog;
 use crate::{
-    Catalog, Result, ResultEncoder, ThumbnailRecipe,
+    Catalog, Result, ResultEncoder, ResultReader,
     fuzz::{location, pack, runtime, split_once, unpack},
     request_hash, result_metadata,
 };
@@ -143,7 +143,9 @@ async fn plan(input: &[u8]) -> Result<()> {
         for sub_shuffle in plan.largest() {
             ResultEncoder::new(&plan, &sub_shuffle);
         }
-        plan.result_maps().next().map(|sheet| ThumbnailRecipe::new(&plan, &sheet, &location));
+        for stage in plan.stages() {
+            ResultReader::first_array(stage, &stage.parts[0], &location);
+        }
     }
     Ok(())
 }

@@ -21,6 +21,7 @@ mod fuzz;
 pub(crate) mod hierarchy;
 pub(crate) mod metadata;
 pub(crate) mod periods;
+pub(crate) mod read_back;
 pub(crate) mod shard;
 #[cfg(test)]
 mod tests;

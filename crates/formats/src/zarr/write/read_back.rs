@@ -1,0 +1,58 @@
+//! Reads back an array of a result that this engine has written.
+
+use std::sync::Arc;
+
+use gridshift_grid::{AxisChunks, Encoding};
+use gridshift_plan::{AbsentChunks, OutputGroup, Stage};
+use gridshift_storage::{Location, OsStores};
+
+use super::array::ResultArray;
+use crate::{
+    ArrayDescriptor, Attributes, Result, Source, cf::decode::masked_value, zarr::ZarrArray,
+};
+
+/// How to read one array of a result. It is made from the plan, and never from the metadata in DEST,
+/// which its user may have rewritten.
+#[derive(Clone, Debug)]
+pub struct ResultReader {
+    /// The array's name.
+    pub name: String,
+    /// The chunk grid along each of the array's axes.
+    pub chunks: Vec<AxisChunks>,
+    /// The source axis that each of the array's axes stands for. `None` for one that a reduction adds.
+    pub source_axes: Vec<Option<usize>>,
+    array: ZarrArray,
+    encoding: Encoding,
+}
+
+impl ResultReader {
+    /// A reader for the first array that `stage` writes into `group`, in the result at `dest`.
+    pub fn first_array(stage: &Stage, group: &OutputGroup, dest: &Location) -> Self {
+        let array = ResultArray::all(stage, group).swap_remove(0);
+        let (layers, dtype) = (array.field.layers, array.field.dtype);
+        let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
+        let added_axis = AxisChunks::regular(layers, layers);
+        Self {
+            name: array.name(),
+            chunks: array.each_axis(added_axis, |axis| group.chunks[axis].clone()),
+            source_axes: array.each_axis(None, Some),
+            array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
+            encoding: if stage.branch().is_rechunk() { stage.encoding.clone() } else { reduced },
+        }
+    }
+
+    /// The stored size of one element.
+    pub fn element_bytes(&self) -> usize {
+        self.encoding.dtype.bytes()
+    }
+
+    /// The value of one stored `element`, or NaN if it is missing.
+    pub fn value(&self, element: &[u8]) -> f64 {
+        masked_value(&self.encoding, element)
+    }
+
+    /// Opens the array's chunks. Reading one that is not published yet is an error.
+    pub fn open(&self) -> Result<Arc<dyn Source>> {
+        self.array.open(&OsStores, AbsentChunks::Error)
+    }
+}
