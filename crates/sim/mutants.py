@@ -62,8 +62,8 @@ MUTANTS = {
     "sweep-without-abort": [
         (
             "storage/src/commit/close.rs",
-            "self.objects.create_empty(&slot.record()).await",
-            "self.objects.len(&slot.record()).await",
+            "self.client.create_empty(&slot.record()).await",
+            "self.client.len(&slot.record()).await",
         ),
         ("storage/src/commit/close.rs", ".await? == Some(0) {", ".await?.unwrap_or(0) == 0 {"),
     ],

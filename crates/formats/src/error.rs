@@ -1,4 +1,4 @@
-//! What can be wrong with a source, and what to do about it.
+//! The errors of reading and writing array formats.
 
 use std::{fmt::Display, io};
 
@@ -23,7 +23,7 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] gridshift_grid::InvalidRequest),
 
-    /// A compressor turned down a chunk of the result.
+    /// A compressor failed on a chunk of the result.
     #[error(
         "cannot encode a chunk of {array}: {cause}\n  Choose smaller --chunks, or another --codec."
     )]
@@ -88,7 +88,7 @@ pub enum SourceError {
     Malformed {
         /// The metadata object.
         object: Location,
-        /// What is wrong with it.
+        /// What is wrong with the metadata.
         problem: String,
     },
 
@@ -99,9 +99,9 @@ pub enum SourceError {
          compressed with zstd, blosc, gzip, zlib, lz4 or bz2."
     )]
     Unsupported {
-        /// The array.
+        /// The array's location.
         array: Location,
-        /// What it has that is not supported.
+        /// The feature that is not supported.
         problem: String,
     },
 
@@ -120,11 +120,12 @@ pub enum SourceError {
     Corrupt {
         /// The chunk's address.
         chunk: String,
-        /// How it showed.
+        /// The check that the stored bytes failed.
         problem: String,
     },
 
-    /// An array whose type, chunks, codecs, packing or labels are no longer those that were planned with.
+    /// An array whose type, chunks, codecs, packing or labels differ from those that the job was
+    /// planned with.
     #[error(
         "the metadata or the labels of {0} have changed since the job was accepted\n  \
          Run the request again, to a new DEST, once the source is at rest."
@@ -133,7 +134,8 @@ pub enum SourceError {
 }
 
 impl SourceError {
-    /// What it means that zarrs could not read the coordinate at `address`.
+    /// Converts zarrs' failure to read the coordinate at `address`. A store's error stays
+    /// retryable.
     pub(crate) fn reading(address: &Location, error: ArrayError) -> Error {
         match error {
             ArrayError::StorageError(error) => {

@@ -24,14 +24,14 @@ const WORDS: [(&str, &str, &str); 5] = [
 /// Parses `text`, without holding a copy of it.
 pub(crate) fn parse<T: DeserializeOwned>(text: &[u8]) -> serde_json::Result<T> {
     serde_json::from_slice(text).or_else(|_| {
-        let standard = Standardised { text, ..Standardised::default() };
+        let standard = StandardJson { text, ..StandardJson::default() };
         serde_json::from_reader(standard)
     })
 }
 
-/// Reads a text, with its bare words rewritten.
+/// A reader that turns Python's JSON into standard JSON, by rewriting its bare words.
 #[derive(Default)]
-struct Standardised<'a> {
+struct StandardJson<'a> {
     text: &'a [u8],
     /// What has been taken from `text`, and not yet read.
     pending: &'a [u8],
@@ -39,8 +39,8 @@ struct Standardised<'a> {
     in_missing_value: bool,
 }
 
-impl<'a> Standardised<'a> {
-    /// What the next word, escape or byte becomes.
+impl<'a> StandardJson<'a> {
+    /// Consumes the next word, escape sequence or byte, and returns its replacement.
     fn next_piece(&mut self) -> Option<&'a [u8]> {
         let (text, byte) = (self.text, *self.text.first()?);
         let word = WORDS.iter().find(|it| !self.in_string && text.starts_with(it.0.as_bytes()));
@@ -58,7 +58,7 @@ impl<'a> Standardised<'a> {
     }
 }
 
-impl Read for Standardised<'_> {
+impl Read for StandardJson<'_> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         if self.pending.is_empty() {
             self.pending = self.next_piece().unwrap_or_default();

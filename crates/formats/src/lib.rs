@@ -1,11 +1,18 @@
 //! Array formats: how sources are described and read, and how results are laid out and encoded.
 //!
 //! ```text
-//!   SOURCE ──► input chunks ──► (the shuffle) ──► result files ──► DEST
+//!               source/                                        sink/
+//!   SOURCE ──► Catalog ► ArrayDescriptor ► Source ─ (shuffle) ─ TileEncoder ◄ ResultSink ──► DEST
+//!                 ▲                                                  ▲
+//!                 └─────────────── registry.rs chooses ──────────────┘
+//!                        zarr/, synthetic/, which share cf/ and codec/
 //! ```
 //!
+//! Other crates use only the traits, and name no format. `docs/extending.md` shows how to add one.
+//!
 //! **Invariant.** A chunk's bytes and its version always belong together, and a read allocates no
-//! more than it announced, whatever the store holds.
+//! more than it announced, whatever the store holds. Every byte of a result is a function of the
+//! source and the plan.
 
 mod cf;
 mod codec;

@@ -12,9 +12,10 @@ use zarrs::{array::Array, filesystem::FilesystemStore};
 
 async fn open(location: &str) -> Result<Box<dyn Catalog>> {
     let location: Location = location.parse()?;
-    let opening = tokio::spawn(async move {
-        open_catalog(&OsStores, &location, &CatalogQuery::of_variables(&[])).await
-    });
+    let opening =
+        tokio::spawn(
+            async move { open_catalog(&OsStores, &location, &CatalogQuery::default()).await },
+        );
     opening.await.expect("opening does not panic")
 }
 

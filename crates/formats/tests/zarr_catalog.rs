@@ -67,7 +67,7 @@ fn time_label(catalog: &dyn Catalog, index: u64) -> String {
 
 #[tokio::test]
 async fn coordinates_are_told_from_data_and_decoded() {
-    let catalog = V2Group::new().open("", &CatalogQuery::of_variables(&[])).await.unwrap();
+    let catalog = V2Group::new().open("", &CatalogQuery::default()).await.unwrap();
     let dataset = catalog.dataset();
     assert_eq!(dataset.variables.keys().collect::<Vec<_>>(), ["t2m"]);
     let coordinates = catalog.coordinates().keys().collect::<Vec<_>>();
@@ -104,9 +104,7 @@ async fn a_faulty_array_fails_only_those_who_need_it() {
     group.open("", &of("t2m")).await.unwrap();
     assert!(group.error(&of("land")).await.contains("land: its type is "));
     assert!(group.error(&of("torn")).await.contains("torn/.zarray is malformed"));
-    assert!(
-        group.error(&CatalogQuery::of_variables(&[])).await.contains("torn/.zarray is malformed")
-    );
+    assert!(group.error(&CatalogQuery::default()).await.contains("torn/.zarray is malformed"));
     assert!(group.error(&of("lat")).await.contains("variable `lat` is a coordinate; name a data"));
 
     group.write("lat/0", [0; 3]);
@@ -131,7 +129,7 @@ async fn names_in_metadata_lead_nowhere() {
     group.array("inner/v", "<f4", &["../time"], json!({ "coordinates": "../lat /height" }));
     let outside = fs::read_to_string(group.0.path().join("t2m/.zarray")).unwrap();
     group.write("inner/.zmetadata", format!(r#"{{"metadata": {{"../t2m/.zarray": {outside}}}}}"#));
-    let catalog = group.open("inner", &CatalogQuery::of_variables(&[])).await.unwrap();
+    let catalog = group.open("inner", &CatalogQuery::default()).await.unwrap();
     assert_eq!(catalog.dataset().variables.keys().collect::<Vec<_>>(), ["v"]);
     assert!(catalog.coordinates().is_empty() && catalog.dataset().labels.is_empty());
 }

@@ -1,21 +1,24 @@
-//! Results of sub-shuffles, kept under CLUSTER so that the next request for one is a copy.
+//! The result cache: the files of finished sub-shuffles, kept under CLUSTER so that a repeated
+//! request is only a copy (journal 013).
 //!
 //! ```text
 //!   cache/KEY/0, 1, 2 …   the result's files, written by their owners as they stage them
 //!   cache/KEY/entry       their checksums and the inputs' versions, written by the leader
 //! ```
 //!
-//! Nothing here is synced, retried or trusted. An entry is checked against its own checksum and
-//! the inputs as they are now, and a file against the entry. So any of it may be lost, damaged,
-//! overwritten or deleted at any moment, and the answer is "not there".
+//! Nothing here is synced, retried or trusted. An entry is checked against its own checksum and the
+//! inputs' present versions, and a file against the entry. So any object may be lost, damaged or
+//! overwritten at any moment, and that is only a cache miss.
 //!
-//! The cache shares its volume with the leases and the job records, and gives way to them. It leaves
-//! headroom, and since a quota cannot be seen coming, it also shrinks whenever a write finds no room.
+//! The cache shares its volume with the leases and the job records, which matter more. So it leaves
+//! some space free. A quota cannot be seen in advance, so it also shrinks whenever a write fails
+//! for lack of space (journal 047).
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,18 +26,10 @@ use tokio::time::{Instant, timeout};
 
 use crate::{Counts, Manifest, VersionDigest, commit::records::envelope, fs::NoSync, is_full};
 
-/// A cache that is slower than this is done without. Writes get less time, since they hold up a
-/// job that gains nothing by them.
-const WRITE_PATIENCE: Duration = Duration::from_secs(1);
-const READ_PATIENCE: Duration = Duration::from_secs(3);
-const SLOWEST_BYTES_PER_S: u64 = 16 << 20;
+/// A larger entry is not read, and counts as a miss.
+const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
-/// How long a node adds nothing to the cache after it has found the volume full.
-const PAUSE_WHEN_FULL: Duration = Duration::from_mins(1);
-
-const MOST_ENTRY_BYTES: u64 = 16 << 20;
-
-/// Stands for all that decides a sub-shuffle's files, except the content of its inputs.
+/// A hash of everything that decides a sub-shuffle's files, except the contents of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CacheKey(pub u128);
 
@@ -44,33 +39,33 @@ impl fmt::Display for CacheKey {
     }
 }
 
-/// A manifest, without all that ties it to one DEST.
+/// The description of one cached result: its manifest, without what ties that to one DEST.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CacheEntry {
     key: CacheKey,
     versions: VersionDigest,
-    /// The job that computed it.
+    /// The job that computed the result.
     pub job: u64,
-    /// The account of its elements.
+    /// The result's element counts.
     pub counts: Counts,
-    /// The valid ones among them, in each of its periods.
+    /// The number of valid input elements in each period.
     pub valid_by_period: Vec<u64>,
     /// The length and the checksum of each file, in the manifest's order.
     pub files: Vec<(u64, u64)>,
 }
 
 impl CacheEntry {
-    /// Whether it was made from inputs in just these versions.
+    /// Whether the result was computed from inputs with exactly these versions.
     pub fn is_from(&self, versions: VersionDigest) -> bool {
         self.versions == versions
     }
 }
 
-/// The cache of one cluster. On a file system, only the user that the nodes run as can enter it.
+/// The result cache of one cluster. On a file system, only the nodes' own account can enter it.
 #[derive(Clone, Debug)]
 pub struct Cache {
     store: Arc<dyn ObjectStore>,
-    /// When this process last found no room.
+    /// When a write by this process last failed for lack of space.
     found_full: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -80,13 +75,13 @@ impl Cache {
         Self { store, found_full: Arc::default() }
     }
 
-    /// Tries to keep the file that will have this `number` in the manifest.
+    /// Caches the file that will have this `number` in the manifest. A failure is ignored.
     pub async fn keep_file(&self, key: CacheKey, number: usize, bytes: Bytes) {
         self.write(&path(key, number), bytes).await;
     }
 
-    /// Tries to complete the result. `manifest` must be the leader's own, not one read from DEST.
-    /// Returns the bytes that it all takes.
+    /// Writes the entry that makes the files under `key` usable, and returns the size of the whole
+    /// result. `manifest` must be the leader's own, because one read from DEST could be forged.
     pub async fn keep_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
         let Manifest { job, counts, valid_by_period, versions, files, .. } = manifest;
         let files: Vec<_> = files.iter().map(|file| (file.len, file.checksum)).collect();
@@ -104,53 +99,53 @@ impl Cache {
         self.write(&path(key, "entry"), entry).await.map(|()| bytes)
     }
 
-    /// The entry, if it is there and whole.
+    /// The entry under `key`, unless it is absent or damaged.
     pub async fn entry(&self, key: CacheKey) -> Option<CacheEntry> {
-        let bytes = self.read(&path(key, "entry"), MOST_ENTRY_BYTES).await?;
+        let bytes = self.read(&path(key, "entry"), MAX_ENTRY_BYTES).await?;
         envelope::decode(&bytes).ok().filter(|entry: &CacheEntry| entry.key == key)
     }
 
-    /// What is there for one of the entry's files. The caller must compare its checksum.
+    /// Reads one of the entry's files. The caller must verify its checksum.
     pub async fn file(&self, entry: &CacheEntry, number: usize) -> Option<Bytes> {
         self.read(&path(entry.key, number), entry.files[number].0).await
     }
 
-    /// The bytes under each key, finished or not, with the latest written first.
+    /// Lists every key with the bytes under it, complete or not, most recently written first.
     pub async fn stock(&self) -> Option<Vec<(CacheKey, u64)>> {
-        let (mut objects, mut stock) = (self.store.list(None), BTreeMap::new());
-        while let Some(object) = unless_failed(objects.try_next().await)? {
+        let (mut objects, mut entries) = (self.store.list(None), BTreeMap::new());
+        while let Some(object) = ok_or_log(objects.try_next().await)? {
             let folder = object.location.parts().next()?;
             if let Ok(key) = u128::from_str_radix(folder.as_ref(), 16) {
-                let (written, bytes) = stock.entry(key).or_insert((object.last_modified, 0));
+                let (written, bytes) = entries.entry(key).or_insert((object.last_modified, 0));
                 (*written, *bytes) = (object.last_modified.max(*written), *bytes + object.size);
             }
         }
-        let mut stock: Vec<_> = stock.into_iter().collect();
-        stock.sort_by_key(|&(_, (written, _))| std::cmp::Reverse(written));
-        Some(stock.into_iter().map(|(key, (_, bytes))| (CacheKey(key), bytes)).collect())
+        let mut entries: Vec<_> = entries.into_iter().collect();
+        entries.sort_by_key(|&(_, (written, _))| std::cmp::Reverse(written));
+        Some(entries.into_iter().map(|(key, (_, bytes))| (CacheKey(key), bytes)).collect())
     }
 
-    /// Tries to delete all that is under `key`.
+    /// Deletes everything under `key`. A failure is ignored.
     pub async fn evict(&self, key: CacheKey) {
         let folder = Path::from(key.to_string());
         let files = self.store.list(Some(&folder)).map_ok(|object| object.location);
         self.store.delete_stream(files.boxed()).count().await;
-        unless_failed(self.store.delete(&folder).await);
+        ok_or_log(self.store.delete(&folder).await);
     }
 
     /// Evicts the older half of the results, and pauses this process's writes to the cache. Needs
     /// no free space and no coordinator. Returns whether anything was freed.
     pub async fn make_room(&self) -> bool {
         *self.found_full.lock() = Some(Instant::now());
-        let stock = self.stock().await.unwrap_or_default();
-        for (key, _) in stock[stock.len() / 2..].iter().rev() {
+        let entries = self.stock().await.unwrap_or_default();
+        for (key, _) in entries[entries.len() / 2..].iter().rev() {
             self.evict(*key).await;
         }
-        self.stock().await.is_some_and(|left| left.len() < stock.len())
+        self.stock().await.is_some_and(|left| left.len() < entries.len())
     }
 
     fn is_paused(&self) -> bool {
-        self.found_full.lock().is_some_and(|at| at.elapsed() < PAUSE_WHEN_FULL)
+        self.found_full.lock().is_some_and(|at| at.elapsed() < tuning().store.cache_pause_when_full)
     }
 
     async fn write(&self, path: &Path, bytes: Bytes) -> Option<()> {
@@ -159,23 +154,25 @@ impl Cache {
         }
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
-        let patience = WRITE_PATIENCE + transfer_time(bytes.len() as u64);
-        let written = timeout(patience, self.store.put_opts(path, bytes.into(), options)).await;
-        let written = unless_failed(written)?;
+        let deadline = tuning().store.cache_write_timeout + transfer_time(bytes.len() as u64);
+        let written = timeout(deadline, self.store.put_opts(path, bytes.into(), options)).await;
+        let written = ok_or_log(written)?;
         if written.as_ref().is_err_and(is_full) && !self.is_paused() {
             tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
-            timeout(WRITE_PATIENCE, self.make_room()).await.ok();
+            timeout(tuning().store.cache_write_timeout, self.make_room()).await.ok();
         }
-        unless_failed(written).map(drop)
+        ok_or_log(written).map(drop)
     }
 
-    async fn read(&self, path: &Path, most_bytes: u64) -> Option<Bytes> {
+    async fn read(&self, path: &Path, max_bytes: u64) -> Option<Bytes> {
         let read = async {
-            let object = unless_failed(self.store.get(path).await)?;
-            let object = Some(object).filter(|object| object.meta.size <= most_bytes)?;
-            unless_failed(object.bytes().await)
+            let object = ok_or_log(self.store.get(path).await)?;
+            let object = Some(object).filter(|object| object.meta.size <= max_bytes)?;
+            ok_or_log(object.bytes().await)
         };
-        unless_failed(timeout(READ_PATIENCE + transfer_time(most_bytes), read).await)?
+        ok_or_log(
+            timeout(tuning().store.cache_read_timeout + transfer_time(max_bytes), read).await,
+        )?
     }
 }
 
@@ -184,9 +181,10 @@ fn path(key: CacheKey, name: impl fmt::Display) -> Path {
 }
 
 fn transfer_time(bytes: u64) -> Duration {
-    Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
+    Duration::from_secs(bytes / tuning().store.min_cache_bytes_per_s)
 }
 
-fn unless_failed<T>(outcome: Result<T, impl fmt::Display>) -> Option<T> {
+/// Logs an error, which to the cache is only a miss.
+fn ok_or_log<T>(outcome: Result<T, impl fmt::Display>) -> Option<T> {
     outcome.inspect_err(|error| tracing::debug!(%error, "doing without the cache")).ok()
 }

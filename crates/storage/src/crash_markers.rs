@@ -1,25 +1,25 @@
-//! Crash markers: notes of what is being read, which outlive a reader that dies of it.
+//! Crash markers: records of what is being read, which remain if the reader crashes.
 //!
 //! ```text
 //!   crash-markers/JOB.SUB_SHUFFLE.NUMBER    the inputs that one reader has begun to read
 //! ```
 //!
-//! A poison input soon kills the leaders and coordinators too, and all that they knew of it. So
-//! once a job has lost a few of those, its readers write a marker in CLUSTER before each read and
-//! remove it afterwards. The next leader reads first the inputs that leftover markers name. A
-//! marker that is lost costs one more crash (journals 034 and 045).
+//! A poison input soon kills the leaders and coordinators too, and with them the count of its
+//! crashes. So once a job has lost a few of those, its readers write a marker in CLUSTER before
+//! each read, and remove it afterwards. The next leader reads first the inputs that remaining
+//! markers name. A lost marker costs one more crash (journals 034 and 045).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
+use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use tokio::time::timeout;
 
 use crate::{commit::records::envelope, fs::NoSync};
 
-/// A store that is slower than this is done without.
-const PATIENCE: Duration = Duration::from_secs(2);
-const READ_AT_ONCE: usize = 32;
+/// How many markers a leader reads at once.
+const CONCURRENT_READS: usize = 32;
 
 /// The crash markers of one cluster.
 #[derive(Clone, Debug)]
@@ -29,12 +29,13 @@ pub struct CrashMarkers(Arc<dyn ObjectStore>);
 type SubShuffleId = (u64, u64);
 
 impl CrashMarkers {
-    /// `store` must be rooted at their own folder.
+    /// `store` must be rooted at the markers' own folder.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
         Self(store)
     }
 
-    /// Awaits the `reading` of `inputs`, which has a marker under a new `number` until it ends.
+    /// Writes a marker for `inputs` under the unique `number`, awaits `reading`, and removes the
+    /// marker.
     pub async fn during<T>(
         &self,
         id: SubShuffleId,
@@ -46,29 +47,30 @@ impl CrashMarkers {
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
         let writing = self.0.put_opts(&key, envelope::encode(&inputs).into(), options);
-        timeout(PATIENCE, writing).await.ok();
+        timeout(tuning().store.crash_marker_timeout, writing).await.ok();
         let outcome = reading.await;
-        timeout(PATIENCE, self.0.delete(&key)).await.ok();
+        timeout(tuning().store.crash_marker_timeout, self.0.delete(&key)).await.ok();
         outcome
     }
 
-    /// For each input, the readers that have begun it and never ended.
+    /// For each input of a sub-shuffle, the number of readers that began it and never finished.
     pub async fn left_by(&self, id: SubShuffleId) -> BTreeMap<u32, u32> {
         let (prefix, mut readers) = (prefix(id), BTreeMap::new());
         let counting = async {
             let keys = self.keys().await.filter(|key| key.as_ref().starts_with(&prefix));
-            let mut markers = stream::iter(keys).map(|key| self.read(key)).buffered(READ_AT_ONCE);
+            let mut markers =
+                stream::iter(keys).map(|key| self.read(key)).buffered(CONCURRENT_READS);
             while let Some(inputs) = markers.next().await {
                 for input in inputs.into_iter().flatten() {
                     *readers.entry(input).or_default() += 1;
                 }
             }
         };
-        timeout(PATIENCE, counting).await.ok();
+        timeout(tuning().store.crash_marker_timeout, counting).await.ok();
         readers
     }
 
-    /// Removes the markers of the jobs that are not open.
+    /// Removes the markers of the jobs that have ended.
     pub async fn tidy(&self, is_open: impl Fn(u64) -> bool) {
         for key in self.keys().await {
             let job = key.as_ref().split('.').next().map(|job| u64::from_str_radix(job, 16));

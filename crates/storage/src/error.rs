@@ -1,37 +1,38 @@
-//! What can go wrong with a store, and what to do about it.
+//! The errors of stores and of the commit protocol.
 
 use std::io::{self, ErrorKind};
 
 use crate::{Location, panics::Panic};
 
-/// The result of anything that touches a store.
+/// The result of an operation on a store.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// A failure that names its object and says what to do.
+/// A failure of a store or of the commit protocol. Its message names the object and says what to
+/// do.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The text is not the address of a store.
     #[error("cannot use {location:?}: {problem}")]
     BadLocation {
-        /// What was given.
+        /// The text that was given as a location.
         location: String,
-        /// What is wrong with it.
+        /// Why it is not a valid location.
         problem: String,
     },
 
     /// DEST holds something that a job must not write over.
     #[error("{dest} {problem}\n  Choose another DEST, or remove this one.")]
     Occupied {
-        /// DEST.
+        /// The result's location.
         dest: Location,
-        /// What is there.
+        /// What DEST already holds.
         problem: String,
     },
 
     /// No job has claimed this DEST.
     #[error("{dest} holds no Gridshift result\n  Give the DEST of a `gridshift run`.")]
     NoResult {
-        /// DEST.
+        /// The result's location.
         dest: Location,
     },
 
@@ -41,18 +42,18 @@ pub enum Error {
          Use that version, or write to a new DEST. xarray can still open this one."
     )]
     OtherFormat {
-        /// DEST.
+        /// The result's location.
         dest: Location,
-        /// Its format and ours.
+        /// How DEST's format version differs from this program's.
         difference: String,
     },
 
     /// The job has lost its right to commit.
     #[error("this job can commit nothing more to {dest}: {fence}")]
     Fenced {
-        /// DEST.
+        /// The result's location.
         dest: Location,
-        /// Why.
+        /// What ended the job's right to commit.
         fence: Fence,
     },
 
@@ -61,9 +62,9 @@ pub enum Error {
         "{object} is damaged: {problem}\n  Restore it, or remove the whole result and run the same command again."
     )]
     DamagedResult {
-        /// The chunk or record.
+        /// The damaged chunk or record.
         object: Location,
-        /// What is wrong with it.
+        /// How the object differs from what was written.
         problem: String,
     },
 
@@ -73,7 +74,7 @@ pub enum Error {
          Remove that file and run the same command again, which writes it anew."
     )]
     DamagedMetadata {
-        /// The `zarr.json`, or the coordinate's chunk.
+        /// The damaged metadata document, or the damaged chunk of a coordinate.
         object: Location,
     },
 
@@ -83,7 +84,7 @@ pub enum Error {
          Write to a new DEST, or remove this one, to compute it afresh."
     )]
     Relabelled {
-        /// Its chunk in DEST.
+        /// The coordinate's chunk in DEST.
         object: Location,
     },
 
@@ -106,7 +107,7 @@ pub enum Error {
         panic: Panic,
     },
 
-    /// The store turned down a request, or did not answer.
+    /// The store rejected a request, or did not answer.
     #[error("cannot {action} {object}: {cause}\n  {}", FailureKind::of(cause).advice())]
     Store {
         /// A verb: "read", "write", "list".
@@ -139,30 +140,30 @@ impl Error {
         )
     }
 
-    /// Whether the store turned down this node's credentials or its clock. Another node's may do.
+    /// Whether the store rejected this node's credentials or its clock. Another node may succeed.
     pub fn is_denial(&self) -> bool {
         use object_store::Error::{PermissionDenied, Unauthenticated};
         matches!(self, Self::Store { cause, .. }
             if matches!(**cause, PermissionDenied { .. } | Unauthenticated { .. }))
     }
 
-    /// Whether the same call may succeed later, or on another node, with nobody's help.
+    /// Whether the same call may succeed later, or on another node, without anyone's help.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Store { cause, .. } if FailureKind::of(cause) == FailureKind::Passing)
+        matches!(self, Self::Store { cause, .. } if FailureKind::of(cause) == FailureKind::Transient)
             || matches!(self, Self::Changing(_))
     }
 }
 
-/// What keeps a job from committing.
+/// Why a job has been fenced off, and can commit nothing more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fence {
-    /// Its generation is closed.
+    /// The job's generation has been closed, because the job ended or was cancelled.
     #[error("it has ended\n  What it committed is safe. Run the same command again to resume.")]
     Closed,
-    /// There is a newer generation.
+    /// A later job has taken the next generation of the same DEST.
     #[error("a newer job with the same request has taken over\n  Wait for that job.")]
     Superseded,
-    /// Its claim is gone.
+    /// The job's claim is gone, because DEST was deleted.
     #[error("the result was removed while the job ran\n  Run the same command again.")]
     Wiped,
 }
@@ -172,10 +173,10 @@ pub enum Fence {
 pub(crate) enum FailureKind {
     Full,
     Forbidden,
-    Misplaced,
+    BadPath,
     NotAFolder,
     Unsupported,
-    Passing,
+    Transient,
 }
 
 impl FailureKind {
@@ -183,11 +184,11 @@ impl FailureKind {
         use object_store::Error as E;
         match error {
             E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
-            E::NotFound { .. } | E::InvalidPath { .. } => Self::Misplaced,
+            E::NotFound { .. } | E::InvalidPath { .. } => Self::BadPath,
             E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
-            // A failed listing has no type of its own.
+            // `object_store` gives a failed listing no error variant of its own.
             E::Generic { source, .. } if source.to_string().contains("<Code>NoSuchBucket") => {
-                Self::Misplaced
+                Self::BadPath
             }
             _ => match io_kind(error) {
                 Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Self::Full,
@@ -195,8 +196,8 @@ impl FailureKind {
                     Self::Forbidden
                 }
                 Some(ErrorKind::NotADirectory) => Self::NotAFolder,
-                Some(ErrorKind::IsADirectory | ErrorKind::InvalidFilename) => Self::Misplaced,
-                _ => Self::Passing,
+                Some(ErrorKind::IsADirectory | ErrorKind::InvalidFilename) => Self::BadPath,
+                _ => Self::Transient,
             },
         }
     }
@@ -209,11 +210,13 @@ impl FailureKind {
             Self::Forbidden => {
                 "Check the permissions and credentials, and that the store is not read-only."
             }
-            Self::Misplaced | Self::NotAFolder => {
+            Self::BadPath | Self::NotAFolder => {
                 "Check that the path is right, and that its folder or bucket exists."
             }
             Self::Unsupported => "Use a store that supports conditional writes.",
-            Self::Passing => "Check that the store can be reached, and run the same command again.",
+            Self::Transient => {
+                "Check that the store can be reached, and run the same command again."
+            }
         }
     }
 }

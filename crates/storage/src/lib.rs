@@ -1,12 +1,17 @@
-//! Object storage: locations, versioned reads, the commit protocol and the result cache.
+//! Object storage: locations, versioned reads, the commit protocol and the result cache. This crate
+//! moves keys and bytes, and knows no array format.
 //!
 //! ```text
-//!   SOURCE ──► ObjectReader ──► (formats, the shuffle) ──► stage ► commit ► publish ──► DEST
-//!              bytes + version                             Destination
+//!                  ┌─► ObjectReader ── bytes + Version ──► a source's chunks
+//!   StoreProvider ─┼─► Destination ─── claim, stage, commit, publish ──► DEST
+//!   (by Location)  └─► Cache, CrashMarkers ── best effort ──► CLUSTER
+//!        │
+//!        ├── fs/      a folder; for a user's job, one that follows no symbolic link
+//!        └── remote/  S3, with hedged requests and a congestion window
 //! ```
 //!
-//! **Invariant.** No file is at its public key before its manifest is durable, and a published file
-//! never changes.
+//! **Invariant.** No chunk is at its final key before its manifest is durable, and a published
+//! chunk never changes. Start reading at `commit/mod.rs`.
 
 mod cache;
 mod commit;
@@ -39,4 +44,4 @@ pub use read::{
     version::{Version, VersionDigest},
 };
 pub use remote::FetchLimits;
-pub use retry::{Retries, Retryable, with_retries};
+pub use retry::{Backoff, Retryable, with_retries};

@@ -1,4 +1,4 @@
-//! Where a store is, and how to reach it.
+//! Addresses of stores, and the clients that reach them.
 
 use std::{
     collections::BTreeMap,
@@ -26,7 +26,7 @@ use crate::{
 
 const S3: &str = "s3://";
 const SYNTH: &str = "synth://";
-/// Marks a confined location in messages and records.
+/// The prefix that marks a confined location in messages and records.
 const CONFINED: &str = "confined:";
 
 /// An absolute path, an `s3://` URL or a `synth://` URL, which means the same on every node.
@@ -38,7 +38,7 @@ pub struct Location {
 }
 
 impl Location {
-    /// The object or folder `key` under this one.
+    /// The location of the object or folder `key` under this one.
     #[must_use]
     pub fn join(&self, key: &str) -> Self {
         match key.trim_matches('/') {
@@ -47,8 +47,9 @@ impl Location {
         }
     }
 
-    /// The same place, for a job that must stay inside it: here, and in all that is joined to it,
-    /// no symbolic link and no `..` is followed. So the path itself must hold no link.
+    /// This location, for a job that must stay inside it (journal 010). No symbolic link and no
+    /// `..` is followed here or in any location joined to it. So the path itself must contain no
+    /// link.
     #[must_use]
     pub fn confined(self) -> Self {
         Self { confined: true, ..self }
@@ -73,13 +74,16 @@ impl Location {
         self.text.strip_prefix(SYNTH)
     }
 
-    /// The requests under way to the bucket that this lies in. Any other store gets a new record.
+    /// This process's request state for the bucket of this location. Any other store gets a new
+    /// state.
     pub(crate) fn traffic(&self) -> Arc<BucketTraffic> {
         let bucket = self.text.strip_prefix(S3).and_then(|address| address.split('/').next());
         bucket.map(traffic).unwrap_or_default()
     }
 
-    /// A store rooted here, whose writes are synced. Nothing is created until the first write.
+    /// Opens a store that is rooted here, and whose writes are synced. Nothing is created until the
+    /// first write. Code that the simulation runs must use a
+    /// [`StoreProvider`](crate::StoreProvider) instead.
     pub fn open(&self) -> Result<Arc<dyn ObjectStore>> {
         if let Some(path) = self.as_path() {
             if self.confined {
@@ -100,7 +104,7 @@ impl Location {
     }
 }
 
-/// What this process knows about its requests to the bucket `name`.
+/// The state of this process's requests to the bucket `name`, which all jobs share.
 fn traffic(name: &str) -> Arc<BucketTraffic> {
     static TRAFFIC: Mutex<BTreeMap<String, Arc<BucketTraffic>>> = Mutex::new(BTreeMap::new());
     TRAFFIC.lock().entry(name.to_owned()).or_default().clone()
@@ -120,7 +124,8 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     };
     let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
         .with_bucket_name(name)
-        // A large object may take long to arrive; it is silence that means trouble.
+        // A large object may take long to arrive, so only a pause in the transfer times out
+        // quickly.
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s")
         .with_http_connector(HedgingConnector(traffic(name)))
@@ -162,8 +167,8 @@ impl FromStr for Location {
     }
 }
 
-/// `path` from the root, without `.` or `..`. Links are kept, since they may be what makes a path
-/// the same on every node, except where a `..` steps out of one.
+/// Makes `path` absolute, without `.` or `..`. Symbolic links are kept, because they may be what
+/// makes a path the same on every node. Only a link that a `..` steps out of is resolved.
 fn absolute(path: &Path) -> std::io::Result<PathBuf> {
     let mut plain = PathBuf::new();
     for component in std::path::absolute(path)?.components() {

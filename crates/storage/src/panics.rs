@@ -28,7 +28,8 @@ use crate::{Error, Result};
 #[cfg(panic = "abort")]
 compile_error!("a panic on one user's data must unwind, or it would end the whole node");
 
-/// A panic's message may quote a user's data, and travels in heartbeats. The rest is cut off.
+/// A panic's message is cut to this length, because it may quote a user's data and is sent in
+/// heartbeats.
 const MAX_MESSAGE_CHARS: usize = 500;
 
 thread_local! {
@@ -53,13 +54,14 @@ impl Panic {
         Error::Panicked { doing: doing.into(), panic: self }
     }
 
-    /// Goes on unwinding on this thread, which must be [inside a boundary](is_inside_boundary).
+    /// Resumes unwinding on this thread, which must be [inside a boundary](is_inside_boundary).
     pub fn resume(self) -> ! {
         panic::resume_unwind(Box::new(self.0))
     }
 }
 
-/// Makes every panic a line in the log, and an abort unless it is inside a boundary.
+/// Installs a panic hook that logs every panic, and aborts the process unless the panic is inside a
+/// boundary.
 pub fn abort_outside_boundaries() {
     panic::set_hook(Box::new(|info| {
         let panic = Panic::from_payload(info.payload());

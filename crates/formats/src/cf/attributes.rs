@@ -1,4 +1,5 @@
-//! What a result's attributes keep of the source's, and what they add by the CF conventions.
+//! The attributes of a result: which of the source's are kept, and which are added, such as
+//! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
 use gridshift_plan::{AxisRole, RequestFlags};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
@@ -80,7 +81,7 @@ pub(crate) fn of_array<'a>(
     attributes
 }
 
-/// What is still true of numbers that are computed from an array with these attributes.
+/// The attributes that still apply to values computed from an array with `source`'s.
 pub(crate) fn derived(source: &Attributes) -> Attributes {
     let mut attributes = source.clone();
     attributes.retain(|key, _| !ABOUT_STORED_VALUES.contains(&key.as_str()));
@@ -98,7 +99,7 @@ pub(crate) fn coordinates(attributes: &Attributes) -> impl Iterator<Item = &str>
     attributes.get("coordinates").and_then(Value::as_str).unwrap_or_default().split_whitespace()
 }
 
-/// Makes them name these too.
+/// Adds `names` to the `coordinates` attribute.
 pub(crate) fn add_coordinates<'a>(
     attributes: &mut Attributes,
     names: impl IntoIterator<Item = &'a str>,
@@ -110,7 +111,7 @@ pub(crate) fn add_coordinates<'a>(
     }
 }
 
-/// Takes out the names of arrays that are not there, of which xarray would warn.
+/// Removes references to arrays that do not exist, about which xarray would warn.
 pub(crate) fn prune_references(attributes: &mut Attributes, exists: impl Fn(&str) -> bool) {
     attributes.retain(|key, value| {
         let Some(names) = value.as_str().filter(|_| REFERENCES.contains(&key.as_str())) else {

@@ -1,11 +1,16 @@
 //! What attributes mean to xarray: which arrays are coordinates, and how values are masked and
-//! scaled. Where xarray has a quirk that changes a value, it is followed.
+//! scaled. Where xarray departs from the conventions in a way that changes a value, this follows
+//! xarray (journal 042).
+//!
+//! See the CF conventions on [missing
+//! data](https://cfconventions.org/cf-conventions/cf-conventions.html#missing-data) and on [packed
+//! data](https://cfconventions.org/cf-conventions/cf-conventions.html#packed-data).
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use gridshift_grid::{Dtype, Encoding};
 use serde_json::Value;
 
-use super::scalar::Number;
+use super::scalar::StoredNumber;
 use crate::Attributes;
 
 const FILL_VALUE: &str = "_FillValue";
@@ -26,7 +31,7 @@ pub(crate) const DECODING_ATTRIBUTES: [&str; 8] = [
     "calendar",
 ];
 
-/// The arrays that `attributes` point to as describing a variable, rather than being data.
+/// The arrays that `attributes` name as coordinates, bounds or grid mappings, and so not as data.
 pub(crate) fn coordinate_names(attributes: &Attributes) -> impl Iterator<Item = &str> {
     ["coordinates", "bounds", "climatology", "grid_mapping"]
         .into_iter()
@@ -35,16 +40,20 @@ pub(crate) fn coordinate_names(attributes: &Attributes) -> impl Iterator<Item = 
         .map(|name| name.trim_end_matches(':'))
 }
 
-/// The encoding of a numeric array whose Zarr fill value has the bits `fill`. In Zarr v2 that value
-/// is the mask too. `attributes` are left as xarray would write them in Zarr v3.
+/// The encoding of a numeric array whose unwritten elements have the bits `fill`. If `fill_masks`,
+/// as in Zarr v2, that value also means missing data. Rewrites `attributes` as xarray would write
+/// them in Zarr v3.
 pub(crate) fn encoding(
     dtype: Dtype,
     fill: u64,
     fill_masks: bool,
     attributes: &mut Attributes,
 ) -> Result<Encoding, String> {
-    let fill_values =
-        if fill_masks { vec![Number::of(dtype, fill)] } else { numbers(attributes, FILL_VALUE)? };
+    let fill_values = if fill_masks {
+        vec![StoredNumber::of(dtype, fill)]
+    } else {
+        numbers(attributes, FILL_VALUE)?
+    };
     if !dtype.is_float() && fill_values.iter().any(|it| it.float().fract().abs() > 0.0) {
         // xarray truncates it in Zarr v3, and ignores it in v2.
         return Err(format!("it holds integers, but its {FILL_VALUE} has a fraction"));
@@ -98,7 +107,8 @@ pub(crate) fn encoding(
     };
 
     // Under `_Unsigned: false`, xarray takes only a signed `_FillValue` from an attribute.
-    let as_signed = (fill_masks && unsigned == Some(false)).then(|| vec![Number::of(viewed, fill)]);
+    let as_signed =
+        (fill_masks && unsigned == Some(false)).then(|| vec![StoredNumber::of(viewed, fill)]);
     restate_fill_value(attributes, dtype, &as_signed.unwrap_or(fill_values));
     // A NaN masks nothing that is not missing anyway, but it can set the precision of scaling.
     if attributes.get(MISSING_VALUE).is_some_and(Value::is_null) && !is_packed {
@@ -109,7 +119,7 @@ pub(crate) fn encoding(
 
 /// The numbers in `missing_value`. Text masks nothing in xarray, not even `"-9999"`, and it turns
 /// the numbers that are listed with it into text.
-fn missing_values(attributes: &Attributes) -> Result<Vec<Number>, String> {
+fn missing_values(attributes: &Attributes) -> Result<Vec<StoredNumber>, String> {
     if has_text(attributes, MISSING_VALUE) {
         return Ok(Vec::new());
     }
@@ -117,13 +127,13 @@ fn missing_values(attributes: &Attributes) -> Result<Vec<Number>, String> {
 }
 
 /// Writes `_FillValue` as xarray would in Zarr v3.
-fn restate_fill_value(attributes: &mut Attributes, dtype: Dtype, fill_values: &[Number]) {
+fn restate_fill_value(attributes: &mut Attributes, dtype: Dtype, fill_values: &[StoredNumber]) {
     match fill_values[..] {
         [value] if dtype.is_float() => {
             let text = BASE64_STANDARD.encode(value.float().to_le_bytes());
             attributes.insert(FILL_VALUE.into(), text.into());
         }
-        [Number::Integer(value)] => {
+        [StoredNumber::Integer(value)] => {
             attributes.insert(FILL_VALUE.into(), serde_json::Number::from_i128(value).into());
         }
         _ => {}
@@ -131,19 +141,19 @@ fn restate_fill_value(attributes: &mut Attributes, dtype: Dtype, fill_values: &[
 }
 
 /// The number that the stored `bits` stand for, once masked and scaled.
-pub(crate) fn decode_value(encoding: &Encoding, bits: u64) -> Number {
+pub(crate) fn decode_value(encoding: &Encoding, bits: u64) -> StoredNumber {
     if encoding.missing.contains(&bits) {
-        return Number::Float(f64::NAN);
+        return StoredNumber::Float(f64::NAN);
     }
-    let stored = Number::of(encoding.dtype.with_unsigned(encoding.unsigned), bits);
+    let stored = StoredNumber::of(encoding.dtype.with_unsigned(encoding.unsigned), bits);
     match (encoding.scale, encoding.offset) {
         (None, None) => stored,
         (scale, offset) if encoding.decoded == Dtype::F32 => {
             let scaled = stored.float() as f32 * scale.unwrap_or(1.0) as f32;
-            Number::Float((scaled + offset.unwrap_or(0.0) as f32).into())
+            StoredNumber::Float((scaled + offset.unwrap_or(0.0) as f32).into())
         }
         (scale, offset) => {
-            Number::Float(stored.float() * scale.unwrap_or(1.0) + offset.unwrap_or(0.0))
+            StoredNumber::Float(stored.float() * scale.unwrap_or(1.0) + offset.unwrap_or(0.0))
         }
     }
 }
@@ -163,7 +173,7 @@ pub(crate) fn bits_of(element: &[u8]) -> u64 {
     }
 }
 
-/// The attribute `key`, which may be absent, one value or a list of them.
+/// The values of the attribute `key`, which may be absent, one value or a list.
 fn values<'a>(attributes: &'a Attributes, key: &str) -> impl Iterator<Item = &'a Value> {
     let values = match attributes.get(key) {
         None => &[],
@@ -177,9 +187,10 @@ fn has_text(attributes: &Attributes, key: &str) -> bool {
     values(attributes, key).any(Value::is_string)
 }
 
-fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<Number>, String> {
+fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<StoredNumber>, String> {
     let parse = |value: &Value| {
-        let number = value.as_str().map_or_else(|| Number::parse(value), Number::parse_text);
+        let number =
+            value.as_str().map_or_else(|| StoredNumber::parse(value), StoredNumber::parse_text);
         number.ok_or_else(|| format!("its {key} {value} is not a number"))
     };
     values(attributes, key).map(parse).collect()
@@ -191,7 +202,8 @@ fn holds_times(attributes: &Attributes) -> bool {
     text("units").contains(" since ") || text("dtype").starts_with("timedelta64")
 }
 
-/// Whether xarray takes the units for those of a duration, even if it leaves the numbers numbers.
+/// Whether xarray treats the units as those of a duration, even where it does not convert the
+/// numbers.
 fn has_duration_units(attributes: &Attributes) -> bool {
     const UNITS: [&str; 7] =
         ["days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds"];

@@ -1,4 +1,6 @@
-//! Reading a dimension's coordinate as labels.
+//! Decoding a dimension's coordinate into the labels that `--sel` and `--by` use.
+//!
+//! Dates follow <https://cfconventions.org/cf-conventions/cf-conventions.html#time-coordinate>.
 
 use gridshift_grid::{Dtype, Encoding, Integers, InvalidRequest, Labels, RawTimes, Times};
 use gridshift_storage::Location;
@@ -10,7 +12,7 @@ use zarrs::{
 
 use super::{
     decode::{bits_of, decode_value},
-    scalar::Number,
+    scalar::StoredNumber,
 };
 use crate::{
     CatalogQuery, Coordinate, CoordinateValues, Result, SourceError,
@@ -43,7 +45,7 @@ pub(crate) fn decode(
     };
     let numbers = elements.map(|element| decode_value(encoding, bits_of(element)));
     match numeric(coordinate, encoding, &numbers) {
-        Err(refusal) if query.needs_dates(&coordinate.dims[0]) => Err(refusal.into()),
+        Err(invalid) if query.needs_dates(&coordinate.dims[0]) => Err(invalid.into()),
         labels => Ok(labels.ok()),
     }
 }
@@ -51,10 +53,10 @@ pub(crate) fn decode(
 fn numeric(
     coordinate: &Coordinate,
     encoding: &Encoding,
-    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
+    numbers: &(impl ExactSizeIterator<Item = StoredNumber> + Clone),
 ) -> Result<Labels, InvalidRequest> {
     let text = |key| coordinate.attributes.get(key).and_then(Value::as_str);
-    let floats = || numbers.clone().map(Number::float).collect();
+    let floats = || numbers.clone().map(StoredNumber::float).collect();
     let Some(units) = text("units").filter(|units| units.contains("since")) else {
         let signed = integers(numbers).map(Integers::Signed);
         let exact = signed.or_else(|| integers(numbers).map(Integers::Unsigned));
@@ -75,23 +77,23 @@ fn numeric(
 
 /// The numbers as `T`, if all are integers that fit it.
 fn integers<T: TryFrom<i128>>(
-    numbers: &(impl ExactSizeIterator<Item = Number> + Clone),
+    numbers: &(impl ExactSizeIterator<Item = StoredNumber> + Clone),
 ) -> Option<Vec<T>> {
     // A list that grew as it was filled would take up to twice the memory.
     let mut list = Vec::with_capacity(numbers.len());
     list.extend(numbers.clone().map_while(|number| match number {
-        Number::Integer(value) => T::try_from(value).ok(),
-        Number::Float(_) => None,
+        StoredNumber::Integer(value) => T::try_from(value).ok(),
+        StoredNumber::Float(_) => None,
     }));
     Some(list).filter(|list| list.len() == numbers.len())
 }
 
-/// NumPy's `|S` strings: bytes, padded with zeros.
+/// Decodes one of NumPy's `|S` strings: bytes, padded with zeros.
 fn utf8(element: &[u8]) -> String {
     String::from_utf8_lossy(element).trim_end_matches('\0').into()
 }
 
-/// NumPy's `<U` strings: code points, padded with zeros.
+/// Decodes one of NumPy's `<U` strings: code points, padded with zeros.
 fn utf32(element: &[u8]) -> String {
     let points = element.as_chunks().0.iter().map(|bytes| u32::from_ne_bytes(*bytes));
     points.take_while(|&point| point != 0).filter_map(char::from_u32).collect()

@@ -9,12 +9,12 @@ use crate::json;
 
 /// A value of any stored type, exactly.
 #[derive(Clone, Copy)]
-pub(crate) enum Number {
+pub(crate) enum StoredNumber {
     Integer(i128),
     Float(f64),
 }
 
-impl Number {
+impl StoredNumber {
     pub fn of(dtype: Dtype, bits: u64) -> Self {
         let spare = 64 - 8 * dtype.bytes();
         match dtype {
@@ -33,11 +33,12 @@ impl Number {
         }
     }
 
-    /// The element that NumPy's `astype` makes of this: floats are rounded, and integers wrap.
+    /// The bits of this number as `dtype`, converted as NumPy's `astype` does: floats are rounded,
+    /// and integers wrap.
     pub fn to_bits(self, dtype: Dtype) -> u64 {
         let integer = match (self, dtype) {
             (_, Dtype::F16) => return nearest_f16(self.float()).to_bits().into(),
-            // By way of `f64` it would be rounded twice.
+            // Converting by way of `f64` would round twice.
             (Self::Integer(value), Dtype::F32) => return (value as f32).to_bits().into(),
             (Self::Float(value), Dtype::F32) => return (value as f32).to_bits().into(),
             (_, Dtype::F64) => return self.float().to_bits(),
@@ -71,7 +72,7 @@ impl Number {
         nearest.filter(|&bits| Self::of(dtype, bits).float() == self.float()).take(1).collect()
     }
 
-    /// A JSON number or boolean.
+    /// Parses a JSON number or boolean.
     pub fn parse(value: &Value) -> Option<Self> {
         match value {
             Value::Number(number) => {
@@ -82,15 +83,15 @@ impl Number {
         }
     }
 
-    /// A float in text: in base64, as xarray writes `_FillValue`, or spelled out.
+    /// Parses a float in a string: in base64, as xarray writes `_FillValue`, or in decimal.
     pub fn parse_text(text: &str) -> Option<Self> {
         let packed = || BASE64_STANDARD.decode(text).ok()?.try_into().ok();
         packed().map(f64::from_le_bytes).or(text.parse().ok()).map(Self::Float)
     }
 }
 
-/// `half` ignores the low 32 bits of a `f64`, so it would take some values for ties that are not.
-/// They are gathered in a sticky bit first.
+/// Rounds to the nearest `f16`. The `half` crate ignores the low 32 bits of a `f64`, and would see
+/// ties where there are none, so those bits are first gathered in a sticky bit.
 fn nearest_f16(value: f64) -> f16 {
     let bits = value.to_bits();
     f16::from_f64_const(f64::from_bits(bits | u64::from(bits as u32 != 0) << 32))

@@ -1,4 +1,4 @@
-//! Reading a Blosc 1 chunk block by block.
+//! Decoding a Blosc 1 chunk block by block.
 //!
 //! ```text
 //!   header │ where each block starts │ block │ block │ ...
@@ -85,7 +85,7 @@ pub(crate) struct BloscChunk<'a> {
 
 /// The compressors whose streams are decompressed without Blosc.
 #[derive(Clone, Copy)]
-enum Compressor {
+enum StreamCompressor {
     Lz4,
     Zlib,
     Zstd,
@@ -128,7 +128,9 @@ impl<'a> BloscChunk<'a> {
         if self.block_bytes > block.len() {
             return Err(io::Error::other("its blocks are larger than its metadata allows"));
         }
-        let Some(compressor) = self.compressor() else { return self.leave_to_blosc(into) };
+        let Some(compressor) = self.compressor() else {
+            return self.decompress_with_c_library(into);
+        };
         let is_shuffled = self.flags & BYTE_SHUFFLE != 0 && self.element_bytes > 1;
         let blocks = into.chunks_mut(self.block_bytes).enumerate();
         let blocks = blocks.take(wanted.end.div_ceil(self.block_bytes));
@@ -144,13 +146,14 @@ impl<'a> BloscChunk<'a> {
         Ok(())
     }
 
-    /// `None` for `blosclz`, `snappy` and the bit shuffle, and for what Blosc itself may refuse.
-    fn compressor(&self) -> Option<Compressor> {
+    /// The compressor of the streams, if they are decoded here. `None` for `blosclz`, `snappy`, the
+    /// bit shuffle and unknown versions.
+    fn compressor(&self) -> Option<StreamCompressor> {
         let stream_version = self.bytes[1];
         match (self.flags >> 5, self.flags & BIT_SHUFFLE, stream_version) {
-            (1, 0, 1) => Some(Compressor::Lz4),
-            (3, 0, 1) => Some(Compressor::Zlib),
-            (4, 0, 1) => Some(Compressor::Zstd),
+            (1, 0, 1) => Some(StreamCompressor::Lz4),
+            (3, 0, 1) => Some(StreamCompressor::Zlib),
+            (4, 0, 1) => Some(StreamCompressor::Zstd),
             _ => None,
         }
     }
@@ -158,7 +161,7 @@ impl<'a> BloscChunk<'a> {
     /// Fills `into`, which is as long as block `index`, with that block's shuffled bytes.
     fn decompress_block(
         &self,
-        compressor: Compressor,
+        compressor: StreamCompressor,
         index: usize,
         into: &mut [u8],
         decompressors: &mut Decompressors,
@@ -182,11 +185,13 @@ impl<'a> BloscChunk<'a> {
                     into.copy_from_slice(stream);
                     stream.len()
                 }
-                Compressor::Lz4 => {
+                StreamCompressor::Lz4 => {
                     lz4::block::decompress_to_buffer(stream, Some(into.len() as i32), into)?
                 }
-                Compressor::Zlib => decompressors.deflate().zlib(stream, into)?,
-                Compressor::Zstd => decompressors.zstd().decompress_to_buffer(stream, into)?,
+                StreamCompressor::Zlib => decompressors.deflate().zlib(stream, into)?,
+                StreamCompressor::Zstd => {
+                    decompressors.zstd().decompress_to_buffer(stream, into)?
+                }
             };
             if len != into.len() {
                 return Err(damaged());
@@ -197,7 +202,7 @@ impl<'a> BloscChunk<'a> {
 
     /// Has the C library decompress the whole chunk. It allocates three blocks meanwhile.
     #[allow(unsafe_code)]
-    pub fn leave_to_blosc(&self, into: &mut [u8]) -> io::Result<()> {
+    pub fn decompress_with_c_library(&self, into: &mut [u8]) -> io::Result<()> {
         let (from, to, mut len) = (self.bytes.as_ptr().cast(), into.as_mut_ptr().cast(), 0);
         // SAFETY: the pointer and the length are those of one slice, which is only read.
         if unsafe { blosc_src::blosc_cbuffer_validate(from, self.bytes.len(), &raw mut len) } != 0 {
@@ -209,7 +214,7 @@ impl<'a> BloscChunk<'a> {
     }
 }
 
-/// The format's offsets and lengths are signed, little-endian and 32 bits wide.
+/// Reads the offset or length at `at`. The format's are signed, little-endian and 32 bits wide.
 fn length_at(bytes: &[u8], at: usize) -> io::Result<usize> {
     let field = bytes.get(at..).and_then(<[u8]>::first_chunk).ok_or_else(damaged)?;
     usize::try_from(i32::from_le_bytes(*field)).map_err(|_| damaged())

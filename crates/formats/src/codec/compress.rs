@@ -1,4 +1,5 @@
-//! The codecs of result chunks. Each runs on one thread, so that its bytes depend on nothing else.
+//! Compressing the chunks of a result. Each codec runs on one thread, so that its output does not
+//! depend on the number of cores.
 
 use std::io::{self, Cursor, Write};
 
@@ -86,7 +87,8 @@ pub(crate) fn compress(
     }
 }
 
-/// [`compress`] for many chunks. Setting zstd up takes far longer than a small chunk does.
+/// Like [`compress`], for many chunks. Setting up zstd takes far longer than compressing a small
+/// chunk.
 pub(crate) fn repeatedly(
     codec: Codec,
     dtype: Dtype,

@@ -1,4 +1,5 @@
-//! The filters that store one number for each element, perhaps of a narrower type.
+//! The [numcodecs filters](https://numcodecs.readthedocs.io/en/stable/filter/index.html) that store
+//! one number for each element, perhaps in a narrower type.
 //!
 //! Each is undone with the roundings that NumPy makes, since answers are compared bit for bit.
 
@@ -8,7 +9,7 @@ use gridshift_grid::Dtype;
 use serde_json::Value;
 
 use super::{BytesDecoder, DecodeContext, too_long};
-use crate::cf::scalar::Number;
+use crate::cf::scalar::StoredNumber;
 
 /// `delta`, `fixedscaleoffset`, `astype`, or a `quantize` that narrows.
 #[derive(Clone, Copy, Debug)]
@@ -75,7 +76,7 @@ impl BytesDecoder for ElementFilter {
                 let common = result_type(stored.dtype, decoded.dtype);
                 decoded.write(
                     into,
-                    numbers.scan(None, |sum: &mut Option<Number>, step| {
+                    numbers.scan(None, |sum: &mut Option<StoredNumber>, step| {
                         let step = step.cast(common);
                         *sum = Some(sum.map_or(step, |sum| sum.plus(step).cast(common)));
                         *sum
@@ -85,9 +86,11 @@ impl BytesDecoder for ElementFilter {
             FilterRule::Scale { scale, offset } => {
                 // NumPy divides integers as float64, and floats in their own precision.
                 let precision = if stored.dtype.is_float() { stored.dtype } else { Dtype::F64 };
-                let round = |value| Number::Float(value).cast(precision).float();
+                let round = |value| StoredNumber::Float(value).cast(precision).float();
                 let (scale, offset) = (round(scale), round(offset));
-                let unscale = |it: Number| Number::Float(round(round(it.float() / scale) + offset));
+                let unscale = |it: StoredNumber| {
+                    StoredNumber::Float(round(round(it.float() / scale) + offset))
+                };
                 decoded.write(into, numbers.map(unscale));
             }
         }
@@ -110,7 +113,7 @@ fn result_type(a: Dtype, b: Dtype) -> Dtype {
 }
 
 impl ElementType {
-    /// From any of NumPy's spellings: `<f4`, `f4` or `float32`.
+    /// Parses any of NumPy's spellings: `<f4`, `f4` or `float32`.
     fn parse(name: &str) -> Option<Self> {
         let bare = name.trim_start_matches(['<', '>', '|', '=']);
         let spelled_out = || {
@@ -122,12 +125,12 @@ impl ElementType {
         Some(Self { dtype, is_big_endian: name.starts_with('>') })
     }
 
-    fn read(self, bytes: &[u8]) -> Number {
+    fn read(self, bytes: &[u8]) -> StoredNumber {
         let bits = bytes.iter().rev().fold(0, |bits, byte| bits << 8 | u64::from(*byte));
-        Number::of(self.dtype, self.in_order(bits))
+        StoredNumber::of(self.dtype, self.in_order(bits))
     }
 
-    fn write(self, into: &mut [u8], numbers: impl Iterator<Item = Number>) {
+    fn write(self, into: &mut [u8], numbers: impl Iterator<Item = StoredNumber>) {
         let width = self.dtype.bytes();
         for (element, number) in into.chunks_exact_mut(width).zip(numbers) {
             let bits = self.in_order(number.to_bits(self.dtype));
@@ -135,7 +138,7 @@ impl ElementType {
         }
     }
 
-    /// From little-endian to its own byte order, or back.
+    /// Converts between little-endian and this type's byte order.
     fn in_order(self, bits: u64) -> u64 {
         if self.is_big_endian { bits.swap_bytes() >> (64 - 8 * self.dtype.bytes()) } else { bits }
     }

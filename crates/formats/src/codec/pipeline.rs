@@ -1,6 +1,6 @@
 //! From a chunk's stored bytes to its elements, in memory that is known beforehand.
 //!
-//! The metadata says how large a chunk is, so every step is undone into a buffer of a fixed size.
+//! The metadata says how large a chunk is, so every codec is undone into a buffer of a fixed size.
 //! What the stored bytes claim about themselves never decides an allocation.
 
 use std::ops::Range;
@@ -14,7 +14,7 @@ const MAX_STEPS: usize = 32;
 
 /// The codecs of one array. Its errors say what is wrong, and leave it to the caller to say where.
 pub(crate) struct CodecPipeline {
-    /// From the elements outwards.
+    /// The codecs, in the order in which they were applied to the elements.
     steps: Vec<CodecStep>,
     /// The axis of the chunk that each stored axis is, unless they are in C order.
     stored_axes: Option<Vec<usize>>,
@@ -24,7 +24,7 @@ pub(crate) struct CodecPipeline {
 
 /// One chunk as it is stored, at the start of a buffer that decoding may overwrite.
 pub(crate) struct StoredChunk<'a> {
-    /// At least as long as [`CodecPipeline::buffered_bytes`].
+    /// Holds the stored bytes. It is at least as long as [`CodecPipeline::buffered_bytes`].
     pub buffer: &'a mut [u8],
     pub len: usize,
     pub shape: &'a [u64],
@@ -64,7 +64,7 @@ impl CodecPipeline {
         self.element_bytes
     }
 
-    /// Whether stored bytes can be read to where the elements belong.
+    /// Whether stored bytes can be read straight into the buffer for the elements.
     pub(crate) fn is_in_place(&self) -> bool {
         self.steps.is_empty() && self.stored_axes.is_none()
     }
@@ -74,6 +74,7 @@ impl CodecPipeline {
         self.decoders().next().is_none().then(|| stored_bound(&self.steps, chunk_bytes))
     }
 
+    /// Fails if a chunk of `chunk_bytes` cannot be stored in `len` bytes.
     pub(crate) fn check_stored_len(&self, len: u64, chunk_bytes: u64) -> Result<(), String> {
         match self.exact_stored_bytes(chunk_bytes) {
             Some(exact) if len != exact => Err(format!("it has {len} bytes instead of {exact}")),
@@ -84,9 +85,9 @@ impl CodecPipeline {
         }
     }
 
-    /// The most that the stored bytes of one chunk take, where they need a buffer.
+    /// The length of the buffer for one chunk's stored bytes. It is 0 if they are read in place.
     pub(crate) fn buffered_bytes(&self, chunk_bytes: u64) -> u64 {
-        // A filter that narrows makes the stored bytes fewer than those on the way to them.
+        // After a filter that narrows, an intermediate form is larger than the stored bytes.
         let sizes = (0..=self.steps.len()).map(|n| stored_bound(&self.steps[..n], chunk_bytes));
         sizes.max().filter(|_| !self.is_in_place()).unwrap_or(0)
     }
@@ -115,7 +116,7 @@ impl CodecPipeline {
         depth == 0 && self.stored_axes.is_none()
     }
 
-    /// Fills `into`, which is as long as the chunk's elements.
+    /// Decodes `chunk` into `into`, which is as long as the chunk's elements.
     pub(crate) fn decode(
         &self,
         chunk: StoredChunk,
@@ -175,6 +176,7 @@ impl CodecPipeline {
         self.decode(chunk, into, scratch, &mut Decompressors::default())
     }
 
+    /// Swaps the bytes of each element, if they were stored in the other byte order.
     pub(crate) fn to_native_order(&self, elements: &mut [u8]) {
         fn reverse_each<const N: usize>(bytes: &mut [u8]) {
             bytes.as_chunks_mut::<N>().0.iter_mut().for_each(|element| element.reverse());
@@ -188,7 +190,7 @@ impl CodecPipeline {
     }
 }
 
-/// The most that `bytes` become under `steps`.
+/// The most that `bytes` take once all `steps` have encoded them.
 fn stored_bound(steps: &[CodecStep], bytes: u64) -> u64 {
     steps.iter().fold(bytes, |bytes, step| step.max_stored_bytes(bytes))
 }

@@ -58,7 +58,7 @@ pub(super) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) 
     }
 }
 
-/// The same for the usual widths, written so that the compiler makes vector instructions of it.
+/// [`unshuffle`] for elements of `N` bytes, written so that the compiler vectorises it.
 fn interleave<const N: usize>(planes: &[u8], into: &mut [u8]) {
     let elements = into.as_chunks_mut::<N>().0;
     let count = elements.len();

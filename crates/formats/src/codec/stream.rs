@@ -13,12 +13,12 @@ use crate::{Error, Result};
 
 /// Compresses one chunk piece by piece. The output is the same as if the chunk were encoded at once.
 pub struct ChunkCompressor {
-    state: State,
+    state: CompressorState,
     /// The path of the array, for errors.
     array: String,
 }
 
-enum State {
+enum CompressorState {
     Uncompressed,
     Zstd(Encoder<'static>),
     /// The queue holds the output of at most one step.
@@ -48,7 +48,7 @@ impl ChunkCompressor {
     }
 
     pub(crate) fn new(codec: Codec, chunk_bytes: u64, array: String) -> Result<Self> {
-        match State::new(codec, chunk_bytes) {
+        match CompressorState::new(codec, chunk_bytes) {
             Ok(state) => Ok(Self { state, array }),
             Err(cause) => Err(Error::Unencodable { array, cause }),
         }
@@ -62,18 +62,18 @@ impl ChunkCompressor {
     }
 }
 
-impl State {
+impl CompressorState {
     fn new(codec: Codec, chunk_bytes: u64) -> io::Result<Self> {
         Ok(match codec {
-            Codec::None => State::Uncompressed,
+            Codec::None => CompressorState::Uncompressed,
             Codec::Zstd(level) => {
                 let mut encoder = Encoder::new(level)?;
                 encoder.set_pledged_src_size(Some(chunk_bytes))?;
-                State::Zstd(encoder)
+                CompressorState::Zstd(encoder)
             }
-            Codec::Gzip(level) => {
-                State::Gzip(GzEncoder::new(VecDeque::new(), Compression::new(level)).into())
-            }
+            Codec::Gzip(level) => CompressorState::Gzip(
+                GzEncoder::new(VecDeque::new(), Compression::new(level)).into(),
+            ),
             Codec::Blosc(..) => return Err(io::ErrorKind::Unsupported.into()),
         })
     }
@@ -81,20 +81,21 @@ impl State {
     fn compress(&mut self, input: &[u8], out: &mut [u8]) -> io::Result<CompressorProgress> {
         let is_end = input.is_empty();
         let (read_bytes, written_bytes, is_drained) = match self {
-            State::Uncompressed => {
+            CompressorState::Uncompressed => {
                 let len = input.len().min(out.len());
                 out[..len].copy_from_slice(&input[..len]);
                 (len, len, true)
             }
-            State::Zstd(encoder) => {
+            CompressorState::Zstd(encoder) => {
                 let (mut input, mut out) = (InBuffer::around(input), OutBuffer::around(out));
-                let pending_bytes = match is_end {
-                    true => encoder.finish(&mut out, false)?,
-                    false => encoder.run(&mut input, &mut out)?,
+                let pending_bytes = if is_end {
+                    encoder.finish(&mut out, false)?
+                } else {
+                    encoder.run(&mut input, &mut out)?
                 };
                 (input.pos(), out.pos(), pending_bytes == 0)
             }
-            State::Gzip(encoder) => {
+            CompressorState::Gzip(encoder) => {
                 let mut step = &input[..0];
                 if is_end {
                     encoder.try_finish()?;

@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, Source};
 
-/// What reading some chunks needs, beside the buffer for their elements.
+/// The memory that reading some chunks needs, beside the buffer for their elements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadMemory {
-    /// `None` if [`Source::fetch`] is not to be called.
+    /// The memory for [`Source::fetch`]. `None` if the chunks need not be fetched first.
     pub fetch: Option<FetchMemory>,
     /// The length of [`ReadBuffers::scratch`].
     pub scratch_bytes: u64,
@@ -26,19 +26,20 @@ pub struct ReadMemory {
     pub heap_bytes: u64,
 }
 
-/// What [`Source::fetch`] needs.
+/// The memory and the requests that one [`Source::fetch`] needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchMemory {
-    /// Room for one chunk's stored bytes. `None` if they are fetched into [`ReadBuffers::into`].
+    /// The buffer space for one chunk's stored bytes. `None` if they are fetched into
+    /// [`ReadBuffers::into`].
     pub stored_stride_bytes: Option<u64>,
     /// The most that the fetch allocates by itself, chiefly in the HTTP client.
     pub heap_bytes: u64,
-    /// The most requests that it has under way.
+    /// The most requests that the fetch has in flight.
     pub requests: u32,
 }
 
 impl ReadMemory {
-    /// All that reading so many `inputs` takes, beside the buffer for their elements.
+    /// All the memory that reading so many `inputs` takes, beside the buffer for their elements.
     pub fn total_bytes(&self, inputs: u64) -> u64 {
         let fetch = |it: FetchMemory| it.heap_bytes + inputs * it.stored_stride_bytes.unwrap_or(0);
         self.fetch.map_or(0, fetch) + self.scratch_bytes + self.heap_bytes
@@ -48,13 +49,13 @@ impl ReadMemory {
 /// What [`Source::fetch`] found of one input.
 #[derive(Clone, Copy, Debug)]
 pub struct FetchedChunk {
-    /// The version that its bytes are of.
+    /// The version of the chunk that was fetched.
     pub version: Version,
     /// How many bytes were fetched. `None` if the chunk is absent, and is to be filled.
     pub len: Option<usize>,
 }
 
-/// Where [`Source::read`] works.
+/// The buffers that [`Source::read`] works in.
 pub struct ReadBuffers<'a> {
     /// The region of input `i` goes to `into[i * stride..]`, in native byte order and C layout.
     pub into: &'a mut [u8],
@@ -64,7 +65,7 @@ pub struct ReadBuffers<'a> {
     pub wanted: Option<&'a Region>,
     /// What [`Source::fetch`] returned, if it was called.
     pub fetched: &'a [FetchedChunk],
-    /// The buffer that it filled, unless that was `into`. The read may overwrite it.
+    /// The buffer that the fetch filled, unless that was `into`. The read may overwrite it.
     pub stored: &'a mut [u8],
     /// The distance between two inputs in `stored`.
     pub stored_stride: usize,
@@ -72,8 +73,8 @@ pub struct ReadBuffers<'a> {
     pub scratch: &'a mut [u8],
 }
 
-/// Both steps in one, on the heap, for callers that read little. Input `i` goes to
-/// `into[i * stride..]`. Blocks, and must be called in the context of a tokio runtime.
+/// Fetches and decodes `inputs` with buffers from the heap, for callers that read little. Input `i`
+/// goes to `into[i * stride..]`. Blocks, and must be called in the context of a tokio runtime.
 pub fn read_chunks(
     source: &dyn Source,
     inputs: &[Input],

@@ -13,9 +13,10 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{
-    FetchLimits, ObjectBody, ObjectReader, Retries, Version, panics, requests_for,
+    Backoff, FetchLimits, ObjectBody, ObjectReader, Version, panics, requests_for,
 };
 use gridshift_timing::{Activity, during};
+use gridshift_tuning::tuning;
 use tokio::runtime::Handle;
 
 use crate::{
@@ -29,8 +30,6 @@ const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 const READ_STATE_BYTES: u64 = 16 << 10;
 /// An upper bound on one connection's TLS state and smallest buffers.
 const CONNECTION_BYTES: u64 = 48 << 10;
-/// One fetch has as many requests in flight as fit in this much heap, and at least one.
-const MAX_FETCH_HEAP_BYTES: u64 = 32 << 20;
 
 /// Finds the stored bytes of each chunk of one variable.
 pub(crate) trait ChunkResolver: Send + Sync {
@@ -100,7 +99,8 @@ impl<R: ChunkResolver> ChunkSource<R> {
         let stored_bytes = self.resolver.codecs().max_stored_bytes(self.resolver.max_chunk_bytes());
         let request_bytes = CONNECTION_BYTES + (2 * stored_bytes).min(MAX_RESPONSE_BYTES);
         let chunk_bytes = READ_STATE_BYTES + self.resolver.lookup_bytes();
-        let affordable = (MAX_FETCH_HEAP_BYTES / (request_bytes + chunk_bytes)).max(1);
+        let affordable =
+            (tuning().store.max_fetch_heap_bytes / (request_bytes + chunk_bytes)).max(1);
         let ranges = requests_for(stored_bytes).min(affordable);
         let chunks = (affordable / ranges).min(inputs as u64).max(1);
         (chunks, ranges, chunks * (chunk_bytes + ranges * request_bytes))
@@ -114,10 +114,10 @@ impl<R: ChunkResolver> ChunkSource<R> {
         into: &mut [u8],
     ) -> Result<FetchedChunk> {
         let fetching = async {
-            let mut retries = Retries::default();
+            let mut backoff = Backoff::for_transfers();
             loop {
                 match self.try_fetch_chunk(objects, input, into).await {
-                    Err(error) => retries.after(error).await?,
+                    Err(error) => backoff.wait_after(error).await?,
                     fetched => return fetched,
                 }
             }

@@ -17,24 +17,26 @@ const QUARTER_TURN: u32 = 1 << 30;
 /// How far the seasons and the sun turn in an hour.
 const YEAR_STEP: u32 = 489_967;
 const DAY_STEP: u32 = 178_956_971;
-/// From a whole range of `i32` to -1..1.
+/// Scales the whole range of `i32` to -1..1.
 const UNIT: f32 = 1.0 / 2_147_483_648.0;
 /// Weather systems gain and lose strength over this many hours.
 const SPELL_HOURS: i64 = 64;
-/// Of each weather system: waves around the globe, waves from pole to pole, and drift in an hour.
+/// For each weather system: its waves around the globe, its waves from pole to pole, and its drift
+/// in an hour.
 const SYSTEMS: [(u32, u32, u32); 2] = [(5, 3, 27_000_001), (8, 4, 41_000_003)];
-/// Out of 65,536 cells.
+/// How many cells in 65,536 are NaN.
 const MISSING: u32 = 655;
 
 /// Columns done at a time, so that their three waves stay in the first-level cache.
 const BLOCK_COLUMNS: usize = 1280;
 
-/// Aligned, since a vector that straddles two cache lines is loaded twice.
+/// Each wave's values for one block of columns. It is aligned, because a vector that straddles two
+/// cache lines is loaded twice.
 #[repr(align(64))]
-struct Waves([[f32; BLOCK_COLUMNS]; 3]);
+struct WaveTables([[f32; BLOCK_COLUMNS]; 3]);
 
 /// The globe at one hour.
-pub(crate) struct Hour {
+pub(crate) struct HourlyField {
     key: u64,
     /// From one row or column to the next, as an angle.
     row_step: u32,
@@ -42,10 +44,10 @@ pub(crate) struct Hour {
     warming: f32,
     season: f32,
     sun: u32,
-    systems: [System; 2],
+    systems: [WeatherSystem; 2],
 }
 
-struct System {
+struct WeatherSystem {
     strength: f32,
     phase: u32,
     zonal_waves: u32,
@@ -53,13 +55,13 @@ struct System {
 }
 
 /// What the cells of one row share.
-struct Row {
+struct RowTerms {
     key: u64,
     level: f32,
     weights: [f32; 3],
 }
 
-impl Hour {
+impl HourlyField {
     /// `hour` counts from the start of 1970.
     pub(crate) fn new(seed: u64, (rows, columns): (u64, u64), hour: i64) -> Self {
         let stream = |number: u64| mix(mix(seed).wrapping_add(number));
@@ -71,7 +73,7 @@ impl Hour {
             let along = hour.rem_euclid(SPELL_HOURS) as f32 / SPELL_HOURS as f32;
             let strength = 7.0 * (knot(spell) + along * (knot(spell + 1) - knot(spell)));
             let phase = (key as u32).wrapping_sub(drift.wrapping_mul(hour as u32));
-            System { strength, phase, zonal_waves, meridional_waves }
+            WeatherSystem { strength, phase, zonal_waves, meridional_waves }
         };
         Self {
             key: mix(stream(0).wrapping_add(hour as u64)),
@@ -92,11 +94,21 @@ impl Hour {
         #[cfg(target_arch = "x86_64")]
         {
             #[target_feature(enable = "avx512f,avx512vl")]
-            fn avx512(hour: &Hour, rows: Range<u64>, columns: Range<u64>, into: &mut [[u8; 4]]) {
+            fn avx512(
+                hour: &HourlyField,
+                rows: Range<u64>,
+                columns: Range<u64>,
+                into: &mut [[u8; 4]],
+            ) {
                 hour.fill_portably(rows, columns, into);
             }
             #[target_feature(enable = "avx2")]
-            fn avx2(hour: &Hour, rows: Range<u64>, columns: Range<u64>, into: &mut [[u8; 4]]) {
+            fn avx2(
+                hour: &HourlyField,
+                rows: Range<u64>,
+                columns: Range<u64>,
+                into: &mut [[u8; 4]],
+            ) {
                 hour.fill_portably(rows, columns, into);
             }
             if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vl") {
@@ -115,7 +127,7 @@ impl Hour {
     #[inline(always)]
     fn fill_portably(&self, rows: Range<u64>, columns: Range<u64>, into: &mut [[u8; 4]]) {
         let width = (columns.end - columns.start) as usize;
-        let waves = &mut Waves([[0.0; BLOCK_COLUMNS]; 3]).0;
+        let waves = &mut WaveTables([[0.0; BLOCK_COLUMNS]; 3]).0;
         for start in (0..width).step_by(BLOCK_COLUMNS) {
             let len = BLOCK_COLUMNS.min(width - start);
             let first = columns.start as u32 + start as u32;
@@ -142,7 +154,7 @@ impl Hour {
     }
 
     #[inline]
-    fn row(&self, row: u64) -> Row {
+    fn row(&self, row: u64) -> RowTerms {
         let angle = self.row_step.wrapping_mul(row as u32);
         let north = -signed(angle ^ (1 << 31));
         let polar = north * north;
@@ -150,7 +162,7 @@ impl Hour {
             let across = angle.wrapping_mul(system.meridional_waves).wrapping_add(QUARTER_TURN);
             system.strength * wave(across)
         });
-        Row {
+        RowTerms {
             key: mix(self.key.wrapping_add(row)),
             level: 299.0 - 48.0 * polar + 18.0 * north * self.season + self.warming,
             weights: [5.0 - 4.0 * polar, first, second],
@@ -158,7 +170,7 @@ impl Hour {
     }
 }
 
-impl Row {
+impl RowTerms {
     #[inline]
     fn cell(&self, column: u32, waves: [f32; 3]) -> f32 {
         let mut hash = column.wrapping_mul(0x9e37_79b9).wrapping_add(self.key as u32);
@@ -171,7 +183,7 @@ impl Row {
     }
 }
 
-/// A sine, as two parabolas.
+/// An approximate sine, made of two parabolas.
 #[inline]
 fn wave(angle: u32) -> f32 {
     let x = signed(angle);
@@ -198,7 +210,7 @@ mod tests {
 
     #[test]
     fn vectors_give_the_bits_of_single_cells() {
-        let hour = Hour::new(7, (40, 5000), 429_531);
+        let hour = HourlyField::new(7, (40, 5000), 429_531);
         let mut cells = vec![[0; 4]; 3 * 4990];
         hour.fill(11..14, 10..5000, &mut cells);
         for (place, cell) in (0..).zip(cells) {

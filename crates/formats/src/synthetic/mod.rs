@@ -15,7 +15,7 @@ use gridshift_storage::{Location, Version};
 
 pub use self::catalog::SyntheticArray;
 pub(crate) use self::catalog::SyntheticCatalog;
-use self::climate::Hour;
+use self::climate::HourlyField;
 pub use self::write::{SynthOptions, write_synthetic};
 use crate::{ReadBuffers, ReadMemory, Result, Source};
 
@@ -26,16 +26,18 @@ const DIMS: [&str; 3] = ["time", "lat", "lon"];
 
 /// The years that xarray can hold as nanoseconds.
 const YEARS: RangeInclusive<i32> = 1678..=2261;
+/// The lengths that each side of the grid may have.
 const GRID_LENGTHS: RangeInclusive<u64> = 1..=1 << 20;
 
-/// Which synthetic data. A value depends only on the seed, the grid, its hour and its cell.
+/// The parameters of a synthetic source. A value depends only on the seed, the grid, its hour and
+/// its cell.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Synthetic {
     /// The calendar years.
     pub years: RangeInclusive<i32>,
     /// The number of latitudes and of longitudes.
     pub grid: (u64, u64),
-    /// The seed of its weather and noise.
+    /// The seed of the weather and the noise.
     pub seed: u64,
 }
 
@@ -97,7 +99,7 @@ impl Synthetic {
         Ok(())
     }
 
-    /// Its hours, counted from the start of 1970.
+    /// The source's hours, counted from the start of 1970.
     fn hours(&self) -> Range<i64> {
         let days_before = |year: i32| {
             let past = i64::from(year) - 1;
@@ -113,7 +115,7 @@ impl Synthetic {
         let cells = (rows.end - rows.start) * (columns.end - columns.start);
         let planes = into.as_chunks_mut().0.chunks_exact_mut(cells as usize);
         for (time, plane) in times.clone().zip(planes) {
-            let hour = Hour::new(self.seed, self.grid, self.hours().start + time as i64);
+            let hour = HourlyField::new(self.seed, self.grid, self.hours().start + time as i64);
             hour.fill(rows.clone(), columns.clone(), plane);
         }
     }

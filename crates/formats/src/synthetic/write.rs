@@ -14,7 +14,8 @@ use crate::{Error, Result, Synthetic, codec::compress};
 
 /// How much the chunks that are being written may hold, unless one alone is larger.
 const IN_FLIGHT_BYTES: u64 = 2 << 30;
-const LARGEST_CHUNK_BYTES: u64 = 16 << 30;
+/// A chunk is held in memory whole, so a larger one is refused.
+const MAX_CHUNK_BYTES: u64 = 16 << 30;
 
 /// How synthetic data is stored. By default: one hour of the globe to a chunk, uncompressed.
 #[derive(Clone, Debug, PartialEq)]
@@ -50,7 +51,7 @@ impl SynthOptions {
                 }
             };
         }
-        if chunk.iter().product::<u64>() > LARGEST_CHUNK_BYTES / 4 {
+        if chunk.iter().product::<u64>() > MAX_CHUNK_BYTES / 4 {
             let problem = format!("a chunk of {chunk:?} is too large to hold in memory");
             return Err(InvalidRequest::option("--chunks", problem, "give shorter lengths"));
         }

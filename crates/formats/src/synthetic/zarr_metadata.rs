@@ -15,19 +15,19 @@ impl Synthetic {
     ) -> Result<Vec<(String, Bytes)>> {
         let mut t2m = array("float32", &DIMS, &self.shape(), chunk, compressor);
         t2m["attributes"] = attributes_of(VARIABLE).into();
-        let (mut tree, mut objects) = (Hierarchy::default(), Vec::new());
-        tree.add_group("", self.attributes());
-        tree.add_array("", VARIABLE, t2m)?;
+        let (mut hierarchy, mut objects) = (Hierarchy::default(), Vec::new());
+        hierarchy.add_group("", self.attributes());
+        hierarchy.add_array("", VARIABLE, t2m)?;
         for (dim, len) in DIMS.into_iter().zip(self.shape()) {
             let data_type = if dim == "time" { "int64" } else { "float64" };
             let mut metadata = array(data_type, &[dim], &[len], &[len], None);
             metadata["attributes"] = attributes_of(dim).into();
-            tree.add_array("", dim, metadata)?;
+            hierarchy.add_array("", dim, metadata)?;
             let values = self.coordinate(dim, 0..len).bytes.into_fixed();
             let values = values.expect("numbers have a fixed size").into_owned();
             objects.push((format!("{dim}/c/0"), values.into()));
         }
-        objects.extend(tree.into_objects());
+        objects.extend(hierarchy.into_objects());
         Ok(objects)
     }
 }

@@ -1,7 +1,7 @@
-//! Types that are read as the plainer ones which they are stored as.
+//! Zarr data types that are read as the simpler types in which they are stored.
 //!
-//! Dates and booleans become integers, with the attributes by which xarray makes them dates and
-//! booleans again. So from here on there is one kind of time, and a mask can be summed.
+//! Dates and booleans become integers, with the attributes by which xarray turns them back. So the
+//! rest of the engine sees one kind of time, and a boolean mask can be summed.
 
 use serde_json::{Value, json};
 
@@ -9,20 +9,21 @@ use crate::Attributes;
 
 const BYTE_STRING: &str = "null_terminated_bytes";
 
-/// Redescribes an array of either Zarr format, and returns the attributes that then apply.
+/// Rewrites the data type in an array's metadata, of either Zarr format, and returns the attributes
+/// to add.
 pub(crate) fn as_stored(array: &mut Attributes) -> Attributes {
     let is_v2 = array.contains_key("dtype");
     let field = if is_v2 { "dtype" } else { "data_type" };
     let given = array.get(field).cloned().unwrap_or_default();
     let fill = array.get("fill_value").cloned().unwrap_or_default();
     let retyped = [dates, booleans, byte_strings].into_iter().find_map(|it| it(&given, &fill));
-    let Some(Retyped { v2, v3, fill, attributes }) = retyped else { return Attributes::new() };
+    let Some(RetypedArray { v2, v3, fill, attributes }) = retyped else { return Attributes::new() };
     array.insert(field.into(), if is_v2 { v2 } else { v3 }.into());
     array.insert("fill_value".into(), fill);
     attributes.into_iter().map(|(key, value)| (key.into(), value.into())).collect()
 }
 
-struct Retyped {
+struct RetypedArray {
     /// The new type's name in each format.
     v2: String,
     v3: String,
@@ -30,7 +31,7 @@ struct Retyped {
     attributes: Vec<(&'static str, String)>,
 }
 
-fn dates(given: &Value, fill: &Value) -> Option<Retyped> {
+fn dates(given: &Value, fill: &Value) -> Option<RetypedArray> {
     let settings = &given["configuration"];
     let (order, unit) = match given.as_str() {
         Some(dtype) => dtype.strip_suffix(']')?.split_once("M8[")?,
@@ -49,7 +50,7 @@ fn dates(given: &Value, fill: &Value) -> Option<Retyped> {
         "ns" => "nanoseconds",
         _ => return None,
     };
-    Some(Retyped {
+    Some(RetypedArray {
         v2: format!("{order}i8"),
         v3: "int64".into(),
         fill: if fill == "NaT" { i64::MIN.into() } else { fill.clone() },
@@ -60,10 +61,10 @@ fn dates(given: &Value, fill: &Value) -> Option<Retyped> {
     })
 }
 
-fn booleans(given: &Value, fill: &Value) -> Option<Retyped> {
+fn booleans(given: &Value, fill: &Value) -> Option<RetypedArray> {
     // In Zarr v2 the fill value masks. Booleans cannot be NaN, so those stay the numbers 0 and 1.
     let is_masked = given == "|b1" && fill.is_boolean();
-    (given == "|b1" || given == "bool").then(|| Retyped {
+    (given == "|b1" || given == "bool").then(|| RetypedArray {
         v2: "|i1".into(),
         v3: "int8".into(),
         fill: fill.as_bool().map(u8::from).into(),
@@ -71,8 +72,9 @@ fn booleans(given: &Value, fill: &Value) -> Option<Retyped> {
     })
 }
 
-/// NumPy's `|S`, which netCDF's characters become. zarrs knows them only as raw bits.
-fn byte_strings(given: &Value, _: &Value) -> Option<Retyped> {
+/// Rewrites NumPy's `|S` strings, which NetCDF's characters become. zarrs knows them only as raw
+/// bits.
+fn byte_strings(given: &Value, _: &Value) -> Option<RetypedArray> {
     let len: u16 = match given.as_str() {
         Some(dtype) => dtype.strip_prefix("|S")?.parse().ok()?,
         None if given["name"] == BYTE_STRING => {
@@ -81,7 +83,7 @@ fn byte_strings(given: &Value, _: &Value) -> Option<Retyped> {
         None => return None,
     };
     let (v2, v3) = (format!("|V{len}"), format!("r{}", 8 * u32::from(len)));
-    Some(Retyped { v2, v3, fill: json!(vec![0; len.into()]), attributes: Vec::new() })
+    Some(RetypedArray { v2, v3, fill: json!(vec![0; len.into()]), attributes: Vec::new() })
 }
 
 /// The length of the byte strings that the Zarr v3 type `name` stands for, if it does.
@@ -89,7 +91,7 @@ pub(crate) fn byte_string_len(name: &str) -> Option<u64> {
     Some(name.strip_prefix('r')?.parse::<u64>().ok()? / 8)
 }
 
-/// Gives byte strings their own name again, in the metadata of a Zarr v3 array.
+/// Turns raw bits back into byte strings, in the metadata of a Zarr v3 array.
 pub(crate) fn restore_byte_strings(array: &mut Value) {
     if let Some(len) = array["data_type"].as_str().and_then(byte_string_len) {
         array["data_type"] =

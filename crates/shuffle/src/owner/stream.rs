@@ -17,7 +17,7 @@ use gridshift_formats::ChunkCompressor;
 use gridshift_grid::Tile;
 use gridshift_reduce::{BandAssembler, TileCounts};
 use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
-use gridshift_storage::{FilePart, PartHasher, Retries, part_bytes};
+use gridshift_storage::{Backoff, FilePart, PartHasher, part_bytes};
 use gridshift_timing::Activity;
 use gridshift_tuning::tuning;
 use tokio::sync::mpsc;
@@ -205,10 +205,10 @@ pub(super) async fn stage(
 ) -> Result<Receipt, ShardError> {
     let _stream = context.open_streams.acquire().await;
     // A part cannot be written again by itself. The blocks are still here, so all can be.
-    let mut retries = Retries::default();
+    let mut retries = Backoff::for_transfers();
     loop {
         match try_stage(context, shard).await {
-            Err(ShardError::Store(error)) => retries.after(error).await?,
+            Err(ShardError::Store(error)) => retries.wait_after(error).await?,
             outcome => return outcome,
         }
     }

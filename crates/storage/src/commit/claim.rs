@@ -1,4 +1,4 @@
-//! A job's start: claiming DEST, taking a generation, and writing the outline.
+//! The start of a job: claiming DEST, taking a generation, and writing the result's metadata.
 
 use bytes::Bytes;
 use futures::{TryFutureExt, try_join};
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BOOKKEEPING, Destination, ManifestLimits, MetadataFormat, ProblemKind, ResultFile, Staged,
-    client::{IN_FLIGHT, each, listing::ListedChild},
+    client::{MAX_IN_FLIGHT, each, listing::ListedChild},
     records::{
         contents::{RecordedContents, ResultContents},
         envelope, layout,
@@ -16,48 +16,49 @@ use super::{
 };
 use crate::{Error, Fence, Result, error::FailureKind};
 
-/// The most characters of a job's description that its claim keeps, and the most that a stored
-/// claim can therefore take.
+/// A claim keeps at most this much of a job's description.
 const MAX_DESCRIPTION_CHARS: usize = 2048;
+/// The largest claim record that is read. It has room for the longest description.
 const MAX_CLAIM_BYTES: u64 = 16 << 10;
 
-/// The most that the record of a generation takes. It holds a job's id.
+/// The largest generation record that is read. A true one holds only a job's id.
 const MAX_GENERATION_BYTES: u64 = 256;
 
-/// The most that the record of a result's contents may differ in length between two jobs with the
-/// same request, for each object that it lists. It has the objects' lengths, which attributes change.
-const CONTENTS_LEEWAY_BYTES: u64 = 64;
+/// How much longer another job's record of the same contents may be, for each object that it lists.
+/// The record holds the objects' lengths, which change with the source's attributes.
+const CONTENTS_TOLERANCE_BYTES: u64 = 64;
 
 /// Raise this with any change that alters the bytes of a result. A DEST that was begun in another
 /// format is not resumed, and a cached result in another format is not reused.
 pub const RESULT_FORMAT: u32 = 4;
 
-/// A job's right to write to a DEST.
+/// A job's right to write to a DEST: its fencing token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Claim {
-    /// The first job that claimed DEST. It tells this DEST from one that was wiped before it.
+    /// The id of the first job that claimed DEST. It tells this DEST from an earlier one that was
+    /// deleted.
     pub id: u64,
-    /// How many jobs ran there before this one.
+    /// How many jobs ran in this DEST before this one.
     pub generation: u32,
-    /// What the job expects of the manifests there.
+    /// The largest manifests that the job will read from DEST.
     #[serde(default)]
     pub limits: ManifestLimits,
 }
 
-/// All of a result but its chunks.
+/// Everything in a result except the files that sub-shuffles commit.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResultMetadata {
-    /// Metadata and coordinates by key, the root `zarr.json` last.
+    /// Metadata and coordinates, by key. The last is published after all the others.
     pub objects: Vec<(String, Bytes)>,
     /// The label of each sub-shuffle.
     pub labels: Vec<String>,
-    /// What its manifests can amount to.
+    /// Upper bounds on the result's manifests.
     pub limits: ManifestLimits,
-    /// The source and the request, for people.
+    /// The source and the request, as text for messages.
     pub description: String,
 }
 
-/// Who has claimed DEST. Every step of every sub-shuffle reads it, so it stays small.
+/// The record of DEST's claim. Every step of every sub-shuffle reads it, so it must stay small.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ClaimRecord {
     pub id: u64,
@@ -73,67 +74,69 @@ impl Destination {
         self.inspect(request_hash).await.map(drop)
     }
 
-    /// Claims DEST for the request, or joins its claim; fences all earlier jobs there; and writes
-    /// what is missing of the outline. The same `job` always gets the same claim.
+    /// Claims DEST for the request, or joins an earlier claim for it. Then fences off all earlier
+    /// jobs there, and writes whatever is missing of `metadata`. The same `job` always gets the
+    /// same claim.
     pub async fn claim(
         &self,
         request_hash: u128,
-        outline: &ResultMetadata,
+        metadata: &ResultMetadata,
         job: u64,
         format: &dyn MetadataFormat,
     ) -> Result<Claim> {
         let (id, resumed) = match self.inspect(request_hash).await? {
             Some(id) => (id, true),
-            None => (self.create_claim(request_hash, outline, job).await?, false),
+            None => (self.create_claim(request_hash, metadata, job).await?, false),
         };
-        let contents = ResultContents::of(outline, format);
+        let contents = ResultContents::of(metadata, format);
         if resumed {
-            self.check_outline(id, &contents, format).await?;
+            self.check_metadata(id, &contents, format).await?;
         }
         let (generation, staged, _) = try_join!(
             self.take_generation(id, job, resumed),
-            self.stage_outline(id, job, outline, resumed, format),
+            self.stage_metadata(id, job, metadata, resumed, format),
             self.record_contents(id, &contents),
         )?;
-        let claim = Claim { id, generation, limits: outline.limits };
+        let claim = Claim { id, generation, limits: metadata.limits };
 
-        // Like chunks, the outline is staged first: a job that stalls from here on, until DEST has
-        // been wiped and claimed anew, finds nothing left to move.
+        // Like chunks, the metadata is staged first. A job that pauses here until DEST has been
+        // deleted and claimed again then finds nothing to move.
         self.check_claim(id).await?;
         if let Some(earlier) = claim.generation.checked_sub(1) {
             self.abort_open_slots(Claim { generation: earlier, ..claim }).await?;
         }
         if let Some((root, rest)) = staged.split_last() {
-            let folder = layout::outline(id);
-            each(rest, IN_FLIGHT, |file| self.move_into_place(&folder, file)).await?;
+            let folder = layout::metadata_staging(id);
+            each(rest, MAX_IN_FLIGHT, |file| self.move_into_place(&folder, file)).await?;
             self.move_into_place(&folder, root).await?;
-            if !self.objects.has_folders() {
+            if !self.client.is_file_system() {
                 let copied = staged.iter().map(|file| layout::staged(&folder, file));
-                self.objects.remove(&folder, copied.collect()).await?;
+                self.client.remove(&folder, copied.collect()).await?;
             }
         }
         Ok(claim)
     }
 
-    pub(super) async fn holder(&self) -> Result<Option<ClaimRecord>> {
-        let held = self.objects.read(&layout::claim(), MAX_CLAIM_BYTES).await?;
-        held.map(|held| self.decode_holder(&held)).transpose()
+    pub(super) async fn claim_record(&self) -> Result<Option<ClaimRecord>> {
+        let held = self.client.read(&layout::claim(), MAX_CLAIM_BYTES).await?;
+        held.map(|held| self.decode_claim_record(&held)).transpose()
     }
 
-    /// The claim is the first record that anyone reads, so its format stands for all of DEST.
-    fn decode_holder(&self, bytes: &[u8]) -> Result<ClaimRecord> {
+    /// Decodes the claim. It is the first record that anyone reads, so its format version stands
+    /// for all of DEST.
+    fn decode_claim_record(&self, bytes: &[u8]) -> Result<ClaimRecord> {
         match envelope::other_format(bytes) {
             Some(difference) => {
                 Err(Error::OtherFormat { dest: self.location().clone(), difference })
             }
-            None => self.objects.decode(&layout::claim(), bytes),
+            None => self.client.decode(&layout::claim(), bytes),
         }
     }
 
-    /// Fails if DEST was wiped since the claim `id` was made.
+    /// Fails if DEST has been deleted since the claim `id` was made.
     pub(super) async fn check_claim(&self, id: u64) -> Result<()> {
-        match self.holder().await? {
-            Some(holder) if holder.id == id => Ok(()),
+        match self.claim_record().await? {
+            Some(claim_record) if claim_record.id == id => Ok(()),
             _ => Err(self.fenced(Fence::Wiped)),
         }
     }
@@ -145,36 +148,37 @@ impl Destination {
     /// The id of this request's claim, or none if DEST is free.
     async fn inspect(&self, request_hash: u128) -> Result<Option<u64>> {
         let root = Path::default();
-        let (mut holder, listing) = match try_join!(self.holder(), self.list_data(&root)) {
-            Err(Error::Store { cause, .. })
-                if FailureKind::of(&cause) == FailureKind::NotAFolder =>
-            {
-                return Err(self.occupied("is a file, or lies under one".to_owned()));
-            }
-            outcome => outcome?,
-        };
-        if holder.is_none()
+        let (mut claim_record, listing) =
+            match try_join!(self.claim_record(), self.list_data(&root)) {
+                Err(Error::Store { cause, .. })
+                    if FailureKind::of(&cause) == FailureKind::NotAFolder =>
+                {
+                    return Err(self.occupied("is a file, or lies under one".to_owned()));
+                }
+                outcome => outcome?,
+            };
+        if claim_record.is_none()
             && let Some(key) = self.any_data(listing).await?
         {
             // A racing job may have claimed DEST, and written this, between the two looks.
             let foreign = || self.occupied(format!("already holds other data ({key})"));
-            holder = Some(self.holder().await?.ok_or_else(foreign)?);
+            claim_record = Some(self.claim_record().await?.ok_or_else(foreign)?);
         }
-        holder.map(|holder| self.join(&holder, request_hash)).transpose()
+        claim_record.map(|claim_record| self.join(&claim_record, request_hash)).transpose()
     }
 
-    /// What lies in `folder` and may be data; in a user's DEST, only the first of it. Bookkeeping
-    /// without a claim is not data: it is what a late writer leaves after DEST was wiped.
+    /// Lists the children of `folder` that may be data. In a user's DEST it stops at the first.
+    /// Bookkeeping without a claim is not data: a late writer leaves it after DEST was deleted.
     async fn list_data(&self, folder: &Path) -> Result<Vec<ListedChild>> {
         let is_data = |child: &ListedChild| match child {
-            // Consoles make a folder on S3 by an empty object with the folder's own key.
+            // S3 consoles create a folder as an empty object with the folder's own key.
             ListedChild::Object { key, .. } => !key.is_root(),
             ListedChild::Folder(folder) => folder.as_ref() != BOOKKEEPING,
         };
-        self.objects.list(folder, 1, |child| Some(child).filter(is_data)).await
+        self.client.list(folder, 1, |child| Some(child).filter(is_data)).await
     }
 
-    /// Some object among `children` or below them. Empty folders are not data.
+    /// Finds any object among `children` or below them. Empty folders are not data.
     async fn any_data(&self, mut children: Vec<ListedChild>) -> Result<Option<Path>> {
         while let Some(child) = children.pop() {
             match child {
@@ -188,7 +192,7 @@ impl Destination {
     async fn create_claim(
         &self,
         request_hash: u128,
-        outline: &ResultMetadata,
+        metadata: &ResultMetadata,
         job: u64,
     ) -> Result<u64> {
         let key = layout::claim();
@@ -196,25 +200,25 @@ impl Destination {
             id: job,
             result_format: RESULT_FORMAT,
             request_hash,
-            description: format!("{:.MAX_DESCRIPTION_CHARS$}", outline.description),
+            description: format!("{:.MAX_DESCRIPTION_CHARS$}", metadata.description),
         };
-        let held = self.objects.create(&key, envelope::encode(&ours), MAX_CLAIM_BYTES).await?;
-        self.join(&self.decode_holder(&held)?, request_hash)
+        let held = self.client.create(&key, envelope::encode(&ours), MAX_CLAIM_BYTES).await?;
+        self.join(&self.decode_claim_record(&held)?, request_hash)
     }
 
-    fn join(&self, holder: &ClaimRecord, request_hash: u128) -> Result<u64> {
-        if holder.result_format != RESULT_FORMAT {
-            let theirs = holder.result_format;
+    fn join(&self, claim_record: &ClaimRecord, request_hash: u128) -> Result<u64> {
+        if claim_record.result_format != RESULT_FORMAT {
+            let theirs = claim_record.result_format;
             let difference =
                 format!("it has result format {theirs}, and this one writes {RESULT_FORMAT}");
             return Err(Error::OtherFormat { dest: self.location().clone(), difference });
         }
-        if holder.request_hash == request_hash {
-            return Ok(holder.id);
+        if claim_record.request_hash == request_hash {
+            return Ok(claim_record.id);
         }
         Err(self.occupied(format!(
             "holds the result of another request, or of a source that has changed since ({})",
-            holder.description
+            claim_record.description
         )))
     }
 
@@ -226,28 +230,29 @@ impl Destination {
     async fn record_contents(&self, id: u64, ours: &ResultContents) -> Result<Bytes> {
         let record = envelope::encode(ours);
         let max_bytes =
-            record.len() as u64 + CONTENTS_LEEWAY_BYTES * (ours.objects.len() as u64 + 1);
-        self.objects.create(&layout::contents(id), record, max_bytes).await
+            record.len() as u64 + CONTENTS_TOLERANCE_BYTES * (ours.objects.len() as u64 + 1);
+        self.client.create(&layout::contents(id), record, max_bytes).await
     }
 
     /// Fails unless a job that would write `ours` may add chunks to the result of the claim `id`.
-    /// Coordinates' values are no part of the request's hash, and chunks under old labels, or under
-    /// damaged metadata, would be a wrong answer. What is absent is no obstacle: it is written again.
-    async fn check_outline(
+    /// The request's hash does not cover the values of coordinates, and chunks under old labels or
+    /// under damaged metadata would be a wrong answer. Absent objects are no obstacle, because they
+    /// are written again.
+    async fn check_metadata(
         &self,
         id: u64,
         ours: &ResultContents,
         format: &dyn MetadataFormat,
     ) -> Result<()> {
         let theirs = self.record_contents(id, ours).await?;
-        let theirs: RecordedContents = self.objects.decode(&layout::contents(id), &theirs)?;
+        let theirs: RecordedContents = self.client.decode(&layout::contents(id), &theirs)?;
         if let Some(key) = ours.difference(&theirs) {
             return Err(Error::Relabelled {
                 object: self.location().join(&format!("{key:.MAX_KEY_BYTES$}")),
             });
         }
-        let findings = self.audit_outline(ours, true, format).await?;
-        match findings.iter().find(|finding| finding.flaw == ProblemKind::Damaged) {
+        let problems = self.verify_metadata(ours, true, format).await?;
+        match problems.iter().find(|problem| problem.kind == ProblemKind::Damaged) {
             Some(damaged) => {
                 Err(Error::DamagedMetadata { object: self.location().join(&damaged.key) })
             }
@@ -263,40 +268,40 @@ impl Destination {
         if resumed {
             let is_generation = |child| matches!(child, ListedChild::Object { key, .. } if key.extension().is_none());
             let listing =
-                self.objects.list(&folder, end.into(), |it| is_generation(it).then_some(()));
+                self.client.list(&folder, end.into(), |it| is_generation(it).then_some(()));
             let taken: Vec<u32> = (0..).take(listing.await?.len()).collect();
             let (ours, read) = (&ours, |&generation: &u32| async move {
-                self.objects.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
+                self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
             });
             let is_ours = |generation| read(generation).map_ok(|job| job.as_ref() == Some(ours));
-            let taken = each(&taken, IN_FLIGHT, is_ours).await?;
+            let taken = each(&taken, MAX_IN_FLIGHT, is_ours).await?;
             first = taken.iter().position(|&is_ours| is_ours).unwrap_or(taken.len()) as u32;
         }
         for generation in first..end {
             let key = layout::generation(id, generation);
-            if self.objects.create(&key, ours.clone(), MAX_GENERATION_BYTES).await? == ours {
+            if self.client.create(&key, ours.clone(), MAX_GENERATION_BYTES).await? == ours {
                 return Ok(generation);
             }
         }
-        Err(self.objects.damaged(&folder, format!("it records {end} jobs, and can take no more")))
+        Err(self.client.damaged(&folder, format!("it records {end} jobs, and can take no more")))
     }
 
-    /// Stages the objects of the outline that DEST lacks, in order.
-    async fn stage_outline(
+    /// Stages the metadata objects that DEST lacks, and returns them in order.
+    async fn stage_metadata(
         &self,
         id: u64,
         job: u64,
-        outline: &ResultMetadata,
+        metadata: &ResultMetadata,
         resumed: bool,
         format: &dyn MetadataFormat,
     ) -> Result<Vec<Staged>> {
-        let marker = format.bookkeeping_marker(outline);
+        let marker = format.bookkeeping_marker(metadata);
         let marker = marker.map(|(name, bytes)| (format!("{BOOKKEEPING}/{name}"), bytes));
-        let objects: Vec<_> = marker.iter().chain(&outline.objects).collect();
+        let objects: Vec<_> = marker.iter().chain(&metadata.objects).collect();
 
-        let folder = &layout::outline(id);
-        let staged = each(&objects, IN_FLIGHT, |(key, bytes)| async move {
-            if resumed && self.objects.len(&self.zarr_key(key)?).await?.is_some() {
+        let folder = &layout::metadata_staging(id);
+        let staged = each(&objects, MAX_IN_FLIGHT, |(key, bytes)| async move {
+            if resumed && self.client.len(&self.final_key(key)?).await?.is_some() {
                 return Ok(None);
             }
             self.stage_in(folder, job, ResultFile::new(key, bytes.clone())).await.map(Some)

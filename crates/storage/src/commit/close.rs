@@ -1,4 +1,5 @@
-//! A job's end: fencing its leaders, finishing their publishes, and sweeping.
+//! The end of a job: fencing off its leaders, finishing their publishing, and deleting staged
+//! files.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ManifestSummary,
-    client::{IN_FLIGHT, each, listing::ListedChild, share_of},
+    client::{MAX_IN_FLIGHT, concurrency_share, each, listing::ListedChild},
     records::{
         layout::{self, SlotId},
         limits::MAX_GENERATIONS,
@@ -21,9 +22,10 @@ const MAX_SWEPT_CLAIMS: u64 = 64;
 
 /// The slots that hold a manifest.
 pub(super) struct FilledSlots {
-    /// In order, and at most one for each sub-shuffle of the plan.
+    /// The slots in order, at most one for each sub-shuffle of the plan.
     pub slots: Vec<SlotId>,
-    /// One that no job has filled: it is beyond the plan, or the second of a sub-shuffle.
+    /// A slot that no job can have filled, because it is outside the plan or a sub-shuffle's
+    /// second.
     pub surplus: Option<SlotId>,
 }
 
@@ -31,14 +33,14 @@ impl Destination {
     /// Ends the job, whether it succeeded, failed or was cancelled. Afterwards neither it nor an
     /// earlier job can commit, and their staging is gone.
     ///
-    /// Returns the summaries of all manifests, in order. Every file of each has been seen at its
-    /// Zarr key: one that is missing is an error, raised after the sweep.
+    /// Returns the summaries of all manifests, in order, once each of their files has been seen at
+    /// its final key. A missing file is an error, which is returned after the cleanup.
     pub async fn close(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
         self.check_claim(claim.id).await?;
-        self.objects.write(&layout::closed(claim), Bytes::new()).await?;
+        self.client.write(&layout::closed(claim), Bytes::new()).await?;
         let unswept = self.abort_open_slots(claim).await?;
 
-        // Aborted staging goes first, since publishing may need the room.
+        // Aborted staging is deleted first, because publishing may need the space.
         let limits = &claim.limits;
         let FilledSlots { slots, surplus } = self.filled_slots(claim.id, limits).await?;
         let is_aborted = |slot: &&SlotId| slots.binary_search(slot).is_err();
@@ -46,11 +48,11 @@ impl Destination {
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
 
         // One damaged sub-shuffle must not keep the others from being published.
-        let at_once = self.closing.fits(limits.max_manifest_bytes()).min(IN_FLIGHT);
-        let width = share_of(slots.len().min(at_once));
+        let at_once = self.closing.fits(limits.max_manifest_bytes()).min(MAX_IN_FLIGHT);
+        let concurrency = concurrency_share(slots.len().min(at_once));
         let first_damage = &Mutex::new(None);
         let finished = each(&slots, at_once, |slot| {
-            let finished = self.finish(*slot, limits, unswept.contains(slot), width);
+            let finished = self.finish(*slot, limits, unswept.contains(slot), concurrency);
             finished.map(|outcome| match outcome {
                 Err(error) if !error.is_transient() => {
                     first_damage.lock().get_or_insert(error);
@@ -60,31 +62,32 @@ impl Destination {
             })
         });
         let (finished, ()) = try_join!(finished, self.sweep_leftovers(claim.id))?;
-        let forged = |slot: SlotId| self.objects.damaged(&slot.record(), "no job has written it");
+        let forged = |slot: SlotId| self.client.damaged(&slot.record(), "no job has written it");
         match first_damage.lock().take().or(surplus.map(forged)) {
             Some(error) => Err(error),
             None => Ok(finished.into_iter().flatten().collect()),
         }
     }
 
-    /// The manifests committed so far, in order, published or not. Writes nothing. It goes by
-    /// DEST's own word for their size and number, so it is for clients and not for nodes.
+    /// The manifests committed so far, in order, published or not. Writes nothing. It trusts DEST's
+    /// own record of their size and number, so only clients may call it, and nodes must not.
     pub async fn manifests(&self) -> Result<Vec<Manifest>> {
-        let Some(holder) = self.holder().await? else { return Ok(Vec::new()) };
-        let limits = self.contents(holder.id).await?.unwrap_or_default().limits;
-        let FilledSlots { mut slots, surplus } = self.filled_slots(holder.id, &limits).await?;
+        let Some(claim_record) = self.claim_record().await? else { return Ok(Vec::new()) };
+        let limits = self.contents(claim_record.id).await?.unwrap_or_default().limits;
+        let FilledSlots { mut slots, surplus } =
+            self.filled_slots(claim_record.id, &limits).await?;
         slots.extend(surplus);
-        let contents = each(&slots, IN_FLIGHT, |&slot| self.read_slot(slot, &limits)).await?;
+        let contents = each(&slots, MAX_IN_FLIGHT, |&slot| self.read_slot(slot, &limits)).await?;
         Ok(contents
             .into_iter()
             .filter_map(|content| Some(*content.committed()?.manifest))
             .collect())
     }
 
-    /// The summaries of the manifests under `claim`. None, if DEST was wiped since.
+    /// The summaries of the manifests under `claim`. There are none if DEST has been deleted since.
     pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
         let (slots, limits) = (self.durable_slots(claim).await?, &claim.limits);
-        let summaries = each(&slots, IN_FLIGHT, |&slot| async move {
+        let summaries = each(&slots, MAX_IN_FLIGHT, |&slot| async move {
             let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
             let committed = self.read_slot(slot, limits).await?.committed();
             Ok(committed.map(|committed| committed.manifest.summary()))
@@ -92,17 +95,17 @@ impl Destination {
         Ok(summaries.await?.into_iter().flatten().collect())
     }
 
-    /// The sub-shuffles that have a durable manifest, whatever it says. None is read.
+    /// The sub-shuffles that have a durable manifest. No manifest is read or validated.
     pub async fn committed_sub_shuffles(&self, claim: Claim) -> Result<BTreeSet<u64>> {
         Ok(self.durable_slots(claim).await?.iter().map(|slot| slot.sub_shuffle).collect())
     }
 
-    /// The slots that may be reported as committed. A manifest is listed before its leader has
-    /// synced it, and that leader may never do so.
+    /// The filled slots, after syncing them. A listing shows a manifest before its leader has
+    /// synced it, and that leader may crash first.
     async fn durable_slots(&self, claim: Claim) -> Result<Vec<SlotId>> {
         let slots = self.filled_slots(claim.id, &claim.limits).await?.slots;
         let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
-        self.objects.make_durable(&records, IN_FLIGHT).await?;
+        self.client.make_durable(&records, MAX_IN_FLIGHT).await?;
         Ok(slots)
     }
 
@@ -117,7 +120,7 @@ impl Destination {
             _ => None,
         };
         let max_slots = limits.sub_shuffles.saturating_add(1);
-        let mut listed = self.objects.list(&layout::slots(id), max_slots, manifest).await?;
+        let mut listed = self.client.list(&layout::slots(id), max_slots, manifest).await?;
         listed.sort_unstable();
         let (mut slots, mut surplus) = (Vec::<SlotId>::new(), None);
         for slot in listed {
@@ -131,8 +134,9 @@ impl Destination {
         Ok(FilledSlots { slots, surplus })
     }
 
-    /// Fills every slot that has an intent or staging, up to the generation of `last`, whose fence
-    /// must be written already. Returns those slots.
+    /// Writes an abort record to every unfilled slot that has an intent or staged files, up to the
+    /// generation of `last`. That generation's fence must be written already. Returns all slots
+    /// that have staging.
     pub(super) async fn abort_open_slots(&self, last: Claim) -> Result<BTreeSet<SlotId>> {
         let (folder, sub_shuffles) = (layout::staging(last.id), last.limits.sub_shuffles);
         let open_slot = |child| match child {
@@ -141,68 +145,73 @@ impl Destination {
             }),
             ListedChild::Object { .. } => None,
         };
-        // Each job sweeps when it ends, so true staging comes nowhere near this.
+        // Each job cleans up when it ends, so only a forged DEST reaches this limit.
         let max_slots = 2 * sub_shuffles + u64::from(MAX_GENERATIONS);
-        let slots = self.objects.list(&folder, max_slots, open_slot).await?;
-        each(&slots, IN_FLIGHT, |slot| async { self.objects.create_empty(&slot.record()).await })
-            .await?;
+        let slots = self.client.list(&folder, max_slots, open_slot).await?;
+        each(&slots, MAX_IN_FLIGHT, |slot| async {
+            self.client.create_empty(&slot.record()).await
+        })
+        .await?;
         if self.location().is_confined() && slots.len() as u64 == max_slots {
-            return Err(self.objects.damaged(&folder, "it holds more than any job leaves there"));
+            return Err(self.client.damaged(&folder, "it holds more than any job leaves there"));
         }
         Ok(slots.into_iter().collect())
     }
 
-    /// A sweep holds a page of names in memory, and in a user's DEST every page may be full.
+    /// How many slots are cleaned up at once. Each holds a page of names in memory, and in a user's
+    /// DEST every page may be full.
     fn sweeps_at_once(&self) -> usize {
-        if self.location().is_confined() { 2 } else { IN_FLIGHT }
+        if self.location().is_confined() { 2 } else { MAX_IN_FLIGHT }
     }
 
-    /// Removes the staging of a slot, on the word of its abort record and not of a listing.
+    /// Deletes a slot's staging, after checking that it holds an abort record. A listing is not
+    /// proof of that.
     async fn sweep(&self, slot: SlotId) -> Result<()> {
-        if self.objects.len(&slot.record()).await? == Some(0) {
-            self.objects.remove_tree(&slot.staging()).await?;
+        if self.client.len(&slot.record()).await? == Some(0) {
+            self.client.remove_tree(&slot.staging()).await?;
         }
         Ok(())
     }
 
-    /// Sees that a slot's manifest is published, and returns its summary.
+    /// Makes sure that a slot's manifest is published, and returns its summary.
     async fn finish(
         &self,
         slot: SlotId,
         limits: &ManifestLimits,
         unswept: bool,
-        width: usize,
+        concurrency: usize,
     ) -> Result<Option<ManifestSummary>> {
         let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
         let Some(committed) = self.read_slot(slot, limits).await?.committed() else {
             return Ok(None);
         };
         if unswept {
-            self.publish_by(&committed, width).await?;
+            self.publish_by(&committed, concurrency).await?;
         } else {
             let files = committed.manifest.files.iter().collect();
-            self.confirm_all(&slot.staging(), files, width).await?;
+            self.confirm_all(&slot.staging(), files, concurrency).await?;
         }
         Ok(Some(committed.manifest.summary()))
     }
 
-    /// Removes what interrupted claims staged, and what late writers of a wiped DEST have left.
+    /// Deletes the metadata that interrupted claims staged, and what late writers left under
+    /// earlier claims.
     async fn sweep_leftovers(&self, id: u64) -> Result<()> {
-        let (bookkeeping, outline) = (layout::bookkeeping(), layout::outline(id));
+        let (bookkeeping, metadata) = (layout::bookkeeping(), layout::metadata_staging(id));
         let staging = layout::staging(id);
         let other_claim = |child| match child {
             ListedChild::Folder(home) if home != layout::home(id) => Some(home),
             _ => None,
         };
         let (others, (), ()) = try_join!(
-            self.objects.list(&bookkeeping, MAX_SWEPT_CLAIMS, other_claim),
-            self.objects.remove_tree(&outline),
-            self.objects.remove(&staging, Vec::new()),
+            self.client.list(&bookkeeping, MAX_SWEPT_CLAIMS, other_claim),
+            self.client.remove_tree(&metadata),
+            self.client.remove(&staging, Vec::new()),
         )?;
         if !others.is_empty() {
-            // Our claim stands after the listing, so the others came before it.
+            // Our claim is still there after the listing, so the other claims are older.
             self.check_claim(id).await?;
-            each(&others, 1, |home| self.objects.remove_tree(home)).await?;
+            each(&others, 1, |home| self.client.remove_tree(home)).await?;
         }
         Ok(())
     }

@@ -5,23 +5,24 @@
 //!                          ╲                                              ╱
 //!  each sub-shuffle          open ──► stage, stage, … ──► commit ──► publish
 //!                           intent    files under         manifest   files move to
-//!                                     private names       in a slot  their Zarr keys
+//!                                     private names       in a slot  their final keys
 //! ```
 //!
-//! The first job claims DEST for its request. That job and each one that resumes it take the next
-//! *generation*, which has one *slot* for each sub-shuffle. A slot is filled once, by put-if-absent,
-//! with a manifest or with an abort record. Three arguments make this safe without a clock:
+//! The first job claims DEST for its request. That job, and each one that resumes it, takes the
+//! next *generation*, which is its fencing token. A generation has one *slot* for each sub-shuffle.
+//! A slot is filled once, by put-if-absent, with a manifest or with an abort record. Three
+//! arguments make this safe without a clock (journal 006):
 //!
 //! 1. **One manifest for a sub-shuffle.** A slot is opened only after those of all earlier
 //!    generations hold abort records.
 //! 2. **Nothing commits after a job's end.** A leader writes an intent and *then* looks for a fence;
 //!    whoever ends a generation writes the fence and *then* looks for intents, and aborts their
 //!    slots. At least one of the two sees the other.
-//! 3. **Only committed bytes reach a Zarr key.** They get there by an atomic move from a name that
+//! 3. **Only committed bytes reach a final key.** They get there by an atomic move from a name that
 //!    holds their checksum and the claim's id. Wiping DEST takes those names away, so a publisher
 //!    that wakes afterwards has nothing to move.
 //!
-//! Every step may be repeated, by anyone, at any time.
+//! Every step is idempotent: anyone may repeat it at any time.
 
 mod claim;
 mod client;
@@ -51,13 +52,13 @@ pub use self::{
 };
 use crate::Location;
 
-/// The place where a result is written: DEST.
+/// The place where a result is written (DEST), with every step of the commit protocol as a method.
 ///
-/// Calls retry transient errors, and give up on a store that is gone after about 30 seconds.
+/// Methods retry transient errors, and give up on an unreachable store after about 30 seconds.
 #[derive(Clone, Debug)]
 pub struct Destination {
-    objects: DestClient,
-    /// For the manifests that [`Self::close`] holds while it sees their files published.
+    client: DestClient,
+    /// Limits the manifests that [`Self::close`] holds in memory while it publishes their files.
     closing: Arc<RecordBudget>,
 }
 
@@ -66,10 +67,10 @@ impl Destination {
     pub fn new(store: Arc<dyn ObjectStore>, location: Location) -> Self {
         let budget =
             if location.is_confined() { RecordBudget::of_user } else { RecordBudget::of_operator };
-        Self { objects: DestClient::new(store, location, budget()), closing: budget() }
+        Self { client: DestClient::new(store, location, budget()), closing: budget() }
     }
 
-    /// The same, but [`Self::close`] shares `budget` with others that are closing.
+    /// Makes [`Self::close`] share the memory `budget` with other jobs that are closing.
     #[must_use]
     pub fn closing_within(self, budget: Arc<RecordBudget>) -> Self {
         Self { closing: budget, ..self }
@@ -79,12 +80,12 @@ impl Destination {
     /// default they hold one part at a time.
     #[must_use]
     pub fn copying_within(mut self, budget: Arc<RecordBudget>) -> Self {
-        self.objects.copying = budget;
+        self.client.copying = budget;
         self
     }
 
-    /// Where this is.
+    /// The location of DEST.
     pub fn location(&self) -> &Location {
-        &self.objects.location
+        &self.client.location
     }
 }

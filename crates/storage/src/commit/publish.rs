@@ -1,4 +1,4 @@
-//! Moving committed files to their Zarr keys.
+//! Moving committed files from staging to their final keys.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use object_store::path::Path;
 
 use super::{
     Committed, Destination, Staged,
-    client::{IN_FLIGHT, each, listing::ListedChild},
+    client::{MAX_IN_FLIGHT, each, listing::ListedChild},
     records::layout,
 };
 use crate::{Error, Result};
@@ -17,14 +17,14 @@ use crate::{Error, Result};
 const MAX_SURPLUS_NAMES: u64 = 1024;
 
 impl Destination {
-    /// Makes sure that every file of the manifest is durably at its Zarr key, and then removes the
-    /// slot's staging. Any number of callers may do so, at once or one after another.
+    /// Makes sure that every file of the manifest is durably at its final key, and then deletes
+    /// the slot's staging. Any number of callers may do so, at once or one after another.
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
-        self.publish_by(committed, 2 * IN_FLIGHT).await
+        self.publish_by(committed, 2 * MAX_IN_FLIGHT).await
     }
 
-    /// Publishes with `width` requests in flight.
-    pub(super) async fn publish_by(&self, committed: &Committed, width: usize) -> Result<()> {
+    /// Like [`Self::publish`], with `concurrency` requests in flight.
+    pub(super) async fn publish_by(&self, committed: &Committed, concurrency: usize) -> Result<()> {
         let Committed { slot, manifest } = committed;
         let (folder, record) = (slot.staging(), slot.record());
         let max_names = manifest.files.len() as u64 + MAX_SURPLUS_NAMES;
@@ -33,12 +33,12 @@ impl Destination {
             ListedChild::Folder(_) => None,
         };
         let (listing, durable, ()) = try_join!(
-            self.objects.list(&folder, max_names, object),
-            self.objects.durable_len(&record),
+            self.client.list(&folder, max_names, object),
+            self.client.durable_len(&record),
             self.check_claim(slot.claim),
         )?;
         if durable.is_none() {
-            return Err(self.objects.damaged(&record, "it was removed while a job ran"));
+            return Err(self.client.damaged(&record, "it was removed while a job ran"));
         }
 
         let may_be_cut_short = listing.len() as u64 == max_names;
@@ -50,38 +50,41 @@ impl Destination {
                 moved.push(file);
                 continue;
             }
-            if self.objects.has_folders() {
+            if self.client.is_file_system() {
                 left.remove(&name);
             }
-            if self.objects.needs_copy_in_parts(file.len) { &mut huge } else { &mut waiting }
+            if self.client.needs_copy_in_parts(file.len) { &mut huge } else { &mut waiting }
                 .push(file);
         }
-        each(&waiting, width, |file| self.move_into_place(&folder, file)).await?;
-        // These pass through memory.
+        each(&waiting, concurrency, |file| self.move_into_place(&folder, file)).await?;
+        // Files that are too large for one copy request pass through this process, so they go one
+        // at a time.
         each(&huge, 1, |file| self.move_into_place(&folder, file)).await?;
-        self.confirm_all(&folder, moved, width).await?;
+        self.confirm_all(&folder, moved, concurrency).await?;
         if may_be_cut_short {
-            return self.objects.remove_tree(&folder).await;
+            return self.client.remove_tree(&folder).await;
         }
-        self.objects.remove(&folder, left.into_keys().collect()).await
+        self.client.remove(&folder, left.into_keys().collect()).await
     }
 
-    /// Moves `file` out of the staging `folder`, unless another has.
+    /// Moves `file` from the staging `folder` to its final key, unless another publisher already
+    /// has.
     pub(super) async fn move_into_place(&self, folder: &Path, file: &Staged) -> Result<()> {
-        let key = self.zarr_key(&file.key)?;
-        if self.objects.place(&layout::staged(folder, file), &key, file.len).await? {
+        let key = self.final_key(&file.key)?;
+        if self.client.place(&layout::staged(folder, file), &key, file.len).await? {
             return Ok(());
         }
         self.expect_arrived(&key, file).await
     }
 
+    /// Fails unless `file` is durably at `key`, with its committed length.
     async fn expect_arrived(&self, key: &Path, file: &Staged) -> Result<()> {
-        let problem = match self.objects.durable_len(key).await? {
+        let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
             None => "it was committed, and has been lost since".to_owned(),
         };
-        Err(self.objects.damaged(key, problem))
+        Err(self.client.damaged(key, problem))
     }
 
     /// Checks that `files`, which seem to have left the staging `folder`, have arrived.
@@ -89,29 +92,33 @@ impl Destination {
         &self,
         folder: &Path,
         files: Vec<&Staged>,
-        width: usize,
+        concurrency: usize,
     ) -> Result<()> {
-        let keys = files.iter().map(|file| self.zarr_key(&file.key)).collect::<Result<Vec<_>>>()?;
-        let lens = self.objects.bulk_stat(&keys, width).await?;
-        let mut doubtful: Vec<_> = files.into_iter().zip(lens).collect();
-        doubtful.retain(|(file, len)| *len != Some(file.len));
-        each(&doubtful, width, |(file, _)| self.confirm(folder, file)).await.map(drop)
+        let keys =
+            files.iter().map(|file| self.final_key(&file.key)).collect::<Result<Vec<_>>>()?;
+        let lens = self.client.bulk_stat(&keys, concurrency).await?;
+        let mut unconfirmed: Vec<_> = files.into_iter().zip(lens).collect();
+        unconfirmed.retain(|(file, len)| *len != Some(file.len));
+        each(&unconfirmed, concurrency, |(file, _)| self.confirm(folder, file)).await.map(drop)
     }
 
+    /// Checks one file that a listing did not show at its key, and publishes it if it is still
+    /// staged.
     async fn confirm(&self, folder: &Path, file: &Staged) -> Result<()> {
-        let key = self.zarr_key(&file.key)?;
-        if self.objects.durable_len(&key).await? == Some(file.len) {
+        let key = self.final_key(&file.key)?;
+        if self.client.durable_len(&key).await? == Some(file.len) {
             return Ok(());
         }
         // The listing may have been cut short or, on a network file system, out of date.
-        if self.objects.len(&layout::staged(folder, file)).await? == Some(file.len) {
+        if self.client.len(&layout::staged(folder, file)).await? == Some(file.len) {
             return self.move_into_place(folder, file).await;
         }
         self.expect_arrived(&key, file).await
     }
 
-    /// A key inside DEST, spelt exactly as Zarr readers will ask for it.
-    pub(super) fn zarr_key(&self, key: &str) -> Result<Path> {
+    /// Parses a key inside DEST without escaping it, so that it is exactly what readers will ask
+    /// for.
+    pub(super) fn final_key(&self, key: &str) -> Result<Path> {
         Path::parse(key)
             .map_err(|cause| Error::store("use", self.location().join(key), cause.into()))
     }

@@ -1,4 +1,4 @@
-//! A sub-shuffle's way into its slot: open, stage, commit.
+//! The steps of one sub-shuffle up to its commit: open, stage, commit.
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
@@ -6,7 +6,7 @@ use object_store::path::Path;
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
-    client::{IN_FLIGHT, request_timeout},
+    client::{MAX_IN_FLIGHT, request_timeout},
     records::layout::{self, SlotId},
 };
 use crate::{
@@ -14,19 +14,19 @@ use crate::{
     multipart::{self, Uploaded},
 };
 
-/// What is wrong with a manifest that its job's [`ManifestLimits`] do not allow.
-const BEYOND_THE_PLAN: &str = "it holds more than the request's plan allows";
+/// The problem that is reported for a manifest which its job's [`ManifestLimits`] do not allow.
+const EXCEEDS_PLAN: &str = "it holds more than the request's plan allows";
 
 /// What a leader finds when it starts on a sub-shuffle.
 #[derive(Clone, Debug)]
 pub enum Slot {
-    /// There is no manifest: compute it.
+    /// There is no manifest yet, so the sub-shuffle must be computed.
     Open,
-    /// There is one: publish it.
+    /// There is a manifest, so the sub-shuffle only needs publishing.
     Committed(Committed),
 }
 
-/// Proof that a manifest is in its slot. There is no publishing without it.
+/// Proof that a manifest is in its slot. [`Destination::publish`] requires it.
 #[derive(Clone, Debug)]
 pub struct Committed {
     pub(super) slot: SlotId,
@@ -34,20 +34,20 @@ pub struct Committed {
 }
 
 impl Committed {
-    /// The manifest that won the slot. Its `write_id` tells whose it is.
+    /// The manifest that filled the slot. Its `write_id` tells which leader wrote it.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
 }
 
 /// What a slot holds.
-pub(super) enum Content {
+pub(super) enum SlotContent {
     Nothing,
     Abort,
     Manifest(Committed),
 }
 
-impl Content {
+impl SlotContent {
     pub fn committed(self) -> Option<Committed> {
         match self {
             Self::Manifest(committed) => Some(committed),
@@ -61,31 +61,32 @@ impl Destination {
     /// one. Every leader must call this before anything is staged or committed.
     pub async fn open(&self, claim: Claim, sub_shuffle: u64) -> Result<Slot> {
         let (slot, limits) = (SlotId::new(claim, sub_shuffle), &claim.limits);
-        if let Some(committed) = self.settle_earlier(slot, limits).await? {
+        if let Some(committed) = self.abort_earlier_slots(slot, limits).await? {
             return Ok(Slot::Committed(committed));
         }
-        self.objects.write(&slot.intent(), Bytes::new()).await?;
+        self.client.write(&slot.intent(), Bytes::new()).await?;
         let (content, fence, ()) =
             try_join!(self.read_slot(slot, limits), self.fence(claim), self.check_claim(claim.id))?;
         let content = match (content, fence) {
-            // The job's sweep may be over, and this intent is then ours to clear away.
-            (Content::Nothing, Some(_)) => self.abort(slot, limits).await?,
+            // The job's cleanup may be over already, so this leader must remove its own intent.
+            (SlotContent::Nothing, Some(_)) => self.abort(slot, limits).await?,
             (content, _) => content,
         };
         match content {
-            Content::Nothing => Ok(Slot::Open),
-            Content::Manifest(committed) => Ok(Slot::Committed(committed)),
-            Content::Abort => Err(self.withdraw(claim, slot).await),
+            SlotContent::Nothing => Ok(Slot::Open),
+            SlotContent::Manifest(committed) => Ok(Slot::Committed(committed)),
+            SlotContent::Abort => Err(self.discard_staging(claim, slot).await),
         }
     }
 
-    /// Whether the job that has `claim` may still commit: it is not fenced, and DEST was not wiped.
+    /// Whether the job that has `claim` may still commit: it is not fenced off, and DEST has not
+    /// been deleted.
     pub async fn is_open_to(&self, claim: Claim) -> Result<bool> {
-        let (holder, fence) = try_join!(self.holder(), self.fence(claim))?;
-        Ok(holder.is_some_and(|holder| holder.id == claim.id) && fence.is_none())
+        let (claim_record, fence) = try_join!(self.claim_record(), self.fence(claim))?;
+        Ok(claim_record.is_some_and(|claim_record| claim_record.id == claim.id) && fence.is_none())
     }
 
-    /// Writes `file` durably, under a name that no Zarr reader looks at.
+    /// Writes `file` durably, under a name that readers of the result do not look at.
     pub async fn stage(
         &self,
         claim: Claim,
@@ -109,8 +110,8 @@ impl Destination {
         key: String,
         parts: impl Stream<Item = FilePart>,
     ) -> Result<Option<Staged>> {
-        self.zarr_key(&key)?;
-        let (client, folder) = (&self.objects, SlotId::new(claim, sub_shuffle).staging());
+        self.final_key(&key)?;
+        let (client, folder) = (&self.client, SlotId::new(claim, sub_shuffle).staging());
         let streamed = layout::streamed(&folder, writer, &key);
         let failed = |cause| Error::store("write", client.name(&streamed), cause);
         // Several parts share the link, and so each may take as long as all of them.
@@ -131,14 +132,15 @@ impl Destination {
         Err(failed(object_store::Error::Generic { store: "store", source }))
     }
 
-    /// Clears away what was staged too late. A node writes and *then* calls this; whoever fills
-    /// the slot does so and *then* sweeps. So one of the two sees the files.
+    /// Removes files that were staged after their slot was filled. A node stages and *then* calls
+    /// this, and whoever fills the slot does so and *then* cleans up. So at least one of the two
+    /// sees the files.
     pub async fn sweep_if_settled(&self, claim: Claim, sub_shuffle: u64) -> Result<()> {
         let slot = SlotId::new(claim, sub_shuffle);
         match self.read_slot(slot, &claim.limits).await? {
-            Content::Nothing => Ok(()),
-            Content::Abort => self.objects.remove_tree(&slot.staging()).await,
-            Content::Manifest(committed) => self.publish(&committed).await,
+            SlotContent::Nothing => Ok(()),
+            SlotContent::Abort => self.client.remove_tree(&slot.staging()).await,
+            SlotContent::Manifest(committed) => self.publish(&committed).await,
         }
     }
 
@@ -150,15 +152,15 @@ impl Destination {
         let (limits, max_bytes) = (&claim.limits, claim.limits.max_manifest_bytes());
         if !limits.allow(&manifest) || ours.len() as u64 > max_bytes {
             // Nobody would read it back, so the sub-shuffle could never be published.
-            return Err(self.objects.damaged(&slot.record(), BEYOND_THE_PLAN));
+            return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
-        let held = self.objects.create(&slot.record(), ours.clone(), max_bytes).await?;
+        let held = self.client.create(&slot.record(), ours.clone(), max_bytes).await?;
         if held == ours {
             return Ok(Committed { slot, manifest: manifest.into() });
         }
         match self.interpret(slot, limits, &held)?.committed() {
             Some(committed) => Ok(committed),
-            None => Err(self.withdraw(claim, slot).await),
+            None => Err(self.discard_staging(claim, slot).await),
         }
     }
 
@@ -170,40 +172,46 @@ impl Destination {
     ) -> Result<Staged> {
         let ResultFile { key, bytes, checksum } = file;
         // A key that cannot be published must fail now, before a manifest names it.
-        self.zarr_key(&key)?;
+        self.final_key(&key)?;
         let staged = Staged { key, writer, len: bytes.len() as u64, checksum };
-        self.objects.write(&layout::staged(folder, &staged), bytes).await?;
+        self.client.write(&layout::staged(folder, &staged), bytes).await?;
         Ok(staged)
     }
 
-    pub(super) async fn read_slot(&self, slot: SlotId, limits: &ManifestLimits) -> Result<Content> {
-        let held = self.objects.read(&slot.record(), limits.max_manifest_bytes()).await?;
-        held.map_or(Ok(Content::Nothing), |held| self.interpret(slot, limits, &held))
+    pub(super) async fn read_slot(
+        &self,
+        slot: SlotId,
+        limits: &ManifestLimits,
+    ) -> Result<SlotContent> {
+        let held = self.client.read(&slot.record(), limits.max_manifest_bytes()).await?;
+        held.map_or(Ok(SlotContent::Nothing), |held| self.interpret(slot, limits, &held))
     }
 
     /// Fills `slot` with an abort record unless it is filled, and returns what it holds then.
-    pub(super) async fn abort(&self, slot: SlotId, limits: &ManifestLimits) -> Result<Content> {
+    pub(super) async fn abort(&self, slot: SlotId, limits: &ManifestLimits) -> Result<SlotContent> {
         let max_bytes = limits.max_manifest_bytes();
-        let held = self.objects.create(&slot.record(), Bytes::new(), max_bytes).await?;
+        let held = self.client.create(&slot.record(), Bytes::new(), max_bytes).await?;
         self.interpret(slot, limits, &held)
     }
 
-    fn interpret(&self, slot: SlotId, limits: &ManifestLimits, held: &[u8]) -> Result<Content> {
+    /// Parses and validates the bytes that `slot` holds.
+    fn interpret(&self, slot: SlotId, limits: &ManifestLimits, held: &[u8]) -> Result<SlotContent> {
         if held.is_empty() {
-            return Ok(Content::Abort);
+            return Ok(SlotContent::Abort);
         }
-        let manifest: Manifest = self.objects.decode(&slot.record(), held)?;
+        let manifest: Manifest = self.client.decode(&slot.record(), held)?;
         if manifest.sub_shuffle != slot.sub_shuffle {
-            return Err(self.objects.damaged(&slot.record(), "it belongs to another sub-shuffle"));
+            return Err(self.client.damaged(&slot.record(), "it belongs to another sub-shuffle"));
         }
         if !limits.allow(&manifest) {
-            return Err(self.objects.damaged(&slot.record(), BEYOND_THE_PLAN));
+            return Err(self.client.damaged(&slot.record(), EXCEEDS_PLAN));
         }
-        Ok(Content::Manifest(Committed { slot, manifest: manifest.into() }))
+        Ok(SlotContent::Manifest(Committed { slot, manifest: manifest.into() }))
     }
 
-    /// An earlier generation's manifest; or none, and then there will never be one.
-    async fn settle_earlier(
+    /// Returns an earlier generation's manifest. If there is none, aborts all earlier slots, so
+    /// that there never will be.
+    async fn abort_earlier_slots(
         &self,
         slot: SlotId,
         limits: &ManifestLimits,
@@ -213,38 +221,39 @@ impl Destination {
             Ok::<_, Error>((earlier, self.read_slot(earlier, limits).await?))
         };
         // Both streams end at the first manifest, so no more than one is ever kept.
-        let mut contents = stream::iter(0..slot.generation).map(read).buffer_unordered(IN_FLIGHT);
+        let mut contents =
+            stream::iter(0..slot.generation).map(read).buffer_unordered(MAX_IN_FLIGHT);
         let mut unfilled = Vec::new();
         while let Some((earlier, content)) = contents.try_next().await? {
             match content {
-                Content::Manifest(committed) => return Ok(Some(committed)),
-                Content::Nothing => unfilled.push(earlier),
-                Content::Abort => {}
+                SlotContent::Manifest(committed) => return Ok(Some(committed)),
+                SlotContent::Nothing => unfilled.push(earlier),
+                SlotContent::Abort => {}
             }
         }
         let aborts = stream::iter(unfilled).map(|earlier| self.abort(earlier, limits));
-        let mut contents = aborts.buffer_unordered(IN_FLIGHT);
+        let mut contents = aborts.buffer_unordered(MAX_IN_FLIGHT);
         while let Some(content) = contents.try_next().await? {
-            if let Content::Manifest(committed) = content {
+            if let SlotContent::Manifest(committed) = content {
                 return Ok(Some(committed));
             }
         }
         Ok(None)
     }
 
-    /// What has ended the generation, if anything has.
+    /// The fence that has ended the generation of `claim`, if there is one.
     async fn fence(&self, claim: Claim) -> Result<Option<Fence>> {
         let closed = layout::closed(claim);
         let next = layout::generation(claim.id, claim.generation.saturating_add(1));
-        let (closed, next) = try_join!(self.objects.len(&closed), self.objects.len(&next))?;
+        let (closed, next) = try_join!(self.client.len(&closed), self.client.len(&next))?;
         Ok(next.map(|_| Fence::Superseded).or(closed.map(|_| Fence::Closed)))
     }
 
-    /// Removes the staging of a slot that holds an abort record, and says who put that there.
-    async fn withdraw(&self, claim: Claim, slot: SlotId) -> Error {
+    /// Deletes the staging of a slot that holds an abort record, and returns the error that says
+    /// why it was aborted.
+    async fn discard_staging(&self, claim: Claim, slot: SlotId) -> Error {
         let staging = slot.staging();
-        let (fence, removed) =
-            futures::join!(self.fence(claim), self.objects.remove_tree(&staging));
+        let (fence, removed) = futures::join!(self.fence(claim), self.client.remove_tree(&staging));
         if let Err(error) = removed {
             tracing::warn!(%error, "staging is left for the next job to sweep");
         }

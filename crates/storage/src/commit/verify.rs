@@ -1,4 +1,4 @@
-//! Checking a result against its manifests, with nothing but DEST at hand.
+//! Verifying a result against its manifests. This needs only DEST, and not the source.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::{
     Counts, Destination, ManifestLimits, MetadataFormat, Staged,
-    client::{IN_FLIGHT, each, share_of},
+    client::{MAX_IN_FLIGHT, concurrency_share, each},
     close::FilledSlots,
     records::{
         contents::ResultContents,
@@ -15,10 +15,10 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// The most labels or findings that are spelt out for people.
-const SHOWN: usize = 10;
+/// The most labels or keys that one line of a printed report names.
+const MAX_LISTED: usize = 10;
 
-/// The state of a result.
+/// What [`Destination::verify`] found.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct VerifyReport {
     /// Whether every sub-shuffle is committed and published, and nothing is wrong.
@@ -29,11 +29,12 @@ pub struct VerifyReport {
     pub description: String,
     /// Every sub-shuffle of the plan, in order.
     pub sub_shuffles: Vec<SubShuffleReport>,
-    /// The labels of those that are not committed.
+    /// The labels of the sub-shuffles that are not committed.
     pub missing: Vec<String>,
     /// Objects that are not as committed.
-    pub findings: Vec<Problem>,
-    /// The files that the manifests name.
+    #[serde(rename = "findings")]
+    pub problems: Vec<Problem>,
+    /// The number of files that the manifests name.
     pub files: u64,
     /// The elements that the manifests account for.
     pub counts: Counts,
@@ -42,34 +43,36 @@ pub struct VerifyReport {
 /// The state of one sub-shuffle.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SubShuffleReport {
-    /// Its index in the plan.
+    /// The sub-shuffle's index in the plan.
     pub index: u64,
-    /// Its name for people.
+    /// The sub-shuffle's label, such as "2019".
     pub label: String,
-    /// Whether it has a manifest.
+    /// Whether the sub-shuffle has a manifest.
     pub committed: bool,
-    /// Whether all its files are at their keys and sound. Only then is a NaN in it a true NaN.
+    /// Whether all its files are intact at their keys. Only then does a NaN in it mean missing
+    /// data.
     pub published: bool,
 }
 
 /// An object that is not as committed.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Problem {
-    /// Its key in DEST.
+    /// The object's key in DEST.
     pub key: String,
-    /// What is wrong.
-    pub flaw: ProblemKind,
+    /// What is wrong with the object.
+    #[serde(rename = "flaw")]
+    pub kind: ProblemKind,
 }
 
 /// What can be wrong with an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ProblemKind {
-    /// It is not at its key yet. Running the request again puts it there.
+    /// The object is not at its key yet. Running the request again puts it there.
     Unpublished,
-    /// It is neither at its key nor in staging.
+    /// The object is neither at its key nor in staging.
     Lost,
-    /// Its length or checksum is wrong, or it is metadata that describes other data.
+    /// The object's length or checksum is wrong, or it is metadata that describes other data.
     Damaged,
 }
 
@@ -80,12 +83,12 @@ impl VerifyReport {
     }
 }
 
-/// What was found of one manifest.
+/// The outcome of verifying one manifest's files.
 #[derive(Default)]
 struct ManifestCheck {
     files: u64,
     counts: Counts,
-    findings: Vec<Problem>,
+    problems: Vec<Problem>,
 }
 
 impl Destination {
@@ -93,19 +96,20 @@ impl Destination {
     /// `deep` their checksums too.
     pub async fn verify(&self, deep: bool, format: &dyn MetadataFormat) -> Result<VerifyReport> {
         let unclaimed = || Error::NoResult { dest: self.location().clone() };
-        let holder = self.holder().await?.ok_or_else(unclaimed)?;
-        let (ResultContents { labels, limits, .. }, mut findings) =
-            self.audit_contents(holder.id, deep, format).await?;
-        let FilledSlots { slots, surplus } = self.filled_slots(holder.id, &limits).await?;
+        let claim_record = self.claim_record().await?.ok_or_else(unclaimed)?;
+        let (ResultContents { labels, limits, .. }, mut problems) =
+            self.verify_contents(claim_record.id, deep, format).await?;
+        let FilledSlots { slots, surplus } = self.filled_slots(claim_record.id, &limits).await?;
         // Without the record of the contents, there is no telling which manifests belong.
         let surplus = surplus.filter(|_| limits.sub_shuffles > 0);
-        findings.extend(
+        problems.extend(
             surplus
-                .map(|slot| Problem { key: slot.record().to_string(), flaw: ProblemKind::Damaged }),
+                .map(|slot| Problem { key: slot.record().to_string(), kind: ProblemKind::Damaged }),
         );
-        let width = share_of(slots.len());
-        let audits =
-            each(&slots, IN_FLIGHT, |&slot| self.audit(slot, &limits, deep, width)).await?;
+        let concurrency = concurrency_share(slots.len());
+        let checks =
+            each(&slots, MAX_IN_FLIGHT, |&slot| self.verify_slot(slot, &limits, deep, concurrency))
+                .await?;
 
         let mut sub_shuffles: Vec<_> = (0..)
             .zip(labels)
@@ -116,34 +120,34 @@ impl Destination {
                 published: false,
             })
             .collect();
-        let mut total = ManifestCheck { findings, ..ManifestCheck::default() };
-        for (slot, audit) in slots.iter().zip(audits) {
+        let mut total = ManifestCheck { problems, ..ManifestCheck::default() };
+        for (slot, check) in slots.iter().zip(checks) {
             if let Some(state) = sub_shuffles.get_mut(slot.sub_shuffle as usize) {
-                (state.committed, state.published) = (true, audit.findings.is_empty());
+                (state.committed, state.published) = (true, check.problems.is_empty());
             }
-            total.files += audit.files;
-            total.counts += audit.counts;
-            total.findings.extend(audit.findings);
+            total.files += check.files;
+            total.counts += check.counts;
+            total.problems.extend(check.problems);
         }
-        let ManifestCheck { files, counts, findings } = total;
+        let ManifestCheck { files, counts, problems } = total;
         let missing: Vec<_> =
             sub_shuffles.iter().filter(|s| !s.committed).map(|s| s.label.clone()).collect();
-        let complete = missing.is_empty() && findings.is_empty();
-        let description = holder.description;
+        let complete = missing.is_empty() && problems.is_empty();
+        let description = claim_record.description;
         Ok(VerifyReport {
             complete,
             deep,
             description,
             sub_shuffles,
             missing,
-            findings,
+            problems,
             files,
             counts,
         })
     }
 
-    /// What the result consists of, and what is wrong with its metadata and coordinates.
-    async fn audit_contents(
+    /// Reads the record of the result's contents, and verifies its metadata and coordinates.
+    async fn verify_contents(
         &self,
         id: u64,
         deep: bool,
@@ -153,49 +157,54 @@ impl Destination {
         let Some(contents) = self.contents(id).await? else {
             return Ok((
                 ResultContents::default(),
-                vec![Problem { key: key.to_string(), flaw: ProblemKind::Unpublished }],
+                vec![Problem { key: key.to_string(), kind: ProblemKind::Unpublished }],
             ));
         };
-        let findings = self.audit_outline(&contents, deep, format).await?;
-        Ok((contents, findings))
+        let problems = self.verify_metadata(&contents, deep, format).await?;
+        Ok((contents, problems))
     }
 
-    async fn audit(
+    async fn verify_slot(
         &self,
         slot: SlotId,
         limits: &ManifestLimits,
         deep: bool,
-        width: usize,
+        concurrency: usize,
     ) -> Result<ManifestCheck> {
         let committed = match self.read_slot(slot, limits).await {
             Err(Error::DamagedResult { .. }) => None,
             content => content?.committed(),
         };
         let Some(manifest) = committed.map(|committed| committed.manifest) else {
-            let finding = Problem { key: slot.record().to_string(), flaw: ProblemKind::Damaged };
-            return Ok(ManifestCheck { findings: vec![finding], ..ManifestCheck::default() });
+            let problem = Problem { key: slot.record().to_string(), kind: ProblemKind::Damaged };
+            return Ok(ManifestCheck { problems: vec![problem], ..ManifestCheck::default() });
         };
-        let findings = each(&manifest.files, width, |file| async {
-            let flaw = self.flaw(slot, file, deep).await?;
-            Ok(flaw.map(|flaw| Problem { key: file.key.clone(), flaw }))
+        let problems = each(&manifest.files, concurrency, |file| async {
+            let kind = self.verify_file(slot, file, deep).await?;
+            Ok(kind.map(|kind| Problem { key: file.key.clone(), kind }))
         });
-        let findings = findings.await?.into_iter().flatten().collect();
-        Ok(ManifestCheck { files: manifest.files.len() as u64, counts: manifest.counts, findings })
+        let problems = problems.await?.into_iter().flatten().collect();
+        Ok(ManifestCheck { files: manifest.files.len() as u64, counts: manifest.counts, problems })
     }
 
-    async fn flaw(&self, slot: SlotId, file: &Staged, deep: bool) -> Result<Option<ProblemKind>> {
-        let key = self.zarr_key(&file.key)?;
-        let mut len = self.objects.len(&key).await?;
+    async fn verify_file(
+        &self,
+        slot: SlotId,
+        file: &Staged,
+        deep: bool,
+    ) -> Result<Option<ProblemKind>> {
+        let key = self.final_key(&file.key)?;
+        let mut len = self.client.len(&key).await?;
         if len.is_none() {
-            if self.objects.len(&layout::staged(&slot.staging(), file)).await?.is_some() {
+            if self.client.len(&layout::staged(&slot.staging(), file)).await?.is_some() {
                 return Ok(Some(ProblemKind::Unpublished));
             }
             // A publisher may have moved it between the two looks.
-            len = self.objects.len(&key).await?;
+            len = self.client.len(&key).await?;
         }
         let Some(len) = len else { return Ok(Some(ProblemKind::Lost)) };
         let sound =
-            len == file.len && (!deep || self.objects.checksum(&key, len).await? == file.checksum);
+            len == file.len && (!deep || self.client.checksum(&key, len).await? == file.checksum);
         Ok((!sound).then_some(ProblemKind::Damaged))
     }
 }
@@ -210,11 +219,11 @@ impl fmt::Display for VerifyReport {
             return write!(f, ", and all {files} files have the {compared} of their manifests");
         }
         list(f, "not committed", self.missing.iter())?;
-        let keys = |flaw| self.findings.iter().filter(move |x| x.flaw == flaw).map(|x| &x.key);
+        let keys = |kind| self.problems.iter().filter(move |x| x.kind == kind).map(|x| &x.key);
         list(f, "not published", keys(ProblemKind::Unpublished))?;
         list(f, "lost", keys(ProblemKind::Lost))?;
         list(f, "damaged", keys(ProblemKind::Damaged))?;
-        if self.findings.iter().all(|finding| finding.flaw == ProblemKind::Unpublished) {
+        if self.problems.iter().all(|problem| problem.kind == ProblemKind::Unpublished) {
             write!(f, "\n  Run the same request again to finish it.")
         } else {
             write!(f, "\n  Restore those files, or remove the result and run the request again.")
@@ -222,13 +231,13 @@ impl fmt::Display for VerifyReport {
     }
 }
 
-/// A line that names the first few of `items`, if there are any.
+/// Writes a line that names the first few of `items`, if there are any.
 fn list<'a>(
     f: &mut fmt::Formatter<'_>,
     heading: &str,
     mut items: impl Iterator<Item = &'a String>,
 ) -> fmt::Result {
-    let shown: Vec<_> = items.by_ref().take(SHOWN).map(String::as_str).collect();
+    let shown: Vec<_> = items.by_ref().take(MAX_LISTED).map(String::as_str).collect();
     if !shown.is_empty() {
         write!(f, "\n  {heading}: {}", shown.join(", "))?;
     }

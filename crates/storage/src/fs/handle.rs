@@ -1,7 +1,8 @@
 //! A name in a folder that is held open, reached without following any symbolic link.
 //!
-//! Every step is taken from the descriptor of the step before, and every operation is made on the
-//! last one, so there is no moment between a check and a use in which a link could be swapped in.
+//! Each path component is opened with `openat` and `O_NOFOLLOW` from the descriptor of the one
+//! before, and every operation uses the last descriptor. So no link can be swapped in between a
+//! check and a use (a TOCTOU race).
 
 use std::{
     ffi::OsString,
@@ -18,8 +19,9 @@ use rustix::{
     io::Errno,
 };
 
-use super::{DEEPEST_KEY, is_unfinished, walk::DirectoryWalk};
+use super::{MAX_KEY_DEPTH, is_unfinished, walk::DirectoryWalk};
 
+/// The flags with which every path component is opened.
 pub(super) const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 /// A name that may or may not exist, in a folder that does.
@@ -30,12 +32,12 @@ pub(crate) struct PathHandle {
 }
 
 impl PathHandle {
-    /// Walks to `key` under `root`.
+    /// Opens each folder on the way to `key` under `root`.
     pub(crate) fn find(root: &Path, key: &str) -> io::Result<Self> {
         Self::walk(root, key, Self::enter)
     }
 
-    /// The same, making and syncing the folders that are missing.
+    /// Like [`Self::find`], but creates and syncs the folders that are missing.
     pub(super) fn prepare(root: &Path, key: &str) -> io::Result<Self> {
         Self::walk(root, key, |entry| match entry.enter() {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -71,7 +73,7 @@ impl PathHandle {
         }
     }
 
-    /// What is directly in this folder, but for links and unfinished files.
+    /// The files and folders directly in this folder, without links and temporary files.
     pub(super) fn children(&self) -> io::Result<Vec<(String, Metadata)>> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
         let mut children = Vec::new();
@@ -120,7 +122,7 @@ impl PathHandle {
         let rename = || fs::renameat(&self.folder, &self.name, &target.folder, &target.name);
         match rename() {
             Err(Errno::ISDIR) => {
-                target.remove_empty_folders(DEEPEST_KEY).ok();
+                target.remove_empty_folders(MAX_KEY_DEPTH).ok();
                 rename()
             }
             renamed => renamed,
@@ -129,7 +131,7 @@ impl PathHandle {
         self.sync_name()
     }
 
-    /// Removes a file or a link. Of a folder, removes its unfinished files, and itself if empty.
+    /// Removes a file or a link. Of a folder, removes its temporary files, and itself if empty.
     pub(super) fn remove(&self) -> io::Result<()> {
         match fs::unlinkat(&self.folder, &self.name, AtFlags::empty()) {
             Err(Errno::ISDIR) => {}
@@ -160,12 +162,13 @@ impl PathHandle {
         Ok(fs::fsync(fs::openat(&self.folder, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?)?)
     }
 
-    /// Needs only the right to pass through the folder, as a path does.
+    /// Opens this folder for further lookups. Like a path, that needs only the search permission.
     fn enter(&self) -> io::Result<OwnedFd> {
         self.open_as(OFlags::PATH | OFlags::DIRECTORY)
     }
 
-    /// A link must never pass for an absent chunk, which a job may read as fill.
+    /// Opens the name with `flags`. A link gives a permission error, because "not found" would let
+    /// a job read it as an absent chunk.
     fn open_as(&self, flags: OFlags) -> io::Result<OwnedFd> {
         let is_link = || {
             fs::statat(&self.folder, &self.name, AtFlags::SYMLINK_NOFOLLOW)

@@ -1,4 +1,5 @@
-//! The usual folder: the library's own store, with what it lacks added.
+//! A folder as an object store: `object_store`'s own implementation, with what the commit protocol
+//! and the cache need added.
 
 use std::{
     fmt,
@@ -18,13 +19,16 @@ use object_store::{
 };
 
 use super::{
-    DEEPEST_KEY, DELETES_IN_FLIGHT, NoSync, PathHandle, SyncBeforeRead, is_unfinished, store_error,
+    DELETES_IN_FLIGHT, MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, is_unfinished,
+    store_error,
 };
 use crate::error::io_kind;
 
-/// Expendable writes leave this fraction of a volume's bytes and inodes free, up to these limits.
+/// [`NoSync`] writes leave a volume's bytes and inodes, divided by this, free (journal 047).
 const HEADROOM_DIVISOR: u64 = 10;
+/// The most bytes that [`NoSync`] writes leave free.
 const MAX_HEADROOM_BYTES: u64 = 1 << 30;
+/// The most inodes that [`NoSync`] writes leave free.
 const MAX_HEADROOM_INODES: u64 = 10_000;
 
 /// A folder that need not exist yet. Writes are synced, with the folders that they create.
@@ -63,11 +67,12 @@ impl LocalFolder {
     }
 }
 
+/// Makes the name of `path` durable, by syncing its folder.
 fn sync_name(path: &std::path::Path) -> io::Result<()> {
     path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
-/// Makes a folder that only its owner can enter. One that is another user's is an error.
+/// Makes a folder that only its owner can enter. Fails if it exists and belongs to another user.
 fn make_private(folder: &std::path::Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     fs::set_permissions(folder, Permissions::from_mode(0o700))
@@ -89,7 +94,7 @@ fn check_headroom(folder: &std::path::Path, len: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// If `path` is a folder, removes its unfinished files, and itself if nothing else is in it.
+/// If `path` is a folder, removes its temporary files, and itself if nothing else is in it.
 fn remove_if_folder(path: &std::path::Path) -> io::Result<bool> {
     if !fs::symlink_metadata(path)?.is_dir() {
         return Ok(false);
@@ -172,7 +177,7 @@ impl ObjectStore for LocalFolder {
         match self.files.rename_opts(from, to, options.clone()).await {
             Err(error) if io_kind(&error) == Some(io::ErrorKind::IsADirectory) => {
                 let clear = |path: &std::path::Path| {
-                    PathHandle::find(&path.canonicalize()?, "")?.remove_empty_folders(DEEPEST_KEY)
+                    PathHandle::find(&path.canonicalize()?, "")?.remove_empty_folders(MAX_KEY_DEPTH)
                 };
                 self.on_path(to, clear).await.ok();
                 self.files.rename_opts(from, to, options).await

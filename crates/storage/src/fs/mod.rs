@@ -3,7 +3,7 @@
 //! A file system needs three things beyond what an object store does.
 //!
 //! - A name can be visible before it is durable. A read with [`SyncBeforeRead`] closes that gap.
-//! - Folders outlive their objects, and killed writers leave unfinished files that no listing
+//! - Folders outlive their objects, and killed writers leave temporary files that no listing
 //!   shows. Deleting a folder's own key removes both, and never an object. Empty folders give
 //!   way to an object that is moved to their name.
 //! - Permissions follow the umask, and syncing takes time. A write to a [`LocalFolder`] with
@@ -20,21 +20,24 @@ use object_store::{Error, path::Path};
 
 pub(crate) use self::{confined::ConfinedFolder, handle::PathHandle, local::LocalFolder};
 
+/// How many files one bulk delete removes at once.
 const DELETES_IN_FLIGHT: usize = 16;
 
-/// A chunk's key has a folder for each dimension, and NumPy allows this many.
-const DEEPEST_KEY: u32 = 64;
+/// The most folders in a key. A chunk's key has one for each dimension, and NumPy allows this many.
+const MAX_KEY_DEPTH: u32 = 64;
 
-/// An extension of a read: answer only once the object's name is on disk.
+/// A request extension for a read: sync the object's folder first, so that the name which is seen
+/// is durable.
 #[derive(Clone, Copy)]
 pub(crate) struct SyncBeforeRead;
 
-/// An extension of a write: sync nothing, and first close the root folder to other users. It fails
-/// as if the volume were full if it would leave too little for the writes that matter.
+/// A request extension for a write that may be lost. Nothing is synced, and the root folder is
+/// first closed to other users. The write fails as if the volume were full if it would leave too
+/// little space for more important ones.
 #[derive(Clone, Copy)]
 pub(crate) struct NoSync;
 
-/// The system's error about `key`, in the terms of an object store.
+/// Converts the operating system's error about `key` to an object store's.
 fn store_error(key: &Path, error: io::Error) -> Error {
     let (kind, path, source) = (error.kind(), key.to_string(), error.into());
     match kind {
@@ -44,7 +47,8 @@ fn store_error(key: &Path, error: io::Error) -> Error {
     }
 }
 
-/// The store writes `name#1`, and renames it when it is whole.
+/// Whether `name` is a temporary file's. A store writes `name#1`, and renames it when it is
+/// complete.
 fn is_unfinished(name: &str) -> bool {
     name.split_once('#').is_some_and(|(_, number)| number.parse::<u64>().is_ok())
 }

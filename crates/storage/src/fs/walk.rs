@@ -11,7 +11,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{DEEPEST_KEY, handle::NO_LINKS, is_unfinished};
+use super::{MAX_KEY_DEPTH, handle::NO_LINKS, is_unfinished};
 use crate::{commit::records::limits::MAX_KEY_BYTES, location::key_in};
 
 /// The most names that one step looks at.
@@ -29,8 +29,8 @@ impl DirectoryWalk {
         Ok(Self { open: vec![(key.to_owned(), Dir::new(folder)?)] })
     }
 
-    /// The keys of some more files, perhaps of none; or `None` at the end. Leaves out links,
-    /// unfinished files, and what lies deeper or has a longer key than any object may.
+    /// The keys of the next files, which may be none, or `None` at the end. Leaves out links,
+    /// temporary files, and whatever is deeper or has a longer key than any object may.
     pub fn step(&mut self) -> io::Result<Option<Vec<(String, Metadata)>>> {
         let mut files = Vec::new();
         for _ in 0..MAX_NAMES_PER_STEP {
@@ -43,7 +43,7 @@ impl DirectoryWalk {
         Ok((!files.is_empty() || !self.open.is_empty()).then_some(files))
     }
 
-    /// Looks at one name, and returns it if it is a file's.
+    /// Looks at the next name, and returns it if it is a file.
     fn visit_next(&mut self) -> io::Result<Option<(String, Metadata)>> {
         let depth = self.open.len();
         let Some((prefix, folder)) = self.open.last_mut() else { return Ok(None) };
@@ -59,7 +59,7 @@ impl DirectoryWalk {
         let child = fs::openat(folder.fd()?, name, OFlags::PATH | NO_LINKS, Mode::empty())?;
         let child = File::from(child);
         let metadata = child.metadata()?;
-        if metadata.is_dir() && depth <= DEEPEST_KEY as usize {
+        if metadata.is_dir() && depth <= MAX_KEY_DEPTH as usize {
             let readable = fs::openat(&child, ".", OFlags::RDONLY | NO_LINKS, Mode::empty())?;
             self.open.push((key, Dir::new(readable)?));
             return Ok(None);

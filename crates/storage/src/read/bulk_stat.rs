@@ -1,78 +1,77 @@
-//! Asking after many objects at once.
+//! Looking up the metadata of many objects by listing them, instead of one HEAD request each.
 //!
-//! A page of a listing tells what a thousand requests would, if the keys lie close together. Whether
-//! they do shows only in the listing, so it goes on for as long as it pays. It proves no absence:
-//! the caller asks for whatever was not sighted.
+//! One page of a listing replaces up to a thousand requests, if the keys lie close together. Only
+//! the listing shows whether they do, so it continues for as long as it finds enough keys. It does
+//! not prove that a key is absent: the caller looks up the rest one by one (journal 013).
 
-use std::{collections::VecDeque, future::ready, time::Duration};
+use std::{collections::VecDeque, future::ready};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use gridshift_tuning::tuning;
 use object_store::{ObjectMeta, ObjectStore, path::Path};
 use tokio::time::sleep;
 
-/// What S3 lists in one answer.
+/// The most objects in one page of an S3 listing.
 const PAGE_OBJECTS: usize = 1000;
-/// So many keys are sought together. Among numbered chunks, a ninth more have shorter numbers.
+/// How many keys one page is expected to cover. Among numbered chunks, a ninth more have shorter
+/// numbers and sort in between.
 const RUN_KEYS: usize = PAGE_OBJECTS / 8 * 7;
-/// A page costs the store about as much as asking for this many objects.
-const WORTH_A_PAGE: usize = 32;
-/// A page takes about a megabyte, so those in flight grow with the keys, as the caller's memory does.
-const KEYS_FOR_A_PAGE: usize = 512;
-const MOST_PAGES_IN_FLIGHT: usize = 16;
-/// A store that lists more slowly, or refuses to, is asked object by object.
-const PAGE_PATIENCE: Duration = Duration::from_secs(3);
+/// One page is in flight for each so many keys. A page takes about a megabyte, so memory stays in
+/// proportion to the keys.
+const KEYS_PER_PAGE_IN_FLIGHT: usize = 512;
 
-/// Sorted keys, each with its place among the caller's.
-type Run<'a> = &'a [(&'a Path, usize)];
+/// Sorted keys, each with its index among the caller's.
+type SortedKeys<'a> = &'a [(&'a Path, usize)];
 
-/// What one page showed of a run.
-struct Page<'a, T> {
-    sighted: Vec<(usize, Option<T>)>,
-    /// The keys after the last that it showed.
-    beyond: Run<'a>,
+/// The keys that one page of a listing showed.
+struct ListingPage<'a, T> {
+    found: Vec<(usize, Option<T>)>,
+    /// The keys that sort after the last one on this page.
+    beyond: SortedKeys<'a>,
 }
 
-/// For each of `keys` that listings show, what `note` makes of it.
+/// For each of `keys` that listings show, what `extract` takes from its metadata.
 pub(crate) async fn bulk_stat<T: Clone>(
     store: &dyn ObjectStore,
     keys: &[Path],
-    note: fn(&ObjectMeta) -> Option<T>,
+    extract: fn(&ObjectMeta) -> Option<T>,
 ) -> Vec<Option<T>> {
     let mut sorted: Vec<_> = keys.iter().zip(0..).collect();
     sorted.sort_unstable();
-    let at_once = keys.len().div_ceil(KEYS_FOR_A_PAGE).min(MOST_PAGES_IN_FLIGHT);
-    let mut runs: VecDeque<Run> = sorted.chunks(RUN_KEYS).collect();
-    let (mut pages, mut notes) = (FuturesUnordered::new(), vec![None; keys.len()]);
+    let at_once =
+        keys.len().div_ceil(KEYS_PER_PAGE_IN_FLIGHT).min(tuning().store.max_concurrent_listings);
+    let mut runs: VecDeque<SortedKeys> = sorted.chunks(RUN_KEYS).collect();
+    let (mut pages, mut values) = (FuturesUnordered::new(), vec![None; keys.len()]);
     loop {
-        runs.retain(|run| run.len() >= WORTH_A_PAGE);
+        runs.retain(|run| run.len() >= tuning().store.min_keys_per_listing);
         let more = runs.len().min(at_once - pages.len());
-        pages.extend(runs.drain(..more).map(|run| list_page(store, run, note)));
-        let Some(Page { sighted, beyond }) = pages.next().await else { return notes };
-        // The rest is likely to lie as thinly, so its pages need not wait for each other.
-        if sighted.len() >= WORTH_A_PAGE {
-            runs.extend(beyond.chunks(sighted.len()));
+        pages.extend(runs.drain(..more).map(|run| list_page(store, run, extract)));
+        let Some(ListingPage { found, beyond }) = pages.next().await else { return values };
+        // The remaining keys are probably as sparse, so their pages can be requested at once.
+        if found.len() >= tuning().store.min_keys_per_listing {
+            runs.extend(beyond.chunks(found.len()));
         }
-        for (place, noted) in sighted {
-            notes[place] = noted;
+        for (place, value) in found {
+            values[place] = value;
         }
     }
 }
 
 async fn list_page<'a, T>(
     store: &dyn ObjectStore,
-    run: Run<'a>,
-    note: fn(&ObjectMeta) -> Option<T>,
-) -> Page<'a, T> {
+    run: SortedKeys<'a>,
+    extract: fn(&ObjectMeta) -> Option<T>,
+) -> ListingPage<'a, T> {
     let (first, last) = (run[0].0, run[run.len() - 1].0);
     let mut objects = store
         .list_with_offset(Some(&common_folder(first, last)), &just_before(first))
         .take(PAGE_OBJECTS)
         .take_while(|object| ready(object.as_ref().is_ok_and(|it| it.location <= *last)))
-        .take_until(Box::pin(sleep(PAGE_PATIENCE)));
-    let mut page = Page { sighted: Vec::new(), beyond: run };
+        .take_until(Box::pin(sleep(tuning().store.listing_timeout)));
+    let mut page = ListingPage { found: Vec::new(), beyond: run };
     while let Some(Ok(object)) = objects.next().await {
         if let Ok(at) = page.beyond.binary_search_by_key(&&object.location, |&(key, _)| key) {
-            page.sighted.push((page.beyond[at].1, note(&object)));
+            page.found.push((page.beyond[at].1, extract(&object)));
             page.beyond = &page.beyond[at + 1..];
         }
     }
@@ -83,7 +82,7 @@ fn common_folder(first: &Path, last: &Path) -> Path {
     first.parts().zip(last.parts()).take_while(|(a, b)| a == b).map(|(part, _)| part).collect()
 }
 
-/// A listing begins after its offset.
+/// An offset that sorts just before `key`, because a listing begins after its offset.
 fn just_before(key: &Path) -> Path {
     let mut text = key.to_string();
     text.pop();
@@ -92,6 +91,8 @@ fn just_before(key: &Path) -> Path {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use object_store::{
         ObjectStoreExt,
         memory::InMemory,
@@ -101,7 +102,7 @@ mod tests {
 
     use super::*;
 
-    /// The sizes that are sighted of these `hours`, in a store whose objects are as long as their
+    /// The sizes that are found for these `hours`, in a store whose objects are as long as their
     /// hour's last digit, and which lacks hour 5,555.
     async fn sizes(hours: impl Iterator<Item = u64>) -> Vec<Option<u64>> {
         let (store, key) = (InMemory::new(), |hour| Path::from(format!("t2m/c/{hour}/0/0")));
@@ -112,7 +113,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn neighbours_are_sighted_in_the_callers_order() {
+    async fn neighbours_are_found_in_the_callers_order() {
         let hours = || (5000..5700).chain(9000..9100).rev();
         let expected: Vec<_> = hours().map(|hour| (hour != 5555).then_some(hour % 10)).collect();
         assert_eq!(sizes(hours()).await, expected);
@@ -128,16 +129,15 @@ mod tests {
         let config = ThrottleConfig { wait_list_per_call: round, ..ThrottleConfig::default() };
         let (store, start) = (ThrottledStore::new(store, config), Instant::now());
 
-        let sighted =
-            bulk_stat(&store, &(0..8760).map(key).collect::<Vec<_>>(), |_| Some(())).await;
+        let found = bulk_stat(&store, &(0..8760).map(key).collect::<Vec<_>>(), |_| Some(())).await;
 
-        assert!(sighted.iter().flatten().count() > 8600);
+        assert!(found.iter().flatten().count() > 8600);
         assert!((round..=3 * round).contains(&start.elapsed()), "{:?}", start.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
     async fn scattered_keys_are_given_up_after_one_page() {
-        let sighted = sizes((1000..10_000).step_by(100)).await.into_iter().flatten().count();
-        assert_eq!(sighted, 10);
+        let found = sizes((1000..10_000).step_by(100)).await.into_iter().flatten().count();
+        assert_eq!(found, 10);
     }
 }

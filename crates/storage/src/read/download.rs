@@ -1,7 +1,7 @@
 //! Reading a span of an object from an object store, all of it from one version.
 //!
-//! A large span is fetched as several ranges at once, since one connection is far slower than a
-//! node. A body that stalls is given up, and the rest of it is asked for again.
+//! A large span is fetched as several ranges at once, because one connection is far slower than a
+//! node. If a body stalls, the rest of it is requested again.
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -10,6 +10,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use gridshift_tuning::tuning;
 use object_store::{
     GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, Result, path::Path as Key,
 };
@@ -21,22 +22,18 @@ use crate::{
     remote::{BucketTraffic, RequestPermit},
 };
 
-/// The length of the ranges of a large span. AWS advises 8 to 16 MB.
-const RANGE_BYTES: u64 = 8 << 20;
-/// A span up to this long is fetched by one request.
-const MAX_SINGLE_REQUEST_BYTES: u64 = 2 * RANGE_BYTES;
-
 /// How many requests a span of `bytes` is fetched by.
 pub fn requests_for(bytes: u64) -> u64 {
-    if bytes > MAX_SINGLE_REQUEST_BYTES { bytes.div_ceil(RANGE_BYTES) } else { 1 }
+    let range_bytes = tuning().store.range_bytes;
+    if bytes > 2 * range_bytes { bytes.div_ceil(range_bytes) } else { 1 }
 }
 
-/// An object store, and how hard it may be asked.
+/// An object store, and the limits on the requests to it.
 #[derive(Clone)]
 pub(crate) struct RemoteReader {
     pub store: Arc<dyn ObjectStore>,
     pub traffic: Arc<BucketTraffic>,
-    /// `None` for metadata, which does not queue behind chunks.
+    /// The limits in the request window. `None` for metadata, which does not queue behind chunks.
     pub limits: Option<FetchLimits>,
     /// The most ranges of one span that are fetched at once.
     pub max_ranges: usize,
@@ -48,12 +45,12 @@ pub(crate) struct Download {
     pub object_bytes: u64,
     pub span: Range<u64>,
     key: Key,
-    /// `None` if the span is to be fetched in ranges.
-    reply: Option<Reply>,
+    /// The response that is already arriving. `None` if the span is to be fetched in ranges.
+    reply: Option<ResponseBody>,
 }
 
-/// The body of a reply, which keeps its place in the request window until it is dropped.
-struct Reply {
+/// The body of a response, which keeps its permit from the request window until it is dropped.
+struct ResponseBody {
     body: BoxStream<'static, Result<Bytes>>,
     _permit: Option<RequestPermit>,
 }
@@ -101,9 +98,9 @@ impl RemoteReader {
         if reply.is_some() {
             return self.receive_range(&key, version, span.end, reply, into).await;
         }
-        let mut ranges = Vec::new();
-        for (number, into) in (0..).zip(into.chunks_mut(RANGE_BYTES as usize)) {
-            let end = span.start + number * RANGE_BYTES + into.len() as u64;
+        let (mut ranges, range_bytes) = (Vec::new(), tuning().store.range_bytes);
+        for (number, into) in (0..).zip(into.chunks_mut(range_bytes as usize)) {
+            let end = span.start + number * range_bytes + into.len() as u64;
             ranges.push((end, into));
         }
         let receive = |(end, into)| self.receive_range(&key, version, end, None, into);
@@ -116,11 +113,11 @@ impl RemoteReader {
         key: &Key,
         version: Version,
         end: u64,
-        mut reply: Option<Reply>,
+        mut reply: Option<ResponseBody>,
         mut into: &mut [u8],
     ) -> Result<(), DownloadError> {
         while !into.is_empty() {
-            let Some(Reply { body, .. }) = &mut reply else {
+            let Some(ResponseBody { body, .. }) = &mut reply else {
                 let rest = GetRange::Bounded(end - into.len() as u64..end);
                 let download = self.request(key.clone(), Some(rest)).await?;
                 if download.version != version {
@@ -153,7 +150,7 @@ impl RemoteReader {
         }
         let (version, object_bytes) = (version_of(&reply.meta), reply.meta.size);
         let span = reply.range.clone();
-        let reply = Some(Reply { body: reply.into_stream(), _permit: permit });
+        let reply = Some(ResponseBody { body: reply.into_stream(), _permit: permit });
         Ok(Download { version, object_bytes, span, key, reply })
     }
 
@@ -166,12 +163,14 @@ fn wrong_length(error: io::Error) -> DownloadError {
     DownloadError::Store(object_store::Error::Generic { store: "I/O", source: error.into() })
 }
 
+/// An object's version: from its `ETag`, or else from its size and modification time.
 pub(crate) fn version_of(object: &ObjectMeta) -> Version {
     let untagged = || Version::of(format!("{} {}", object.size, object.last_modified).as_bytes());
     version_of_tag(object).unwrap_or_else(untagged)
 }
 
-/// Some stores quote a tag in a header and not in a listing.
+/// The version that an object's `ETag` gives. Quotes are dropped, because some stores put them in a
+/// header and not in a listing.
 pub(crate) fn version_of_tag(object: &ObjectMeta) -> Option<Version> {
     let tag = object.e_tag.as_ref()?.trim_matches('"');
     (!tag.is_empty()).then(|| Version::of(tag.as_bytes()))
@@ -183,7 +182,8 @@ mod tests {
 
     use super::*;
 
-    const LEN: usize = 3 * RANGE_BYTES as usize + 5;
+    /// Three ranges and a little more.
+    const LEN: usize = (24 << 20) + 5;
 
     fn bytes(seed: u8) -> Vec<u8> {
         (0..LEN).map(|at| (at % 251) as u8 ^ seed).collect()

@@ -1,7 +1,7 @@
-//! Reading an object, or a span of one, together with its version.
+//! Reading an object, or a byte range of one, together with its version.
 //!
-//! Files are read with plain system calls on the calling thread, which saves a copy and a change of
-//! threads for each chunk, and shows the change time that `object_store` hides.
+//! Files are read with plain system calls on the calling thread. That saves a copy and a thread
+//! switch for each chunk, and gives the change time (`ctime`), which `object_store` hides.
 
 pub(crate) mod bulk_stat;
 pub(crate) mod download;
@@ -17,6 +17,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
 
 use self::{
@@ -28,28 +29,27 @@ use crate::{
     with_retries,
 };
 
-const CONCURRENT_HEADS: usize = 64;
-
-/// The objects under one location.
+/// Reads the objects under one location. [`StoreProvider::reader`](crate::StoreProvider::reader)
+/// makes one.
 #[derive(Clone)]
 pub struct ObjectReader {
     location: Location,
-    backend: Backend,
+    backend: ReadBackend,
 }
 
 #[derive(Clone)]
-enum Backend {
-    Files(Files),
+enum ReadBackend {
+    FileReader(FileReader),
     Store(RemoteReader),
 }
 
 #[derive(Clone)]
-struct Files {
+struct FileReader {
     root: PathBuf,
     confined: bool,
 }
 
-impl Files {
+impl FileReader {
     fn open(&self, key: &str) -> io::Result<File> {
         if self.confined {
             PathHandle::find(&self.root, key)?.open()
@@ -63,7 +63,7 @@ impl Files {
     }
 }
 
-/// Which bytes of an object. A span that passes its end is cut short.
+/// A part of an object. A span that passes the object's end is cut short.
 pub enum ByteSpan {
     /// The whole object.
     Whole,
@@ -76,7 +76,7 @@ pub enum ByteSpan {
 }
 
 impl ByteSpan {
-    /// The bytes that it means in an object of `size`.
+    /// The byte range that this span is in an object of `size`.
     pub(crate) fn within(self, size: u64) -> Range<u64> {
         match self {
             Self::Whole | Self::WholeUpTo(_) => 0..size,
@@ -96,27 +96,27 @@ pub struct ObjectBody<'a> {
     pub object_bytes: u64,
     objects: &'a ObjectReader,
     key: &'a str,
-    content: Content<'a>,
+    content: BodyReader<'a>,
 }
 
-enum Content<'a> {
+enum BodyReader<'a> {
     File { file: File, offset: u64 },
     Download(&'a RemoteReader, Download),
 }
 
 impl ObjectReader {
-    /// The objects at `location`.
+    /// A reader of the files or the bucket at `location`.
     pub fn at(location: &Location) -> Result<Self> {
         match location.as_path() {
             Some(root) => {
-                let files = Files { root: root.to_owned(), confined: location.is_confined() };
-                Ok(Self { location: location.clone(), backend: Backend::Files(files) })
+                let files = FileReader { root: root.to_owned(), confined: location.is_confined() };
+                Ok(Self { location: location.clone(), backend: ReadBackend::FileReader(files) })
             }
             None => Ok(Self::remote(location, location.open()?, location.traffic())),
         }
     }
 
-    /// The objects of `store`, which errors call `location`.
+    /// A reader of `store`, which errors call `location`.
     pub fn in_store(location: &Location, store: Arc<dyn ObjectStore>) -> Self {
         Self::remote(location, store, Arc::default())
     }
@@ -127,7 +127,7 @@ impl ObjectReader {
         traffic: Arc<BucketTraffic>,
     ) -> Self {
         let remote = RemoteReader { store, traffic, limits: None, max_ranges: 1 };
-        Self { location: location.clone(), backend: Backend::Store(remote) }
+        Self { location: location.clone(), backend: ReadBackend::Store(remote) }
     }
 
     /// The full address of `key`, for messages.
@@ -137,14 +137,15 @@ impl ObjectReader {
 
     /// Whether reads go to an object store, and not to files.
     pub fn are_remote(&self) -> bool {
-        matches!(self.backend, Backend::Store(_))
+        matches!(self.backend, ReadBackend::Store(_))
     }
 
-    /// The same objects, whose reads go through the store's request window under `limits`.
-    /// A large span is fetched in up to `max_ranges` at once.
+    /// The same reader, with its requests going through the store's request window under `limits`.
+    /// A large span is fetched in up to `max_ranges` ranges at once.
+    #[must_use]
     pub fn limited(&self, limits: FetchLimits, max_ranges: usize) -> Self {
         let mut objects = self.clone();
-        if let Backend::Store(remote) = &mut objects.backend {
+        if let ReadBackend::Store(remote) = &mut objects.backend {
             (remote.limits, remote.max_ranges) = (Some(limits), max_ranges);
         }
         objects
@@ -153,16 +154,16 @@ impl ObjectReader {
     /// How many requests the store's window allows now.
     pub fn request_window(&self) -> u32 {
         match &self.backend {
-            Backend::Files(_) => 0,
-            Backend::Store(remote) => remote.traffic.window.size(),
+            ReadBackend::FileReader(_) => 0,
+            ReadBackend::Store(remote) => remote.traffic.window.size(),
         }
     }
 
     /// Opens `span` of the object `key`, if that exists.
     pub async fn get<'a>(&'a self, key: &'a str, span: ByteSpan) -> Result<Option<ObjectBody<'a>>> {
         let opened = match &self.backend {
-            Backend::Files(files) => open_file(files, key, span).map_err(from_io),
-            Backend::Store(remote) => open_object(remote, key, span).await,
+            ReadBackend::FileReader(files) => open_file(files, key, span).map_err(from_io),
+            ReadBackend::Store(remote) => open_object(remote, key, span).await,
         };
         Ok(self.if_present(key, opened)?.map(|(version, object_bytes, len, content)| ObjectBody {
             version,
@@ -177,8 +178,10 @@ impl ObjectReader {
     /// The version that the object `key` has now.
     pub async fn version(&self, key: &str) -> Result<Version> {
         let version = match &self.backend {
-            Backend::Files(files) => files.metadata(key).map(|it| of_file(&it)).map_err(from_io),
-            Backend::Store(RemoteReader { store, .. }) => {
+            ReadBackend::FileReader(files) => {
+                files.metadata(key).map(|it| of_file(&it)).map_err(from_io)
+            }
+            ReadBackend::Store(RemoteReader { store, .. }) => {
                 async { store.head(&Key::parse(key)?).await.map(|it| version_of(&it)) }.await
             }
         };
@@ -188,7 +191,7 @@ impl ObjectReader {
     /// The version of each of `keys`, without blocking the runtime.
     pub async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
         if self.are_remote() {
-            return self.look_up(keys, CONCURRENT_HEADS).await;
+            return self.look_up(keys, tuning().store.concurrent_heads).await;
         }
         let files = self.clone();
         let look_up = move || futures::executor::block_on(files.look_up(keys, 1));
@@ -198,19 +201,19 @@ impl ObjectReader {
     }
 
     async fn look_up(&self, keys: Vec<String>, at_once: usize) -> Result<Vec<Version>> {
-        let sighted = self.bulk_stat(&keys).await;
-        let each = |(key, sighted): (String, Option<Version>)| async move {
-            match sighted {
+        let found = self.bulk_stat(&keys).await;
+        let each = |(key, found): (String, Option<Version>)| async move {
+            match found {
                 Some(version) => Ok(version),
                 None => with_retries(|| self.version(&key)).await,
             }
         };
-        stream::iter(keys.into_iter().zip(sighted)).map(each).buffered(at_once).try_collect().await
+        stream::iter(keys.into_iter().zip(found)).map(each).buffered(at_once).try_collect().await
     }
 
-    /// The versions of those `keys` that a few requests show.
+    /// The versions of those `keys` that a few listings show.
     async fn bulk_stat(&self, keys: &[String]) -> Vec<Option<Version>> {
-        let Backend::Store(RemoteReader { store, .. }) = &self.backend else {
+        let ReadBackend::Store(RemoteReader { store, .. }) = &self.backend else {
             return vec![None; keys.len()];
         };
         let keys: Vec<_> = keys.iter().map(|key| Key::parse(key).unwrap_or_default()).collect();
@@ -230,24 +233,24 @@ impl ObjectReader {
 }
 
 /// An object's version and size, and the length and content of a span of it.
-type Opened<'a> = (Version, u64, u64, Content<'a>);
+type OpenedSpan<'a> = (Version, u64, u64, BodyReader<'a>);
 
-fn open_file(files: &Files, key: &str, span: ByteSpan) -> io::Result<Opened<'static>> {
+fn open_file(files: &FileReader, key: &str, span: ByteSpan) -> io::Result<OpenedSpan<'static>> {
     let file = files.open(key)?;
     let metadata = file.metadata()?;
     let size = metadata.len();
     let Range { start, end } = span.within(size);
-    Ok((of_file(&metadata), size, end - start, Content::File { file, offset: start }))
+    Ok((of_file(&metadata), size, end - start, BodyReader::File { file, offset: start }))
 }
 
 async fn open_object<'a>(
     remote: &'a RemoteReader,
     key: &str,
     span: ByteSpan,
-) -> object_store::Result<Opened<'a>> {
+) -> object_store::Result<OpenedSpan<'a>> {
     let download = remote.open(key, span).await?;
     let len = download.span.end - download.span.start;
-    Ok((download.version, download.object_bytes, len, Content::Download(remote, download)))
+    Ok((download.version, download.object_bytes, len, BodyReader::Download(remote, download)))
 }
 
 impl ObjectBody<'_> {
@@ -264,14 +267,14 @@ impl ObjectBody<'_> {
         let failed_io = |error| failed(from_io(error));
         let changing = || Error::Changing(self.objects.address(self.key));
         match self.content {
-            Content::File { file, offset } => {
+            BodyReader::File { file, offset } => {
                 let outcome = file.read_exact_at(into, offset);
                 if of_file(&file.metadata().map_err(failed_io)?) != self.version {
                     return Err(changing());
                 }
                 outcome.map_err(failed_io)
             }
-            Content::Download(remote, download) => match remote.receive(download, into).await {
+            BodyReader::Download(remote, download) => match remote.receive(download, into).await {
                 Ok(()) => Ok(()),
                 Err(DownloadError::Changed) => Err(changing()),
                 Err(DownloadError::Store(error)) => Err(failed(error)),
@@ -280,7 +283,8 @@ impl ObjectBody<'_> {
     }
 }
 
-/// The device is left out, since a shared file system has another number on each machine.
+/// A file's version. The device number is left out, because a shared file system has a different
+/// one on each machine.
 fn of_file(file: &Metadata) -> Version {
     let (size, inode) = (file.size() as i64, file.ino() as i64);
     let identity = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];

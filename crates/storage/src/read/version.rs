@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 pub struct Version(pub u64);
 
 impl Version {
-    /// The chunk is not in the store.
+    /// The version of a chunk that is not in the store.
     pub const ABSENT: Self = Self(0);
 
     /// The version of a chunk that the store describes by `identity`. Never [`Self::ABSENT`].
@@ -16,7 +16,7 @@ impl Version {
         Self(xxh3_64(identity).max(1))
     }
 
-    /// A hash of many, in their order.
+    /// A hash of many versions, in their order.
     pub fn digest(versions: &[Self]) -> u128 {
         let mut hash = Xxh3Default::new();
         for version in versions {
@@ -26,10 +26,10 @@ impl Version {
     }
 }
 
-/// Stands for the versions of any number of input chunks, in their order, in 32 bytes.
+/// A 32-byte digest of the versions of any number of input chunks, in their order (journal 044).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionDigest {
-    /// This alone decides whether anything has changed.
+    /// The hash of all versions. It alone decides whether anything has changed.
     hash: u128,
     /// The sum of the versions, and their sum weighted by index. As in an error-correcting code,
     /// the two say which one has changed, if only one has.

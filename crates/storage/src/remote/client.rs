@@ -1,8 +1,9 @@
-//! The HTTP client under `object_store`. It sees each reply before `object_store` retries it.
+//! The HTTP client under `object_store`. It sees each response before `object_store` retries it.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use async_trait::async_trait;
+use gridshift_tuning::tuning;
 use http::{Method, StatusCode};
 use object_store::{
     ClientOptions,
@@ -16,14 +17,8 @@ use tokio::time::{Instant, sleep};
 
 use super::BucketTraffic;
 
-/// The pause after a first "slow down". It doubles with each, and is drawn at random up to that.
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// A store that has served no read for this long is not busy but down. Its replies are then left
-/// to `object_store`, whose retries end.
-const DOWN_AFTER: Duration = Duration::from_secs(3);
-
-/// Makes clients that hedge reads and wait out "slow down". Writes pass through unchanged.
+/// Makes clients that hedge reads, and back off with jitter when a read is throttled. Writes pass
+/// through unchanged.
 #[derive(Debug)]
 pub(crate) struct HedgingConnector(pub Arc<BucketTraffic>);
 
@@ -51,7 +46,7 @@ impl HttpService for HedgingClient {
         let BucketTraffic { window, reads, listings } = &*self.traffic;
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let hedging = if is_listing { listings } else { reads };
-        let mut pause = FIRST_PAUSE;
+        let mut pause = tuning().store.first_throttle_delay;
         loop {
             let sent = Instant::now();
             let reply = hedging.race(|| self.inner.execute(request.clone())).await?;
@@ -60,17 +55,21 @@ impl HttpService for HedgingClient {
                 return Ok(reply);
             }
             window.slow_down(sent);
-            if self.last_served.lock().is_none_or(|at| at.elapsed() > DOWN_AFTER) {
+            if self
+                .last_served
+                .lock()
+                .is_none_or(|at| at.elapsed() > tuning().store.throttle_timeout)
+            {
                 return Ok(reply);
             }
             drop(reply);
             sleep(pause.mul_f64(rand::random())).await;
-            pause = (2 * pause).min(MAX_PAUSE);
+            pause = (2 * pause).min(tuning().store.max_throttle_delay);
         }
     }
 }
 
-/// S3 says 503, and other stores 429.
+/// Whether a response means "slow down". S3 uses 503, and other stores 429.
 fn is_slow_down(status: StatusCode) -> bool {
     [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status)
 }

@@ -7,40 +7,31 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// The share of requests that may be sent twice. At most 1.05 times the input is to be served.
-const MAX_HEDGED_SHARE: f64 = 0.03;
-/// Hedges that can be saved up, and those that a new process starts with.
-const MAX_SAVED_HEDGES: f64 = 16.0;
-const INITIAL_HEDGES: f64 = 4.0;
-/// Added to the timeout, so that a near store's jitter or a busy processor causes no hedges.
-const MARGIN: Duration = Duration::from_millis(100);
-/// The timeout until a first reply has been timed. It includes making a connection.
-const INITIAL_TIMEOUT: Duration = Duration::from_millis(300);
-/// The most copies of one request that are under way at once.
-const MAX_COPIES: usize = 3;
-
-/// How long one kind of request usually takes, and how many hedges are left.
+/// The usual latency of one kind of request, and the token bucket for hedging it.
 #[derive(Debug)]
-pub(crate) struct Hedging(Mutex<State>);
+pub(crate) struct Hedging(Mutex<HedgingState>);
 
 #[derive(Debug)]
-struct State {
-    /// Running means of the time until a reply begins, and of its distance from that mean.
+struct HedgingState {
+    /// Moving averages of the time until a response begins, and of its deviation.
     delay: Option<(Duration, Duration)>,
+    /// The tokens in the bucket. A hedged request takes one.
     hedges: f64,
 }
 
 impl Default for Hedging {
     fn default() -> Self {
-        Self(Mutex::new(State { delay: None, hedges: INITIAL_HEDGES }))
+        Self(Mutex::new(HedgingState { delay: None, hedges: tuning().store.initial_hedge_tokens }))
     }
 }
 
 impl Hedging {
-    /// Runs `send`, again if it stalls, and returns what comes first. The others are dropped.
+    /// Runs `send`, and runs it again if it stalls. Returns the first response, and drops the
+    /// others.
     pub async fn race<F: Future>(&self, send: impl Fn() -> F) -> F::Output {
         let timed = || {
             let (began, reply) = (Instant::now(), send());
@@ -48,7 +39,7 @@ impl Hedging {
         };
         let mut copies = FuturesUnordered::from_iter([timed()]);
         loop {
-            let may_hedge = copies.len() < MAX_COPIES;
+            let may_hedge = copies.len() < tuning().store.max_request_copies;
             tokio::select! {
                 biased;
                 Some((reply, delay)) = copies.next() => {
@@ -60,11 +51,15 @@ impl Hedging {
         }
     }
 
-    /// Returns once something that began now has taken unusually long, and may be tried again.
+    /// Returns once a request that starts now has taken unusually long, and a token has been taken
+    /// to hedge it.
     pub async fn stall(&self) {
         loop {
             let delay = self.0.lock().delay;
-            sleep(delay.map_or(INITIAL_TIMEOUT, |(mean, spread)| mean + 4 * spread + MARGIN)).await;
+            sleep(delay.map_or(tuning().store.initial_hedge_delay, |(mean, spread)| {
+                mean + 4 * spread + tuning().store.hedge_margin
+            }))
+            .await;
             let mut state = self.0.lock();
             if state.hedges >= 1.0 {
                 state.hedges -= 1.0;
@@ -75,7 +70,8 @@ impl Hedging {
 
     fn record(&self, delay: Duration) {
         let mut state = self.0.lock();
-        state.hedges = (state.hedges + MAX_HEDGED_SHARE).min(MAX_SAVED_HEDGES);
+        state.hedges =
+            (state.hedges + tuning().store.max_hedged_share).min(tuning().store.max_hedge_tokens);
         let (mean, spread) = state.delay.unwrap_or((delay, delay / 2));
         state.delay = Some(((7 * mean + delay) / 8, (3 * spread + mean.abs_diff(delay)) / 4));
     }

@@ -19,13 +19,14 @@ pub(crate) use self::{
     window::{RequestPermit, RequestWindow},
 };
 
-/// What this process knows about its requests to one bucket, over all jobs.
+/// The state of this process's requests to one bucket, shared by all jobs.
 #[derive(Debug, Default)]
 pub(crate) struct BucketTraffic {
     pub window: RequestWindow,
-    /// For reads of objects.
+    /// The hedging of reads of objects.
     pub reads: Hedging,
-    /// For listings, which take far longer than reads and so need their own idea of a stall.
+    /// The hedging of listings. They take far longer than reads, so they have their own latency
+    /// estimate.
     pub listings: Hedging,
 }
 
@@ -34,7 +35,7 @@ pub(crate) struct BucketTraffic {
 pub struct FetchLimits {
     /// Requests with a lower number are sent first.
     pub priority: u32,
-    /// The cores that the node decodes on. It needs more connections to feed more of them.
+    /// The cores that the node decodes on. More cores need more connections.
     pub cores: u32,
     /// The most requests that the node has memory for. A connection keeps its buffer when idle.
     pub max_requests: u32,

@@ -1,7 +1,7 @@
 //! A congestion window for requests to an object store, shared by all of a node's jobs.
 //!
 //! A request first *waits* for the reply to begin, and then *transfers* its body. Waiting loads no
-//! link, so a distant store needs hundreds of requests under way. Transferring does: too many at
+//! link, so a distant store needs hundreds of requests in flight. Transferring does: too many at
 //! once overflow a switch's queue, and TCP then sends packets twice (journal 040).
 //!
 //! So the window grows by one for each reply, as in TCP's slow start, until too many requests have
@@ -12,50 +12,39 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::BucketTraffic;
 use crate::FetchLimits;
 
-/// Bodies that may be arriving at once for each core. S3 gives a connection about 80 MB/s, and a
-/// core decodes about 500 MB/s of stored bytes.
-const TRANSFERS_PER_CORE: u32 = 6;
-/// No store is further away than this. A longer wait is a queue, which more requests would lengthen.
-const MAX_USEFUL_DELAY: Duration = Duration::from_millis(500);
-/// What is left of the window after a "slow down".
-const SLOW_DOWN_FACTOR: f64 = 0.7;
-/// For this long after a "slow down", the window grows additively and may stay below its usual least.
-const CAUTIOUS_FOR: Duration = Duration::from_secs(5);
-/// A window that was unused for this long says nothing about the store now, and starts again.
-const STALE_AFTER: Duration = Duration::from_secs(1);
-
-/// Limits the requests under way to one bucket, and serves those that wait by priority.
+/// Limits the requests in flight to one bucket, and serves those that wait by priority.
 #[derive(Debug, Default)]
-pub(crate) struct RequestWindow(Mutex<State>);
+pub(crate) struct RequestWindow(Mutex<WindowState>);
 
 #[derive(Debug, Default)]
-struct State {
+struct WindowState {
     limits: FetchLimits,
-    /// How many requests may be under way. Fractions add up during additive increase.
+    /// How many requests may be in flight. Fractions add up during additive increase.
     size: f64,
     in_flight: u32,
     transferring: u32,
-    /// By priority, and then in order of arrival.
+    /// The requests that wait for a permit, by priority and then in order of arrival.
     waiting: BTreeMap<(u32, u64), oneshot::Sender<RequestPermit>>,
     arrivals: u64,
     /// Since when too many bodies have been arriving at once, without a break.
-    crowded_since: Option<Instant>,
+    congested_since: Option<Instant>,
     /// When the window last lost its excess. `None` during slow start.
     last_trim: Option<Instant>,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
 }
 
-/// The right to have one request under way. Dropping it lets the next one go.
+/// The right to have one request in flight. Dropping it lets the next one start.
 #[derive(Debug)]
 pub(crate) struct RequestPermit {
-    /// `None` once the permit has been taken back.
+    /// The window that it came from. `None` if its waiter was gone, so that it was never counted.
     traffic: Option<Arc<BucketTraffic>>,
     is_transferring: bool,
 }
@@ -67,8 +56,12 @@ impl BucketTraffic {
         {
             let mut state = self.window.0.lock();
             state.limits = limits;
-            if state.in_flight == 0 && state.last_used.is_none_or(|at| at.elapsed() > STALE_AFTER) {
-                state.size = if state.is_cautious() { state.size } else { 0.0 };
+            if state.in_flight == 0
+                && state
+                    .last_used
+                    .is_none_or(|at| at.elapsed() > tuning().store.window_idle_timeout)
+            {
+                state.size = if state.is_throttled() { state.size } else { 0.0 };
                 state.last_trim = None;
             }
             state.resize(0.0);
@@ -82,7 +75,7 @@ impl BucketTraffic {
 }
 
 impl RequestWindow {
-    /// How many requests may be under way now.
+    /// How many requests may be in flight now.
     pub fn size(&self) -> u32 {
         self.0.lock().size as u32
     }
@@ -90,34 +83,34 @@ impl RequestWindow {
     /// The store has answered "slow down" to a request that was `sent` then.
     pub(super) fn slow_down(&self, sent: Instant) {
         let mut state = self.0.lock();
-        // Requests that were already under way at the last cut say nothing about the new window.
+        // Requests that were already in flight at the last cut say nothing about the new window.
         if state.last_slow_down.is_none_or(|cut| cut <= sent) {
             state.last_slow_down = Some(Instant::now());
-            let change = (SLOW_DOWN_FACTOR - 1.0) * state.size;
+            let change = (tuning().store.throttle_window_factor - 1.0) * state.size;
             state.resize(change);
         }
     }
 }
 
-impl State {
+impl WindowState {
     fn max_transfers(&self) -> u32 {
-        TRANSFERS_PER_CORE * self.limits.cores
+        tuning().store.transfers_per_core * self.limits.cores
     }
 
     /// How much the window changes for a reply that has just begun, `delay` after its request.
     fn change_for_reply(&mut self, delay: Duration) -> f64 {
         let excess = self.transferring.saturating_sub(self.max_transfers());
         if excess > 0 {
-            let crowded_since = *self.crowded_since.get_or_insert_with(Instant::now);
+            let congested_since = *self.congested_since.get_or_insert_with(Instant::now);
             // A trim shows its effect only in the replies to requests that were sent after it.
-            if self.last_trim.unwrap_or(crowded_since).elapsed() >= delay
+            if self.last_trim.unwrap_or(congested_since).elapsed() >= delay
                 && self.in_flight <= self.size as u32
             {
                 self.last_trim = Some(Instant::now());
                 return -f64::from(excess);
             }
         }
-        if delay > MAX_USEFUL_DELAY {
+        if delay > tuning().store.max_store_latency {
             -1.0
         } else if self.in_flight > self.size as u32 {
             // No request has been sent since the window shrank, so the next round trip starts later.
@@ -125,7 +118,7 @@ impl State {
             0.0
         } else if self.waiting.is_empty() || (excess > 0 && self.last_trim.is_some()) {
             0.0
-        } else if self.is_cautious() {
+        } else if self.is_throttled() {
             self.size.recip()
         } else if self.last_trim.is_some() {
             f64::from(self.max_transfers()) / self.size
@@ -134,12 +127,12 @@ impl State {
         }
     }
 
-    fn is_cautious(&self) -> bool {
-        self.last_slow_down.is_some_and(|at| at.elapsed() < CAUTIOUS_FOR)
+    fn is_throttled(&self) -> bool {
+        self.last_slow_down.is_some_and(|at| at.elapsed() < tuning().store.throttle_recovery_time)
     }
 
     fn resize(&mut self, change: f64) {
-        let min = if self.is_cautious() { 1 } else { self.max_transfers() };
+        let min = if self.is_throttled() { 1 } else { self.max_transfers() };
         let size = (self.size + change).max(min.into());
         self.size = size.min(self.limits.max_requests.max(1).into());
     }
@@ -177,7 +170,7 @@ impl Drop for RequestPermit {
         state.in_flight -= 1;
         state.transferring -= u32::from(self.is_transferring);
         if state.transferring <= state.max_transfers() {
-            state.crowded_since = None;
+            state.congested_since = None;
         }
         state.last_used = Some(Instant::now());
         state.grant(&traffic);
@@ -222,7 +215,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_window_stays_small_when_the_link_is_the_limit() {
         let (_, window) = fetch(Duration::from_millis(2), Duration::from_millis(30)).await;
-        assert!(window <= TRANSFERS_PER_CORE + 2, "{window}");
+        assert!(window <= tuning().store.transfers_per_core + 2, "{window}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -71,7 +71,7 @@ async fn job_killed_at_every_step(ground: &Ground, next_job: u64) {
         let Some(victim) = Sleeper::at(&place, step, work).await else { break };
         victim.kill();
         let before = place.view().await;
-        if place.dest.verify(true, &Documents).await.is_ok_and(|verdict| verdict.is_complete()) {
+        if place.dest.verify(true, &Documents).await.is_ok_and(|report| report.is_complete()) {
             assert_eq!(before.objects.len(), 6);
         }
         job::run(place.dest.clone(), REQUEST, next_job, 20).await.unwrap();
@@ -96,7 +96,7 @@ pub async fn leader_killed_at_every_step_and_cancelled(ground: &Ground) {
         victim.kill();
         let before = place.view().await;
         assert_eq!(place.dest.close(claim).await.unwrap().len(), before.manifests.len());
-        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().findings, []);
+        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().problems, []);
         place.assert_swept().await;
     }
 }
@@ -142,7 +142,7 @@ pub async fn close_paused_at_every_step_while_a_leader_runs(ground: &Ground) {
         let early = place.dest.commit(claim, manifest).await.is_ok();
         let late = job::lead(place.dest.clone(), claim, 1, 10).await.is_ok();
         assert_eq!(closer.wake().await.unwrap().len(), usize::from(early) + usize::from(late));
-        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().findings, []);
+        assert_eq!(place.dest.verify(true, &Documents).await.unwrap().problems, []);
         place.assert_swept().await;
     }
 }
@@ -171,7 +171,7 @@ pub async fn job_paused_at_every_step_and_dest_wiped(ground: &Ground) {
         // The newcomer is left half done, so that the zombie has both chunks and gaps to write to.
         let claim = place
             .dest
-            .claim(OTHER_REQUEST, &job::outline(OTHER_REQUEST), 2, &Documents)
+            .claim(OTHER_REQUEST, &job::metadata(OTHER_REQUEST), 2, &Documents)
             .await
             .unwrap();
         job::lead(place.dest.clone(), claim, 0, 20).await.unwrap();

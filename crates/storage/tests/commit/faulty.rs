@@ -34,7 +34,7 @@ pub struct Tally {
     pub requests: usize,
     /// Those that first sync the object's folder.
     pub syncs: usize,
-    pub most_in_flight: usize,
+    pub max_in_flight: usize,
     in_flight: usize,
     pub struck: bool,
     awake: bool,
@@ -84,7 +84,7 @@ impl Faulty {
         }
         self.tally.send_modify(|tally| {
             tally.in_flight += 1;
-            tally.most_in_flight = tally.most_in_flight.max(tally.in_flight);
+            tally.max_in_flight = tally.max_in_flight.max(tally.in_flight);
         });
         let outcome = match self.fault {
             Fault::Gone => Err(failure(io::ErrorKind::ConnectionRefused)),

@@ -42,7 +42,7 @@ impl MetadataFormat for Documents {
     }
 }
 
-pub fn outline(request: u128) -> ResultMetadata {
+pub fn metadata(request: u128) -> ResultMetadata {
     let object = |key: &str| (key.to_owned(), document(key, request).into());
     ResultMetadata {
         objects: vec![object("t2m/zarr.json"), object("zarr.json")],
@@ -62,7 +62,7 @@ pub fn file(sub_shuffle: u64, index: u64, writer: u64) -> ResultFile {
 }
 
 pub async fn claim(dest: &Destination, job: u64) -> Claim {
-    dest.claim(REQUEST, &outline(REQUEST), job, &Documents).await.unwrap()
+    dest.claim(REQUEST, &metadata(REQUEST), job, &Documents).await.unwrap()
 }
 
 pub async fn stage(
@@ -111,7 +111,7 @@ pub async fn lead(dest: Destination, claim: Claim, sub_shuffle: u64, writer: u64
 
 /// Runs a whole job, and returns the writer of each manifest.
 pub async fn run(dest: Destination, request: u128, job: u64, writer: u64) -> Result<Vec<u64>> {
-    let claim = dest.claim(request, &outline(request), job, &Documents).await?;
+    let claim = dest.claim(request, &metadata(request), job, &Documents).await?;
     for sub_shuffle in 0..SUB_SHUFFLES {
         lead(dest.clone(), claim, sub_shuffle, writer).await?;
     }

@@ -144,8 +144,8 @@ impl Place {
     }
 
     pub async fn assert_complete(&self) -> View {
-        let verdict = self.dest.verify(true, &Documents).await.unwrap();
-        assert!(verdict.is_complete(), "{verdict}");
+        let report = self.dest.verify(true, &Documents).await.unwrap();
+        assert!(report.is_complete(), "{report}");
         self.assert_swept().await;
         self.view().await
     }

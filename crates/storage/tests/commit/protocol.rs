@@ -28,10 +28,10 @@ async fn finished(ground: &Ground) -> Place {
     place
 }
 
-async fn findings(place: &Place, deep: bool) -> Vec<(String, ProblemKind)> {
-    let verdict = place.dest.verify(deep, &Documents).await.unwrap();
-    assert_eq!(verdict.sub_shuffles[0].published, verdict.findings.is_empty());
-    verdict.findings.into_iter().map(|Problem { key, flaw }| (key, flaw)).collect()
+async fn problems(place: &Place, deep: bool) -> Vec<(String, ProblemKind)> {
+    let report = place.dest.verify(deep, &Documents).await.unwrap();
+    assert_eq!(report.sub_shuffles[0].published, report.problems.is_empty());
+    report.problems.into_iter().map(|Problem { key, kind }| (key, kind)).collect()
 }
 
 pub async fn nothing_is_visible_before_publish(ground: &Ground) {
@@ -44,7 +44,7 @@ pub async fn nothing_is_visible_before_publish(ground: &Ground) {
     let view = place.view().await;
     assert_eq!(view.manifests, [manifest]);
     assert!(view.objects.keys().eq(["t2m/zarr.json", "zarr.json"]));
-    assert_eq!(findings(&place, false).await[1], (CHUNK.to_owned(), ProblemKind::Unpublished));
+    assert_eq!(problems(&place, false).await[1], (CHUNK.to_owned(), ProblemKind::Unpublished));
 
     place.dest.publish(&committed).await.unwrap();
     assert_eq!(place.get(CHUNK).await, Some(job::file(0, 1, 10).bytes));
@@ -132,7 +132,7 @@ pub async fn racing_leaders_agree_on_one_manifest(ground: &Ground) {
             race((0..8).map(|writer| job::lead(place.dest.clone(), claim, 0, writer))).await;
         let winner = place.view().await.manifests[0].write_id;
         assert!(winners.into_iter().all(|seen| seen.unwrap() == winner));
-        assert_eq!(findings(&place, true).await, []);
+        assert_eq!(problems(&place, true).await, []);
     }
 }
 
@@ -160,7 +160,7 @@ pub async fn racing_publishers_and_a_sweep_show_only_final_chunks(ground: &Groun
     for publisher in publishers {
         publisher.await.unwrap().unwrap();
     }
-    assert_eq!(findings(&place, true).await, []);
+    assert_eq!(problems(&place, true).await, []);
     place.assert_swept().await;
 }
 
@@ -216,24 +216,24 @@ pub async fn a_removed_chunk_is_never_a_success(ground: &Ground) {
         let expected = format!("{} is damaged", place.dest.location().join(CHUNK));
         assert!(error.to_string().starts_with(&expected) && !error.is_transient(), "{error}");
     }
-    assert_eq!(findings(&place, false).await, [(CHUNK.to_owned(), ProblemKind::Lost)]);
+    assert_eq!(problems(&place, false).await, [(CHUNK.to_owned(), ProblemKind::Lost)]);
 }
 
 pub async fn damage_is_found_and_named(ground: &Ground) {
     let place = finished(ground).await;
     let damaged = [(CHUNK.to_owned(), ProblemKind::Damaged)];
     place.put(CHUNK, job::file(0, 1, 11).bytes).await;
-    assert_eq!(findings(&place, false).await, []);
-    assert_eq!(findings(&place, true).await, damaged);
+    assert_eq!(problems(&place, false).await, []);
+    assert_eq!(problems(&place, true).await, damaged);
     place.put(CHUNK, "cut short").await;
-    assert_eq!(findings(&place, false).await, damaged);
+    assert_eq!(problems(&place, false).await, damaged);
 
     let record = place.keys().await.into_iter().find(|key| key.ends_with("slots/0.0")).unwrap();
     let text = String::from_utf8(place.get(&record).await.unwrap().into()).unwrap();
     place.put(&record, text.replace("2019", "2018")).await;
     let error = job::run(place.dest.clone(), REQUEST, 2, 20).await.unwrap_err();
     assert!(error.to_string().contains(&format!("{record} is damaged")), "{error}");
-    assert_eq!(findings(&place, false).await, [(record, ProblemKind::Damaged)]);
+    assert_eq!(problems(&place, false).await, [(record, ProblemKind::Damaged)]);
 }
 
 pub async fn a_file_of_many_parts_arrives_whole(ground: &Ground) {
@@ -247,7 +247,7 @@ pub async fn publish_one_file(ground: &Ground, len: usize) {
     let file = ResultFile::new(CHUNK, (0..len).map(|i| (i % 251) as u8).collect());
     let manifest = job::stage(&place.dest, claim, 0, 10, [file]).await.unwrap();
     place.dest.publish(&place.dest.commit(claim, manifest).await.unwrap()).await.unwrap();
-    assert_eq!(findings(&place, true).await, []);
+    assert_eq!(problems(&place, true).await, []);
     place.assert_swept().await;
 }
 

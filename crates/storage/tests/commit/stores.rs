@@ -188,8 +188,8 @@ async fn many_files_and_many_sub_shuffles_keep_few_requests_in_flight() {
         let place = Ground::memory().place();
         let labels = (0..sub_shuffles).map(|index: u64| index.to_string()).collect();
         let limits = ManifestLimits { sub_shuffles, max_files: files, ..job::LIMITS };
-        let outline = ResultMetadata { labels, limits, ..job::outline(REQUEST) };
-        let claim = place.dest.claim(REQUEST, &outline, 1, &Documents).await.unwrap();
+        let metadata = ResultMetadata { labels, limits, ..job::metadata(REQUEST) };
+        let claim = place.dest.claim(REQUEST, &metadata, 1, &Documents).await.unwrap();
         for sub_shuffle in 0..sub_shuffles {
             place.dest.open(claim, sub_shuffle).await.unwrap();
             let files = (0..files).map(|index| job::file(sub_shuffle, index, 10));
@@ -199,6 +199,6 @@ async fn many_files_and_many_sub_shuffles_keep_few_requests_in_flight() {
         let (dest, store) = place.with(Fault::Latency(Duration::from_millis(1)));
         assert_eq!(dest.close(claim).await.unwrap().len() as u64, sub_shuffles);
         assert!(dest.verify(true, &Documents).await.unwrap().is_complete());
-        assert!((64..=200).contains(&store.tally().most_in_flight), "{:?}", store.tally());
+        assert!((64..=200).contains(&store.tally().max_in_flight), "{:?}", store.tally());
     }
 }

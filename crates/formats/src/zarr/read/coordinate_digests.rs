@@ -1,7 +1,7 @@
-//! A coordinate's labels as a plan saw them, in a few hundred bytes.
+//! Digests of a coordinate's labels as they were planned with, in a few hundred bytes.
 //!
-//! They are remembered stretch by stretch along the first axis, so that a sub-shuffle answers only
-//! for its own years, and as they decode, so that an append may store them anew.
+//! There is a digest for each range along the first axis, so that a sub-shuffle depends only on its
+//! own years. The labels are hashed after decoding, so that an append may store them differently.
 
 use std::{iter::once, ops::Range};
 
@@ -16,32 +16,36 @@ use zarrs::{
 
 use crate::{Result, SourceError};
 
-const MOST_STRETCHES: u64 = 64;
-const SHORTEST_STRETCH: u64 = 1024;
+/// The most digests for one coordinate. It bounds the size of every task.
+const MAX_RANGES: u64 = 64;
+/// The fewest labels along the first axis that get a digest of their own.
+const MIN_RANGE_LEN: u64 = 1024;
 
 /// A coordinate's values, read through zarrs.
 pub(crate) type LabelArray = Array<dyn AsyncReadableStorageTraits>;
 
-/// Consecutive stretches of one coordinate.
+/// The digests of consecutive ranges of one coordinate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CoordinateDigests {
     folder: String,
-    /// How its chunks are named, as JSON.
+    /// The coordinate's chunk key encoding, as JSON.
     key_encoding: String,
-    each: Vec<RangeDigest>,
+    ranges: Vec<RangeDigest>,
 }
 
+/// The digest of the labels at `indices`, which are stored in `chunks`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct RangeDigest {
     indices: Region,
     chunks: Region,
-    /// While its chunks keep their versions, there is no need to read them.
+    /// A hash of the chunks' versions. While it is the same, the chunks need not be read.
     versions_hash: u64,
     labels_hash: u64,
 }
 
 impl CoordinateDigests {
-    /// Reads the region `held` of `array`, which lies in `folder`, and notes what it holds.
+    /// Reads the region `held` of `array`, which lies in `folder`. Returns its digests and its
+    /// values.
     pub async fn read(
         array: &LabelArray,
         held: &Region,
@@ -50,9 +54,9 @@ impl CoordinateDigests {
     ) -> Result<(Self, ArrayBytes<'static>)> {
         let failed = |error| SourceError::reading(&objects.address(folder), error);
         let key_encoding = serde_json::json!(array.chunk_key_encoding().metadata()).to_string();
-        let mut whole = Self { folder: folder.to_owned(), key_encoding, each: Vec::new() };
+        let mut whole = Self { folder: folder.to_owned(), key_encoding, ranges: Vec::new() };
 
-        // Versions come first, so that labels which change in between are looked at again.
+        // Versions are read first, so that labels which change in between are checked again later.
         let stored = chunks_of(array, held).map_err(failed)?;
         let versions = whole.versions(objects, &stored).await?;
         // zarrs panics on some damaged chunks, such as a string whose length passes the end.
@@ -65,31 +69,31 @@ impl CoordinateDigests {
             let chunks = chunks_of(array, &indices).map_err(failed)?;
             let versions_hash = hash_versions(&versions, &stored, &chunks);
             let labels_hash = hash_labels(array, &labels, held, &indices).map_err(failed)?;
-            whole.each.push(RangeDigest { indices, chunks, versions_hash, labels_hash });
+            whole.ranges.push(RangeDigest { indices, chunks, versions_hash, labels_hash });
         }
         Ok((whole, labels))
     }
 
-    /// Forgets those that hold none of the `wanted` indices of the first axis.
+    /// Drops the digests that cover none of the `wanted` indices of the first axis.
     pub fn narrow(&mut self, wanted: &Range<u64>) {
         let overlaps = |along: &Range<u64>| along.start < wanted.end && wanted.start < along.end;
-        self.each.retain(|it| it.indices.0.first().is_none_or(overlaps));
+        self.ranges.retain(|it| it.indices.0.first().is_none_or(overlaps));
     }
 
-    /// Whether all their chunks have kept their versions. Reads none.
+    /// Whether all the labels' chunks have kept their versions. Reads none of them.
     pub async fn are_untouched(&self, objects: &ObjectReader) -> Result<bool> {
-        let Some(stored) = self.hull(|stretch| &stretch.chunks) else { return Ok(true) };
+        let Some(stored) = self.hull(|digest| &digest.chunks) else { return Ok(true) };
         let versions = self.versions(objects, &stored).await?;
         let is_untouched =
             |it: &RangeDigest| hash_versions(&versions, &stored, &it.chunks) == it.versions_hash;
-        Ok(self.each.iter().all(is_untouched))
+        Ok(self.ranges.iter().all(is_untouched))
     }
 
     /// Whether `array` still has these labels.
-    pub async fn are_in(&self, array: &LabelArray) -> Result<bool, ArrayError> {
-        let Some(held) = self.hull(|stretch| &stretch.indices) else { return Ok(true) };
+    pub async fn match_labels_of(&self, array: &LabelArray) -> Result<bool, ArrayError> {
+        let Some(held) = self.hull(|digest| &digest.indices) else { return Ok(true) };
         let labels = array.async_retrieve_array_subset(&subset(&held)).await?;
-        for RangeDigest { indices, labels_hash, .. } in &self.each {
+        for RangeDigest { indices, labels_hash, .. } in &self.ranges {
             if hash_labels(array, &labels, &held, indices)? != *labels_hash {
                 return Ok(false);
             }
@@ -98,10 +102,10 @@ impl CoordinateDigests {
     }
 
     fn hull(&self, region: fn(&RangeDigest) -> &Region) -> Option<Region> {
-        Some(region(self.each.first()?).hull(region(self.each.last()?)))
+        Some(region(self.ranges.first()?).hull(region(self.ranges.last()?)))
     }
 
-    /// In C order.
+    /// The present versions of `chunks`, in C order.
     async fn versions(&self, objects: &ObjectReader, chunks: &Region) -> Result<Vec<Version>> {
         let encoding = serde_json::from_str(&self.key_encoding).ok();
         let encoding = encoding.and_then(|it| ChunkKeyEncoding::from_metadata(&it).ok());
@@ -114,14 +118,14 @@ impl CoordinateDigests {
     }
 }
 
-/// A scalar is one stretch.
+/// Cuts `whole` into ranges along its first axis. A scalar is one range.
 fn cut(whole: &Region) -> Vec<Region> {
     let Some((along, across)) = whole.0.split_first() else { return vec![whole.clone()] };
-    let step = (along.end - along.start).div_ceil(MOST_STRETCHES).max(SHORTEST_STRETCH);
-    let stretch = |start: u64| {
+    let step = (along.end - along.start).div_ceil(MAX_RANGES).max(MIN_RANGE_LEN);
+    let digest = |start: u64| {
         Region(once(start..along.end.min(start + step)).chain(across.iter().cloned()).collect())
     };
-    along.clone().step_by(step as usize).map(stretch).filter(|it| it.elements() > 0).collect()
+    along.clone().step_by(step as usize).map(digest).filter(|it| it.elements() > 0).collect()
 }
 
 fn subset(region: &Region) -> ArraySubset {
@@ -135,14 +139,15 @@ fn chunks_of(array: &LabelArray, indices: &Region) -> Result<Region, ArrayError>
     Ok(Region(stored.to_ranges()))
 }
 
-/// Of `chunks`, among the `versions` of those `stored`. The two differ only along the first axis.
+/// Hashes the versions of `chunks`, given the `versions` of all that are `stored`. The two regions
+/// differ only along the first axis.
 fn hash_versions(versions: &[Version], stored: &Region, chunks: &Region) -> u64 {
     let rows = stored.0.first().map_or(0, |along| chunks.0[0].start - along.start);
     let start = (rows * stored.shape().iter().skip(1).product::<u64>()) as usize;
     Version::digest(&versions[start..][..chunks.elements() as usize]) as u64
 }
 
-/// Of `indices`, among the `labels` that are `held`.
+/// Hashes the labels at `indices`, given the `labels` of the region `held`.
 fn hash_labels(
     array: &LabelArray,
     labels: &ArrayBytes,

@@ -1,23 +1,24 @@
-//! What a plan takes for granted about its source, and whether that still holds.
+//! Fingerprints of the metadata and labels that a job was planned from, and checking them against
+//! the store (optimistic concurrency control, journal 031).
 //!
-//! A job is planned once, and may run days later. Its chunks' versions are watched from the moment
-//! that they are read, which does not notice a source that was packed anew, cut short or given
-//! earlier years in between. So a leader checks these premises before it commits:
+//! The versions of data chunks do not show that a source was repacked, truncated or given earlier
+//! years since the job was planned. So a leader checks these fingerprints before it commits:
 //!
 //! ```text
-//!   have the documents and the labels' chunks kept their versions? ── yes ──► they hold
+//!   have the documents and the labels' chunks kept their versions? ── yes ──► unchanged
 //!     │ no: perhaps an append
 //!     ▼
-//!   read again, do they say the same? ─────────────────────────────── yes ──► they hold
+//!   read again, do they say the same? ─────────────────────────────── yes ──► unchanged
 //! ```
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc};
 
 use futures::{
     TryFutureExt,
     future::{try_join, try_join_all},
 };
 use gridshift_storage::{ObjectReader, Version, with_retries};
+use gridshift_tuning::tuning;
 use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -28,31 +29,31 @@ use zarrs_object_store::AsyncObjectStore;
 use super::{
     chunk_grid::grid_cuts,
     coordinate_digests::{CoordinateDigests, LabelArray},
-    metadata::{self, ArrayDescription, Format},
+    metadata::{self, ArrayDescription, ZarrFormat},
 };
 use crate::{Error, Result, SourceError, cf::decode};
 
-/// Whoever appends to an archive may have left a document or a chunk half written.
-const SECOND_LOOK_AFTER: Duration = Duration::from_millis(500);
-
-/// One array as it was planned with: a variable, or a coordinate.
+/// The fingerprint of one variable or coordinate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ArrayFingerprint {
     folder: String,
-    format: Format,
+    format: ZarrFormat,
+    /// The keys of the array's metadata documents, with their versions.
     documents: Vec<(String, Version)>,
-    meaning: u64,
-    least_shape: Vec<u64>,
-    /// Of a variable, none.
+    meaning_hash: u64,
+    /// The array may grow beyond this shape, and must not shrink.
+    planned_shape: Vec<u64>,
+    /// The digests of a coordinate's values. A variable has none.
     pub labels: CoordinateDigests,
 }
 
-/// Those of a variable and of its coordinates.
+/// The fingerprints of a variable and of its coordinates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SourceFingerprint {
-    /// None, unless its metadata was read from the store.
+    /// The variable's own fingerprint. `None` if its metadata did not come from the store.
     pub variable: Option<ArrayFingerprint>,
-    /// Each with the variable's axis that is its first, if there is one.
+    /// The coordinates' fingerprints, each with the variable's axis that its first dimension lies
+    /// along.
     pub coordinates: Vec<(Option<usize>, ArrayFingerprint)>,
 }
 
@@ -66,28 +67,31 @@ impl SourceFingerprint {
         }
     }
 
-    /// Whether nothing that they were read from has been written to. Reads nothing.
+    /// Whether every document and every chunk of labels has kept its version. Reads none of them.
     pub async fn is_untouched(&self, objects: &ObjectReader) -> Result<bool> {
-        let each = try_join_all(self.all().map(|premise| premise.is_untouched(objects))).await?;
+        let each =
+            try_join_all(self.all().map(|fingerprint| fingerprint.is_untouched(objects))).await?;
         Ok(!each.contains(&false))
     }
 
-    /// Fails, naming an array, unless all hold.
+    /// Fails, naming an array, unless every fingerprint still matches the store.
     pub async fn check(&self, objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<()> {
-        for premise in self.all() {
-            if premise.is_untouched(objects).await? || premise.holds(objects, store).await? {
+        for fingerprint in self.all() {
+            if fingerprint.is_untouched(objects).await?
+                || fingerprint.still_matches(objects, store).await?
+            {
                 continue;
             }
-            tokio::time::sleep(SECOND_LOOK_AFTER).await;
-            if !premise.holds(objects, store).await? {
-                return Err(SourceError::Redefined(objects.address(&premise.folder)).into());
+            tokio::time::sleep(tuning().store.source_recheck_delay).await;
+            if !fingerprint.still_matches(objects, store).await? {
+                return Err(SourceError::Redefined(objects.address(&fingerprint.folder)).into());
             }
         }
         Ok(())
     }
 
     fn all(&self) -> impl Iterator<Item = &ArrayFingerprint> {
-        self.variable.iter().chain(self.coordinates.iter().map(|(_, premise)| premise))
+        self.variable.iter().chain(self.coordinates.iter().map(|(_, fingerprint)| fingerprint))
     }
 }
 
@@ -97,8 +101,8 @@ impl ArrayFingerprint {
             folder: array.folder.clone(),
             format: array.format(),
             documents: array.documents.clone(),
-            meaning: meaning(array, array.shape()),
-            least_shape: array.shape().to_vec(),
+            meaning_hash: meaning_hash(array, array.shape()),
+            planned_shape: array.shape().to_vec(),
             labels: CoordinateDigests::default(),
         }
     }
@@ -111,18 +115,23 @@ impl ArrayFingerprint {
         Ok(versions == planned && labels_are_untouched)
     }
 
-    async fn holds(&self, objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<bool> {
-        match with_retries(|| self.reads_alike(objects, store)).await {
-            // What is malformed or corrupt may mean anything.
+    async fn still_matches(
+        &self,
+        objects: &ObjectReader,
+        store: &Arc<dyn ObjectStore>,
+    ) -> Result<bool> {
+        match with_retries(|| self.matches_store(objects, store)).await {
+            // Metadata or labels that cannot be read may mean anything, so they count as changed.
             Err(Error::Source(_) | Error::Storage(gridshift_storage::Error::Changing(_))) => {
                 Ok(false)
             }
-            verdict => verdict,
+            matches => matches,
         }
     }
 
-    /// Whether the store still says the same of every chunk that was planned with.
-    async fn reads_alike(
+    /// Reads the array again, and returns whether every planned chunk still has the same meaning
+    /// and labels.
+    async fn matches_store(
         &self,
         objects: &ObjectReader,
         store: &Arc<dyn ObjectStore>,
@@ -133,19 +142,19 @@ impl ArrayFingerprint {
         let path = format!("/{}", self.folder);
         let labels = LabelArray::new_with_metadata(storage, &path, array.metadata)
             .map_err(|error| SourceError::malformed(&array.object, error))?;
-        let alike = self.labels.are_in(&labels).await;
-        alike.map_err(|error| SourceError::reading(&objects.address(&self.folder), error))
+        let are_same = self.labels.match_labels_of(&labels).await;
+        are_same.map_err(|error| SourceError::reading(&objects.address(&self.folder), error))
     }
 
     fn describes(&self, array: &ArrayDescription) -> bool {
-        let mut lengths = array.shape().iter().zip(&self.least_shape);
+        let mut lengths = array.shape().iter().zip(&self.planned_shape);
         lengths.all(|(now, least)| now >= least)
-            && meaning(array, &self.least_shape) == self.meaning
+            && meaning_hash(array, &self.planned_shape) == self.meaning_hash
     }
 }
 
 /// A hash of all in the metadata that decides what the bytes of a chunk within `shape` stand for.
-fn meaning(array: &ArrayDescription, shape: &[u64]) -> u64 {
+fn meaning_hash(array: &ArrayDescription, shape: &[u64]) -> u64 {
     let mut metadata = json!(array.metadata);
     metadata["shape"].take();
     // A rectilinear grid lists its chunks, so an append lengthens it.

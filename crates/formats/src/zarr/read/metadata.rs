@@ -1,12 +1,15 @@
-//! Finding the arrays of a source, and parsing their metadata as Python writes it.
+//! Finding the arrays of a source, and parsing their metadata as Python writes it: [version
+//! 3](https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#metadata) and [version
+//! 2](https://zarr-specs.readthedocs.io/en/latest/v2/v2.0.html#metadata).
 //!
-//! Consolidated metadata is passed over on purpose. It is a copy that may be stale, and its names
-//! could point anywhere; a listing names only what lies inside the store.
+//! Consolidated metadata is ignored on purpose. It is a copy that may be stale, and its names could
+//! point anywhere. A listing names only what lies inside the store.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{ByteSpan, Location, ObjectReader, Version, key_in, with_retries};
+use gridshift_tuning::tuning;
 use object_store::ObjectStore;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -15,11 +18,11 @@ use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 use super::{chunk_grid, codecs};
 use crate::{Attributes, Error, Result, SourceError, json, zarr::data_type};
 
-const CONCURRENT_ARRAYS: usize = 32;
-const LARGEST_DOCUMENT_BYTES: u64 = 256 << 20;
+/// A larger metadata document is reported as malformed without being read.
+const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
 
-/// A source's group attributes and arrays. One array's fault is kept until it is asked for.
-pub(crate) struct Listing {
+/// A source's group attributes and arrays. A faulty array's error is kept, in case it is needed.
+pub(crate) struct GroupListing {
     pub attributes: Attributes,
     pub arrays: BTreeMap<String, Result<ArrayDescription>>,
 }
@@ -29,23 +32,23 @@ pub(crate) struct ArrayDescription {
     pub folder: String,
     /// Where the metadata was found.
     pub object: Location,
-    /// Without attributes.
+    /// The array's metadata, without its attributes.
     pub metadata: ArrayMetadata,
     pub dims: Vec<String>,
     pub attributes: Attributes,
-    /// The keys that all this was read from, and their versions then.
+    /// The keys of the documents that were read, and their versions at that time.
     pub documents: Vec<(String, Version)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Format {
+pub(crate) enum ZarrFormat {
     V2,
     V3,
 }
 
 impl ArrayDescription {
-    pub fn format(&self) -> Format {
-        if let ArrayMetadata::V2(_) = self.metadata { Format::V2 } else { Format::V3 }
+    pub fn format(&self) -> ZarrFormat {
+        if let ArrayMetadata::V2(_) = self.metadata { ZarrFormat::V2 } else { ZarrFormat::V3 }
     }
 
     pub fn shape(&self) -> &[u64] {
@@ -59,45 +62,52 @@ impl ArrayDescription {
 /// Reads the metadata of the array in `folder`.
 pub(crate) async fn describe(
     objects: &ObjectReader,
-    format: Format,
+    format: ZarrFormat,
     folder: &str,
 ) -> Result<Option<ArrayDescription>> {
     let location = &objects.address("");
-    Documents { location, objects: objects.clone() }.array(format, folder).await
+    DocumentReader { location, objects: objects.clone() }.array(format, folder).await
 }
 
 /// Reads the metadata of the group or the lone array at the root of `store`.
-pub(crate) async fn list(objects: &ObjectReader, store: &Arc<dyn ObjectStore>) -> Result<Listing> {
+pub(crate) async fn list(
+    objects: &ObjectReader,
+    store: &Arc<dyn ObjectStore>,
+) -> Result<GroupListing> {
     let (location, objects) = (&objects.address(""), objects.clone());
-    let documents = Documents { location, objects };
-    for format in [Format::V3, Format::V2] {
+    let documents = DocumentReader { location, objects };
+    for format in [ZarrFormat::V3, ZarrFormat::V2] {
         if let Some(array) = documents.array(format, "").await? {
             let arrays = BTreeMap::from([(lone_name(location), Ok(array))]);
-            return Ok(Listing { attributes: Attributes::new(), arrays });
+            return Ok(GroupListing { attributes: Attributes::new(), arrays });
         }
         if let Some(attributes) = documents.group(format).await? {
-            return Ok(Listing { attributes, arrays: documents.members(format, store).await? });
+            return Ok(GroupListing {
+                attributes,
+                arrays: documents.members(format, store).await?,
+            });
         }
     }
     Err(SourceError::NotZarr(location.clone()).into())
 }
 
-/// A lone array is named after its folder: `t2m` for both `era.zarr/t2m` and `t2m.zarr`.
+/// The variable name of a lone array, from its folder: `t2m` for both `era.zarr/t2m` and
+/// `t2m.zarr`.
 fn lone_name(location: &Location) -> String {
     let address = location.to_string();
     let folder = address.rsplit('/').next().unwrap_or_default();
     folder.strip_suffix(".zarr").unwrap_or(folder).to_owned()
 }
 
-struct Documents<'a> {
+struct DocumentReader<'a> {
     location: &'a Location,
     objects: ObjectReader,
 }
 
-impl Documents<'_> {
-    async fn group(&self, format: Format) -> Result<Option<Attributes>> {
+impl DocumentReader<'_> {
+    async fn group(&self, format: ZarrFormat) -> Result<Option<Attributes>> {
         match format {
-            Format::V3 => {
+            ZarrFormat::V3 => {
                 let Some(mut group) = self.json("zarr.json").await? else { return Ok(None) };
                 if group.get("node_type") != Some(&json!("group")) {
                     let object = self.location.join("zarr.json");
@@ -106,7 +116,7 @@ impl Documents<'_> {
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
                 attributes.map_or(Ok(Attributes::new()), |it| self.typed("zarr.json", it)).map(Some)
             }
-            Format::V2 => match self.json(".zgroup").await? {
+            ZarrFormat::V2 => match self.json(".zgroup").await? {
                 Some(_) => Ok(Some(self.json(".zattrs").await?.unwrap_or_default())),
                 None => Ok(None),
             },
@@ -115,7 +125,7 @@ impl Documents<'_> {
 
     async fn members(
         &self,
-        format: Format,
+        format: ZarrFormat,
         store: &Arc<dyn ObjectStore>,
     ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
         let listed = with_retries(|| async {
@@ -129,13 +139,14 @@ impl Documents<'_> {
                 array => Ok(array.transpose().map(|array| (folder, array))),
             }
         });
-        let members: Vec<_> = described.buffered(CONCURRENT_ARRAYS).try_collect().await?;
+        let members: Vec<_> =
+            described.buffered(tuning().store.concurrent_metadata_reads).try_collect().await?;
         Ok(members.into_iter().flatten().collect())
     }
 
     /// The array in `folder`, unless that is a group or no Zarr node at all.
-    async fn array(&self, format: Format, folder: &str) -> Result<Option<ArrayDescription>> {
-        let key = key_in(folder, if let Format::V3 = format { "zarr.json" } else { ".zarray" });
+    async fn array(&self, format: ZarrFormat, folder: &str) -> Result<Option<ArrayDescription>> {
+        let key = key_in(folder, if let ZarrFormat::V3 = format { "zarr.json" } else { ".zarray" });
         let (Some(mut document), version) = self.versioned(&key).await? else { return Ok(None) };
         let mut documents = vec![(key.clone(), version)];
         if document.get("node_type") == Some(&json!("group")) {
@@ -146,12 +157,12 @@ impl Documents<'_> {
         codecs::normalize(&mut document);
         let implied = data_type::as_stored(&mut document);
         let (rank, names, mut attributes, metadata): (_, Option<Vec<_>>, _, _) = match format {
-            Format::V3 => {
+            ZarrFormat::V3 => {
                 let mut v3: ArrayMetadataV3 = self.typed(&key, document.into())?;
                 let attributes = std::mem::take(&mut v3.attributes);
                 (v3.shape.len(), v3.dimension_names.clone(), attributes, v3.into())
             }
-            Format::V2 => {
+            ZarrFormat::V2 => {
                 let mut v2: ArrayMetadataV2 = self.typed(&key, document.into())?;
                 simplify(&mut v2);
                 let key = key_in(folder, ".zattrs");
@@ -183,7 +194,7 @@ impl Documents<'_> {
         let object = self.location.join(key);
         let text = with_retries(|| async {
             match self.objects.get(key, ByteSpan::Whole).await? {
-                Some(body) if body.len > LARGEST_DOCUMENT_BYTES => {
+                Some(body) if body.len > MAX_DOCUMENT_BYTES => {
                     Err(SourceError::malformed(&object, format!("it has {} bytes", body.len)))
                 }
                 Some(body) => {
@@ -204,7 +215,7 @@ impl Documents<'_> {
     }
 }
 
-/// Rewords what zarr-python writes and zarrs rejects, without changing what is read.
+/// Rewrites what zarr-python writes and zarrs rejects, without changing what is read.
 fn simplify(array: &mut ArrayMetadataV2) {
     if array.dtype.to_string().get(1..2) == Some("U") && array.fill_value.is_null() {
         array.fill_value = "".into();

@@ -23,7 +23,8 @@ impl<'a> ResultArray<'a> {
         fields.into_iter().map(|field| Self { variable, part, field }).collect()
     }
 
-    /// `t2m` if this is the one thing that was asked of that variable, and otherwise `t2m_mean`.
+    /// The array's name: `t2m` if it is the only reduction of that variable, and otherwise like
+    /// `t2m_mean`.
     pub fn name(&self) -> String {
         match &self.variable.branch().reduce[..] {
             [] => self.variable.name.clone(),
@@ -46,7 +47,7 @@ impl<'a> ResultArray<'a> {
         self.part.chunks_per_shard.iter().any(|&chunks| chunks > 1)
     }
 
-    /// Its `zarr.json`.
+    /// The array's `zarr.json`.
     pub fn metadata(&self, attributes: Attributes) -> Value {
         json!({
             "zarr_format": 3,
@@ -68,7 +69,7 @@ impl<'a> ResultArray<'a> {
         quantiles.into_iter().chain(self.axes().map(of_source_axis)).collect()
     }
 
-    /// The grid of files.
+    /// The array's chunk grid, which has a cell for each file.
     fn chunk_grid(&self) -> Value {
         let edges = self.each_axis(json!(self.field.layers), |axis| {
             let cuts = &self.part.chunks[axis];

@@ -21,16 +21,16 @@ use crate::{
     zarr::data_type::restore_byte_strings,
 };
 
-/// A coordinate is held in memory whole, so there is a limit to it.
-const MOST_ELEMENTS: u64 = 1 << 28;
+/// A coordinate is held in memory whole, so one with more elements is refused.
+const MAX_ELEMENTS: u64 = 1 << 28;
 
 /// The source indices that are kept along each dimension. One that is not named is kept whole.
-pub(crate) type Extent<'a> = BTreeMap<&'a str, Range<u64>>;
+pub(crate) type DimRanges<'a> = BTreeMap<&'a str, Range<u64>>;
 
 /// A coordinate that is ready to be put in a group.
 #[derive(Clone)]
-pub(crate) struct Encoded {
-    /// Its `zarr.json`.
+pub(crate) struct EncodedCoordinate {
+    /// The coordinate's `zarr.json`.
     pub metadata: Value,
     /// The key of its chunk in its folder.
     pub key: String,
@@ -38,23 +38,23 @@ pub(crate) struct Encoded {
 }
 
 /// The selected part of one of the source's coordinates. It is read once for all groups.
-pub(crate) struct Selected<'a> {
+pub(crate) struct SelectedCoordinate<'a> {
     coordinate: &'a Coordinate,
     ranges: Vec<Range<u64>>,
     values: CoordinateValues,
     /// The part that was last asked for, which for most coordinates is the same in every group.
-    last: Option<(Vec<Range<u64>>, Encoded)>,
+    last: Option<(Vec<Range<u64>>, EncodedCoordinate)>,
 }
 
-impl<'a> Selected<'a> {
+impl<'a> SelectedCoordinate<'a> {
     pub async fn read(
         name: &str,
         catalog: &'a dyn Catalog,
-        selection: &Extent<'_>,
+        selection: &DimRanges<'_>,
     ) -> Result<Self> {
         let coordinate = &catalog.coordinates()[name];
         let region = Region(ranges_of(coordinate, selection));
-        if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MOST_ELEMENTS {
+        if region.shape().iter().fold(1, |n, &len| len.saturating_mul(n)) > MAX_ELEMENTS {
             let problem = "is too large for a coordinate";
             return Err(
                 InvalidRequest::variable(name, problem, "select less of it at a time").into()
@@ -64,8 +64,8 @@ impl<'a> Selected<'a> {
         Ok(Self { coordinate, ranges: region.0, values, last: None })
     }
 
-    /// The part of it within `extent`, which lies within the selection.
-    pub fn within(&mut self, extent: &Extent) -> Result<Encoded, ArrayError> {
+    /// Encodes the part of the coordinate within `extent`, which lies within the selection.
+    pub fn within(&mut self, extent: &DimRanges) -> Result<EncodedCoordinate, ArrayError> {
         let wanted = ranges_of(self.coordinate, extent);
         if let Some((_, encoded)) = self.last.as_ref().filter(|(ranges, _)| *ranges == wanted) {
             return Ok(encoded.clone());
@@ -92,7 +92,7 @@ pub(crate) fn integers(
     shape: &[u64],
     values: &[i64],
     attributes: Attributes,
-) -> Result<Encoded, ArrayError> {
+) -> Result<EncodedCoordinate, ArrayError> {
     encode(dims, shape, CoordinateValues::integers(values, i64::MIN), attributes)
 }
 
@@ -101,12 +101,12 @@ pub(crate) fn floats(
     dims: &[String],
     values: &[f64],
     attributes: Attributes,
-) -> Result<Encoded, ArrayError> {
+) -> Result<EncodedCoordinate, ArrayError> {
     let shape = vec![values.len() as u64; dims.len()];
     encode(dims, &shape, CoordinateValues::floats(values), attributes)
 }
 
-fn ranges_of(coordinate: &Coordinate, extent: &Extent) -> Vec<Range<u64>> {
+fn ranges_of(coordinate: &Coordinate, extent: &DimRanges) -> Vec<Range<u64>> {
     let axes = coordinate.dims.iter().zip(&coordinate.shape);
     axes.map(|(dim, &len)| extent.get(dim.as_str()).cloned().unwrap_or(0..len)).collect()
 }
@@ -116,7 +116,7 @@ fn encode(
     shape: &[u64],
     CoordinateValues { data_type, fill_value, bytes }: CoordinateValues,
     attributes: Attributes,
-) -> Result<Encoded, ArrayError> {
+) -> Result<EncodedCoordinate, ArrayError> {
     let array = ArrayBuilder::new(shape, shape, data_type, fill_value)
         .bytes_to_bytes_codecs(vec![Arc::new(ZstdCodec::new(1, false))])
         .chunk_key_encoding_default_separator(zarrs::metadata::ChunkKeySeparator::Dot)
@@ -130,14 +130,14 @@ fn encode(
     let chunk = array.codecs().encode(bytes, &shape, data_type, fill, &options)?;
     let mut metadata = json!(array.metadata());
     restore_byte_strings(&mut metadata);
-    Ok(Encoded {
+    Ok(EncodedCoordinate {
         metadata,
         key: array.chunk_key(&origin).to_string(),
         chunk: chunk.into_owned().into(),
     })
 }
 
-/// `name` could not be encoded.
+/// Makes the error for a coordinate `name` that could not be encoded.
 pub(crate) fn failed(name: &str) -> impl Fn(ArrayError) -> Error {
     move |error| Error::Unencodable { array: name.into(), cause: std::io::Error::other(error) }
 }

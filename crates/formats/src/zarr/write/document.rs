@@ -1,4 +1,4 @@
-//! Telling whether a result's `zarr.json` still describes the same data.
+//! Telling whether a result's `zarr.json` still describes the same data (journal 043).
 //!
 //! People may add attributes to a result, and Zarr libraries then write the whole document anew in
 //! their own spelling. So documents are compared by a digest of what decides how chunks are read,
@@ -15,13 +15,14 @@ use serde::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::SPLIT;
+use super::SPLIT_ATTRIBUTE;
 use crate::{cf::decode::DECODING_ATTRIBUTES, json};
 
 /// The name of every array's and group's metadata.
 pub(crate) const DOCUMENT_NAME: &str = "zarr.json";
 
-/// Makes the bookkeeping an empty group, which says that there is nothing to list in it.
+/// The `zarr.json` of an empty group, whose consolidated metadata says that there is nothing to
+/// list in it.
 const EMPTY_GROUP: &str = r#"{"zarr_format":3,"node_type":"group","consolidated_metadata":{"kind":"inline","must_understand":false,"metadata":{}}}"#;
 
 /// The [`MetadataFormat`] of Zarr v3.
@@ -29,13 +30,14 @@ pub(crate) struct ZarrDocuments;
 
 impl MetadataFormat for ZarrDocuments {
     fn digest(&self, key: &str, bytes: &[u8]) -> Option<u64> {
-        Some(key.ends_with(DOCUMENT_NAME).then(|| Document::parse(bytes))??.digest)
+        Some(key.ends_with(DOCUMENT_NAME).then(|| DocumentDigest::parse(bytes))??.digest)
     }
 
     /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`
     /// read that consolidated metadata, and not the documents themselves.
     fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
-        let document = Document::parse(bytes).filter(|it| written.get(key) == Some(&it.digest));
+        let document =
+            DocumentDigest::parse(bytes).filter(|it| written.get(key) == Some(&it.digest));
         let Some(document) = document else { return false };
         let Some(copies) = document.consolidated else { return true };
         let folder = key.strip_suffix(DOCUMENT_NAME).unwrap_or(key);
@@ -58,17 +60,17 @@ impl MetadataFormat for ZarrDocuments {
 }
 
 /// What is compared of one `zarr.json`.
-pub(crate) struct Document {
+pub(crate) struct DocumentDigest {
     /// A hash of its structure, and of the attributes that xarray decodes values by.
     pub digest: u64,
     /// If it is a group: the digest of each node in its consolidated metadata, by relative path.
     pub consolidated: Option<BTreeMap<String, NodeDigest>>,
 }
 
-impl Document {
+impl DocumentDigest {
     /// `None` if `bytes` are not the metadata of a Zarr v3 array or group.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let mut node: Node<Option<Consolidated>> = json::parse(bytes).ok()?;
+        let mut node: NodeMetadata<Option<Consolidated>> = json::parse(bytes).ok()?;
         let listed = node.consolidated_metadata.take().map(|it| it.metadata).unwrap_or_default();
         let consolidated = (node.node_type == NodeType::Group).then_some(listed);
         Some(Self { digest: node.digest(), consolidated })
@@ -77,11 +79,11 @@ impl Document {
 
 /// The digest of one node in a group's consolidated metadata.
 #[derive(Deserialize)]
-#[serde(from = "Node<IgnoredAny>")]
+#[serde(from = "NodeMetadata<IgnoredAny>")]
 pub(crate) struct NodeDigest(pub u64);
 
-impl From<Node<IgnoredAny>> for NodeDigest {
-    fn from(node: Node<IgnoredAny>) -> Self {
+impl From<NodeMetadata<IgnoredAny>> for NodeDigest {
+    fn from(node: NodeMetadata<IgnoredAny>) -> Self {
         Self(node.digest())
     }
 }
@@ -101,32 +103,32 @@ enum NodeType {
 /// The fields of <https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#metadata>.
 #[derive(Deserialize)]
 #[allow(clippy::struct_field_names, reason = "Zarr names them")]
-struct Node<Below> {
-    zarr_format: Digest,
+struct NodeMetadata<Below> {
+    zarr_format: JsonDigest,
     node_type: NodeType,
     #[serde(default)]
-    shape: Digest,
+    shape: JsonDigest,
     #[serde(default)]
-    data_type: Digest,
+    data_type: JsonDigest,
     #[serde(default)]
-    chunk_grid: Digest,
+    chunk_grid: JsonDigest,
     #[serde(default)]
-    chunk_key_encoding: Digest,
+    chunk_key_encoding: JsonDigest,
     #[serde(default)]
-    fill_value: Digest,
+    fill_value: JsonDigest,
     #[serde(default)]
-    codecs: Digest,
+    codecs: JsonDigest,
     #[serde(default)]
-    storage_transformers: Digest,
+    storage_transformers: JsonDigest,
     #[serde(default)]
-    dimension_names: Digest,
+    dimension_names: JsonDigest,
     #[serde(default, deserialize_with = "decoding_attributes")]
-    attributes: Digest,
+    attributes: JsonDigest,
     #[serde(default)]
     consolidated_metadata: Below,
 }
 
-impl<Below> Node<Below> {
+impl<Below> NodeMetadata<Below> {
     fn digest(&self) -> u64 {
         let fields = [
             self.zarr_format,
@@ -140,16 +142,16 @@ impl<Below> Node<Below> {
             self.dimension_names,
             self.attributes,
         ];
-        fields.into_iter().fold(Digest(self.node_type as u64), Digest::followed_by).0
+        fields.into_iter().fold(JsonDigest(self.node_type as u64), JsonDigest::followed_by).0
     }
 }
 
 /// A hash of a JSON value that does not depend on how a Zarr library spells it: not on the order
 /// of keys, on `1` against `1.0`, or on members that are null or empty.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Digest(u64);
+struct JsonDigest(u64);
 
-impl Digest {
+impl JsonDigest {
     fn of(kind: u8, bytes: &[u8]) -> Self {
         Self(xxh3_64_with_seed(bytes, kind.into()))
     }
@@ -163,76 +165,76 @@ impl Digest {
     }
 }
 
-impl<'de> Deserialize<'de> for Digest {
+impl<'de> Deserialize<'de> for JsonDigest {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_any(Digester { includes_key: |_| true })
+        from.deserialize_any(JsonDigester { includes_key: |_| true })
     }
 }
 
-fn decoding_attributes<'de, D: Deserializer<'de>>(from: D) -> Result<Digest, D::Error> {
-    from.deserialize_any(Digester {
-        includes_key: |key| DECODING_ATTRIBUTES.contains(&key) || key == SPLIT,
+fn decoding_attributes<'de, D: Deserializer<'de>>(from: D) -> Result<JsonDigest, D::Error> {
+    from.deserialize_any(JsonDigester {
+        includes_key: |key| DECODING_ATTRIBUTES.contains(&key) || key == SPLIT_ATTRIBUTE,
     })
 }
 
-struct Digester {
+struct JsonDigester {
     /// Which members count, if the value is an object.
     includes_key: fn(&str) -> bool,
 }
 
-impl<'de> Visitor<'de> for Digester {
-    type Value = Digest;
+impl<'de> Visitor<'de> for JsonDigester {
+    type Value = JsonDigest;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("any JSON value")
     }
 
-    fn visit_unit<E>(self) -> Result<Digest, E> {
-        Ok(Digest::default())
+    fn visit_unit<E>(self) -> Result<JsonDigest, E> {
+        Ok(JsonDigest::default())
     }
 
-    fn visit_bool<E>(self, value: bool) -> Result<Digest, E> {
-        Ok(Digest::of(b'b', &[value.into()]))
+    fn visit_bool<E>(self, value: bool) -> Result<JsonDigest, E> {
+        Ok(JsonDigest::of(b'b', &[value.into()]))
     }
 
-    fn visit_i64<E>(self, value: i64) -> Result<Digest, E> {
-        Ok(Digest::of(b'i', &i128::from(value).to_le_bytes()))
+    fn visit_i64<E>(self, value: i64) -> Result<JsonDigest, E> {
+        Ok(JsonDigest::of(b'i', &i128::from(value).to_le_bytes()))
     }
 
-    fn visit_u64<E>(self, value: u64) -> Result<Digest, E> {
-        Ok(Digest::of(b'i', &i128::from(value).to_le_bytes()))
+    fn visit_u64<E>(self, value: u64) -> Result<JsonDigest, E> {
+        Ok(JsonDigest::of(b'i', &i128::from(value).to_le_bytes()))
     }
 
-    fn visit_f64<E>(self, value: f64) -> Result<Digest, E> {
+    fn visit_f64<E>(self, value: f64) -> Result<JsonDigest, E> {
         Ok(if value.fract() == 0.0 && value.abs() <= u64::MAX as f64 {
-            Digest::of(b'i', &(value as i128).to_le_bytes())
+            JsonDigest::of(b'i', &(value as i128).to_le_bytes())
         } else {
-            Digest::of(b'f', &value.to_le_bytes())
+            JsonDigest::of(b'f', &value.to_le_bytes())
         })
     }
 
-    fn visit_str<E>(self, value: &str) -> Result<Digest, E> {
-        Ok(Digest::of_text(value))
+    fn visit_str<E>(self, value: &str) -> Result<JsonDigest, E> {
+        Ok(JsonDigest::of_text(value))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Digest, A::Error> {
-        let mut digest = Digest::default();
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<JsonDigest, A::Error> {
+        let mut digest = JsonDigest::default();
         while let Some(item) = items.next_element()? {
             digest = digest.followed_by(item);
         }
         Ok(digest)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Digest, A::Error> {
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<JsonDigest, A::Error> {
         let mut sum = 0_u64;
-        while let Some((key, value)) = members.next_entry::<String, Digest>()? {
+        while let Some((key, value)) = members.next_entry::<String, JsonDigest>()? {
             // zarr-python leaves out the byte order of one-byte types.
-            let is_default = value == Digest::default()
-                || (key == "endian" && value == Digest::of_text("little"));
+            let is_default = value == JsonDigest::default()
+                || (key == "endian" && value == JsonDigest::of_text("little"));
             if (self.includes_key)(&key) && !is_default {
-                sum = sum.wrapping_add(Digest::of_text(&key).followed_by(value).0);
+                sum = sum.wrapping_add(JsonDigest::of_text(&key).followed_by(value).0);
             }
         }
-        Ok(Digest(sum))
+        Ok(JsonDigest(sum))
     }
 }

@@ -1,4 +1,4 @@
-//! From finished tiles to the files of a result.
+//! Encoding finished tiles as Zarr chunks and shards.
 
 use gridshift_grid::{Dtype, Shard, Tile};
 use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
@@ -11,26 +11,26 @@ use crate::{ChunkCompressor, Error, Result, TileEncoder, codec::compress};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ZarrEncoder {
     codec: Codec,
-    targets: Vec<Target>,
+    targets: Vec<EncoderTarget>,
     /// The source axes that the result still has.
     axes: Vec<usize>,
-    files: Files,
+    files: FileLayout,
 }
 
-/// What a file of the result is.
+/// What one file of the result holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Files {
+enum FileLayout {
     /// One tile's chunk.
     Plain,
     /// A shard of several tiles' chunks.
     OfTiles(ShardShape),
     /// One tile's chunk, which is encoded as a whole shard of smaller ones.
-    Diced(ShardShape),
+    SubChunked(ShardShape),
 }
 
 /// The array that one field goes to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Target {
+struct EncoderTarget {
     path: String,
     dtype: Dtype,
     layers: u64,
@@ -41,7 +41,7 @@ impl ZarrEncoder {
     pub(super) fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
         let variable = &plan.stages()[sub_shuffle.variable];
         let arrays = ResultArray::all(variable, &variable.parts[sub_shuffle.part]);
-        let target = |array: &ResultArray| Target {
+        let target = |array: &ResultArray| EncoderTarget {
             path: array.path(),
             dtype: array.field.dtype,
             layers: array.field.layers,
@@ -52,9 +52,9 @@ impl ZarrEncoder {
             targets: arrays.iter().map(target).collect(),
             axes: arrays[0].axes().collect(),
             files: match arrays[0].part.is_diced {
-                true => Files::Diced(shape),
-                false if arrays[0].is_sharded() => Files::OfTiles(shape),
-                false => Files::Plain,
+                true => FileLayout::SubChunked(shape),
+                false if arrays[0].is_sharded() => FileLayout::OfTiles(shape),
+                false => FileLayout::Plain,
             },
         }
     }
@@ -68,20 +68,21 @@ impl TileEncoder for ZarrEncoder {
 
     fn encoded_bound(&self, chunk_bytes: u64) -> u64 {
         match &self.files {
-            Files::Diced(shape) => shape.diced_bound(self.codec, chunk_bytes),
+            FileLayout::SubChunked(shape) => shape.sub_chunked_bound(self.codec, chunk_bytes),
             _ => compress::bound(self.codec, chunk_bytes),
         }
     }
 
     fn overhead_bytes(&self, chunk_bytes: u64) -> u64 {
         match &self.files {
-            Files::Diced(shape) => shape.dicing_bytes(self.codec, chunk_bytes),
+            FileLayout::SubChunked(shape) => shape.sub_chunking_bytes(self.codec, chunk_bytes),
             _ => compress::overhead_bytes(self.codec, chunk_bytes),
         }
     }
 
     fn headroom_bytes(&self, chunk_bytes: u64) -> Option<u64> {
-        compress::headroom_bytes(self.codec, chunk_bytes).filter(|_| self.files == Files::Plain)
+        compress::headroom_bytes(self.codec, chunk_bytes)
+            .filter(|_| self.files == FileLayout::Plain)
     }
 
     fn encode_in_place(&self, field: usize, buffer: &mut [u8], headroom: usize) -> Result<usize> {
@@ -90,18 +91,20 @@ impl TileEncoder for ZarrEncoder {
     }
 
     fn encode(&self, field: usize, tile: &Tile, chunk: &[u8], out: &mut [u8]) -> Result<usize> {
-        let Target { path, dtype, layers } = &self.targets[field];
+        let EncoderTarget { path, dtype, layers } = &self.targets[field];
         let elements = layers * tile.chunk_shape.iter().product::<u64>();
         assert_eq!(chunk.len(), elements as usize * dtype.bytes(), "not a chunk of {path}");
         match &self.files {
-            Files::Diced(shape) => shape.dice((self.codec, *dtype), tile, chunk, out),
+            FileLayout::SubChunked(shape) => {
+                shape.encode_sub_chunks((self.codec, *dtype), tile, chunk, out)
+            }
             _ => compress::compress(self.codec, *dtype, chunk, out),
         }
         .map_err(|cause| Error::Unencodable { array: path.clone(), cause })
     }
 
     fn can_stream(&self) -> bool {
-        self.files == Files::Plain && ChunkCompressor::supports(self.codec)
+        self.files == FileLayout::Plain && ChunkCompressor::supports(self.codec)
     }
 
     fn compressor(&self, chunk_bytes: u64) -> Result<ChunkCompressor> {
@@ -117,12 +120,12 @@ impl TileEncoder for ZarrEncoder {
 
     fn shard_index(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
         match &self.files {
-            Files::OfTiles(shape) => shape.index_of_tiles(shard, lengths),
-            Files::Plain | Files::Diced(_) => Vec::new(),
+            FileLayout::OfTiles(shape) => shape.index_of_tiles(shard, lengths),
+            FileLayout::Plain | FileLayout::SubChunked(_) => Vec::new(),
         }
     }
 
     fn index_bytes(&self) -> u64 {
-        if let Files::OfTiles(shape) = &self.files { shape.index_bytes() } else { 0 }
+        if let FileLayout::OfTiles(shape) = &self.files { shape.index_bytes() } else { 0 }
     }
 }

@@ -7,14 +7,14 @@ use gridshift_grid::InvalidRequest;
 use gridshift_storage::{BOOKKEEPING, key_in};
 use serde_json::{Value, json};
 
-use super::{coordinates::Encoded, document::DOCUMENT_NAME};
+use super::{coordinates::EncodedCoordinate, document::DOCUMENT_NAME};
 use crate::{Attributes, cf::attributes::prune_references, json::to_text};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
 #[derive(Default)]
 pub(crate) struct Hierarchy {
     groups: BTreeMap<String, Attributes>,
-    /// By group, and then by name.
+    /// Each array's metadata, by group and then by name.
     arrays: BTreeMap<String, BTreeMap<String, Value>>,
     chunks: Vec<(String, Bytes)>,
 }
@@ -61,13 +61,13 @@ impl Hierarchy {
         &mut self,
         group: &str,
         name: &str,
-        it: Encoded,
+        it: EncodedCoordinate,
     ) -> Result<(), InvalidRequest> {
         self.chunks.push((format!("{}/{}", key_in(group, name), it.key), it.chunk));
         self.add_array(group, name, it.metadata)
     }
 
-    /// Every object by its key, each after all that it describes, so the root comes last.
+    /// Every object with its key. Each comes after all that it describes, so the root comes last.
     pub fn into_objects(mut self) -> Vec<(String, Bytes)> {
         self.prune_references();
         let mut objects = self.chunks;

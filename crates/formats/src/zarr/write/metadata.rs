@@ -1,4 +1,4 @@
-//! All of a result but the chunks that its job writes.
+//! The metadata and the coordinates of a Zarr result.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,9 +8,9 @@ use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
 use gridshift_reduce::Reduction;
 
 use super::{
-    QUANTILE, SPLIT,
+    QUANTILE, SPLIT_ATTRIBUTE,
     array::ResultArray,
-    coordinates::{self, Extent, Selected, failed},
+    coordinates::{self, DimRanges, SelectedCoordinate, failed},
     hierarchy::Hierarchy,
     periods,
 };
@@ -25,40 +25,45 @@ pub(super) async fn objects(
     let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
     let mut inherited = attributes::of_group(catalog.attributes(), &request);
     let auxiliary = auxiliary_coordinates(catalog);
-    let (mut tree, mut selected) = (Hierarchy::default(), BTreeMap::new());
+    let (mut hierarchy, mut selected) = (Hierarchy::default(), BTreeMap::new());
     for (name, members) in groups(plan) {
-        let group = Group { catalog, plan, name, members, auxiliary: &auxiliary };
+        let group = ResultGroup { catalog, plan, name, members, auxiliary: &auxiliary };
         let extent = extent(group.members.iter().map(|(variable, part)| (*variable, &part.region)));
         for name in group.carried_coordinates().into_keys() {
             if !selected.contains_key(name) {
-                selected.insert(name, Selected::read(name, catalog, &selection).await?);
+                selected.insert(name, SelectedCoordinate::read(name, catalog, &selection).await?);
             }
             let selected = selected.get_mut(name).expect("it has just been read");
-            tree.add_coordinate(group.name, name, selected.within(&extent).map_err(failed(name))?)?;
+            hierarchy.add_coordinate(
+                group.name,
+                name,
+                selected.within(&extent).map_err(failed(name))?,
+            )?;
         }
-        group.add_quantiles(&mut tree)?;
-        group.add_arrays(&mut tree)?;
-        // What the group's `coordinates` names is to xarray a coordinate, and no data variable.
-        let bounds = group.add_periods(&mut tree)?;
+        group.add_quantiles(&mut hierarchy)?;
+        group.add_arrays(&mut hierarchy)?;
+        // xarray treats what the group's `coordinates` attribute names as a coordinate, and not as
+        // data.
+        let bounds = group.add_periods(&mut hierarchy)?;
         attributes::add_coordinates(&mut inherited, bounds.iter().map(String::as_str));
-        tree.add_group(name, inherited.clone());
+        hierarchy.add_group(name, inherited.clone());
     }
-    tree.add_group("", root_attributes(inherited, plan));
-    Ok(tree.into_objects())
+    hierarchy.add_group("", root_attributes(inherited, plan));
+    Ok(hierarchy.into_objects())
 }
 
-type Members<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
+type GroupStages<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
 
 /// One Zarr group of the result, with its share of each variable.
-struct Group<'a> {
+struct ResultGroup<'a> {
     catalog: &'a dyn Catalog,
     plan: &'a PhysicalPlan,
     name: &'a str,
-    members: Members<'a>,
+    members: GroupStages<'a>,
     auxiliary: &'a BTreeSet<&'a str>,
 }
 
-impl<'a> Group<'a> {
+impl<'a> ResultGroup<'a> {
     /// The source's coordinates that lie along no reduced dimension: those that xarray attaches to
     /// the variables, and the bounds and grid mappings that any of these name.
     fn carried_coordinates(&self) -> BTreeMap<&'a str, &'a Coordinate> {
@@ -87,27 +92,33 @@ impl<'a> Group<'a> {
     }
 
     /// Adds the coordinate of each dimension that is grouped, and returns the names of their bounds.
-    fn add_periods(&self, tree: &mut Hierarchy) -> Result<Vec<String>> {
+    fn add_periods(&self, hierarchy: &mut Hierarchy) -> Result<Vec<String>> {
         let grouped = self.members.iter().filter_map(|(variable, _)| {
             let axis = variable.roles.iter().position(|role| *role == AxisRole::Grouped)?;
             Some((&variable.dims[axis], variable.period_edges.as_ref()?))
         });
         let add = |(dim, edges): (&String, &Vec<i64>)| {
-            periods::add(tree, self.name, dim, &self.catalog.coordinates()[dim].attributes, edges)
+            periods::add(
+                hierarchy,
+                self.name,
+                dim,
+                &self.catalog.coordinates()[dim].attributes,
+                edges,
+            )
         };
         grouped.collect::<BTreeMap<_, _>>().into_iter().map(add).collect()
     }
 
-    fn add_quantiles(&self, tree: &mut Hierarchy) -> Result<()> {
+    fn add_quantiles(&self, hierarchy: &mut Hierarchy) -> Result<()> {
         if let Some(levels) = self.quantiles() {
             let dims = Vec::from_iter((levels.len() > 1).then(|| QUANTILE.to_owned()));
             let quantile = coordinates::floats(&dims, levels, Attributes::new());
-            tree.add_coordinate(self.name, QUANTILE, quantile.map_err(failed(QUANTILE))?)?;
+            hierarchy.add_coordinate(self.name, QUANTILE, quantile.map_err(failed(QUANTILE))?)?;
         }
         Ok(())
     }
 
-    fn add_arrays(&self, tree: &mut Hierarchy) -> Result<()> {
+    fn add_arrays(&self, hierarchy: &mut Hierarchy) -> Result<()> {
         for (variable, part) in &self.members {
             let source = &self.attributes_of(variable);
             let arrays = ResultArray::all(variable, part);
@@ -117,14 +128,14 @@ impl<'a> Group<'a> {
                     |dim: &str| Some(&self.catalog.coordinates().get(dim)?.attributes);
                 let metadata =
                     array.metadata(attributes::of_array(source, array, &count, of_coordinate));
-                tree.add_array(self.name, &array.name(), metadata)?;
+                hierarchy.add_array(self.name, &array.name(), metadata)?;
             }
         }
         Ok(())
     }
 
-    /// Its own attributes, naming every auxiliary coordinate that applies to it. In the source
-    /// another variable may have named them, which the result need not include.
+    /// The variable's attributes, naming every auxiliary coordinate that applies to it. In the
+    /// source another variable may have named them, which the result need not include.
     fn attributes_of(&self, variable: &Stage) -> Attributes {
         let mut attributes = self.catalog.variable_attributes(&variable.name).clone();
         let applies = |name: &&str| {
@@ -147,14 +158,14 @@ impl<'a> Group<'a> {
     }
 }
 
-/// What any `coordinates` attribute of the source names.
+/// The arrays that any `coordinates` attribute of the source names.
 fn auxiliary_coordinates(catalog: &dyn Catalog) -> BTreeSet<&str> {
     let of_variables = catalog.dataset().variables.keys().map(|it| catalog.variable_attributes(it));
     of_variables.chain([catalog.attributes()]).flat_map(attributes::coordinates).collect()
 }
 
-fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, Members<'_>> {
-    let mut groups = BTreeMap::<_, Members>::new();
+fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, GroupStages<'_>> {
+    let mut groups = BTreeMap::<_, GroupStages>::new();
     for variable in plan.stages() {
         for part in &variable.parts {
             groups.entry(part.group.as_str()).or_default().push((variable, part));
@@ -163,7 +174,7 @@ fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, Members<'_>> {
     groups
 }
 
-fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> Extent<'a> {
+fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> DimRanges<'a> {
     let axes = regions.flat_map(|(variable, region)| variable.dims.iter().zip(&region.0));
     axes.map(|(dim, range)| (dim.as_str(), range.clone())).collect()
 }
@@ -175,7 +186,7 @@ fn root_attributes(mut attributes: Attributes, plan: &PhysicalPlan) -> Attribute
     });
     let split = Vec::from_iter(split.collect::<BTreeSet<_>>());
     if !split.is_empty() {
-        attributes.insert(SPLIT.into(), split.join(" ").into());
+        attributes.insert(SPLIT_ATTRIBUTE.into(), split.join(" ").into());
     }
     attributes
 }

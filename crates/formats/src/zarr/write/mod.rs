@@ -2,15 +2,15 @@
 //!
 //! ```text
 //!   p90.zarr/
-//!     zarr.json              attributes, and all metadata consolidated   ┐ the outline, written
+//!     zarr.json              attributes, and all metadata consolidated   ┐ the metadata, written
 //!     time/ lat/ quantile/   coordinates                                 │ when DEST is claimed
 //!     t2m/zarr.json                                                      ┘
 //!     t2m/c/0/2/5            a tile, or a shard of them                  ┐ from the encoder,
 //!     t2m_count/c/0/2/5                                                  ┘ after the manifest
 //! ```
 //!
-//! In the groups layout the same lies in a group for each period. The invariants: every byte is a
-//! function of the input and the request, and a chunk that is absent does not read as data.
+//! In the groups layout there is such a group for each period. Every byte is a function of the
+//! source and the plan, and a chunk that is absent does not read as data (journal 007).
 
 pub(crate) mod array;
 pub(crate) mod coordinates;
@@ -37,7 +37,7 @@ use crate::{Catalog, Result, ResultEncoder, ResultSink, sink::json_bytes};
 pub(crate) const QUANTILE: &str = "quantile";
 
 /// The root's attribute that names the dimensions along which its groups are joined again.
-pub(crate) const SPLIT: &str = "split_into_groups";
+pub(crate) const SPLIT_ATTRIBUTE: &str = "split_into_groups";
 
 /// The [`ResultSink`] that writes a Zarr v3 group which xarray opens.
 pub struct ZarrSink;

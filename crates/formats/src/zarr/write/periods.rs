@@ -17,17 +17,18 @@ use crate::{Attributes, Result, cf::attributes};
 ///
 /// The group's other arrays must be there already, so that the bounds can avoid their names.
 pub(crate) fn add(
-    tree: &mut Hierarchy,
+    hierarchy: &mut Hierarchy,
     group: &str,
     dim: &str,
     source: &Attributes,
     edges: &[i64],
 ) -> Result<String> {
     let name = unused(format!("{dim}_bounds"), |name| {
-        tree.has_array(group, name) || tree.lengths_along(group, name).next().is_some()
+        hierarchy.has_array(group, name) || hierarchy.lengths_along(group, name).next().is_some()
     });
     let side = unused("bounds".into(), |side| {
-        tree.has_array(group, side) || tree.lengths_along(group, side).any(|length| length != 2)
+        hierarchy.has_array(group, side)
+            || hierarchy.lengths_along(group, side).any(|length| length != 2)
     });
     let starts = &edges[..edges.len() - 1];
     let count = starts.len() as u64;
@@ -40,10 +41,10 @@ pub(crate) fn add(
     of_bounds.retain(|key, _| key == "units" || key == "calendar");
 
     let labels = integers(&[dim.into()], &[count], starts, of_labels);
-    tree.add_coordinate(group, dim, labels.map_err(failed(dim))?)?;
+    hierarchy.add_coordinate(group, dim, labels.map_err(failed(dim))?)?;
     let pairs: Vec<_> = edges.windows(2).flatten().copied().collect();
     let bounds = integers(&[dim.into(), side], &[count, 2], &pairs, of_bounds);
-    tree.add_coordinate(group, &name, bounds.map_err(failed(&name))?)?;
+    hierarchy.add_coordinate(group, &name, bounds.map_err(failed(&name))?)?;
     Ok(name)
 }
 

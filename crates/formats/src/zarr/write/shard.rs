@@ -1,4 +1,7 @@
-//! The two ways in which a Zarr shard is made: of tiles, or by dicing one tile.
+//! Writing Zarr shards: from several tiles, or by splitting one tile into sub-chunks.
+//!
+//! The format is in
+//! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/index.html>.
 
 use std::io;
 
@@ -8,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::compress;
 
-/// An offset and a length.
+/// The size of an index entry: an offset and a length.
 const INDEX_ENTRY_BYTES: u64 = 16;
+/// The size of the CRC-32C that ends an index.
 const INDEX_CHECKSUM_BYTES: u64 = 4;
 
 /// The length of a shard on each source axis, in chunks.
@@ -28,7 +32,7 @@ impl ShardShape {
     /// The index of `shard`, given the `lengths` of its tiles' encoded chunks.
     pub fn index_of_tiles(&self, shard: &Shard, lengths: &[u64]) -> Vec<u8> {
         assert_eq!(lengths.len(), shard.tiles.len(), "one length for each tile");
-        let mut index = Index::new(self);
+        let mut index = ShardIndexWriter::new(self);
         for ((_, place), &length) in shard.tiles.iter().zip(lengths) {
             let entry = place.iter().zip(&self.0).fold(0, |flat, (at, n)| flat * n + at);
             index.append(entry as usize, length);
@@ -36,13 +40,13 @@ impl ShardShape {
         index.into_bytes()
     }
 
-    /// The most that [`Self::dice`] writes, for a tile whose result has `bytes`.
-    pub fn diced_bound(&self, codec: Codec, bytes: u64) -> u64 {
+    /// The most that [`Self::encode_sub_chunks`] writes, for a tile whose result has `bytes`.
+    pub fn sub_chunked_bound(&self, codec: Codec, bytes: u64) -> u64 {
         self.chunks() * compress::bound(codec, bytes / self.chunks()) + self.index_bytes()
     }
 
-    /// The most that [`Self::dice`] allocates: a chunk, a start for each of its rows, and tables.
-    pub fn dicing_bytes(&self, codec: Codec, bytes: u64) -> u64 {
+    /// The most that [`Self::encode_sub_chunks`] allocates: a chunk, a start for each of its rows, and tables.
+    pub fn sub_chunking_bytes(&self, codec: Codec, bytes: u64) -> u64 {
         let chunk_bytes = bytes / self.chunks();
         let starts_bytes = 2 * size_of::<usize>() as u64 * chunk_bytes;
         compress::overhead_bytes(codec, chunk_bytes)
@@ -51,21 +55,22 @@ impl ShardShape {
     }
 
     /// Writes `result`, which is all layers of `tile`, as a whole shard. Returns its length.
-    pub fn dice(
+    pub fn encode_sub_chunks(
         &self,
         (codec, dtype): (Codec, Dtype),
         tile: &Tile,
         result: &[u8],
         out: &mut [u8],
     ) -> io::Result<usize> {
-        let dicing = Dicing::new(self, tile, dtype, result.len());
-        let (mut compress, mut index) = (compress::repeatedly(codec, dtype)?, Index::new(self));
-        let mut chunk = Vec::with_capacity(dicing.rows.len() * dicing.row_bytes);
-        for (entry, corner) in dicing.corners.iter().enumerate() {
+        let offsets = SubChunkOffsets::new(self, tile, dtype, result.len());
+        let (mut compress, mut index) =
+            (compress::repeatedly(codec, dtype)?, ShardIndexWriter::new(self));
+        let mut chunk = Vec::with_capacity(offsets.rows.len() * offsets.row_bytes);
+        for (entry, corner) in offsets.corners.iter().enumerate() {
             let Some(corner) = corner else { continue };
             chunk.clear();
-            for row in &dicing.rows {
-                chunk.extend_from_slice(&result[corner + row..][..dicing.row_bytes]);
+            for row in &offsets.rows {
+                chunk.extend_from_slice(&result[corner + row..][..offsets.row_bytes]);
             }
             let len = compress(&chunk, &mut out[index.end as usize..])?;
             index.append(entry, len as u64);
@@ -77,7 +82,7 @@ impl ShardShape {
 }
 
 /// Where the chunks of a tile lie in its result, in bytes.
-struct Dicing {
+struct SubChunkOffsets {
     /// The start of each chunk, in C order. `None` for those beyond the array's edge.
     corners: Vec<Option<usize>>,
     /// The start of each row of a chunk, from its corner.
@@ -85,13 +90,13 @@ struct Dicing {
     row_bytes: usize,
 }
 
-impl Dicing {
+impl SubChunkOffsets {
     fn new(shard: &ShardShape, tile: &Tile, dtype: Dtype, result_bytes: usize) -> Self {
         let layer_bytes = tile.chunk_shape.iter().product::<u64>() as usize * dtype.bytes();
         let rows = (0..result_bytes).step_by(layer_bytes).collect();
-        let mut dicing = Self { corners: vec![Some(0)], rows, row_bytes: layer_bytes };
+        let mut offsets = Self { corners: vec![Some(0)], rows, row_bytes: layer_bytes };
         let (mut stride, shape) = (layer_bytes, tile.region.shape());
-        // Past the last axis that is diced, a chunk's elements are consecutive.
+        // After the last axis that is split, a chunk's elements are consecutive.
         let diced = shard.0.iter().rposition(|&chunks| chunks > 1).map_or(0, |axis| axis + 1);
         for (axis, &chunks) in shard.0[..diced].iter().enumerate() {
             let len = (tile.chunk_shape[axis] / chunks) as usize;
@@ -101,26 +106,26 @@ impl Dicing {
                 let starts = (0..chunks as usize).map(move |chunk| chunk * len);
                 starts.map(move |at| corner.filter(|_| at < cells).map(|it| it + at * stride))
             };
-            dicing.corners = dicing.corners.iter().flat_map(along).collect();
+            offsets.corners = offsets.corners.iter().flat_map(along).collect();
             if axis + 1 < diced {
                 let steps = |&row: &usize| (0..len).map(move |at| row + at * stride);
-                dicing.rows = dicing.rows.iter().flat_map(steps).collect();
+                offsets.rows = offsets.rows.iter().flat_map(steps).collect();
             }
-            dicing.row_bytes = len * stride;
+            offsets.row_bytes = len * stride;
         }
-        dicing
+        offsets
     }
 }
 
 /// Where each chunk of a shard lies in its file.
-struct Index {
+struct ShardIndexWriter {
     entries: Vec<[u64; 2]>,
     end: u64,
 }
 
-impl Index {
+impl ShardIndexWriter {
     fn new(shard: &ShardShape) -> Self {
-        // Places beyond the array's edge stay all ones, which is how Zarr marks a missing chunk.
+        // Entries beyond the array's edge stay all ones, which is how Zarr marks an absent chunk.
         Self { entries: vec![[u64::MAX; 2]; shard.chunks() as usize], end: 0 }
     }
 

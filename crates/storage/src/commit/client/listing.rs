@@ -12,21 +12,21 @@ use object_store::path::Path;
 use super::{DELETE_BATCH, DestClient};
 use crate::Result;
 
-/// A listing's size is not known beforehand; this is S3's answer for about 200,000 objects.
+/// The size that a listing's timeout assumes: S3's response for about 200,000 objects.
 const LISTING_BYTES: u64 = 64 << 20;
 
-/// No folder that Gridshift makes lies deeper than this below one that it removes.
+/// Gridshift's own folders lie at most this deep below one that it removes.
 const MAX_FOLDER_DEPTH: usize = 2;
 
-/// Something that lies directly in a folder.
+/// An object or a folder that lies directly in a listed folder.
 pub(crate) enum ListedChild {
     Object { key: Path, len: u64 },
     Folder(Path),
 }
 
 impl DestClient {
-    /// What `pick` makes of the children of `folder`. In a user's DEST the listing stops once
-    /// `max_picked` have been picked.
+    /// Lists `folder`, and returns what `pick` makes of its children. In a user's DEST the listing
+    /// stops once `max_picked` have been picked.
     pub async fn list<T>(
         &self,
         folder: &Path,
@@ -47,7 +47,8 @@ impl DestClient {
         Ok(objects.chain(folders).filter_map(pick).collect())
     }
 
-    /// Relies on a store listing all objects of one folder in a row.
+    /// Like [`Self::list`], from a recursive listing. It relies on the store listing a folder's
+    /// objects consecutively.
     async fn stream_children<T>(
         &self,
         folder: &Path,
@@ -102,7 +103,7 @@ impl DestClient {
             let keys = self.retry("list", folder, LISTING_BYTES, list).await?;
             // S3 lists a key that ends in a slash without it, so deleting it has no effect.
             let is_last = keys.len() < DELETE_BATCH || keys == previous;
-            let parents = keys.iter().filter(|_| self.has_folders()).flat_map(|key| {
+            let parents = keys.iter().filter(|_| self.is_file_system()).flat_map(|key| {
                 let depths = (depth + 1..key.parts().count()).take(MAX_FOLDER_DEPTH);
                 depths.map(|depth| key.parts().take(depth).collect::<Path>())
             });

@@ -1,5 +1,5 @@
-//! The requests that the protocol makes of a store: each with a deadline, retried while that may
-//! help, and failing with the object's name.
+//! The requests that the commit protocol sends to DEST. Each has a timeout, is retried after a
+//! transient error, and fails with the object's name.
 
 pub(crate) mod listing;
 mod multipart;
@@ -8,35 +8,26 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_tuning::tuning;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{RecordBudget, records::envelope};
-use crate::{
-    Error, Location, Result, error::FailureKind, fs::SyncBeforeRead, read::bulk_stat::bulk_stat,
-};
+use crate::{Backoff, Error, Location, Result, fs::SyncBeforeRead, read::bulk_stat::bulk_stat};
 
 /// The most requests that one call keeps in flight.
-pub(crate) const IN_FLIGHT: usize = 64;
-
-/// No attempt starts later than this after the first.
-const PATIENCE: Duration = Duration::from_secs(15);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-
-/// An attempt gets this long, and the time that its bytes take at the slowest rate.
-const DEADLINE: Duration = Duration::from_secs(30);
-const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+pub(crate) const MAX_IN_FLIGHT: usize = 64;
 
 /// S3 deletes this many objects in one request.
 pub(crate) const DELETE_BATCH: usize = 1000;
 
+/// A client of the store that holds DEST.
 #[derive(Clone, Debug)]
 pub(crate) struct DestClient {
     pub store: Arc<dyn ObjectStore>,
     pub location: Location,
-    /// For the records that are being read.
+    /// Limits the records that are being read into memory.
     reading: Arc<RecordBudget>,
     /// For the parts of objects that are copied through this process.
     pub copying: Arc<RecordBudget>,
@@ -51,8 +42,9 @@ impl DestClient {
         Self { store, location, reading, copying: RecordBudget::new(multipart::PART_BYTES as u32) }
     }
 
-    /// Whether this is a file system, which can also rename, and must be told to sync.
-    pub fn has_folders(&self) -> bool {
+    /// Whether DEST is on a file system, which can rename, keeps empty folders, and must be told to
+    /// sync.
+    pub fn is_file_system(&self) -> bool {
         self.location.as_path().is_some()
     }
 
@@ -89,25 +81,26 @@ impl DestClient {
 
     /// Makes sure that `keys`, which have all been seen, survive a power loss. A folder is synced
     /// once for all its names.
-    pub async fn make_durable(&self, keys: &[Path], width: usize) -> Result<()> {
-        let keys = keys.iter().filter(|_| self.has_folders());
+    pub async fn make_durable(&self, keys: &[Path], concurrency: usize) -> Result<()> {
+        let keys = keys.iter().filter(|_| self.is_file_system());
         let by_folder: BTreeMap<_, _> = keys.map(|key| (key.parent(), key)).collect();
         let one_of_each: Vec<_> = by_folder.into_values().collect();
-        let synced = each(&one_of_each, width, |key| async {
+        let synced = each(&one_of_each, concurrency, |key| async {
             let len = self.durable_len(key).await?;
             len.ok_or_else(|| self.damaged(key, "it was removed while a job ran"))
         });
         synced.await.map(drop)
     }
 
-    /// The durable lengths of those `keys` that are cheaply seen. It proves no absence.
-    pub async fn bulk_stat(&self, keys: &[Path], width: usize) -> Result<Vec<Option<u64>>> {
-        if !self.has_folders() {
+    /// The durable lengths of those `keys` that a few requests show. `None` does not prove that a
+    /// key is absent.
+    pub async fn bulk_stat(&self, keys: &[Path], concurrency: usize) -> Result<Vec<Option<u64>>> {
+        if !self.is_file_system() {
             return Ok(bulk_stat(&*self.store, keys, |object| Some(object.size)).await);
         }
-        let lens = each(keys, width, |key| self.len(key)).await?;
+        let lens = each(keys, concurrency, |key| self.len(key)).await?;
         let seen = keys.iter().zip(&lens).filter_map(|(key, len)| len.map(|_| key.clone()));
-        self.make_durable(&seen.collect::<Vec<_>>(), width).await?;
+        self.make_durable(&seen.collect::<Vec<_>>(), concurrency).await?;
         Ok(lens)
     }
 
@@ -119,15 +112,15 @@ impl DestClient {
 
     pub async fn write(&self, key: &Path, bytes: Bytes) -> Result<()> {
         let len = bytes.len() as u64;
-        if self.needs_upload_in_parts(len) {
+        if self.needs_multipart_upload(len) {
             return self.upload_in_parts(key, &bytes).await;
         }
         self.retry("write", key, len, || self.store.put(key, bytes.clone().into())).await.map(drop)
     }
 
-    /// Put-if-absent. Returns what the object durably holds now, whoever wrote it: so a lost reply
-    /// looks like a race that was lost to oneself, and needs no handling of its own. What
-    /// another has written counts as damaged if it has more than `max_bytes`.
+    /// Put-if-absent. Returns what the object durably holds now, whoever wrote it. So a lost
+    /// response looks like a race that was lost to oneself, and needs no special handling. Another
+    /// writer's object counts as damaged if it has more than `max_bytes`.
     pub async fn create(&self, key: &Path, bytes: Bytes, max_bytes: u64) -> Result<Bytes> {
         if self.put_if_absent(key, &bytes).await? {
             return Ok(bytes);
@@ -164,7 +157,7 @@ impl DestClient {
             return self.copy_in_parts(from, to, len).await;
         }
         let place = || async {
-            found(if self.has_folders() {
+            found(if self.is_file_system() {
                 self.store.rename(from, to).await
             } else {
                 self.store.copy(from, to).await
@@ -178,7 +171,7 @@ impl DestClient {
         for batch in keys.chunks(DELETE_BATCH) {
             self.retry("clean up", folder, 0, || self.delete(batch.to_vec())).await?;
         }
-        if self.has_folders() {
+        if self.is_file_system() {
             self.retry("clean up", folder, 0, || self.delete(vec![folder.clone()])).await?;
         }
         Ok(())
@@ -192,7 +185,7 @@ impl DestClient {
         Ok(())
     }
 
-    /// Runs `request`, which moves about `len` bytes, until it succeeds or hope is gone.
+    /// Runs `request`, which transfers about `len` bytes, with [`Backoff::for_commits`].
     pub async fn retry<T, F>(
         &self,
         action: &'static str,
@@ -204,24 +197,18 @@ impl DestClient {
         F: Future<Output = object_store::Result<T>>,
     {
         let allowed = request_timeout(len);
-        let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
+        let mut backoff = Backoff::for_commits();
         loop {
             // Boxed, or the futures of all callers would each hold a whole request.
-            let cause = match within(allowed, &mut waited, Box::pin(request())).await {
+            let error = match within(allowed, &mut backoff.waited, Box::pin(request())).await {
                 Ok(answer) => return Ok(answer),
-                Err(cause) => cause,
+                Err(cause) => Error::store(action, self.name(key), cause),
             };
-            if FailureKind::of(&cause) != FailureKind::Passing || waited + pause > PATIENCE {
-                return Err(Error::store(action, self.name(key), cause));
-            }
-            tracing::debug!(%key, %cause, "cannot {action} an object; trying again");
-            sleep(pause).await;
-            waited += pause;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            backoff.wait_after(error).await?;
         }
     }
 
-    /// The full address of `key`, for people.
+    /// The full address of `key`, for messages.
     pub fn name(&self, key: &Path) -> Location {
         self.location.join(key.as_ref())
     }
@@ -231,8 +218,8 @@ impl DestClient {
     }
 }
 
-/// Awaits `request` for as long as is `allowed`, and adds the wait to `waited`. A time in which
-/// this process was stopped says nothing about the store, so it counts as one tick.
+/// Awaits `request` for the time that is `allowed`, and adds the wait to `waited`. A time in which
+/// this process was stopped says nothing about the store, so it counts as one second.
 async fn within<T>(
     allowed: Duration,
     waited: &mut Duration,
@@ -261,10 +248,11 @@ pub(crate) async fn with_deadline<T>(
 
 /// How long one attempt at a request that moves `len` bytes may take.
 pub(crate) fn request_timeout(len: u64) -> Duration {
-    DEADLINE + Duration::from_secs(len / SLOWEST_BYTES_PER_S)
+    tuning().store.commit_request_timeout
+        + Duration::from_secs(len / tuning().store.min_commit_bytes_per_s)
 }
 
-/// Takes absence for an answer.
+/// Turns "not found" into `None`.
 pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match outcome {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -272,19 +260,19 @@ pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result
     }
 }
 
-/// Does `work` on all `items`, `width` at a time, and keeps their order.
+/// Does `work` on all `items`, `concurrency` at a time, and returns the results in order.
 pub(crate) async fn each<'a, T, R, F>(
     items: &'a [T],
-    width: usize,
+    concurrency: usize,
     work: impl Fn(&'a T) -> F,
 ) -> Result<Vec<R>>
 where
     F: Future<Output = Result<R>>,
 {
-    stream::iter(0..items.len()).map(|i| work(&items[i])).buffered(width).try_collect().await
+    stream::iter(0..items.len()).map(|i| work(&items[i])).buffered(concurrency).try_collect().await
 }
 
 /// How many requests each of `tasks` may keep in flight, when they run side by side.
-pub(crate) fn share_of(tasks: usize) -> usize {
-    IN_FLIGHT / tasks.clamp(1, IN_FLIGHT)
+pub(crate) fn concurrency_share(tasks: usize) -> usize {
+    MAX_IN_FLIGHT / tasks.clamp(1, MAX_IN_FLIGHT)
 }

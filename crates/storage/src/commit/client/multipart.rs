@@ -11,19 +11,23 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{DestClient, found};
 use crate::Result;
 
-/// S3 takes up to 5 GiB at once, but a request must also end in time on a slow link.
-const MOST_PUT_BYTES: u64 = 32 << 20;
-const MOST_PARTS: u64 = 10_000;
+/// A larger file is uploaded in parts. S3 takes up to 5 GiB at once, but a request must also end in
+/// time on a slow link.
+const MAX_PUT_BYTES: u64 = 32 << 20;
+/// The most parts that S3 allows in one upload.
+const MAX_PARTS: u64 = 10_000;
+/// The usual size of a part.
 pub(super) const PART_BYTES: u64 = 8 << 20;
+/// How many parts of one upload are sent at once.
 const PARTS_IN_FLIGHT: usize = 4;
 
 impl DestClient {
-    pub fn needs_upload_in_parts(&self, len: u64) -> bool {
-        len > MOST_PUT_BYTES && !self.has_folders()
+    pub fn needs_multipart_upload(&self, len: u64) -> bool {
+        len > MAX_PUT_BYTES && !self.is_file_system()
     }
 
     pub fn needs_copy_in_parts(&self, len: u64) -> bool {
-        len > tuning().store.max_server_copy_bytes && !self.has_folders()
+        len > tuning().store.max_server_copy_bytes && !self.is_file_system()
     }
 
     pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
@@ -48,7 +52,7 @@ impl DestClient {
     pub async fn checksum(&self, key: &Path, len: u64) -> Result<u64> {
         let mut hasher = Box::new(Xxh3::new());
         // Reading a file costs little per call, and the allocator may keep a buffer in each arena.
-        let step = if self.has_folders() { 1 << 20 } else { PART_BYTES };
+        let step = if self.is_file_system() { 1 << 20 } else { PART_BYTES };
         for range in ranges(len, step) {
             let part = || self.store.get_range(key, range.clone());
             hasher.update(&self.retry("read", key, PART_BYTES, part).await?);
@@ -91,7 +95,7 @@ impl DestClient {
 }
 
 fn part_len(len: u64) -> u64 {
-    PART_BYTES.max(len.div_ceil(MOST_PARTS))
+    PART_BYTES.max(len.div_ceil(MAX_PARTS))
 }
 
 fn ranges(len: u64, step: u64) -> impl Iterator<Item = Range<u64>> {

@@ -9,15 +9,16 @@ use super::layout;
 use crate::{
     Destination, Error, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
     ResultMetadata,
-    commit::client::{IN_FLIGHT, each},
+    commit::client::{MAX_IN_FLIGHT, each},
 };
 
 /// The most that is read of a record or a document whose length no plan limits.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 
-/// A `zarr.json` in a user's DEST may be this many times as long as it was written, since
-/// zarr-python indents it, and so many bytes more for added attributes.
+/// A document in a user's DEST may grow to this many times its written length, because libraries
+/// indent it.
 const MAX_DOCUMENT_GROWTH: u64 = 4;
+/// How much more a document in a user's DEST may grow by added attributes.
 const MAX_ADDED_ATTRIBUTE_BYTES: u64 = 256 << 10;
 
 /// What a whole result consists of, so that it can be verified without its source.
@@ -25,9 +26,9 @@ const MAX_ADDED_ATTRIBUTE_BYTES: u64 = 256 << 10;
 pub(crate) struct ResultContents {
     /// The label of each sub-shuffle.
     pub labels: Vec<String>,
-    /// Its metadata and coordinates, by key.
+    /// The result's metadata and coordinates, by key.
     pub objects: BTreeMap<String, ExpectedObject>,
-    /// For `verify`. A job goes by those of its own plan.
+    /// The limits that `verify` uses. A job uses those of its own plan.
     pub limits: ManifestLimits,
 }
 
@@ -37,13 +38,14 @@ pub(crate) struct RecordedContents {
     objects: BTreeMap<String, ExpectedObject>,
 }
 
-/// What one object of the outline must hold.
+/// What one object of the result's metadata must hold.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum ExpectedObject {
     /// Exactly these bytes: the chunk of a coordinate.
     Bytes { len: u64, checksum: u64 },
-    /// A `zarr.json` with this [`MetadataFormat::digest`]. It was `len` bytes long when it was written.
+    /// A document with this [`MetadataFormat::digest`]. It was `len` bytes long when it was
+    /// written.
     Document { len: u64, digest: u64 },
 }
 
@@ -63,12 +65,16 @@ impl ExpectedObject {
 }
 
 impl ResultContents {
-    pub fn of(outline: &ResultMetadata, format: &dyn MetadataFormat) -> Self {
-        let objects = outline
+    pub fn of(metadata: &ResultMetadata, format: &dyn MetadataFormat) -> Self {
+        let objects = metadata
             .objects
             .iter()
             .map(|(key, bytes)| (key.clone(), ExpectedObject::of(key, bytes, format)));
-        Self { labels: outline.labels.clone(), objects: objects.collect(), limits: outline.limits }
+        Self {
+            labels: metadata.labels.clone(),
+            objects: objects.collect(),
+            limits: metadata.limits,
+        }
     }
 
     /// The key of an object that is in only one of the two, or that differs between them.
@@ -83,13 +89,13 @@ impl Destination {
     /// The contents of the result of the claim `id`, unless they have yet to be recorded.
     pub(crate) async fn contents(&self, id: u64) -> Result<Option<ResultContents>> {
         let key = layout::contents(id);
-        let record = self.objects.read(&key, MAX_RECORD_BYTES).await?;
-        record.map(|record| self.objects.decode(&key, &record)).transpose()
+        let record = self.client.read(&key, MAX_RECORD_BYTES).await?;
+        record.map(|record| self.client.decode(&key, &record)).transpose()
     }
 
     /// The metadata and coordinates that are absent or not as in `contents`. Unless `deep`, only
     /// the lengths of coordinates are compared.
-    pub(crate) async fn audit_outline(
+    pub(crate) async fn verify_metadata(
         &self,
         contents: &ResultContents,
         deep: bool,
@@ -97,19 +103,19 @@ impl Destination {
     ) -> Result<Vec<Problem>> {
         let objects: Vec<_> = contents.objects.iter().collect();
         let hashes = &objects.iter().map(|(key, it)| (key.as_str(), it.hash())).collect();
-        let findings = each(&objects, IN_FLIGHT, |&(key, &expected)| async move {
-            let flaw = match self.is_as_expected(hashes, key, expected, deep, format).await {
+        let problems = each(&objects, MAX_IN_FLIGHT, |&(key, &expected)| async move {
+            let kind = match self.is_as_expected(hashes, key, expected, deep, format).await {
                 Ok(None) => ProblemKind::Unpublished,
                 Ok(Some(true)) => return Ok(None),
                 Ok(Some(false)) | Err(Error::DamagedResult { .. }) => ProblemKind::Damaged,
                 Err(error) => return Err(error),
             };
-            Ok(Some(Problem { key: key.clone(), flaw }))
+            Ok(Some(Problem { key: key.clone(), kind }))
         });
-        Ok(findings.await?.into_iter().flatten().collect())
+        Ok(problems.await?.into_iter().flatten().collect())
     }
 
-    /// `None` if there is no object at `key`.
+    /// Whether the object at `key` is as `expected`. `None` if there is no such object.
     async fn is_as_expected(
         &self,
         hashes: &BTreeMap<&str, u64>,
@@ -118,11 +124,11 @@ impl Destination {
         deep: bool,
         format: &dyn MetadataFormat,
     ) -> Result<Option<bool>> {
-        let path = self.zarr_key(key)?;
+        let path = self.final_key(key)?;
         match expected {
-            ExpectedObject::Bytes { len, checksum } => match self.objects.len(&path).await? {
+            ExpectedObject::Bytes { len, checksum } => match self.client.len(&path).await? {
                 Some(found) if found == len && deep => {
-                    Ok(Some(self.objects.checksum(&path, len).await? == checksum))
+                    Ok(Some(self.client.checksum(&path, len).await? == checksum))
                 }
                 found => Ok(found.map(|found| found == len)),
             },
@@ -133,7 +139,7 @@ impl Destination {
                 } else {
                     MAX_RECORD_BYTES
                 };
-                let bytes = self.objects.read(&path, max_bytes).await?;
+                let bytes = self.client.read(&path, max_bytes).await?;
                 Ok(bytes.map(|bytes| format.is_intact(key, &bytes, hashes)))
             }
         }

@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Claim, Staged};
 
-/// The folder in DEST that is not part of the Zarr hierarchy. Zarr v3 keeps names that start with
-/// two underscores from its nodes, so no variable can collide with it.
+/// The folder in DEST that holds the commit protocol's records. Sinks must keep variables from
+/// taking this name.
 pub const BOOKKEEPING: &str = "__gridshift";
 
 pub(crate) fn bookkeeping() -> Path {
@@ -32,7 +32,7 @@ pub(crate) fn claim() -> Path {
     bookkeeping().join("claim.json")
 }
 
-/// All that belongs to the claim `id`.
+/// The folder of all records that belong to the claim `id`.
 pub(crate) fn home(id: u64) -> Path {
     bookkeeping().join(format!("{id:016x}"))
 }
@@ -41,7 +41,7 @@ pub(crate) fn contents(id: u64) -> Path {
     home(id).join("contents.json")
 }
 
-pub(crate) fn outline(id: u64) -> Path {
+pub(crate) fn metadata_staging(id: u64) -> Path {
     home(id).join("outline")
 }
 
@@ -65,8 +65,8 @@ pub(crate) fn staging(id: u64) -> Path {
     home(id).join("staging")
 }
 
-/// The name of `file` in a staging `folder`. It holds the checksum, so whoever writes to it, and
-/// however late, writes the same bytes.
+/// The name of `file` in a staging `folder`. It contains the checksum, so any writer, however late,
+/// writes the same bytes there.
 pub(crate) fn staged(folder: &Path, file: &Staged) -> Path {
     let key = xxh3_64(file.key.as_bytes());
     folder.clone().join(format!("{:016x}.{key:016x}.{:016x}", file.writer, file.checksum))
@@ -78,7 +78,7 @@ pub(crate) fn streamed(folder: &Path, writer: u64, key: &str) -> Path {
     folder.clone().join(format!("{writer:016x}.{:016x}.new", xxh3_64(key.as_bytes())))
 }
 
-/// One generation's chance to commit one sub-shuffle.
+/// Names the slot in which one generation may commit one sub-shuffle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct SlotId {
     pub claim: u64,

@@ -1,7 +1,8 @@
 //! How much may be read from DEST, and kept in memory.
 //!
-//! Whoever owns DEST can put anything there, under a sound checksum. So the limits come from the
-//! job's plan, and never from DEST: a forged record costs a node no more than a true one would.
+//! Whoever owns DEST can put anything there, with a valid checksum. So the limits come from the
+//! job's plan, and never from DEST: a forged record costs a node no more than a true one (journal
+//! 044).
 
 use std::sync::Arc;
 
@@ -16,13 +17,14 @@ pub(crate) const MAX_GENERATIONS: u32 = 4096;
 /// The longest key that S3 allows.
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
 
-/// The most that a stored manifest takes for its fixed fields, for each period, and for each file
-/// apart from its key.
+/// The most that a stored manifest takes for its fixed fields.
 const MANIFEST_BASE_BYTES: u64 = 1024;
+/// The most that a stored manifest takes for each period.
 const MANIFEST_PERIOD_BYTES: u64 = 21;
+/// The most that a stored manifest takes for each file, apart from its key.
 const MANIFEST_FILE_BYTES: u64 = 104;
 
-/// What the manifests of one plan can amount to.
+/// Upper bounds on the manifests of one plan.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -71,12 +73,12 @@ pub struct RecordBudget {
 }
 
 impl RecordBudget {
-    /// For the DEST of a token's holder, or for all of theirs together.
+    /// A budget for the DEST of a token's holder, or for all of their DESTs together.
     pub fn of_user() -> Arc<Self> {
         Self::new(1 << 20)
     }
 
-    /// For a DEST of the operator's.
+    /// A budget for one of the operator's DESTs.
     pub(crate) fn of_operator() -> Arc<Self> {
         Self::new(64 << 20)
     }

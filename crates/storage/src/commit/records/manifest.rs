@@ -14,21 +14,21 @@ use crate::VersionDigest;
 pub struct Manifest {
     /// The sub-shuffle's index in the plan.
     pub sub_shuffle: u64,
-    /// Its name for people: "2019".
+    /// The sub-shuffle's label, such as "2019".
     pub label: String,
-    /// The job that computed it.
+    /// The job that computed the sub-shuffle.
     pub job: u64,
-    /// Unique to the leader's attempt, which knows its own manifest by it.
+    /// A random number by which a leader recognises its own manifest.
     pub write_id: u64,
-    /// The account of its elements.
+    /// The sub-shuffle's element counts.
     pub counts: Counts,
-    /// The valid ones among them, in each of its periods.
+    /// The number of valid input elements in each period.
     pub valid_by_period: Vec<u64>,
-    /// What it took.
+    /// The work that the sub-shuffle took.
     pub costs: Costs,
-    /// The versions in which its input chunks were read.
+    /// A digest of the versions in which the input chunks were read.
     pub versions: VersionDigest,
-    /// Every file of its share of the result.
+    /// Every result file that the sub-shuffle wrote.
     pub files: Vec<Staged>,
 }
 
@@ -43,7 +43,7 @@ impl Manifest {
         envelope::decode(bytes)
     }
 
-    /// What the coordinator keeps of it.
+    /// The part of the manifest that the coordinator keeps.
     pub(crate) fn summary(&self) -> ManifestSummary {
         let &Self { sub_shuffle, job, write_id, counts, costs, .. } = self;
         ManifestSummary {
@@ -62,28 +62,28 @@ impl Manifest {
 pub struct ManifestSummary {
     /// The sub-shuffle's index in the plan.
     pub sub_shuffle: u64,
-    /// The job that computed it.
+    /// The job that computed the sub-shuffle.
     pub job: u64,
-    /// Unique to the leader's attempt.
+    /// The random number by which a leader recognises its own manifest.
     pub write_id: u64,
-    /// The account of its elements.
+    /// The sub-shuffle's element counts.
     pub counts: Counts,
-    /// The valid ones among them, in each of its periods.
+    /// The number of valid input elements in each period.
     pub valid_by_period: Vec<u64>,
-    /// What it took.
+    /// The work that the sub-shuffle took.
     pub costs: Costs,
 }
 
-/// Elements, counted at each step of their way.
+/// The number of input elements, counted at each step of a sub-shuffle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// In the plan.
+    /// The elements that the plan selects.
     pub planned: u64,
-    /// At the readers.
+    /// The elements that the readers counted.
     pub read: u64,
-    /// At the owners.
+    /// The elements that the owners counted.
     pub received: u64,
-    /// Those that are not missing or NaN.
+    /// The elements that are not missing or NaN.
     pub valid: u64,
 }
 
@@ -102,13 +102,13 @@ impl AddAssign for Counts {
 pub struct Costs {
     /// Input chunks read.
     pub input_chunks: u64,
-    /// Their decoded bytes.
+    /// The decoded bytes of the input chunks that were read.
     pub bytes_read: u64,
-    /// From readers to owners.
+    /// Bytes sent from readers to owners.
     pub bytes_sent: u64,
-    /// To scratch.
+    /// Bytes spilled to scratch disks.
     pub bytes_spilled: u64,
-    /// To DEST.
+    /// Bytes written to DEST.
     pub bytes_written: u64,
 }
 
@@ -123,12 +123,12 @@ impl AddAssign for Costs {
     }
 }
 
-/// A Zarr chunk or shard, encoded and ready to be staged.
+/// One file of a result, encoded and ready to be staged.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ResultFile {
-    /// Its Zarr key.
+    /// The key that the file will be published at.
     pub key: String,
-    /// Its content.
+    /// The file's contents.
     pub bytes: Bytes,
     /// The XXH3 of `bytes`.
     pub checksum: u64,
@@ -137,20 +137,20 @@ pub struct ResultFile {
 impl ResultFile {
     /// Computes the checksum, so call it off the async threads when `bytes` is large.
     pub fn new(key: impl Into<String>, bytes: Bytes) -> Self {
-        // Of the two crates with this hash, this one picks its vectors at run time.
+        // Of the two crates with this hash, this one chooses its SIMD instructions at run time.
         Self { key: key.into(), checksum: XxHash3_64::oneshot(&bytes), bytes }
     }
 }
 
-/// The receipt for a file that is durable in staging.
+/// Describes a file that is durable in staging.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Staged {
-    /// The Zarr key that it will be published at.
+    /// The key that the file will be published at.
     pub key: String,
-    /// Who staged it.
+    /// The id of the writer that staged the file.
     pub writer: u64,
-    /// Its length in bytes.
+    /// The file's length in bytes.
     pub len: u64,
-    /// The XXH3 of its bytes.
+    /// The XXH3 hash of the file's contents.
     pub checksum: u64,
 }

@@ -1,8 +1,8 @@
 //! A folder as an object store that follows no symbolic link.
 //!
 //! Nodes act with the operator's rights in folders that users own, and a user can put a link there
-//! at any moment. The library's store follows it. This one behaves as a [`LocalFolder`] does, but fails
-//! on a link anywhere in a path, and leaves links out of its listings.
+//! at any moment. `object_store` would follow it. This store behaves as a [`LocalFolder`] does, but
+//! fails on a link anywhere in a path, and leaves links out of its listings (journal 010).
 //!
 //! [`LocalFolder`]: super::Folder
 
@@ -27,9 +27,11 @@ use object_store::{
 use self::upload::ConfinedUpload;
 use super::{DELETES_IN_FLIGHT, PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
 
-/// A sweep may remove an empty folder between its making and its use.
+/// How often a write is tried, because a cleanup may remove an empty folder between its creation
+/// and its use.
 const WRITE_ATTEMPTS: usize = 8;
 
+/// A folder that no key and no symbolic link leads out of.
 #[derive(Clone, Debug)]
 pub(crate) struct ConfinedFolder {
     root: Arc<std::path::Path>,
@@ -187,7 +189,7 @@ impl ObjectStore for ConfinedFolder {
         Ok(ListResult { common_prefixes, objects, extensions: Extensions::default() })
     }
 
-    /// A true copy, where the library would make a second name for the same file.
+    /// Copies the bytes, where `object_store` would make a hard link.
     async fn copy_opts(&self, from: &Key, to: &Key, options: CopyOptions) -> Result<()> {
         let mode =
             if options.mode == CopyMode::Create { PutMode::Create } else { PutMode::Overwrite };

@@ -9,7 +9,7 @@ use object_store::{
 
 use crate::fs::{handle::UnfinishedFile, store_error};
 
-/// Each part is written at its own offset of one unfinished file, so parts may end in any order.
+/// Each part is written at its own offset of one temporary file, so parts may end in any order.
 #[derive(Debug)]
 pub(super) struct ConfinedUpload {
     key: Key,
@@ -44,7 +44,7 @@ impl MultipartUpload for ConfinedUpload {
     }
 
     async fn complete(&mut self) -> Result<PutResult> {
-        // A sweep may have removed the unfinished file. The upload can then be repeated, so this
+        // A sweep may have removed the temporary file. The upload can then be repeated, so this
         // must not be reported as a missing object.
         let swept = |error: io::Error| match error.kind() {
             io::ErrorKind::NotFound => io::Error::other("it was removed while it was written"),

@@ -136,7 +136,7 @@ fn numbered(chains: &[(Value, Vec<u8>)]) -> Vec<Vec<u8>> {
     chains.iter().zip(0..).map(|((_, chunk), number)| [&[number], &chunk[..]].concat()).collect()
 }
 
-fn chunking(codecs: &Value) -> ChunkLayout {
+fn layout(codecs: &Value) -> ChunkLayout {
     let metadata = normalized(array(codecs).to_string().as_bytes()).unwrap();
     let metadata = serde_json::from_value(metadata).unwrap();
     ChunkLayout::of(&Array::new_with_metadata(Arc::new(()), "/", metadata).unwrap()).unwrap()
@@ -154,10 +154,10 @@ fn decode(ChunkLayout { codecs: decoder, .. }: &ChunkLayout, stored: &[u8]) -> b
         buffer.resize(stored.len().max(decoder.buffered_bytes(chunk_bytes) as usize), 0);
         let scratch = &mut vec![0; decoder.scratch_bytes(chunk_bytes) as usize];
         let chunk = StoredChunk { buffer: &mut buffer, len: stored.len(), shape: &SHAPE, wanted };
-        let decoded = within(decoder.heap_bytes(chunk_bytes) + ERROR_BYTES, || {
+        let outcome = within(decoder.heap_bytes(chunk_bytes) + ERROR_BYTES, || {
             decoder.decode(chunk, &mut into, scratch, &mut Decompressors::default())
         });
-        decoded.ok().map(|()| into)
+        outcome.ok().map(|()| into)
     };
     let wanted = 600..1100;
     let part = decode(wanted.clone());
@@ -220,7 +220,7 @@ fn assert_agrees_with_blosc(stored: &[u8]) {
     let [mut ours, mut theirs, mut block] = [(); 3].map(|()| vec![0; chunk.len]);
     let decompressors = &mut Decompressors::default();
     if chunk.decompress(0..chunk.len, &mut ours, &mut block, decompressors).is_ok()
-        && chunk.leave_to_blosc(&mut theirs).is_ok()
+        && chunk.decompress_with_c_library(&mut theirs).is_ok()
     {
         assert_eq!(ours, theirs);
     }
@@ -240,10 +240,10 @@ fn blosc() {
         }
     }
     let codecs = json!([bytes("little"), blosc_codec("lz4", "shuffle", 4, 0)]);
-    let chunking = AssertUnwindSafe(chunking(&codecs));
+    let layout = AssertUnwindSafe(layout(&codecs));
     for_each_mutation!(&seeds, |input: &[u8]| {
         assert_agrees_with_blosc(input);
-        decode(&chunking, input)
+        decode(&layout, input)
     });
 }
 
@@ -251,10 +251,10 @@ fn blosc() {
 #[test]
 fn chunks() {
     let chains = chains();
-    let chunkings = AssertUnwindSafe(chains.iter().map(|it| chunking(&it.0)).collect::<Vec<_>>());
+    let layouts = AssertUnwindSafe(chains.iter().map(|it| layout(&it.0)).collect::<Vec<_>>());
     for_each_mutation!(&numbered(&chains), |input: &[u8]| {
         let Some((&number, stored)) = input.split_first() else { return false };
-        decode(&chunkings[usize::from(number) % chunkings.len()], stored)
+        decode(&layouts[usize::from(number) % layouts.len()], stored)
     });
 }
 

@@ -66,7 +66,8 @@ impl ChunkLayout {
         Ok(Self { chunks, max_chunk_bytes, codecs, shards })
     }
 
-    /// Whether each element has a known place in its object, and no checksum needs the others.
+    /// Whether each element has a known offset in its object, so that part of a chunk can be read
+    /// alone.
     fn is_addressable(&self) -> bool {
         self.shards.is_none() && self.codecs.is_in_place()
     }
@@ -84,7 +85,7 @@ impl ChunkLayout {
         }
     }
 
-    /// If `input` was narrowed: its bytes, and the size of the chunk that they lie in.
+    /// If `input` was narrowed: its byte range in its chunk, and the size of that whole chunk.
     pub(crate) fn narrowed_range(&self, input: &Input) -> Option<(Range<u64>, u64)> {
         let (mut before, mut all) = (0, 1);
         for ((chunks, &index), part) in self.chunks.iter().zip(&input.index).zip(&input.region.0) {
@@ -97,6 +98,7 @@ impl ChunkLayout {
     }
 }
 
+/// The configuration of the sharding codec, if `codecs` has one.
 fn sharding(
     codecs: &CodecChain,
     rank: usize,

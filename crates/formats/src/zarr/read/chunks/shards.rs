@@ -1,20 +1,27 @@
-//! Finding an inner chunk in its shard. An index is only ever used with the version that it is of.
+//! Finding an inner chunk in its shard. An index is used only with the version of the shard that it
+//! was read from.
+//!
+//! The format is in
+//! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/index.html>.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Input};
 use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use crate::{Result, SourceError, codec::CodecPipeline};
 
-const CACHE_BYTES: u64 = 4 << 20;
-const MOST_CACHED_INDEXES: u64 = 256;
+/// The most indexes that are cached, because the cache is searched linearly.
+const MAX_CACHED_INDEXES: u64 = 256;
 /// What a cached index takes beside its entries: chiefly its key.
 const BOOKKEEPING_BYTES: u64 = 2048;
-const MOST_INNER_CHUNKS: u64 = 1 << 26;
-/// An offset and a length.
+/// An array with more inner chunks in one shard is refused. Its index would pass 1 GiB.
+const MAX_INNER_CHUNKS: u64 = 1 << 26;
+/// The size of an index entry: an offset and a length.
 const ENTRY_BYTES: u64 = 16;
+/// The index entry of an inner chunk that is absent.
 const NOT_STORED: [u64; 2] = [u64::MAX; 2];
 
 /// The shards of one array, and the indexes last read.
@@ -25,19 +32,19 @@ pub(crate) struct Shards {
     index_at_start: bool,
     /// The most that one index takes, stored or decoded.
     index_bytes: u64,
-    /// Oldest first.
-    cache: Mutex<VecDeque<Arc<Index>>>,
+    /// The cached indexes, oldest first.
+    cache: Mutex<VecDeque<Arc<ShardIndex>>>,
 }
 
 /// Where an inner chunk lies.
-pub(crate) struct Place {
+pub(crate) struct InnerChunkLocation {
     pub shard: Vec<u64>,
     /// How many inner chunks the shard has on each axis.
     grid: Vec<u64>,
     entry: usize,
 }
 
-struct Index {
+struct ShardIndex {
     key: String,
     version: Version,
     shard_bytes: u64,
@@ -61,7 +68,7 @@ impl Shards {
         }
         let entries = (axes().map(|(cuts, inner)| cuts.longest() / inner))
             .try_fold(1, u64::checked_mul)
-            .filter(|&entries| entries <= MOST_INNER_CHUNKS)
+            .filter(|&entries| entries <= MAX_INNER_CHUNKS)
             .ok_or("its shards have too many inner chunks")?;
         let index_bytes = index_decoder
             .exact_stored_bytes(entries * ENTRY_BYTES)
@@ -70,8 +77,8 @@ impl Shards {
         Ok(Self { cuts, inner_shape, index_decoder, index_at_start, index_bytes, cache })
     }
 
-    pub(crate) fn locate(&self, input: &Input) -> Place {
-        let mut place = Place { shard: Vec::new(), grid: Vec::new(), entry: 0 };
+    pub(crate) fn locate(&self, input: &Input) -> InnerChunkLocation {
+        let mut place = InnerChunkLocation { shard: Vec::new(), grid: Vec::new(), entry: 0 };
         for ((cuts, inner), range) in self.cuts.iter().zip(&self.inner_shape).zip(&input.region.0) {
             let shard = cuts.chunk_at(range.start);
             let stored = cuts.range(shard);
@@ -95,7 +102,8 @@ impl Shards {
     }
 
     fn cache_capacity(&self) -> u64 {
-        (CACHE_BYTES / (self.index_bytes + BOOKKEEPING_BYTES)).clamp(1, MOST_CACHED_INDEXES)
+        (tuning().store.shard_index_cache_bytes / (self.index_bytes + BOOKKEEPING_BYTES))
+            .clamp(1, MAX_CACHED_INDEXES)
     }
 
     /// The version of the shard `key`, and in it the stored bytes of `input`, if it has them.
@@ -107,7 +115,8 @@ impl Shards {
     ) -> Result<(Version, Option<ObjectBody<'a>>)> {
         let place = self.locate(input);
         let cached = self.cache.lock().iter().rev().find(|index| index.key == key).cloned();
-        // Whatever goes wrong with a cached index may be down to its age, so a fresh one decides.
+        // Any failure with a cached index may mean that it is stale, so the index is then read
+        // again.
         if let Some(index) = cached
             && let Ok(body) = index.follow(objects, key, place.entry).await
         {
@@ -124,8 +133,8 @@ impl Shards {
         &self,
         objects: &ObjectReader,
         key: &str,
-        place: &Place,
-    ) -> Result<Option<Arc<Index>>> {
+        place: &InnerChunkLocation,
+    ) -> Result<Option<Arc<ShardIndex>>> {
         let entries: u64 = place.grid.iter().product();
         let len = self.index_decoder.exact_stored_bytes(entries * ENTRY_BYTES);
         let len = len.expect("an index has a fixed size");
@@ -145,10 +154,10 @@ impl Shards {
         let stored = body.read().await?;
         let into = bytemuck::cast_slice_mut(&mut entries);
         self.index_decoder.decode_all(stored, &shape, into).map_err(corrupt)?;
-        Ok(Some(Arc::new(Index { key: key.to_owned(), version, shard_bytes, entries })))
+        Ok(Some(Arc::new(ShardIndex { key: key.to_owned(), version, shard_bytes, entries })))
     }
 
-    fn remember(&self, index: &Arc<Index>) {
+    fn remember(&self, index: &Arc<ShardIndex>) {
         let mut cache = self.cache.lock();
         cache.retain(|other| other.key != index.key);
         if cache.len() as u64 == self.cache_capacity() {
@@ -158,7 +167,7 @@ impl Shards {
     }
 }
 
-impl Index {
+impl ShardIndex {
     /// The bytes that `entry` points to. Fails unless the shard is still of this index's version.
     async fn follow<'a>(
         &self,

@@ -83,7 +83,7 @@ impl Fixture {
         let location: Location = self.dir.path().to_str().unwrap().parse().unwrap();
         let catalog = self
             .runtime
-            .block_on(open_catalog(&OsStores, &location, &CatalogQuery::of_variables(&[])))
+            .block_on(open_catalog(&OsStores, &location, &CatalogQuery::default()))
             .unwrap();
         let array = postcard::from_bytes(&postcard::to_allocvec(&catalog.array("v")).unwrap());
         let Ok(SourceArray::Zarr(array)) = array else { panic!("it is a Zarr array") };
