@@ -68,7 +68,8 @@ FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
 FUZZ_FLAGS ?= -detect_leaks=0 -print_funcs=0 -print_final_stats=1
 FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
 	formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
-	$(addprefix shuffle/wire::fuzz::,frames answers squeezed_blocks spill control_messages) \
+	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
+	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
 	$(addprefix cluster/fuzz::,requests options control_messages manifests)
 fuzz: .tools/bin/cargo-bolero clang
 	for target in $(FUZZ_TARGETS); do \

@@ -1,6 +1,6 @@
 """The ratio and speed of bit-packing on real and awkward fields, beside Blosc's LZ4.
 
-cargo build --release -p gridshift-reduce --example squeeze && python bench/bitpack.py
+cargo build --release -p gridshift-reduce --example bitpack && python bench/bitpack.py
 """
 
 import subprocess
@@ -77,5 +77,5 @@ if __name__ == "__main__":
         print(name, with_blosc(values), sep="\n", flush=True)
         with tempfile.NamedTemporaryFile() as file:
             values.tofile(file.name)
-            program = ROOT / "target/release/examples/squeeze"
+            program = ROOT / "target/release/examples/bitpack"
             subprocess.run([program, values.dtype.name, file.name], check=True)

@@ -25,12 +25,12 @@ MUTANTS = {
     "duplicates-kept": [
         (
             "shuffle/src/owner/tile.rs",
-            "!self.lacking.lock().contains(batch)",
-            "!self.owed.contains(batch)",
+            "!self.missing.lock().contains(header.number)",
+            "!self.expected.contains(header.number)",
         ),
     ],
     "tails-forget-what-was-only-counted": [
-        ("reduce/src/quantile/merge.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_FLOOR);"),
+        ("reduce/src/quantile/select/compact.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_LOWER_BOUND);"),
     ],
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),

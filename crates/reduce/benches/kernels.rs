@@ -6,7 +6,10 @@
 #![allow(clippy::unwrap_used)]
 
 use gridshift_grid::{Dtype, Encoding, Region, Tile};
-use gridshift_reduce::{BatchSet, Blocks, Chunk, InstructionSet, Kernel, Reduction, output_arrays};
+use gridshift_reduce::{
+    BlockInputs, Blocks, Chunk, Computation, ExchangeOptions, Feedback, InstructionSet, Received,
+    Reduction, output_arrays,
+};
 use memmap2::MmapMut;
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -19,7 +22,7 @@ const TILES: u64 = 4;
 enum Way {
     Plain,
     Filtered,
-    Folded,
+    Partial,
 }
 
 #[derive(Clone)]
@@ -48,18 +51,18 @@ fn jobs() -> Vec<Job> {
         isa,
     };
     let main = [
-        job("p90 sieved", "quantile:0.9", Way::Filtered),
+        job("p90 filtered", "quantile:0.9", Way::Filtered),
         job("p90 plain", "quantile:0.9", Way::Plain),
         job("rechunk", "", Way::Plain),
-        job("mean folded", "mean", Way::Folded),
+        job("mean partial", "mean", Way::Partial),
     ];
     let mut jobs = main.to_vec();
     jobs.extend([
-        job("median sieved", "median", Way::Filtered),
+        job("median filtered", "median", Way::Filtered),
         job("median plain", "median", Way::Plain),
         job("mean plain", "mean", Way::Plain),
     ]);
-    jobs.extend([job("var folded", "var", Way::Folded), job("max folded", "max", Way::Folded)]);
+    jobs.extend([job("var partial", "var", Way::Partial), job("max partial", "max", Way::Partial)]);
     let mut vary = |label: &str, count: usize, change: &dyn Fn(&mut Job)| {
         for job in &main[..count] {
             let mut job = Job { name: format!("{}, {label}", job.name), ..job.clone() };
@@ -160,54 +163,52 @@ impl Job {
         mut spare: &mut [u8],
         results: &mut [&mut [u8]],
     ) -> [f64; 3] {
-        let kernel = Kernel::new(&self.encoding(), &self.ops()).with_instruction_set(self.isa);
+        let (encoding, reductions) = (self.encoding(), self.ops());
+        let options = ExchangeOptions {
+            aggregates_at_readers: self.way == Way::Partial,
+            uses_feedback: self.way == Way::Filtered,
+            is_on_one_machine: false,
+        };
+        let computation = Computation::new(&encoding, &reductions);
+        let exchange = Computation { instruction_set: self.isa, ..computation }.exchange(options);
         let (tile, draws, mut buffer) = (self.tile(), inputs.len() as u64, huge_pages(20 << 20));
-        let room = kernel.work_bytes(&tile, false).end;
-        let mut stages =
-            if self.way == Way::Filtered { kernel.cutoff_stages(&tile, draws) } else { vec![] };
-        let per_read = if self.is_time_last { 1 } else { self.batch_hours };
-        let batches = inputs.chunks(if self.way == Way::Folded {
-            inputs.len().div_ceil(16)
-        } else {
-            per_read
-        });
-        let (mut blocks, mut cutoffs, mut reader_s, mut owner_s) =
-            (Vec::<&[u8]>::new(), None, 0.0, 0.0);
-        let count = batches.len();
-        for (number, batch) in (0..).zip(batches) {
-            let packed = if self.way == Way::Folded {
-                let mut fold = timed(&mut reader_s, || kernel.fold(&tile));
-                for inputs in batch.chunks(per_read) {
-                    let chunks = self.read(inputs, &mut buffer);
-                    timed(&mut reader_s, || fold.add(&chunks));
+        let (receiver, work_bytes) =
+            (exchange.receiver(&tile), exchange.costs(&tile).resident_work_bytes.end);
+        let (mut stages, mut scratch) =
+            (exchange.feedback_schedule(&tile, draws), vec![0; 1 << 20]);
+        let per_round = if self.is_time_last { 1 } else { self.batch_hours };
+        let per_batch =
+            if self.way == Way::Partial { inputs.len().div_ceil(16) } else { per_round };
+        let (mut blocks, mut feedback) = (Vec::<&[u8]>::new(), None::<Feedback>);
+        let (mut reader_s, mut owner_s, count) = (0.0, 0.0, inputs.len().div_ceil(per_batch));
+        for (number, mut batch) in (0..).zip(inputs.chunks(per_batch)) {
+            let mut sender = timed(&mut reader_s, || exchange.clone().sender(&tile));
+            if self.way == Way::Partial {
+                for round in std::mem::take(&mut batch).chunks(per_round) {
+                    let chunks = self.read(round, &mut buffer);
+                    timed(&mut reader_s, || sender.add(&chunks));
                 }
-                timed(&mut reader_s, || fold.pack(number, spare))
-            } else {
-                let chunks = self.read(batch, &mut buffer);
-                timed(&mut reader_s, || {
-                    kernel.pack(&tile, number, &chunks, cutoffs.as_deref(), spare)
-                })
-            };
-            blocks.push(spare.split_off_mut(..packed.len).unwrap());
+            }
+            let chunks = if batch.is_empty() { Vec::new() } else { self.read(batch, &mut buffer) };
+            let message = feedback.as_ref().map(|feedback| &feedback.message[..]);
+            let round =
+                BlockInputs { feedback: message, ..BlockInputs::whole_batch(number, &chunks) };
+            let len = timed(&mut reader_s, || sender.write(&round, &mut scratch, spare)).len;
+            blocks.push(spare.split_off_mut(..len).unwrap());
             if stages.first().is_some_and(|stage| blocks.len() as f64 >= stage * count as f64) {
                 stages.remove(0);
-                let raise = || {
-                    kernel.cutoffs(
-                        &tile,
-                        draws,
-                        Blocks::Resident(&blocks),
-                        cutoffs.as_deref(),
-                        room,
-                    )
+                let sample = Received {
+                    blocks: Blocks::Resident(&blocks),
+                    feedback: feedback.as_ref(),
+                    work_bytes,
                 };
-                cutoffs = Some(timed(&mut owner_s, raise).unwrap());
+                feedback = Some(timed(&mut owner_s, || receiver.feedback(sample, draws)).unwrap());
             }
         }
-        let (cover, all): (BatchSet, _) = ((0..count as u32).collect(), Blocks::Resident(&blocks));
-        timed(&mut owner_s, || {
-            kernel.finish(&tile, &cover, all, cutoffs.as_deref(), room, results)
-        })
-        .unwrap();
+        let all =
+            Received { blocks: Blocks::Resident(&blocks), feedback: feedback.as_ref(), work_bytes };
+        let expected = (0..count as u32).collect();
+        timed(&mut owner_s, || receiver.finish(all, &expected, results)).unwrap();
         [reader_s, owner_s, blocks.iter().map(|block| block.len() as f64).sum()]
     }
 

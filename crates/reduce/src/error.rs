@@ -1,15 +1,17 @@
-//! What the kernels can find wrong with blocks.
+//! What an exchange can find wrong with blocks.
 
-/// Why blocks could not be merged or finished. The output holds nothing of use after any of these.
+/// Why blocks could not be compacted or finished. After any of these, the output holds nothing of
+/// use.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A cut-off dropped a value that the answer needs.
-    #[error("a cut-off dropped a value that the answer needs; redo the tile without cut-offs")]
+    /// Feedback made readers leave out data that the result needs. The tile must be sent again
+    /// without feedback.
+    #[error("feedback made readers leave out data that the result needs")]
     FeedbackFailed,
-    /// Made by a stream of blocks that could not be replayed.
+    /// A stream of blocks could not be replayed.
     #[error("the tile's blocks could not be read back: {0}")]
     Unreadable(String),
-    /// Bytes that no kernel for this request and tile can have written.
+    /// A block has bytes that no sender for this computation and tile can have written.
     #[error("malformed block: {0}")]
     Malformed(&'static str),
     /// Two blocks cover the same batch.
@@ -21,17 +23,17 @@ pub enum Error {
     /// The blocks do not cover exactly the expected batches.
     #[error("the blocks lack {missing} of the tile's batches, and hold {unexpected} others")]
     Incomplete {
-        /// Batches that were expected and did not come.
+        /// The number of batches that were expected and did not arrive.
         missing: usize,
-        /// Batches that came and were not expected.
+        /// The number of batches that arrived and were not expected.
         unexpected: usize,
     },
     /// The batches are right, but their pieces do not add up to the tile.
     #[error("the {received} elements received are not the tile's {planned}, each exactly once")]
     Miscounted {
-        /// Elements in the tile.
+        /// The number of elements in the tile.
         planned: u64,
-        /// Elements in the blocks.
+        /// The number of elements that the blocks stand for.
         received: u64,
     },
     /// An integer answer does not fit the result's type. No other node would do better.
@@ -48,7 +50,7 @@ pub enum Error {
         /// The result's type.
         dtype: gridshift_grid::Dtype,
     },
-    /// See [`Kernel::merged_bound`](crate::Kernel::merged_bound).
-    #[error("these blocks do not merge into the space given; keep them as they are")]
-    Unmergeable,
+    /// The exchange cannot compact this tile, or not into the space given.
+    #[error("the tile's blocks cannot be compacted into the space given")]
+    CannotCompact,
 }

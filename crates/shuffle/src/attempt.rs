@@ -1,9 +1,13 @@
 //! What the coordinator asks of a gang: one attempt at one sub-shuffle.
 
+use std::sync::Arc;
+
 use gridshift_formats::{ResultEncoder, SourceArray};
 use gridshift_grid::{Encoding, Tile};
 use gridshift_plan::{AbsentChunks, SubShuffle};
-use gridshift_reduce::{Kernel, MinCount, Reduction, output_arrays};
+use gridshift_reduce::{
+    Computation, Exchange, ExchangeOptions, MinCount, Reduction, output_arrays,
+};
 use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
 use serde::{Deserialize, Serialize};
@@ -13,7 +17,7 @@ use crate::Sizing;
 /// What a sub-shuffle computes: all that decides its answer, and where the answer goes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
-    /// The geometry.
+    /// The input chunks and the tiles.
     pub sub_shuffle: SubShuffle,
     /// The variable to read.
     pub source: SourceArray,
@@ -42,7 +46,7 @@ impl Task {
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
     }
 
-    /// The most that its files can take, with a line of a manifest for each.
+    /// The most that the task's result files can take, with a line of a manifest for each.
     pub fn most_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
         let cells: u64 = sub_shuffle.largest_tile().chunk_shape.iter().product();
@@ -54,16 +58,18 @@ impl Task {
         arrays.sum()
     }
 
-    /// The independent draws that make up each cell of `tile`: its inputs along the reduced axes.
+    /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes. To
+    /// a sample, each is one independent draw.
     pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
         let inputs = self.sub_shuffle.input_box(index).shape();
         let reduced = inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some());
         reduced.map(|(n, _)| n).product()
     }
 
-    pub(crate) fn kernel(&self, is_on_one_machine: bool) -> Kernel {
-        let kernel = Kernel::new(&self.encoding, &self.reduce).with_min_count(self.min_count);
-        if is_on_one_machine { kernel.for_one_machine() } else { kernel }
+    /// The exchange that computes this task under `options`.
+    pub(crate) fn exchange(&self, options: ExchangeOptions) -> Arc<dyn Exchange> {
+        let computation = Computation::new(&self.encoding, &self.reduce);
+        Computation { min_count: self.min_count, ..computation }.exchange(options)
     }
 }
 

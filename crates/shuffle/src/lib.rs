@@ -53,7 +53,10 @@ mod wire;
 mod worker;
 
 pub use attempt::{Assignment, Attempt, Reuse, Task};
-pub use config::{Batching, Gang, ShardSpace, Sizing};
+pub use config::{
+    Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
+    ShardSpace, Sizing,
+};
 pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
 pub use wire::Wait;
 pub use worker::{AttemptStatus, Worker, WorkerStatus};

@@ -55,15 +55,15 @@ pub(crate) struct Receipt {
     pub shard: u32,
     /// The sum of the readers' summaries.
     pub read: ReadSummary,
-    /// The elements in the blocks that the owner's kernel finished its tiles from.
+    /// The elements in the blocks that the owner's receiver finished its tiles from.
     pub received: u64,
-    /// The valid elements of each tile, as that kernel counted them in the values themselves.
+    /// The valid elements of each tile, as that receiver counted them in the values themselves.
     pub valid: Vec<u64>,
     pub files: Vec<Staged>,
 }
 
 impl Receipt {
-    /// Adds the shard's next tile, as its readers and its owner's kernel counted it.
+    /// Adds the shard's next tile, as its readers and its owner's receiver counted it.
     pub fn add_tile(&mut self, read: ReadSummary, finished: TileCounts) {
         self.read += read;
         self.received += finished.elements;
@@ -125,12 +125,13 @@ pub(crate) fn seal(
             let (planned, read) = (planned.elements, read.elements);
             return Err(Unsealed::Elements { shard, planned, read, received });
         }
+        // An input that changed between two reads can also explain different counts of valid values.
+        if read.version_hashes != planned.version_hashes {
+            return Err(Unsealed::Versions(shard));
+        }
         let valid = valid.iter().sum();
         if read.valid != valid {
             return Err(Unsealed::Valid { shard, read: read.valid, received: valid });
-        }
-        if read.version_hashes != planned.version_hashes {
-            return Err(Unsealed::Versions(shard));
         }
         counts += Counts { planned: planned.elements, read: read.elements, received, valid };
         files.extend(staged);
@@ -185,8 +186,9 @@ mod tests {
     use gridshift_formats::open_catalog;
     use gridshift_grid::{Dtype, Encoding, Tile};
     use gridshift_plan::{PhysicalPlan, RequestFlags};
-    use gridshift_reduce::Reduction;
-    use gridshift_reduce::{Blocks, Chunk, Kernel};
+    use gridshift_reduce::{
+        BlockInputs, Blocks, Chunk, Computation, ExchangeOptions, Received, Reduction,
+    };
     use gridshift_storage::OsStores;
 
     use super::*;
@@ -254,24 +256,30 @@ mod tests {
         assert_eq!(seal_after(|all| all[0].valid = vec![4]).await.err(), Some(unsealed));
     }
 
-    /// What a kernel counts when it takes the maximum of these hours of two cells.
+    /// What a receiver counts when it takes the maximum of these hours of two cells.
     fn finish(hours: u64) -> TileCounts {
         let region = Region(vec![0..hours, 0..1, 0..2]);
         let (chunk_shape, groups) = (vec![1, 1, 2], vec![Some(vec![hours]), None, None]);
         let tile = Tile { region: region.clone(), chunk_shape, groups };
-        let kernel = Kernel::new(&Encoding::plain(Dtype::F32), &[Reduction::of("max")]);
+        let exchange = Computation::new(&Encoding::plain(Dtype::F32), &[Reduction::of("max")])
+            .exchange(ExchangeOptions::default());
         let values = vec![1.0_f32; region.elements() as usize];
         let chunks = [Chunk { region: &region, bytes: bytemuck::cast_slice(&values) }];
-        let mut block = vec![0; kernel.block_bound(region.elements(), 1) as usize];
-        let len = kernel.pack(&tile, 0, &chunks, None, &mut block).len;
+        let mut block = vec![0; 1024];
+        let len = exchange
+            .clone()
+            .sender(&tile)
+            .write(&BlockInputs::whole_batch(0, &chunks), &mut [], &mut block)
+            .len;
         let (mut answers, mut counts) = ([0_u64; 2], [0_u64; 2]);
         let mut out = [&mut answers, &mut counts].map(|it| bytemuck::cast_slice_mut(&mut it[..]));
         let blocks = Blocks::Resident(&[&block[..len]]);
-        kernel.finish(&tile, &(0..1).collect(), blocks, None, 1 << 20, &mut out).unwrap()
+        let received = Received { blocks, feedback: None, work_bytes: 1 << 20 };
+        exchange.receiver(&tile).finish(received, &(0..1).collect(), &mut out).unwrap()
     }
 
     #[tokio::test]
-    async fn an_owner_whose_kernel_saw_less_than_its_readers_vouched_for_is_refused() {
+    async fn an_owner_whose_receiver_saw_less_than_its_readers_vouched_for_is_refused() {
         let short = Unsealed::Elements { shard: 1, planned: 6, read: 6, received: 4 };
         for (hours, refusal) in [(3, None), (2, Some(short))] {
             let sealed = seal_after(|all| {

@@ -10,15 +10,17 @@
 
 mod accumulator;
 pub(crate) mod column;
+mod exchange;
 mod partial;
 mod presum;
 mod state;
 mod superaccumulator;
 
-pub use self::partial::PartialAggregate;
 use self::{accumulator::BAD_STATE, column::PAGE_CELLS, state::DecodeBuffer};
 pub(crate) use self::{
     accumulator::{Accumulator, AccumulatorArgs, CellBytes, Scalar, Values},
+    exchange::PartialAggregation,
+    partial::PartialAggregate,
     state::Accumulators,
     superaccumulator::{ExactSum, Superaccumulators},
 };

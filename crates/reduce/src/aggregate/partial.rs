@@ -8,8 +8,8 @@ use super::{
     state::{DecodeBuffer, RunStart},
 };
 use crate::{
-    Chunk, WrittenBlock,
-    block::{BlockBuilder, Kind, RUN, batch_set::word_of, coverage::Coverage},
+    BatchSet, Chunk, WrittenBlock,
+    block::{BlockBuilder, BlockKind, RUN, coverage::Coverage},
     layout::{
         cells::{Cells, Direction},
         inputs::{ElementRun, Stacked, TileInputs},
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A tile's accumulators at a reader, which need not keep the input chunks that it has added.
-pub struct PartialAggregate {
+pub(crate) struct PartialAggregate {
     decoder: ValueDecoder,
     /// `None` unless the encoding and all reductions allow several values to be summed first.
     presummer: Option<Presummer>,
@@ -58,20 +58,20 @@ impl PartialAggregate {
         runs.flush(accumulators);
     }
 
-    /// Writes a block that covers `batch`. `out` must be as long as the tile's longest merged block.
-    pub fn pack(self, batch: u32, out: &mut [u8]) -> WrittenBlock {
-        let len = self.write(batch, out).expect("the output has room for a merged block");
+    /// Writes a block that covers `batches`. `out` must be as long as the tile's longest merged block.
+    pub fn pack(&self, batches: &BatchSet, out: &mut [u8]) -> WrittenBlock {
+        let len = self.write(batches, out).expect("the output has room for a merged block");
         let valid = self.accumulators.counts.iter().sum();
         WrittenBlock { len, elements: self.coverage.elements, valid }
     }
 
-    fn write(&self, batch: u32, out: &mut [u8]) -> Option<usize> {
-        let mut builder = BlockBuilder::new(out, [word_of(batch)].into_iter())?;
+    fn write(&self, batches: &BatchSet, out: &mut [u8]) -> Option<usize> {
+        let mut builder = BlockBuilder::new(out, batches.words())?;
         // The two sections of top-k values stay empty.
         builder.skip_sections(2);
         let len = self.accumulators.encode(builder.rest())?;
         builder.close_section(len)?;
-        Some(builder.seal(Kind::Partial, self.coverage))
+        Some(builder.seal(BlockKind::Partial, self.coverage))
     }
 }
 

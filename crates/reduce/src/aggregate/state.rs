@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error,
-    block::{Block, Body, RUN, append},
+    block::{Block, BlockBody, RUN, append},
     layout::cells::{Cells, Direction},
     output::ResultWriter,
     values::decode::ValueDecoder,
@@ -108,10 +108,10 @@ impl Accumulators {
     ) -> Result<(), Error> {
         let width = decoder.element_bytes();
         match Block::parse(block, width)?.body {
-            Body::Plain { .. } if self.inputs > 1 => {
+            BlockBody::Plain { .. } if self.inputs > 1 => {
                 Err(Error::Malformed("it holds the values of one variable, and several are needed"))
             }
-            Body::Plain { pieces, elements } => {
+            BlockBody::Plain { pieces, elements } => {
                 let mut decoded = [DecodeBuffer::ZERO];
                 pieces.for_each_span(cells, &self.range.clone(), |span| {
                     let stored = &elements[span.start * width..][..span.len * width];
@@ -123,8 +123,10 @@ impl Accumulators {
                     self.add_run(decoder, &[stored], start, &mut decoded);
                 })
             }
-            Body::Partial { records, .. } => self.merge(records),
-            Body::Filtered { .. } => Err(Error::Malformed("filtered values cannot be aggregated")),
+            BlockBody::Partial { records, .. } => self.merge(records),
+            BlockBody::Filtered { .. } => {
+                Err(Error::Malformed("filtered values cannot be aggregated"))
+            }
         }
     }
 

@@ -1,4 +1,6 @@
-//! The audit of a tile's blocks: every element exactly once.
+//! The exactly-once check: a tile's blocks must cover each of its elements once.
+
+use std::ops::Range;
 
 use crate::{
     BatchSet, Error,
@@ -7,37 +9,63 @@ use crate::{
     layout::cells::Cells,
 };
 
-/// Takes one block.
+/// An upper bound on the memory that the check of one tile allocates.
+pub(crate) const CHECK_BYTES: u64 = 256 << 10;
+
+/// What is left of `work_bytes` beside the check.
+pub(crate) fn beside_check(work_bytes: u64) -> usize {
+    work_bytes.saturating_sub(CHECK_BYTES) as usize
+}
+
+/// The memory for some work and the check together.
+pub(crate) fn with_check(work_bytes: Range<usize>) -> Range<u64> {
+    work_bytes.start as u64 + CHECK_BYTES..work_bytes.end as u64 + CHECK_BYTES
+}
+
+/// A callback that is given one block at a time.
 pub type BlockVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
 /// The blocks of one tile, in any order.
 pub enum Blocks<'a> {
-    /// All in memory.
+    /// All blocks are in memory.
     Resident(&'a [&'a [u8]]),
-    /// Shows every block to the visitor, each time that it is called.
+    /// The blocks do not fit in memory. Each call replays all of them to the visitor, one at a
+    /// time.
     Streamed(&'a mut dyn FnMut(BlockVisitor<'_>) -> Result<(), Error>),
 }
 
-/// A tile's blocks. They are audited during the first pass over them, so that the audit needs no
-/// read of the spill for itself.
+impl Blocks<'_> {
+    /// Passes every block to `visit` once.
+    pub fn for_each(&mut self, visit: BlockVisitor) -> Result<(), Error> {
+        match self {
+            Self::Resident(blocks) => blocks.iter().try_for_each(|block| visit(block)),
+            Self::Streamed(replay) => replay(visit),
+        }
+    }
+}
+
+/// A tile's blocks, with the exactly-once check. It runs during the first pass over them, so that
+/// it needs no read of the spill for itself.
 pub(crate) struct CheckedBlocks<'a, 'p> {
     blocks: Blocks<'p>,
     check: CoverageCheck<'a>,
-    is_audited: bool,
+    is_checked: bool,
 }
 
-/// The sum of the blocks that have been entered.
+/// The sum of the batch sets and coverages of the blocks seen so far.
 struct CoverageCheck<'a> {
     cells: &'a Cells,
     element_bytes: usize,
-    /// For a finish: all batches, and the cut-offs that it can prove its answers against.
+    /// If the tile should be complete: all its batches, and the history of the bounds that results
+    /// are proved against.
     expected: Option<(&'a BatchSet, BoundsHistory)>,
-    cover: BatchSet,
+    batches: BatchSet,
     total: Coverage,
 }
 
 impl<'a, 'p> CheckedBlocks<'a, 'p> {
-    /// With nothing `expected`, the blocks may be any part of the tile.
+    /// Without `expected`, the blocks may be any part of the tile, and are only checked for
+    /// overlaps.
     pub fn new(
         blocks: Blocks<'p>,
         cells: &'a Cells,
@@ -48,79 +76,82 @@ impl<'a, 'p> CheckedBlocks<'a, 'p> {
             cells,
             element_bytes,
             expected,
-            cover: BatchSet::default(),
+            batches: BatchSet::default(),
             total: Coverage::default(),
         };
-        CheckedBlocks { blocks, check, is_audited: false }
+        CheckedBlocks { blocks, check, is_checked: false }
     }
 
     pub fn is_streamed(&self) -> bool {
         matches!(self.blocks, Blocks::Streamed(_))
     }
 
-    /// All blocks, audited, if they are in memory.
+    /// Returns all blocks, checked, if they are in memory.
     pub fn resident(&mut self) -> Result<Option<&'p [&'p [u8]]>, Error> {
         let Blocks::Resident(blocks) = self.blocks else { return Ok(None) };
         self.totals()?;
         Ok(Some(blocks))
     }
 
-    /// Shows every block to `visit` once, as many at a time as are in memory.
+    /// Passes every block to `visit` once, as many at a time as are in memory.
     pub fn pass(
         &mut self,
         mut visit: impl FnMut(&[&[u8]]) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut check = (!self.is_audited).then_some(&mut self.check);
-        self.is_audited = true;
+        let mut check = (!self.is_checked).then_some(&mut self.check);
+        self.is_checked = true;
         match &mut self.blocks {
             Blocks::Resident(blocks) => {
                 if let Some(check) = check {
-                    blocks.iter().try_for_each(|block| check.enter(block))?;
-                    check.close()?;
+                    blocks.iter().try_for_each(|block| check.add(block))?;
+                    check.verify()?;
                 }
                 visit(blocks)
             }
             Blocks::Streamed(replay) => {
                 replay(&mut |block| {
-                    check.as_mut().map_or(Ok(()), |check| check.enter(block))?;
+                    check.as_mut().map_or(Ok(()), |check| check.add(block))?;
                     visit(&[block])
                 })?;
-                check.map_or(Ok(()), |check| check.close())
+                check.map_or(Ok(()), |check| check.verify())
             }
         }
     }
 
-    /// What all the blocks stand for together.
+    /// The batches and the elements that all the blocks stand for together.
     pub fn totals(&mut self) -> Result<(&BatchSet, Coverage), Error> {
-        if !self.is_audited {
+        if !self.is_checked {
             self.pass(|_| Ok(()))?;
         }
-        Ok((&self.check.cover, self.check.total))
+        Ok((&self.check.batches, self.check.total))
     }
 }
 
 impl CoverageCheck<'_> {
-    fn enter(&mut self, block: &[u8]) -> Result<(), Error> {
+    fn add(&mut self, block: &[u8]) -> Result<(), Error> {
         let block = Block::parse(block, self.element_bytes)?;
-        block.add_cover_to(&mut self.cover)?;
+        block.add_batches_to(&mut self.batches)?;
         self.total.elements = self.total.elements.saturating_add(block.coverage.elements);
         self.total.region_hash = self.total.region_hash.wrapping_add(block.coverage.region_hash);
-        self.total.sieves =
-            self.total.sieves.union(block.coverage.sieves).ok_or(Error::FeedbackFailed)?;
+        self.total.bounds_history = self
+            .total
+            .bounds_history
+            .union(block.coverage.bounds_history)
+            .ok_or(Error::FeedbackFailed)?;
         Ok(())
     }
 
-    fn close(&self) -> Result<(), Error> {
+    fn verify(&self) -> Result<(), Error> {
         let (planned, received) = (self.cells.elements(), self.total.elements);
         let miscounted = Err(Error::Miscounted { planned, received });
         let Some((expected, history)) = self.expected else {
             return if received > planned { miscounted } else { Ok(()) };
         };
-        if self.cover != *expected {
+        if self.batches != *expected {
             let not_in =
                 |a: &BatchSet, b: &BatchSet| a.iter().filter(|&batch| !b.contains(batch)).count();
             let (missing, unexpected) =
-                (not_in(expected, &self.cover), not_in(&self.cover, expected));
+                (not_in(expected, &self.batches), not_in(&self.batches, expected));
             return Err(Error::Incomplete { missing, unexpected });
         }
         let mut whole = Coverage::default();
@@ -128,8 +159,9 @@ impl CoverageCheck<'_> {
         if (received, self.total.region_hash) != (planned, whole.region_hash) {
             return miscounted;
         }
-        // Nothing can be proved about values that fell below cut-offs which the owner does not know.
-        if history.union(self.total.sieves) == Some(history) {
+        // Nothing can be proved about values that were filtered by bounds that the owner does not
+        // know.
+        if history.union(self.total.bounds_history) == Some(history) {
             Ok(())
         } else {
             Err(Error::FeedbackFailed)
@@ -145,5 +177,5 @@ pub(crate) fn check_complete(
     total: Coverage,
 ) -> Result<(), Error> {
     let expected = Some((expected, BoundsHistory::default()));
-    CoverageCheck { cells, element_bytes: 0, expected, cover: received, total }.close()
+    CoverageCheck { cells, element_bytes: 0, expected, batches: received, total }.verify()
 }

@@ -1,29 +1,31 @@
-//! What a block says about the elements that it stands for.
+//! Which elements a block stands for.
 //!
-//! A sieved or folded block no longer holds those elements, so they cannot be counted from its
-//! body. Accounts add up as blocks are merged, and the checked holds their sum against the tile.
+//! A filtered or aggregated block no longer holds those elements, so they cannot be counted from its
+//! body. Its coverage is an additive checksum instead: coverages add up as blocks are compacted, and
+//! `check` compares their sum with the tile's.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The number and the positions of the input elements that a block stands for.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Coverage {
     pub elements: u64,
-    /// A sum over the places of the elements, which tells *which* they are.
+    /// An additive hash of the elements' positions, which tells *which* elements they are.
     pub region_hash: u64,
-    /// The cut-offs that any of them went through.
-    pub sieves: BoundsHistory,
+    /// The versions of the bounds that any of the elements were filtered by.
+    pub bounds_history: BoundsHistory,
 }
 
 impl Coverage {
     /// Adds a piece, given its range on each axis.
     ///
-    /// Its region_hash is a volume in hashed coordinates: the product of `hash(end) - hash(start)`.
-    /// Volumes add, so pieces that partition a tile have the tile's region_hash, and pieces that
-    /// overlap or leave a gap almost never do.
+    /// Its hash is a volume in hashed coordinates: the product of `hash(end) - hash(start)`.
+    /// Volumes add, so pieces that partition a tile have the tile's hash, and pieces that overlap
+    /// or leave a gap almost never do.
     pub fn add_piece(&mut self, piece: impl Iterator<Item = Range<usize>>) {
         let (mut region_hash, mut elements) = (1u64, 1);
         for (axis, range) in piece.enumerate() {
@@ -36,21 +38,22 @@ impl Coverage {
     }
 }
 
-/// The names of some cut-offs and of all that they were tightened from. Unused places hold 0.
+/// The version chain of a tile's bounds: a hash of these bounds, and of all that they were
+/// tightened from. Unused slots hold 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct BoundsHistory([u32; 4]);
 
 impl BoundsHistory {
-    /// Names cut-offs by a hash of their `keys`.
+    /// The history of a tile's first bounds, whose bytes are `keys`.
     pub fn of(keys: &[u8]) -> Self {
         BoundsHistory([(xxh3_64(keys) as u32).max(1), 0, 0, 0])
     }
 
-    /// `None` if the names do not fit.
+    /// The versions of both histories, or `None` if they are more than four.
     pub fn union(mut self, other: BoundsHistory) -> Option<BoundsHistory> {
-        for name in other.0.into_iter().filter(|&name| name != 0) {
-            *self.0.iter_mut().find(|place| [0, name].contains(place))? = name;
+        for version in other.0.into_iter().filter(|&version| version != 0) {
+            *self.0.iter_mut().find(|slot| [0, version].contains(slot))? = version;
         }
         Some(self)
     }

@@ -1,14 +1,16 @@
-//! The bytes of a block. All is in native order, and every section is padded to 8 bytes.
+//! The block format of the built-in exchanges. Numbers are in native byte order, and every section
+//! is padded to 8 bytes.
 //!
 //! ```text
-//! plain     header │ cover │ pieces │       │         │ elements
-//! sieved    header │ cover │ pieces │ ranks │ bitmaps │ the elements that were kept
-//! partial   header │ cover │ tail index │ tail keys │ records │
+//! plain      preamble │ batches │ pieces │                │         │ elements
+//! filtered   preamble │ batches │ pieces │ rank directory │ bitmaps │ the elements that were kept
+//! partial    preamble │ batches │ top-k index │ top-k keys │ accumulators │
 //! ```
 //!
-//! The elements are those of each slice of each piece, one after the other. The first bitmap says
-//! which were kept, and a second, if there are ceilings, which lie above theirs. `ranks` counts the
-//! kept elements before every 512th, so that an owner can enter a sieved block anywhere.
+//! The elements are those of each group slice of each piece, one after the other. The first bitmap
+//! says which were kept. A second one, if there are upper bounds, says which lie above theirs. The
+//! rank directory counts the kept elements before every 512th, so that an owner can seek in a
+//! filtered block.
 
 pub(crate) mod batch_set;
 pub(crate) mod bitpack;
@@ -27,19 +29,36 @@ use crate::{
     values::key::unaligned,
 };
 
-/// Elements for each entry of a sieved block's ranks.
+/// The number of elements for each entry of a filtered block's rank directory.
 pub(crate) const RANK_STEP: usize = 512;
-/// The most elements that a kernel handles at once: their keys stay in the first-level cache.
+/// The max_len elements that a kernel handles at once: their keys stay in the first-level cache.
 pub(crate) const RUN: usize = 1024;
 
-pub(crate) const HEADER_BYTES: usize = size_of::<Preamble>();
-pub(crate) const COVER_WORD_BYTES: usize = size_of::<[u64; 2]>();
+pub(crate) const PREAMBLE_BYTES: usize = size_of::<Preamble>();
+pub(crate) const BATCH_WORD_BYTES: usize = size_of::<[u64; 2]>();
 
-const TRUNCATED: Error = Error::Malformed("it is shorter than its header says");
+/// A compacted block has room for a batch set of this many words, which holds any numbers below
+/// 524,288.
+const MAX_COMPACTED_BATCH_WORDS: u64 = 8192;
+
+/// The most that a partial block takes if each cell takes `cell_bytes`, and its batch set has
+/// `batch_words`.
+pub(crate) fn max_partial_bytes(cells: &Cells, cell_bytes: usize, batch_words: u64) -> u64 {
+    const PADDING_BYTES: usize = 16;
+    (PREAMBLE_BYTES + cells.count * cell_bytes + PADDING_BYTES) as u64
+        + batch_words.min(cells.elements()).max(1) * BATCH_WORD_BYTES as u64
+}
+
+/// The most that a block takes which all of a tile's blocks were compacted into.
+pub(crate) fn max_compacted_bytes(cells: &Cells, cell_bytes: usize) -> u64 {
+    max_partial_bytes(cells, cell_bytes, MAX_COMPACTED_BATCH_WORDS)
+}
+
+const TRUNCATED: Error = Error::Malformed("it is shorter than its preamble says");
 const BAD_PIECE: Error = Error::Malformed("its pieces do not match its elements or the tile");
 
 #[derive(Clone, Copy)]
-pub(crate) enum Kind {
+pub(crate) enum BlockKind {
     Plain = 1,
     Filtered,
     Partial,
@@ -55,17 +74,19 @@ pub(crate) struct Preamble {
 
 impl Preamble {
     pub fn of(block: &[u8]) -> Option<Self> {
-        block.get(..HEADER_BYTES).map(pod_read_unaligned)
+        block.get(..PREAMBLE_BYTES).map(pod_read_unaligned)
     }
 
-    /// Of its sections. An absurd length stays absurd.
+    /// The padded lengths of the block's sections. One that overflows becomes `usize::MAX`, which
+    /// no block can hold.
     pub fn padded_lens(&self) -> [usize; 5] {
         self.section_bytes
             .map(|len| (len as usize).checked_next_multiple_of(8).unwrap_or(usize::MAX))
     }
 }
 
-/// A piece, and how many in a row fill the same cells alike. Those read as one taller slice.
+/// A piece, and the number of consecutive pieces that fill the same cells in the same way. Those
+/// are read as one piece with more rows.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct PieceEntry {
@@ -73,7 +94,7 @@ pub(crate) struct PieceEntry {
     pub copies: u64,
 }
 
-/// A block that is being written, section by section.
+/// Writes a block section by section.
 pub(crate) struct BlockBuilder<'a> {
     out: &'a mut [u8],
     len: usize,
@@ -82,19 +103,19 @@ pub(crate) struct BlockBuilder<'a> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    pub fn new(out: &'a mut [u8], cover: impl Iterator<Item = (u32, u64)>) -> Option<Self> {
+    pub fn new(out: &'a mut [u8], batches: impl Iterator<Item = (u32, u64)>) -> Option<Self> {
         let mut builder =
-            BlockBuilder { out, len: HEADER_BYTES, sections: 0, section_bytes: [0; 5] };
-        let mut rest = builder.out.get_mut(HEADER_BYTES..)?;
+            BlockBuilder { out, len: PREAMBLE_BYTES, sections: 0, section_bytes: [0; 5] };
+        let mut rest = builder.out.get_mut(PREAMBLE_BYTES..)?;
         let mut len = 0;
-        for (index, word) in cover {
+        for (index, word) in batches {
             len += append(&mut rest, bytes_of(&[u64::from(index), word]))?;
         }
         builder.close_section(len)?;
         Some(builder)
     }
 
-    /// The space after the sections that are closed.
+    /// The free space after the closed sections.
     pub fn rest(&mut self) -> &mut [u8] {
         &mut self.out[self.len..]
     }
@@ -107,92 +128,97 @@ impl<'a> BlockBuilder<'a> {
         Some(())
     }
 
-    /// Closes `count` sections that this block has no use for.
+    /// Leaves the next `count` sections empty.
     pub fn skip_sections(&mut self, count: usize) {
         self.sections += count;
     }
 
-    /// Returns the block's length.
-    pub fn seal(self, kind: Kind, coverage: Coverage) -> usize {
-        let header = Preamble { kind: kind as u64, coverage, section_bytes: self.section_bytes };
-        self.out[..HEADER_BYTES].copy_from_slice(bytes_of(&header));
+    /// Writes the preamble, and returns the block's length.
+    pub fn seal(self, kind: BlockKind, coverage: Coverage) -> usize {
+        let preamble = Preamble { kind: kind as u64, coverage, section_bytes: self.section_bytes };
+        self.out[..PREAMBLE_BYTES].copy_from_slice(bytes_of(&preamble));
         self.len
     }
 }
 
-/// Writes `bytes` at the start of `rest` and moves past them. Returns their length, if they fit.
+/// Writes `bytes` at the start of `rest`, and advances `rest` past them. Returns their length, if
+/// they fit.
 #[allow(clippy::mut_mut, reason = "the slice itself advances")]
 pub(crate) fn append(rest: &mut &mut [u8], bytes: &[u8]) -> Option<usize> {
     rest.split_off_mut(..bytes.len())?.copy_from_slice(bytes);
     Some(bytes.len())
 }
 
-/// The lengths of a sieved block's ranks and of one bitmap, in which a word can be read at any bit.
-pub(crate) fn sieve_bytes(elements: usize) -> (usize, usize) {
+/// The lengths of a filtered block's rank directory and of one bitmap. A bitmap is padded, so that
+/// a word can be read at any bit.
+pub(crate) fn filter_section_bytes(elements: usize) -> (usize, usize) {
     let steps = elements.div_ceil(RANK_STEP);
     (steps * 8, elements.div_ceil(64) * 8 + 8)
 }
 
-/// A block whose sections lie inside it. What they hold is checked as it is read.
+/// A parsed block whose sections are known to lie inside it. Their contents are checked as they are
+/// read.
 pub(crate) struct Block<'a> {
     pub coverage: Coverage,
-    cover: &'a [u8],
-    pub body: Body<'a>,
+    batches: &'a [u8],
+    pub body: BlockBody<'a>,
 }
 
-pub(crate) enum Body<'a> {
-    Plain { pieces: Pieces<'a>, elements: &'a [u8] },
-    Filtered { pieces: Pieces<'a>, marks: FilterBitmaps<'a>, elements: &'a [u8] },
-    Partial { tail_index: &'a [u8], tail_keys: &'a [u8], records: &'a [u8] },
+pub(crate) enum BlockBody<'a> {
+    Plain { pieces: BlockPieces<'a>, elements: &'a [u8] },
+    Filtered { pieces: BlockPieces<'a>, bitmaps: FilterBitmaps<'a>, elements: &'a [u8] },
+    Partial { top_k_index: &'a [u8], top_k_keys: &'a [u8], records: &'a [u8] },
 }
 
-/// What a sieve did with each element.
+/// The bitmaps that say what a filter did with each element.
 #[derive(Clone, Copy)]
 pub(crate) struct FilterBitmaps<'a> {
-    pub ranks: &'a [u8],
+    pub rank_directory: &'a [u8],
     pub kept: &'a [u8],
-    /// Empty if there were no ceilings.
-    pub over: &'a [u8],
+    /// The elements above their upper bound. Empty if there were no upper bounds.
+    pub above: &'a [u8],
 }
 
 impl<'a> FilterBitmaps<'a> {
-    fn parse(elements: usize, ranks: &'a [u8], bitmaps: &'a [u8]) -> Option<Self> {
-        let (ranks_bytes, bitmap_bytes) = sieve_bytes(elements);
-        let (kept, over) = bitmaps.split_at_checked(bitmap_bytes)?;
-        (ranks.len() == ranks_bytes && [0, bitmap_bytes].contains(&over.len()))
-            .then_some(FilterBitmaps { ranks, kept, over })
+    fn parse(elements: usize, rank_directory: &'a [u8], bitmaps: &'a [u8]) -> Option<Self> {
+        let (directory_bytes, bitmap_bytes) = filter_section_bytes(elements);
+        let (kept, above) = bitmaps.split_at_checked(bitmap_bytes)?;
+        (rank_directory.len() == directory_bytes && [0, bitmap_bytes].contains(&above.len()))
+            .then_some(FilterBitmaps { rank_directory, kept, above })
     }
 }
 
 impl<'a> Block<'a> {
     pub fn parse(bytes: &'a [u8], element_bytes: usize) -> Result<Self, Error> {
-        let (header, mut bytes) = (Preamble::of(bytes).ok_or(TRUNCATED)?, &bytes[HEADER_BYTES..]);
+        let (preamble, mut bytes) =
+            (Preamble::of(bytes).ok_or(TRUNCATED)?, &bytes[PREAMBLE_BYTES..]);
         let mut sections = [&bytes[..0]; 5];
-        let lens = header.section_bytes.into_iter().zip(header.padded_lens());
+        let lens = preamble.section_bytes.into_iter().zip(preamble.padded_lens());
         for (section, (len, padded)) in sections.iter_mut().zip(lens) {
             *section = &bytes.split_off(..padded).ok_or(TRUNCATED)?[..len as usize];
         }
-        let [cover, first, second, third, elements] = sections;
-        let count = header.coverage.elements as usize;
-        let pieces = Pieces { entries: first, elements: count };
-        let is = |kind: Kind| header.kind == kind as u64 && bytes.is_empty();
-        let body = if is(Kind::Plain) && count.checked_mul(element_bytes) == Some(elements.len()) {
-            Body::Plain { pieces, elements }
-        } else if is(Kind::Filtered)
-            && let Some(marks) = FilterBitmaps::parse(count, second, third)
-        {
-            Body::Filtered { pieces, marks, elements }
-        } else if is(Kind::Partial) {
-            Body::Partial { tail_index: first, tail_keys: second, records: third }
-        } else {
-            return Err(Error::Malformed("its kind and its lengths disagree"));
-        };
-        Ok(Block { coverage: header.coverage, cover, body })
+        let [batches, first, second, third, elements] = sections;
+        let count = preamble.coverage.elements as usize;
+        let pieces = BlockPieces { entries: first, elements: count };
+        let is = |kind: BlockKind| preamble.kind == kind as u64 && bytes.is_empty();
+        let body =
+            if is(BlockKind::Plain) && count.checked_mul(element_bytes) == Some(elements.len()) {
+                BlockBody::Plain { pieces, elements }
+            } else if is(BlockKind::Filtered)
+                && let Some(bitmaps) = FilterBitmaps::parse(count, second, third)
+            {
+                BlockBody::Filtered { pieces, bitmaps, elements }
+            } else if is(BlockKind::Partial) {
+                BlockBody::Partial { top_k_index: first, top_k_keys: second, records: third }
+            } else {
+                return Err(Error::Malformed("its kind and its lengths disagree"));
+            };
+        Ok(Block { coverage: preamble.coverage, batches, body })
     }
 
-    pub fn add_cover_to(&self, cover: &mut BatchSet) -> Result<(), Error> {
-        unaligned::<[u64; 2]>(self.cover).try_for_each(|[index, word]| {
-            cover.add_word(index.try_into().unwrap_or(u32::MAX), word)
+    pub fn add_batches_to(&self, batches: &mut BatchSet) -> Result<(), Error> {
+        unaligned::<[u64; 2]>(self.batches).try_for_each(|[index, word]| {
+            batches.add_word(index.try_into().unwrap_or(u32::MAX), word)
         })
     }
 }
@@ -202,7 +228,7 @@ impl<'a> Block<'a> {
 pub(crate) struct ElementSpan {
     pub start: usize,
     pub len: usize,
-    /// The cell of the first, counted from the start of the slab.
+    /// The cell of the first element, counted from the start of the slab.
     pub cell: usize,
     pub direction: Direction,
     /// The source index of the first along the reduced axis, if the pieces are not stacked.
@@ -210,10 +236,10 @@ pub(crate) struct ElementSpan {
 }
 
 impl ElementSpan {
-    /// Takes the first elements, up to `most`.
+    /// Removes and returns the first elements, at max_len `max_len` of them.
     #[inline(always)]
-    pub fn split_off(&mut self, most: usize) -> ElementSpan {
-        let first = ElementSpan { len: self.len.min(most), ..*self };
+    pub fn split_off(&mut self, max_len: usize) -> ElementSpan {
+        let first = ElementSpan { len: self.len.min(max_len), ..*self };
         self.start += first.len;
         self.len -= first.len;
         self.cell = self.direction.advance(self.cell, first.len);
@@ -223,13 +249,13 @@ impl ElementSpan {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Pieces<'a> {
+pub(crate) struct BlockPieces<'a> {
     entries: &'a [u8],
     elements: usize,
 }
 
-impl Pieces<'_> {
-    /// Calls `visit` with each piece, its copies, and the place of its first element.
+impl BlockPieces<'_> {
+    /// Calls `visit` with each piece, its number of copies, and the position of its first element.
     pub fn for_each(
         self,
         cells: &Cells,
@@ -247,7 +273,7 @@ impl Pieces<'_> {
         if start == self.elements { Ok(()) } else { Err(BAD_PIECE) }
     }
 
-    /// Calls `visit` with all the elements that belong to the cells of `slab`, at most [`RUN`] at
+    /// Calls `visit` with all the elements that belong to the cells of `slab`, at max_len [`RUN`] at
     /// a time.
     pub fn for_each_span(
         self,
@@ -262,7 +288,8 @@ impl Pieces<'_> {
         })
     }
 
-    /// The same, in spans of any length.
+    /// Calls `visit` with all the elements that belong to the cells of `slab`, in spans of any
+    /// length.
     pub fn for_each_whole_span(
         self,
         cells: &Cells,

@@ -1,40 +1,29 @@
-//! The reader's side: from a batch of input chunks to a plain or a sieved block.
+//! Writing the values of a batch of input chunks as a block.
 
 use bytemuck::bytes_of;
 
+use super::{
+    BATCH_WORD_BYTES, BlockBuilder, BlockKind, PREAMBLE_BYTES, PieceEntry, RANK_STEP, append,
+    batch_set::word_of, coverage::Coverage,
+};
 use crate::{
-    block::batch_set::word_of,
-    block::coverage::Coverage,
-    block::{
-        BlockBuilder, COVER_WORD_BYTES, HEADER_BYTES, Kind, PieceEntry, RANK_STEP, append,
-        sieve_bytes,
-    },
+    LinearBytes, WrittenBlock,
     layout::inputs::TileInputs,
-    quantile::Bounds,
-    quantile::filter::{Sections, sieve},
     simd::{LANES, WRITE_AHEAD_BYTES, prefetch},
-    values::decode::{ValueDecoder, with_type},
+    values::decode::ValueDecoder,
 };
 
-/// What went into a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WrittenBlock {
-    /// Its length in bytes: a multiple of 8.
-    pub len: usize,
-    /// The elements that it stands for, sent or not.
-    pub elements: u64,
-    /// Those of them that are neither NaN nor masked.
-    pub valid: u64,
-}
-
-/// `bitmaps` is 0 for requests that are never sieved.
-pub(crate) fn bound(decoder: &ValueDecoder, bitmaps: usize, elements: u64, pieces: u64) -> u64 {
-    // Sections are rounded up, and the sieve always stores whole vectors.
-    const SLACK_BYTES: usize = 48 + LANES * 8;
-    let fixed = (HEADER_BYTES + COVER_WORD_BYTES + SLACK_BYTES) as u64;
-    let sieve = bitmaps as u64 * (elements / 8 + elements / (RANK_STEP as u64 / 8));
-    let entries = pieces * size_of::<PieceEntry>() as u64;
-    fixed + entries + sieve + elements * decoder.element_bytes() as u64
+/// The most that a block of values takes, if a filter may add so many `bitmaps` to it.
+pub(crate) fn max_values_bytes(decoder: &ValueDecoder, bitmaps: usize) -> LinearBytes {
+    // Sections are padded, and a filter always stores whole vectors.
+    const PADDING_BYTES: usize = 48 + LANES * 8;
+    let bitmap_and_directory_bytes = 8 + 64 * 8 / RANK_STEP;
+    LinearBytes {
+        fixed_bytes: (PREAMBLE_BYTES + BATCH_WORD_BYTES + PADDING_BYTES) as u64,
+        per_piece_bytes: size_of::<PieceEntry>() as u64,
+        per_64_elements_bytes: (64 * decoder.element_bytes() + bitmaps * bitmap_and_directory_bytes)
+            as u64,
+    }
 }
 
 /// Counts valid elements as they are copied, while they are still in the cache.
@@ -49,6 +38,7 @@ impl<'a> ValidCounter<'a> {
         ValidCounter { decoder, counted_bytes: 0, valid: 0 }
     }
 
+    /// Counts what is new in the elements that were copied `so_far`, in whole steps.
     #[inline]
     pub fn keep_up(&mut self, so_far: &[u8]) {
         const STEP_BYTES: usize = 8192;
@@ -58,71 +48,53 @@ impl<'a> ValidCounter<'a> {
         }
     }
 
+    /// Counts the rest of `all` the elements, and returns the total.
     pub fn finish(self, all: &[u8]) -> u64 {
         self.valid + self.decoder.count_valid(&all[self.counted_bytes..])
     }
 }
 
-pub(crate) struct Packer<'a> {
-    pub decoder: &'a ValueDecoder,
-    pub batch: TileInputs<'a>,
+/// Starts a block of `inputs` with its batch set and its pieces. `None` if `out` is too short.
+pub(crate) fn begin<'a>(
+    inputs: &TileInputs,
+    number: u32,
+    out: &'a mut [u8],
+) -> Option<(BlockBuilder<'a>, Coverage)> {
+    let mut coverage = Coverage::default();
+    inputs.add_to(&mut coverage);
+    let mut builder = BlockBuilder::new(out, [word_of(number)].into_iter())?;
+    let mut rest = builder.rest();
+    let len =
+        inputs.entries().map(|entry| append(&mut rest, bytes_of(&entry))).sum::<Option<_>>()?;
+    builder.close_section(len)?;
+    Some((builder, coverage))
 }
 
-impl Packer<'_> {
-    /// `None` if `out` is too short.
-    pub fn pack(
-        &self,
-        number: u32,
-        cutoffs: Option<Bounds>,
-        out: &mut [u8],
-    ) -> Option<WrittenBlock> {
-        let mut coverage = Coverage::default();
-        self.batch.add_to(&mut coverage);
-        let mut builder = BlockBuilder::new(out, [word_of(number)].into_iter())?;
-        let mut rest = builder.rest();
-        let len = self
-            .batch
-            .entries()
-            .map(|entry| append(&mut rest, bytes_of(&entry)))
-            .sum::<Option<_>>()?;
-        builder.close_section(len)?;
-        let elements = coverage.elements;
-        let (kind, valid) = if let Some(cutoffs) = cutoffs {
-            coverage.sieves = cutoffs.history;
-            (Kind::Filtered, self.sieve(cutoffs, elements as usize, &mut builder)?)
-        } else {
-            (Kind::Plain, self.copy(&mut builder)?)
-        };
-        Some(WrittenBlock { len: builder.seal(kind, coverage), elements, valid })
-    }
-
-    fn copy(&self, builder: &mut BlockBuilder) -> Option<u64> {
-        builder.skip_sections(2);
-        let width = self.decoder.element_bytes();
-        let (out, mut len, mut counter) = (builder.rest(), 0, ValidCounter::new(self.decoder));
-        self.batch.for_each_run(width, |run| {
-            prefetch(out, len + WRITE_AHEAD_BYTES, run.len * width);
-            run.copy(width, &mut out[len..len + run.len * width]);
-            len += run.len * width;
-            counter.keep_up(&out[..len]);
-        });
-        let valid = counter.finish(&out[..len]);
-        builder.close_section(len)?;
-        Some(valid)
-    }
-
-    fn sieve(&self, cutoffs: Bounds, elements: usize, builder: &mut BlockBuilder) -> Option<u64> {
-        let (ranks_bytes, bitmap_bytes) = sieve_bytes(elements);
-        let (ranks, rest) = builder.rest().split_at_mut_checked(ranks_bytes)?;
-        let over_bytes = if cutoffs.ceilings.is_empty() { 0 } else { bitmap_bytes };
-        let (kept, rest) = rest.split_at_mut_checked(bitmap_bytes)?;
-        let (over, elements) = rest.split_at_mut_checked(over_bytes)?;
-        let out = Sections { ranks, kept, over, elements };
-        let sieve = with_type!(self.decoder.dtype, T => sieve::<T>);
-        let (kept_bytes, valid) = sieve(self.decoder, &self.batch, cutoffs, out);
-        for len in [ranks_bytes, bitmap_bytes + over_bytes, kept_bytes] {
-            builder.close_section(len)?;
-        }
-        Some(valid)
+/// Writes a plain block, which holds every element of `inputs`. `out` must be as long as
+/// [`max_values_bytes`] says.
+pub(crate) fn write_plain(
+    decoder: &ValueDecoder,
+    inputs: &TileInputs,
+    number: u32,
+    out: &mut [u8],
+) -> WrittenBlock {
+    let (mut builder, coverage) = begin(inputs, number, out).expect(OUTPUT_FITS);
+    builder.skip_sections(2);
+    let width = decoder.element_bytes();
+    let (out, mut len, mut counter) = (builder.rest(), 0, ValidCounter::new(decoder));
+    inputs.for_each_run(width, |run| {
+        prefetch(out, len + WRITE_AHEAD_BYTES, run.len * width);
+        run.copy(width, &mut out[len..len + run.len * width]);
+        len += run.len * width;
+        counter.keep_up(&out[..len]);
+    });
+    let valid = counter.finish(&out[..len]);
+    builder.close_section(len).expect(OUTPUT_FITS);
+    WrittenBlock {
+        len: builder.seal(BlockKind::Plain, coverage),
+        elements: coverage.elements,
+        valid,
     }
 }
+
+pub(crate) const OUTPUT_FITS: &str = "the output is as long as the exchange's costs ask for";

@@ -11,11 +11,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{Encoding, Tile};
+use gridshift_grid::Tile;
 
 use crate::{
-    BatchSet, Error, InstructionSet, TileCounts,
-    block::{Block, Body, PieceEntry, bitpack, check::check_complete, coverage::Coverage},
+    BandAssembler, BatchSet, Error, InstructionSet, TileCounts,
+    block::{Block, BlockBody, PieceEntry, bitpack, check::check_complete, coverage::Coverage},
     layout::cells::Cells,
     output::fill,
     values::{decode::ValueDecoder, key::unaligned},
@@ -23,7 +23,7 @@ use crate::{
 
 /// The smallest range of a tile's elements, in C order, that holds all of a rechunk's `block`.
 /// The block may be bit-packed: its values are not looked at.
-pub fn element_range(block: &[u8]) -> Result<Range<u64>, Error> {
+pub(super) fn element_range(block: &[u8]) -> Result<Range<u64>, Error> {
     let no_pieces = Error::Malformed("it lists no pieces");
     let Some(entries) = bitpack::piece_entries(InstructionSet::best(), block) else {
         return Err(no_pieces);
@@ -33,12 +33,8 @@ pub fn element_range(block: &[u8]) -> Result<Range<u64>, Error> {
     ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).ok_or(no_pieces)
 }
 
-/// Copies one tile's blocks into the bands of its chunk, and checks that each element came once.
-///
-/// Go through the bands in order. For each, call [`clear`](Self::clear), and then
-/// [`place`](Self::place) with every block whose [`byte_range`](Self::byte_range) overlaps it.
-/// The bands are the tile's chunk only if [`finish`](Self::finish) then succeeds.
-pub struct BandAssembler {
+/// The [`BandAssembler`] of a rechunk.
+pub(super) struct GatherBands {
     decoder: ValueDecoder,
     cells: Cells,
     /// The bits of an element beyond the array's edge.
@@ -49,11 +45,16 @@ pub struct BandAssembler {
     valid: u64,
 }
 
-impl BandAssembler {
+impl GatherBands {
     /// An assembler for `tile`, which must get one block from each of the `expected` batches.
-    pub fn new(encoding: &Encoding, fill_bits: u64, tile: &Tile, expected: Arc<BatchSet>) -> Self {
+    pub fn new(
+        decoder: ValueDecoder,
+        fill_bits: u64,
+        tile: &Tile,
+        expected: Arc<BatchSet>,
+    ) -> Self {
         Self {
-            decoder: ValueDecoder::new(encoding, false),
+            decoder,
             cells: Cells::new(tile),
             fill_bits,
             expected,
@@ -62,27 +63,25 @@ impl BandAssembler {
             valid: 0,
         }
     }
+}
 
-    /// The bytes of the chunk from the first to the last of `elements`, an [`element_range`].
-    pub fn byte_range(&self, elements: &Range<u64>) -> Range<u64> {
+impl BandAssembler for GatherBands {
+    fn byte_range(&self, elements: &Range<u64>) -> Range<u64> {
         let width = self.decoder.element_bytes() as u64;
         let offset = |element: u64| self.cells.chunk_index(element as usize) as u64 * width;
         offset(elements.start)..offset(elements.end.saturating_sub(1)) + width
     }
 
-    /// Prepares a band, which must hold whole elements.
-    pub fn clear(&self, band: &mut [u8]) {
+    fn clear(&self, band: &mut [u8]) {
         if self.cells.count < self.cells.chunk_len {
             fill(band, self.decoder.element_bytes(), self.fill_bits);
         }
     }
 
-    /// Copies what `block` has for the `band` that begins at `start_byte` of the chunk. The block
-    /// must not be bit-packed. It is counted with the band that its first element lies in.
-    pub fn place(&mut self, block: &[u8], start_byte: u64, band: &mut [u8]) -> Result<(), Error> {
+    fn place(&mut self, block: &[u8], start_byte: u64, band: &mut [u8]) -> Result<(), Error> {
         let width = self.decoder.element_bytes();
         let parsed = Block::parse(block, width)?;
-        let Body::Plain { pieces, elements } = parsed.body else {
+        let BlockBody::Plain { pieces, elements } = parsed.body else {
             return Err(Error::Malformed("a rechunk takes only plain blocks"));
         };
         let wanted = start_byte as usize..start_byte as usize + band.len();
@@ -98,7 +97,7 @@ impl BandAssembler {
             });
         })?;
         if wanted.contains(&(self.byte_range(&element_range(block)?).start as usize)) {
-            parsed.add_cover_to(&mut self.received)?;
+            parsed.add_batches_to(&mut self.received)?;
             let Coverage { elements: count, region_hash, .. } = parsed.coverage;
             self.coverage.elements = self.coverage.elements.saturating_add(count);
             self.coverage.region_hash = self.coverage.region_hash.wrapping_add(region_hash);
@@ -107,8 +106,7 @@ impl BandAssembler {
         Ok(())
     }
 
-    /// Fails unless the blocks have held every element of the tile exactly once.
-    pub fn finish(&self) -> Result<TileCounts, Error> {
+    fn finish(&self) -> Result<TileCounts, Error> {
         check_complete(&self.cells, &self.expected, self.received.clone(), self.coverage)?;
         Ok(TileCounts { elements: self.coverage.elements, valid: self.valid })
     }

@@ -1,12 +1,14 @@
 //! The finish of a plain rechunk: every piece is copied to its place, bit for bit.
 
-pub(crate) mod bands;
+mod bands;
+mod exchange;
 
+pub(crate) use self::exchange::Gather;
 use crate::{
     Error,
     block::check::CheckedBlocks,
     block::writer::ValidCounter,
-    block::{Block, Body},
+    block::{Block, BlockBody},
     layout::cells::Cells,
     values::decode::ValueDecoder,
 };
@@ -21,7 +23,7 @@ pub(crate) fn assemble(
     let width = decoder.element_bytes();
     let mut valid = 0;
     let mut place = |block: &[u8]| {
-        let Body::Plain { pieces, elements } = Block::parse(block, width)?.body else {
+        let BlockBody::Plain { pieces, elements } = Block::parse(block, width)?.body else {
             return Err(Error::Malformed("a rechunk takes only plain blocks"));
         };
         let mut counter = ValidCounter::new(decoder);

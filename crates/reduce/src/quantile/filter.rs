@@ -1,122 +1,160 @@
-//! The reader's side of cut-offs.
+//! The reader's filter, which drops the values outside their cell's bounds. Query engines call this
+//! a dynamic or runtime filter.
 //!
-//! It keeps what lies between its cell's cut-offs, and what is missing. So whatever the owner does
+//! It keeps what lies between the bounds, and what is missing. So every element that the owner does
 //! not get is a valid value, and the owner can count them for each cell from the bitmaps alone.
 //!
-//! Each element is loaded once, straight from its input chunk. A run is sifted in whole vectors:
-//! what its last one yields beyond its end is written too, and the next run writes over that.
+//! Each element is loaded once, straight from its input chunk. A run is filtered in whole vectors:
+//! what its last vector yields beyond the run's end is written too, and the next run overwrites it.
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use smallvec::SmallVec;
 
+use super::bounds::Bounds;
 use crate::{
-    block::{RANK_STEP, RUN},
-    layout::cells::Direction,
-    layout::inputs::{ElementRun, TileInputs},
-    quantile::Bounds,
+    BlockInputs, WrittenBlock,
+    block::{BlockKind, RANK_STEP, RUN, filter_section_bytes, writer},
+    layout::{
+        cells::{Cells, Direction},
+        inputs::{ElementRun, TileInputs},
+    },
     simd::{LANES, Lanes, Simd, WRITE_AHEAD_BYTES, prefetch_near, vectorised},
-    values::decode::ValueDecoder,
-    values::key::{SortKey, Stored, key_of, mask, unaligned},
+    values::{
+        decode::{ValueDecoder, with_type},
+        key::{SortKey, Stored, key_of, mask, unaligned},
+    },
 };
 
-/// The space for a sieved block's sections.
-pub(crate) struct Sections<'a> {
-    pub ranks: &'a mut [u8],
+/// The output space for the sections of a filtered block.
+struct FilterOutput<'a> {
+    pub rank_directory: &'a mut [u8],
     pub kept: &'a mut [u8],
-    /// Empty if there are no ceilings.
-    pub over: &'a mut [u8],
+    /// Empty if there are no upper bounds.
+    pub above: &'a mut [u8],
     pub elements: &'a mut [u8],
 }
 
-/// A run and its cut-offs, each made up to whole vectors.
-struct Lines<'a> {
+/// A run of elements and its bounds, each padded to whole vectors.
+struct PaddedRun<'a> {
     len: usize,
     elements: &'a [u8],
-    floors: &'a [u8],
-    /// Empty if there are none.
-    ceilings: &'a [u8],
+    lower_bounds: &'a [u8],
+    /// Empty if there are no upper bounds.
+    upper_bounds: &'a [u8],
 }
 
-struct Sieve<'a, K> {
+struct BoundsFilter<'a, K> {
     flip: K,
     masked: &'a [K],
-    out: Sections<'a>,
+    out: FilterOutput<'a>,
     seen: usize,
     kept: usize,
 }
 
-/// Returns the bytes of the elements that were kept, and the number of valid elements.
-pub(crate) fn sieve<T: Stored>(
+/// Writes a filtered block of `round`. `None` if `out` is too short.
+pub(super) fn write_filtered(
     decoder: &ValueDecoder,
-    batch: &TileInputs,
-    cutoffs: Bounds,
-    out: Sections,
+    cells: &Cells,
+    round: &BlockInputs,
+    bounds: Bounds,
+    out: &mut [u8],
+) -> Option<WrittenBlock> {
+    let inputs = TileInputs::new(cells, round.chunks);
+    let (mut builder, mut coverage) = writer::begin(&inputs, round.number, out)?;
+    coverage.bounds_history = bounds.history;
+    let (directory_bytes, bitmap_bytes) = filter_section_bytes(coverage.elements as usize);
+    let above_bytes = if bounds.upper_bounds.is_empty() { 0 } else { bitmap_bytes };
+    let (rank_directory, rest) = builder.rest().split_at_mut_checked(directory_bytes)?;
+    let (kept, rest) = rest.split_at_mut_checked(bitmap_bytes)?;
+    let (above, elements) = rest.split_at_mut_checked(above_bytes)?;
+    let sections = FilterOutput { rank_directory, kept, above, elements };
+    let filter = with_type!(decoder.dtype, T => filter::<T>);
+    let (kept_bytes, valid) = filter(decoder, &inputs, bounds, sections);
+    for len in [directory_bytes, bitmap_bytes + above_bytes, kept_bytes] {
+        builder.close_section(len)?;
+    }
+    let len = builder.seal(BlockKind::Filtered, coverage);
+    Some(WrittenBlock { len, elements: coverage.elements, valid })
+}
+
+/// Filters `inputs` into `out`. Returns the bytes of the elements that were kept, and the number of
+/// valid elements, kept or not.
+fn filter<T: Stored>(
+    decoder: &ValueDecoder,
+    inputs: &TileInputs,
+    bounds: Bounds,
+    out: FilterOutput,
 ) -> (usize, u64) {
     let masked: SmallVec<[T::Key; 4]> = decoder.masked_keys().collect();
-    let mut sieve = Sieve { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
+    let mut filter = BoundsFilter { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
     let mut spare = ([T::zeroed(); RUN], [T::Key::zeroed(); RUN], [T::Key::zeroed(); RUN]);
-    batch.for_each_plane(size_of::<T>(), |sheet| {
+    inputs.for_each_plane(size_of::<T>(), |sheet| {
         vectorised!(decoder.isa, |simd| sheet.for_each_run(
             #[inline(always)]
             |run| {
                 let elements = elements_of(&run, &mut spare.0);
-                let floors = cutoffs_of(&run, cutoffs.floors, &mut spare.1);
-                let lines = Lines { len: run.len, elements, floors, ceilings: &[] };
-                if cutoffs.ceilings.is_empty() {
-                    sieve.sift::<T, false>(simd, &lines);
+                let lower_bounds = bounds_of(&run, bounds.lower_bounds, &mut spare.1);
+                let padded = PaddedRun { len: run.len, elements, lower_bounds, upper_bounds: &[] };
+                if bounds.upper_bounds.is_empty() {
+                    filter.filter_run::<T, false>(simd, &padded);
                 } else {
-                    let ceilings = cutoffs_of(&run, cutoffs.ceilings, &mut spare.2);
-                    sieve.sift::<T, true>(simd, &Lines { ceilings, ..lines });
+                    let upper_bounds = bounds_of(&run, bounds.upper_bounds, &mut spare.2);
+                    filter.filter_run::<T, true>(simd, &PaddedRun { upper_bounds, ..padded });
                 }
             },
         ));
     });
 
-    let Sieve { out, seen, kept, .. } = sieve;
-    for bitmap in [&mut *out.kept, out.over] {
+    let BoundsFilter { out, seen, kept, .. } = filter;
+    for bitmap in [&mut *out.kept, out.above] {
         if let Some([last, rest @ ..]) = bitmap.get_mut(seen / 8..) {
             *last &= (1 << (seen % 8)) - 1;
             rest.fill(0);
         }
     }
-    vectorised!(decoder.isa, |_simd| rank(out.kept, out.ranks));
+    vectorised!(decoder.isa, |_simd| write_rank_directory(out.kept, out.rank_directory));
     let kept_bytes = kept * size_of::<T>();
     (kept_bytes, (seen - kept) as u64 + decoder.count_valid(&out.elements[..kept_bytes]))
 }
 
-impl<K: SortKey> Sieve<'_, K> {
+impl<K: SortKey> BoundsFilter<'_, K> {
     #[inline(always)]
-    fn sift<T: Stored, const HAS_CEILINGS: bool>(&mut self, simd: impl Simd, lines: &Lines) {
-        let (flip, masked, vectors) = (self.flip, self.masked, lines.len.div_ceil(LANES));
-        let mut kept_bits = Bits::at(self.out.kept, self.seen, vectors);
-        let mut over_bits = HAS_CEILINGS.then(|| Bits::at(self.out.over, self.seen, vectors));
+    fn filter_run<T: Stored, const HAS_UPPER: bool>(
+        &mut self,
+        simd: impl Simd,
+        padded: &PaddedRun,
+    ) {
+        let (flip, masked, vectors) = (self.flip, self.masked, padded.len.div_ceil(LANES));
+        let mut kept_bits = BitmapWriter::at(self.out.kept, self.seen, vectors);
+        let mut above_bits =
+            HAS_UPPER.then(|| BitmapWriter::at(self.out.above, self.seen, vectors));
         let mut out = &mut self.out.elements[self.kept * size_of::<T>()..];
-        let (room_bytes, mut is_kept) = (out.len(), 0);
+        let (work_bytes, mut is_kept) = (out.len(), 0);
         for vector in 0..vectors {
-            let elements = load::<T>(lines.elements, vector);
+            let elements = load::<T>(padded.elements, vector);
             let mut keys = K::of_lanes(&elements, flip);
             for &masked in masked {
                 mask(&mut keys, masked);
             }
-            is_kept = simd.above(&keys, &load(lines.floors, vector));
-            if let Some(over_bits) = &mut over_bits {
-                let is_over = simd.above(&keys, &load(lines.ceilings, vector));
-                over_bits.set(vector, is_over);
-                is_kept &= !is_over;
+            is_kept = simd.above(&keys, &load(padded.lower_bounds, vector));
+            if let Some(above_bits) = &mut above_bits {
+                let is_above = simd.above(&keys, &load(padded.upper_bounds, vector));
+                above_bits.set(vector, is_above);
+                is_kept &= !is_above;
             }
-            is_kept |= simd.above(&[K::NO_FLOOR; LANES], &keys);
+            is_kept |= simd.above(&[K::NO_LOWER_BOUND; LANES], &keys);
             kept_bits.set(vector, is_kept);
             prefetch_near(out, WRITE_AHEAD_BYTES);
             simd.compress(is_kept, &elements, out);
             out = &mut out[is_kept.count_ones() as usize * size_of::<T>()..];
         }
         kept_bits.close();
-        if let Some(over_bits) = over_bits {
-            over_bits.close();
+        if let Some(above_bits) = above_bits {
+            above_bits.close();
         }
-        let surplus = u32::from(is_kept) >> (LANES + lines.len - vectors * LANES);
-        self.kept += (room_bytes - out.len()) / size_of::<T>() - surplus.count_ones() as usize;
-        self.seen += lines.len;
+        let surplus = u32::from(is_kept) >> (LANES + padded.len - vectors * LANES);
+        self.kept += (work_bytes - out.len()) / size_of::<T>() - surplus.count_ones() as usize;
+        self.seen += padded.len;
     }
 }
 
@@ -125,7 +163,8 @@ fn load<T: Pod>(bytes: &[u8], vector: usize) -> Lanes<T> {
     pod_read_unaligned(&bytes[vector * size_of::<Lanes<T>>()..][..size_of::<Lanes<T>>()])
 }
 
-/// Whole vectors that begin with the elements of `run`: where they lie, or else in `spare`.
+/// Returns whole vectors that begin with the elements of `run`: in place if possible, and otherwise
+/// copied to `spare`.
 #[inline(always)]
 fn elements_of<'a, T: Pod>(run: &ElementRun<'a>, spare: &'a mut [T; RUN]) -> &'a [u8] {
     let bytes = run.len.div_ceil(LANES) * size_of::<Lanes<T>>();
@@ -136,44 +175,41 @@ fn elements_of<'a, T: Pod>(run: &ElementRun<'a>, spare: &'a mut [T; RUN]) -> &'a
     &elements[..bytes]
 }
 
-/// The same for the run's share of `all` the floors or ceilings.
+/// Returns whole vectors that begin with the bounds of the cells of `run`, out of `all` the lower
+/// or upper bounds of the tile.
 #[inline(always)]
-fn cutoffs_of<'a, K: SortKey>(
-    run: &ElementRun,
-    all: &'a [u8],
-    spare: &'a mut [K; RUN],
-) -> &'a [u8] {
+fn bounds_of<'a, K: SortKey>(run: &ElementRun, all: &'a [u8], spare: &'a mut [K; RUN]) -> &'a [u8] {
     let (bytes, own) =
         (run.len.div_ceil(LANES) * size_of::<Lanes<K>>(), &all[run.cell * size_of::<K>()..]);
-    let cutoffs = match run.direction {
+    let bounds = match run.direction {
         Direction::Across if own.len() >= bytes => own,
         Direction::Across => {
             cast_slice_mut(spare)[..own.len()].copy_from_slice(own);
             cast_slice(spare)
         }
         Direction::Along => {
-            spare[..run.len].fill(key_of(own, 0).expect("every cell has cut-offs"));
+            spare[..run.len].fill(key_of(own, 0).expect("every cell has bounds"));
             cast_slice(spare)
         }
     };
-    &cutoffs[..bytes]
+    &bounds[..bytes]
 }
 
-/// Writes the masks of vectors, in order, into a bitmap from any bit on.
-struct Bits<'a> {
+/// Appends the masks of successive vectors to a bitmap, from any bit offset.
+struct BitmapWriter<'a> {
     words: &'a mut [[u8; 2]],
     end: &'a mut u8,
     shift: usize,
     pending: u32,
 }
 
-impl<'a> Bits<'a> {
+impl<'a> BitmapWriter<'a> {
     #[inline(always)]
     fn at(bitmap: &'a mut [u8], bit: usize, vectors: usize) -> Self {
         let (bytes, shift) = (&mut bitmap[bit / 8..][..=2 * vectors], bit % 8);
         let pending = u32::from(bytes[0]) & ((1 << shift) - 1);
         let (words, end) = bytes.split_at_mut(2 * vectors);
-        Bits { words: words.as_chunks_mut().0, end: &mut end[0], shift, pending }
+        BitmapWriter { words: words.as_chunks_mut().0, end: &mut end[0], shift, pending }
     }
 
     #[inline(always)]
@@ -189,11 +225,14 @@ impl<'a> Bits<'a> {
     }
 }
 
-/// Writes, for every [`RANK_STEP`] bits of `bitmap`, how many before them are set.
+/// Writes a rank directory: for every [`RANK_STEP`] bits of `bitmap`, the number of set bits before
+/// them.
 #[inline(always)]
-fn rank(bitmap: &[u8], ranks: &mut [u8]) {
+fn write_rank_directory(bitmap: &[u8], rank_directory: &mut [u8]) {
     let mut before = 0u64;
-    for (rank, step) in ranks.as_chunks_mut().0.iter_mut().zip(bitmap.chunks(RANK_STEP / 8)) {
+    for (rank, step) in
+        rank_directory.as_chunks_mut().0.iter_mut().zip(bitmap.chunks(RANK_STEP / 8))
+    {
         *rank = before.to_ne_bytes();
         for word in unaligned::<u64>(step) {
             before += u64::from(word.count_ones());

@@ -1,35 +1,41 @@
-//! Where a quantile lies among sorted values, in NumPy's 13 definitions.
+//! Where a quantile lies among sorted values, in the 13 methods of
+//! [`numpy.quantile`](https://numpy.org/doc/stable/reference/generated/numpy.quantile.html)
+//! (Hyndman and Fan, *Sample Quantiles in Statistical Packages*, 1996).
 //!
-//! The answers must equal NumPy's to the bit, so the order of the floating-point operations matters.
+//! Results must equal NumPy's to the bit, so the order of the floating-point operations matters.
 
 use crate::QuantileMethod;
 
-/// Two ranks, counted from the least value, that are equal or adjacent.
+/// The two equal or adjacent ranks, counted from the least value, that a quantile is interpolated
+/// between.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Position {
+pub(super) struct QuantilePosition {
     pub ranks: [u64; 2],
-    blend: Blend,
+    interpolation: Interpolation,
 }
 
-/// How the values at the two ranks make the answer.
+/// How the values at the two ranks are combined.
 #[derive(Clone, Copy, Debug)]
-enum Blend {
+enum Interpolation {
     First,
-    /// With this weight on the second.
+    /// Linear interpolation, with this weight on the second value.
     Weighted(f64),
     Mean,
 }
 
-impl Position {
-    /// The position of quantile `q` among `count` values, at least one.
+impl QuantilePosition {
+    /// The position of the quantile `q` among `count` values. `count` is at least 1.
     #[allow(clippy::float_cmp, clippy::manual_midpoint)]
     pub fn of(method: QuantileMethod, q: f64, count: u64) -> Self {
         let n = count as f64;
         let rank = |index: f64| (index as u64).min(count - 1);
-        let at = |index: f64| Position { ranks: [rank(index); 2], blend: Blend::First };
-        let between = |index: f64, weight: f64| Position {
+        let at = |index: f64| QuantilePosition {
+            ranks: [rank(index); 2],
+            interpolation: Interpolation::First,
+        };
+        let between = |index: f64, weight: f64| QuantilePosition {
             ranks: [rank(index.floor()), rank(index.floor() + 1.0)],
-            blend: Blend::Weighted(weight),
+            interpolation: Interpolation::Weighted(weight),
         };
         let continuous = |index: f64| between(index, index - index.floor());
         let plotted =
@@ -61,18 +67,21 @@ impl Position {
 
     /// The position of `np.median`, whose last bit can differ from that of the quantile 0.5.
     pub fn of_median(count: u64) -> Self {
-        let blend = if count.is_multiple_of(2) { Blend::Mean } else { Blend::First };
-        Position { ranks: [(count - 1) / 2, count / 2], blend }
+        let interpolation =
+            if count.is_multiple_of(2) { Interpolation::Mean } else { Interpolation::First };
+        QuantilePosition { ranks: [(count - 1) / 2, count / 2], interpolation }
     }
 
-    /// The answer, from the values at the two ranks. As in NumPy, weighing an infinity can give NaN.
+    /// Interpolates between the values at the two ranks. As in NumPy, an infinity can give NaN.
     #[allow(clippy::manual_midpoint)]
     pub fn value(self, [low, high]: [f64; 2]) -> f64 {
-        match self.blend {
-            Blend::First => low,
-            Blend::Weighted(weight) if weight >= 0.5 => high - (high - low) * (1.0 - weight),
-            Blend::Weighted(weight) => low + (high - low) * weight,
-            Blend::Mean => (low + high) / 2.0,
+        match self.interpolation {
+            Interpolation::First => low,
+            Interpolation::Weighted(weight) if weight >= 0.5 => {
+                high - (high - low) * (1.0 - weight)
+            }
+            Interpolation::Weighted(weight) => low + (high - low) * weight,
+            Interpolation::Mean => (low + high) / 2.0,
         }
     }
 }

@@ -30,8 +30,8 @@ pub(crate) trait SortKey:
 {
     /// A NaN or a masked element.
     const MISSING: Self;
-    /// Above `MISSING` and below every value: the floor of a cell that has no cut-off.
-    const NO_FLOOR: Self;
+    /// Above `MISSING` and below every value: the lower bound of a cell that has none.
+    const NO_LOWER_BOUND: Self;
     const MAX: Self;
 
     /// The key of a stored element, flipped by `flip` (all ones or none), or `MISSING` for a NaN.
@@ -57,7 +57,7 @@ macro_rules! key {
     ($key:ty, $float:ty) => {
         impl SortKey for $key {
             const MISSING: Self = Self::MIN;
-            const NO_FLOOR: Self = Self::MIN + 1;
+            const NO_LOWER_BOUND: Self = Self::MIN + 1;
             const MAX: Self = Self::MAX;
 
             #[inline(always)]

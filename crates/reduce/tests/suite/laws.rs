@@ -63,7 +63,7 @@ fn integers_too_long_for_a_float_are_exact() {
 }
 
 #[test]
-fn a_folded_mean_takes_about_as_many_bytes_as_guessed() {
+fn a_partial_mean_takes_about_as_many_bytes_as_guessed() {
     let rng = &mut StdRng::seed_from_u64(1);
     let temperature = |_, _| bits_of(rng.random_range(220.0..320.0), Dtype::F32);
     let case = Case::table(
@@ -73,9 +73,11 @@ fn a_folded_mean_takes_about_as_many_bytes_as_guessed() {
         temperature,
     );
     let mut run = Run::new(&case);
-    run.fold(&[0]);
+    run.send_partial(&[0]);
     assert!(run.sent.len <= 15 * 300, "{}", run.sent.len);
-    assert!(run.kernel.folded_bytes_guess(&case.tile).abs_diff(run.sent.len as u64) < 3 * 300);
+    run.options.aggregates_at_readers = true;
+    let expected_bytes = run.costs().partial.unwrap().expected_block_bytes;
+    assert!(expected_bytes.abs_diff(run.sent.len as u64) < 3 * 300);
 }
 
 #[test]
@@ -88,8 +90,8 @@ fn a_cell_too_long_for_the_room_is_selected_in_passes() {
     let mut run = Run::plain(&case);
     let in_memory = run.finish().unwrap();
     run.is_streamed = true;
-    run.room_bytes = Some(run.kernel.work_bytes(&case.tile, true).start);
-    assert!(run.room_bytes < Some(8 * case.tile.region.elements()));
+    run.work_bytes = Some(run.work_range().start);
+    assert!(run.work_bytes < Some(8 * case.tile.region.elements()));
     assert_eq!(run.finish().unwrap(), in_memory);
     oracle::check(&case, &in_memory);
 }

@@ -2,14 +2,15 @@
 
 #![allow(clippy::unwrap_used, clippy::float_cmp)]
 
-mod audit;
+mod bitpack;
+mod bounds;
+mod branches;
 mod case;
-mod cutoffs;
+mod coverage;
 mod laws;
 mod memory;
 mod numpy;
 mod oracle;
 mod proofs;
 mod run;
-mod squeeze;
 mod sums;

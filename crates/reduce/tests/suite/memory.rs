@@ -26,14 +26,15 @@ fn finish_stays_within_the_least_and_the_most_room() {
         // The test's own result chunks are counted too.
         let chunk_bytes = 8 * shape[1] * output_arrays(&case.ops, &case.encoding).len() as u64;
         for is_streamed in [false, true] {
-            let range = run.kernel.work_bytes(&case.tile, is_streamed);
+            run.is_streamed = is_streamed;
+            let range = run.work_range();
             assert!(range.start < 5 << 20);
-            for room_bytes in [range.start, range.end] {
-                (run.is_streamed, run.room_bytes) = (is_streamed, Some(room_bytes));
+            for work_bytes in [range.start, range.end] {
+                run.work_bytes = Some(work_bytes);
                 let peak = measure(|| assert!(run.finish().is_ok())).bytes_max;
                 assert!(
-                    peak <= room_bytes + chunk_bytes,
-                    "{op:?} of {shape:?}: {peak} > {room_bytes}"
+                    peak <= work_bytes + chunk_bytes,
+                    "{op:?} of {shape:?}: {peak} > {work_bytes}"
                 );
             }
         }
@@ -41,7 +42,7 @@ fn finish_stays_within_the_least_and_the_most_room() {
 }
 
 #[test]
-fn a_fold_stays_within_its_bound() {
+fn a_partial_aggregate_stays_within_its_bound() {
     for (dtype, op) in [
         (Dtype::F32, Reduction::of("mean")),
         (Dtype::F32, Reduction::of("std")),
@@ -49,9 +50,11 @@ fn a_fold_stays_within_its_bound() {
         (Dtype::I64, Reduction::of("var")),
     ] {
         let case = worst_case(dtype, &op, [4, 5000, 4]);
-        let (kernel, (region, bits)) = (Run::new(&case).kernel, &case.inputs[0]);
+        let mut run = Run::new(&case);
+        run.options.aggregates_at_readers = true;
+        let (exchange, (region, bits)) = (run.exchange(), &case.inputs[0]);
         let chunk = Chunk { region, bytes: bytemuck::cast_slice(bits) };
-        let peak = measure(|| kernel.fold(&case.tile).add(&[chunk])).bytes_max;
-        assert!(Some(peak) <= kernel.fold_bytes(&case.tile), "{op:?} of {dtype:?}: {peak}");
+        let peak = measure(|| exchange.sender(&case.tile).add(&[chunk])).bytes_max;
+        assert!(peak <= run.costs().partial.unwrap().memory_bytes, "{op:?} of {dtype:?}: {peak}");
     }
 }

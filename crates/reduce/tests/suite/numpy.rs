@@ -53,8 +53,8 @@ fn quantile(values: &[u64], q: f64, method: &str) -> u64 {
     let mut case = Case::cell(Encoding::plain(Dtype::F64), &[Reduction::quantile([q])], values);
     case.method = method.parse().unwrap();
     let mut run = Run::plain(&case);
-    if run.kernel.merged_bound(&case.tile).is_some() {
-        run.merge(run.blocks.len()).unwrap();
+    if run.can_compact() {
+        run.compact(run.blocks.len()).unwrap();
     }
     run.finish().unwrap().fields[0][0]
 }

@@ -1,4 +1,4 @@
-//! However badly a sample misleads, and however stale a reader's cut-offs are, an answer is right
+//! However badly a sample misleads, and however stale a reader's bounds are, an answer is right
 //! or is known to be missed.
 
 use gridshift_reduce::{Error, QuantileMethod, Reduction};
@@ -21,7 +21,7 @@ fn ops(rng: &mut StdRng) -> Vec<Reduction> {
     }
 }
 
-/// Long enough for ceilings. In one of its cells, some share of the hours is in order of value.
+/// Long enough for upper bounds. In one of its cells, some share of the hours is in order of value.
 fn misleading(rng: &mut StdRng) -> Case {
     let (encoding, cells) = (encoding(rng), *[1, 5, 19, 210].choose(rng).unwrap());
     let (style, missing) = (rng.random_range(0..4), *[0.0, 0.05, 0.5].choose(rng).unwrap());
@@ -49,21 +49,21 @@ fn misleading(rng: &mut StdRng) -> Case {
     case
 }
 
-fn with_stale_cutoffs<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
+fn with_stale_bounds<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     let (mut run, mut made) = (Run::new(case), vec![None]);
     let inputs: Vec<usize> = (0..case.inputs.len()).collect();
     for batch in inputs.chunks(30) {
         run.move_to_random_machine(rng);
-        run.cutoffs.clone_from(made.iter().rev().take(3).choose(rng).unwrap());
-        run.pack(batch);
-        run.cutoffs.clone_from(made.last().unwrap());
+        run.feedback.clone_from(made.iter().rev().take(3).choose(rng).unwrap());
+        run.send(batch);
+        run.feedback.clone_from(made.last().unwrap());
         run.blocks.shuffle(rng);
-        if run.kernel.merged_bound(&case.tile).is_some() && rng.random_ratio(1, 8) {
-            run.merge(rng.random_range(1..=run.blocks.len())).unwrap();
+        if run.can_compact() && rng.random_ratio(1, 8) {
+            run.compact(rng.random_range(1..=run.blocks.len())).unwrap();
         }
         if made.len() < 5 && rng.random_ratio(1, 8) {
-            run.raise_cutoffs(HOURS).unwrap();
-            made.push(run.cutoffs.clone());
+            run.update_feedback(HOURS).unwrap();
+            made.push(run.feedback.clone());
         }
     }
     run
@@ -77,7 +77,7 @@ fn an_answer_is_right_or_missed() {
         let case = misleading(rng);
         let expected = Run::plain(&case).finish().unwrap();
         oracle::check(&case, &expected);
-        let mut run = with_stale_cutoffs(&case, rng);
+        let mut run = with_stale_bounds(&case, rng);
         for _ in 0..3 {
             run.move_to_random_machine(rng);
             let outcome = run.finish();

@@ -1,8 +1,10 @@
-//! What readers and owners do with a kernel, in buffers exactly as long as it asks for, and dirty.
+//! What readers and owners do with an exchange, in dirty buffers exactly as long as its costs say.
+
+use std::sync::Arc;
 
 use gridshift_reduce::{
-    BatchSet, BlockVisitor, Blocks, Chunk, Error, InstructionSet, Kernel, WrittenBlock,
-    decompressed_len, output_arrays,
+    BatchSet, BlockInputs, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
+    ExchangeOptions, Feedback, InstructionSet, Received, TileCosts, WrittenBlock, output_arrays,
 };
 use rand::prelude::*;
 
@@ -17,14 +19,15 @@ pub struct Finished {
 
 pub struct Run<'a> {
     pub case: &'a Case,
-    pub kernel: Kernel,
+    pub options: ExchangeOptions,
+    pub isa: InstructionSet,
     bytes: Vec<Vec<u8>>,
     pub blocks: Vec<Vec<u8>>,
-    pub cover: BatchSet,
-    pub cutoffs: Option<Vec<u8>>,
+    pub numbers: BatchSet,
+    pub feedback: Option<Feedback>,
     pub is_streamed: bool,
-    /// The most useful if `None`.
-    pub room_bytes: Option<u64>,
+    /// The receiver's memory. If `None`, it gets the most that it can use.
+    pub work_bytes: Option<u64>,
     /// Summed over all that the readers sent.
     pub sent: WrittenBlock,
 }
@@ -41,13 +44,14 @@ impl<'a> Run<'a> {
         };
         Run {
             case,
-            kernel: Kernel::new(&case.encoding, &case.reductions()),
+            options: ExchangeOptions { uses_feedback: true, ..ExchangeOptions::default() },
+            isa: InstructionSet::available().last().unwrap(),
             bytes: case.inputs.iter().map(|(_, bits)| stored(bits)).collect(),
             blocks: vec![],
-            cover: BatchSet::default(),
-            cutoffs: None,
+            numbers: BatchSet::default(),
+            feedback: None,
             is_streamed: false,
-            room_bytes: None,
+            work_bytes: None,
             sent: WrittenBlock { len: 0, elements: 0, valid: 0 },
         }
     }
@@ -55,21 +59,20 @@ impl<'a> Run<'a> {
     /// Every input as a batch of its own.
     pub fn plain(case: &'a Case) -> Self {
         let mut run = Run::new(case);
-        (0..case.inputs.len()).for_each(|input| run.pack(&[input]));
+        (0..case.inputs.len()).for_each(|input| run.send(&[input]));
         run
     }
 
     /// Carries on as another machine would.
     pub fn move_to_random_machine(&mut self, rng: &mut StdRng) {
-        let isa = InstructionSet::available().choose(rng).unwrap();
-        self.kernel = self.kernel.clone().with_instruction_set(isa);
+        self.isa = InstructionSet::available().choose(rng).unwrap();
         self.is_streamed = rng.random();
-        // Less than the least that is asked for still works, in many slabs. No room at all means
+        // Less memory than the costs ask for still works, in many slabs. No memory at all means
         // radix passes for one cell at a time, which only few cells can afford.
         let cells: u64 = self.case.tile.chunk_shape.iter().product();
         let tight = rng.random_range(310_000..420_000) + 30 * cells;
-        let rooms = [None, Some(tight), Some(if cells < 50 { 0 } else { tight })];
-        self.room_bytes = *rooms.choose(rng).unwrap();
+        let choices = [None, Some(tight), Some(if cells < 50 { 0 } else { tight })];
+        self.work_bytes = *choices.choose(rng).unwrap();
     }
 
     fn chunks(&self, inputs: &[usize]) -> Vec<Chunk<'_>> {
@@ -79,98 +82,134 @@ impl<'a> Run<'a> {
             .collect()
     }
 
-    fn next_batch(&self) -> u32 {
-        self.cover.len() as u32 * 37
+    pub fn exchange(&self) -> Arc<dyn Exchange> {
+        self.exchange_on(self.isa)
     }
 
-    pub fn pack(&mut self, inputs: &[usize]) {
-        let tile = &self.case.tile;
-        let pieces =
-            inputs.iter().filter_map(|&input| self.case.inputs[input].0.intersect(&tile.region));
-        let mut out = dirty(
-            self.kernel
-                .block_bound(pieces.map(|piece| piece.elements()).sum(), inputs.len() as u64),
-        );
-        let mut restored = dirty(self.kernel.cutoff_bytes(tile));
-        let cutoffs = self.cutoffs.as_deref().map(|cutoffs| {
-            let abridged = self.kernel.abridge(tile, cutoffs).unwrap();
-            self.kernel.restore(tile, &abridged, &mut restored).unwrap()
-        });
-        let packed =
-            self.kernel.pack(tile, self.next_batch(), &self.chunks(inputs), cutoffs, &mut out);
-        self.receive(packed, out);
+    fn exchange_on(&self, instruction_set: InstructionSet) -> Arc<dyn Exchange> {
+        let reductions = self.case.reductions();
+        let computation = Computation::new(&self.case.encoding, &reductions);
+        Computation { instruction_set, ..computation }.exchange(self.options)
     }
 
-    pub fn fold(&mut self, inputs: &[usize]) {
-        let mut fold = self.kernel.fold(&self.case.tile);
-        inputs.chunks(2).for_each(|inputs| fold.add(&self.chunks(inputs)));
-        let mut out = dirty(self.kernel.merged_bound(&self.case.tile).unwrap());
-        self.receive(fold.pack(self.next_batch(), &mut out), out);
+    pub fn costs(&self) -> TileCosts {
+        self.exchange().costs(&self.case.tile)
     }
 
-    fn receive(&mut self, packed: WrittenBlock, mut block: Vec<u8>) {
-        assert_eq!(packed.len % 8, 0);
-        block.truncate(packed.len);
-        self.squeezed_len(&block);
+    pub fn can_compact(&self) -> bool {
+        self.costs().compacted_bytes.is_some()
+    }
+
+    /// Sends `inputs` as one batch. If it keeps a partial result, it has rounds of two inputs.
+    pub fn send(&mut self, inputs: &[usize]) {
+        let len = if self.costs().partial.is_some() { 2 } else { inputs.len() };
+        self.send_rounds(&inputs.chunks(len).collect::<Vec<_>>(), |_| ());
+    }
+
+    /// Sends one batch, and calls `after_block` whenever it has written a block.
+    pub fn send_rounds(&mut self, rounds: &[&[usize]], mut after_block: impl FnMut(&mut Self)) {
+        let (tile, costs) = (&self.case.tile, self.costs());
+        let mut sender = self.exchange().sender(tile);
+        let mut written_rounds = rounds;
+        if costs.values.is_none() {
+            rounds.iter().for_each(|round| sender.add(&self.chunks(round)));
+            written_rounds = &[&[]];
+        }
+        // Numbers are consecutive within a batch, and sparse between batches.
+        let first = self.numbers.iter().last().map_or(0, |last| last + 37);
+        for (number, round) in (first..).zip(written_rounds) {
+            let pieces =
+                round.iter().filter_map(|&at| self.case.inputs[at].0.intersect(&tile.region));
+            let (elements, pieces) =
+                (pieces.map(|piece| piece.elements()).sum(), round.len() as u64);
+            let is_last = (number - first) as usize + 1 == written_rounds.len();
+            let partial_bytes = costs.partial.filter(|_| is_last).map_or(0, |it| it.block_bytes);
+            let mut out =
+                dirty(costs.values.unwrap_or_default().bytes(elements, pieces) + partial_bytes);
+            let mut scratch =
+                dirty(costs.feedback.map_or(0, |it| it.scratch.bytes(elements, pieces)));
+            let feedback = self.feedback.as_ref().map(|feedback| &feedback.message[..]);
+            let inputs = BlockInputs { number, chunks: &self.chunks(round), feedback, is_last };
+            let written = sender.write(&inputs, &mut scratch, &mut out);
+            self.receive(number, written, out);
+            after_block(self);
+        }
+    }
+
+    /// Sends `inputs` as a partial aggregate, for a case that has no quantiles.
+    pub fn send_partial(&mut self, inputs: &[usize]) {
+        self.options.aggregates_at_readers = true;
+        self.send(inputs);
+        self.options.aggregates_at_readers = false;
+    }
+
+    fn receive(&mut self, number: u32, written: WrittenBlock, mut block: Vec<u8>) {
+        assert_eq!(written.len % 8, 0);
+        block.truncate(written.len);
+        self.compressed_len(&block);
         self.blocks.push(block);
-        self.cover.insert(self.next_batch());
-        self.sent.len += packed.len;
-        self.sent.elements += packed.elements;
-        self.sent.valid += packed.valid;
+        self.numbers.insert(number);
+        self.sent.len += written.len;
+        self.sent.elements += written.elements;
+        self.sent.valid += written.valid;
     }
 
-    /// Squeezes `block`, and checks that every kind of processor gets it back.
-    pub fn squeezed_len(&self, block: &[u8]) -> usize {
-        let mut squeezed = dirty(block.len() as u64);
-        let Some(len) = self.kernel.squeeze(block, &mut squeezed) else { return block.len() };
-        assert_eq!(
-            (decompressed_len(block), decompressed_len(&squeezed)),
-            (None, Some(block.len()))
-        );
+    /// Compresses `block`, and checks that every kind of processor gets it back.
+    pub fn compressed_len(&self, block: &[u8]) -> usize {
+        let (exchange, mut compressed) = (self.exchange(), dirty(block.len() as u64));
+        let Some(len) = exchange.codec().compress(block, &mut compressed) else {
+            return block.len();
+        };
+        let lens = [block, &compressed].map(|it| exchange.codec().decompressed_len(it));
+        assert_eq!(lens, [None, Some(block.len())]);
         for isa in InstructionSet::available() {
-            let (kernel, mut back) =
-                (self.kernel.clone().with_instruction_set(isa), dirty(block.len() as u64));
-            assert_eq!(kernel.squeeze(block, &mut back), Some(len));
-            assert!(back[..len] == squeezed[..len]);
-            assert_eq!(kernel.expand(&squeezed[..len], &mut back), Ok(block.len()));
+            let (exchange, mut back) = (self.exchange_on(isa), dirty(block.len() as u64));
+            assert_eq!(exchange.codec().compress(block, &mut back), Some(len));
+            assert!(back[..len] == compressed[..len]);
+            assert_eq!(exchange.codec().decompress(&compressed[..len], &mut back), Ok(block.len()));
             assert!(back == block);
         }
         len
     }
 
-    fn room(&self) -> u64 {
-        self.room_bytes.unwrap_or(self.kernel.work_bytes(&self.case.tile, self.is_streamed).end)
+    /// From the least memory that the receiver needs to the most that it can use.
+    pub fn work_range(&self) -> std::ops::Range<u64> {
+        let costs = self.costs();
+        if self.is_streamed { costs.streamed_work_bytes } else { costs.resident_work_bytes }
     }
 
-    /// Merges the last `count` blocks.
-    pub fn merge(&mut self, count: usize) -> Result<(), Error> {
+    fn memory(&self) -> u64 {
+        self.work_bytes.unwrap_or_else(|| self.work_range().end)
+    }
+
+    /// Compacts the last `count` blocks.
+    pub fn compact(&mut self, count: usize) -> Result<(), Error> {
         let taken = self.blocks.split_off(self.blocks.len() - count);
         let taken: Vec<&[u8]> = taken.iter().map(Vec::as_slice).collect();
-        let mut out = dirty(self.kernel.merged_bound(&self.case.tile).unwrap());
-        let len = self.kernel.merge(&self.case.tile, &taken, self.room(), &mut out)?;
+        let mut out = dirty(self.costs().compacted_bytes.unwrap());
+        let len =
+            self.exchange().receiver(&self.case.tile).compact(&taken, self.memory(), &mut out)?;
         out.truncate(len);
-        self.squeezed_len(&out);
+        self.compressed_len(&out);
         self.blocks.push(out);
         Ok(())
     }
 
-    fn with_blocks<R>(&self, work: impl FnOnce(Blocks) -> R) -> R {
-        let blocks: Vec<&[u8]> = self.blocks.iter().map(Vec::as_slice).collect();
-        let mut replay = |visit: BlockVisitor| blocks.iter().try_for_each(|block| visit(block));
-        work(if self.is_streamed {
-            Blocks::Streamed(&mut replay)
-        } else {
-            Blocks::Resident(&blocks)
-        })
+    fn with_received<R>(&self, work: impl FnOnce(Received) -> R) -> R {
+        let all: Vec<&[u8]> = self.blocks.iter().map(Vec::as_slice).collect();
+        let mut replay = |visit: BlockVisitor| all.iter().try_for_each(|block| visit(block));
+        let blocks =
+            if self.is_streamed { Blocks::Streamed(&mut replay) } else { Blocks::Resident(&all) };
+        work(Received { blocks, feedback: self.feedback.as_ref(), work_bytes: self.memory() })
     }
 
-    pub fn raise_cutoffs(&mut self, draws: u64) -> Result<(), Error> {
-        let (tile, previous) = (&self.case.tile, self.cutoffs.as_deref());
-        let cutoffs = self.with_blocks(|blocks| {
-            self.kernel.cutoffs(tile, draws, blocks, previous, self.room())
-        })?;
-        assert_eq!(cutoffs.len() as u64, self.kernel.cutoff_bytes(tile));
-        self.cutoffs = Some(cutoffs);
+    pub fn update_feedback(&mut self, draws: u64) -> Result<(), Error> {
+        let exchange = self.exchange();
+        let feedback = self
+            .with_received(|sample| exchange.receiver(&self.case.tile).feedback(sample, draws))?;
+        let lens = (feedback.state.len() as u64, feedback.message.len() as u64);
+        assert!(self.costs().feedback.is_none_or(|it| (it.state_bytes, it.message_bytes) == lens));
+        self.feedback = Some(feedback);
         Ok(())
     }
 
@@ -180,16 +219,9 @@ impl<'a> Run<'a> {
         let mut chunks: Vec<_> =
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();
         let mut out: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let counted = self.with_blocks(|blocks| {
-            self.kernel.finish(
-                tile,
-                &self.cover,
-                blocks,
-                self.cutoffs.as_deref(),
-                self.room(),
-                &mut out,
-            )
-        })?;
+        let exchange = self.exchange();
+        let counted =
+            self.with_received(|it| exchange.receiver(tile).finish(it, &self.numbers, &mut out))?;
         let bits = |element: &[u8]| {
             element.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
         };
@@ -202,29 +234,31 @@ impl<'a> Run<'a> {
     }
 }
 
-/// All inputs of a case in random batches, packed, folded and merged at random.
+/// Sends all inputs of a case in random batches, with random options, feedback and compactions.
 pub fn at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     let mut run = Run::new(case);
-    if rng.random() {
-        run.kernel = run.kernel.for_one_machine();
-    }
+    run.options = ExchangeOptions {
+        aggregates_at_readers: rng.random(),
+        uses_feedback: rng.random_ratio(3, 4),
+        is_on_one_machine: rng.random(),
+    };
+    let has_quantiles = run.exchange().name().contains("order statistics");
     let mut inputs: Vec<usize> = (0..case.inputs.len()).collect();
     inputs.shuffle(rng);
-    let takes_cutoffs = Run::new(case).raise_cutoffs(1).is_ok();
     for batch in inputs.chunks(rng.random_range(1..=8) * inputs.len().div_ceil(40)) {
         run.move_to_random_machine(rng);
-        if run.kernel.fold_bytes(&case.tile).is_some() && rng.random() {
-            run.fold(batch);
-        } else {
-            run.pack(batch);
+        if !has_quantiles {
+            // An owner that only aggregates takes values and partial aggregates alike.
+            run.options.aggregates_at_readers = rng.random();
         }
+        run.send(batch);
         run.blocks.shuffle(rng);
-        if run.kernel.merged_bound(&case.tile).is_some() && rng.random_ratio(1, 4) {
-            run.merge(rng.random_range(1..=run.blocks.len())).unwrap();
+        if run.can_compact() && rng.random_ratio(1, 4) {
+            run.compact(rng.random_range(1..=run.blocks.len())).unwrap();
         }
-        if takes_cutoffs && rng.random_ratio(1, 3) {
+        if run.costs().feedback.is_some() && rng.random_ratio(1, 3) {
             // The elements of a random case are independent, so each is a draw of its own.
-            run.raise_cutoffs(u64::MAX).unwrap();
+            run.update_feedback(u64::MAX).unwrap();
         }
     }
     run.move_to_random_machine(rng);

@@ -15,7 +15,7 @@ use crate::{
 fn check_aggregated(case: &Case, rng: &mut StdRng) {
     let mut run = Run::new(case);
     run.move_to_random_machine(rng);
-    run.fold(&(0..case.inputs.len()).collect::<Vec<_>>());
+    run.send_partial(&(0..case.inputs.len()).collect::<Vec<_>>());
     oracle::check(case, &run.finish().unwrap());
 }
 

@@ -1,12 +1,15 @@
-//! The inputs of a sub-shuffle, dealt into batches.
+//! Dividing the inputs of a sub-shuffle into batches, and batches into rounds.
 //!
 //! ```text
 //!   ▁▁▂▂▃▄▅▆██████████████████▆▄▂▁    inputs in a batch, from first to last
 //! ```
 //!
-//! Large batches make full frames, and a network charges for each frame. But whatever is in flight
-//! when cut-offs are made travels without them, and the slowest of the last batches keeps everyone
-//! waiting. So batches start small if readers sieve, and always end small.
+//! A *batch* is what the leader hands to a reader, and a *round* is the part of it that is in memory
+//! at one time. Large ones make full frames, and a network charges for each frame. But whatever is
+//! in flight when feedback is made travels without it, and the slowest of the last batches keeps
+//! everyone waiting. So they start small if there is feedback, and always end small (journal 022).
+
+use std::ops::Range;
 
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::BatchSet;
@@ -15,78 +18,182 @@ use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
-/// How many inputs each batch has.
+/// How many inputs each batch and each round has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batching {
-    /// In the first and the last batches.
-    pub least: u32,
-    /// In those between.
-    pub most: u32,
-    /// Batches in flight in the whole gang.
+    /// The inputs of the first and the last batches.
+    pub min_inputs: u32,
+    /// The inputs of the batches in between.
+    pub max_inputs: u32,
+    /// The batches that the whole gang has in flight at one time.
     pub batches_in_flight: u32,
     /// Whether the first batches are small.
     pub ramps_up: bool,
+    /// How a batch is divided into rounds.
+    pub rounds: Rounds,
+}
+
+/// How a batch is read, and when it sends blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Rounds {
+    /// The whole batch is in memory at once, and sends one block to each tile.
+    #[default]
+    One,
+    /// The batch is long. Its rounds go into partial results, which are sent after the last one.
+    SendLast {
+        /// The inputs of a round.
+        inputs: u32,
+    },
+    /// The batch is long, and every round sends a block to each tile. The last one also carries the
+    /// partial result (journal 064).
+    SendEach {
+        /// The inputs of the first rounds.
+        min_inputs: u32,
+        /// The inputs that rounds grow to.
+        max_inputs: u32,
+    },
+}
+
+/// The part of a batch that is in memory at one time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Round {
+    /// The number of the blocks that its inputs go into.
+    pub block: u32,
+    /// Its positions among the batch's inputs.
+    pub positions: Range<usize>,
 }
 
 impl Batching {
-    /// Where each batch of so many `inputs` ends.
-    fn ends(self, inputs: u32) -> impl Iterator<Item = u32> {
-        let next = move |&start: &u32| {
-            let before = if self.ramps_up { start } else { u32::MAX };
-            let size =
-                (before.min(inputs - start) / self.batches_in_flight).clamp(self.least, self.most);
-            (start < inputs).then(|| start.saturating_add(size).min(inputs))
-        };
-        std::iter::successors(next(&0), next)
+    /// Whether batches keep partial results over several rounds.
+    pub(crate) fn has_long_batches(self) -> bool {
+        self.rounds != Rounds::One
     }
 
-    pub(crate) fn batches(self, inputs: u32) -> u32 {
-        self.ends(inputs).count() as u32
+    /// The most inputs that a reader has in memory for one batch.
+    pub(crate) fn max_round_inputs(self) -> u32 {
+        match self.rounds {
+            Rounds::One => self.max_inputs,
+            Rounds::SendLast { inputs } | Rounds::SendEach { max_inputs: inputs, .. } => inputs,
+        }
+    }
+
+    /// The most inputs that go into one block.
+    pub(super) fn max_block_inputs(self) -> u32 {
+        match self.rounds {
+            Rounds::SendEach { max_inputs, .. } => max_inputs,
+            _ => self.max_inputs,
+        }
+    }
+
+    /// The most blocks that one batch sends to one tile.
+    pub(super) fn blocks_per_batch(self) -> u32 {
+        match self.rounds {
+            Rounds::SendEach { .. } => self.rounds_of(self.max_inputs).count() as u32,
+            _ => 1,
+        }
+    }
+
+    /// The number of batches that so many `inputs` make.
+    pub(super) fn batches(self, inputs: u32) -> u32 {
+        self.batches_of(inputs).count() as u32
+    }
+
+    /// The positions of each batch among so many `inputs`.
+    fn batches_of(self, inputs: u32) -> impl Iterator<Item = Range<usize>> {
+        divide(inputs, move |start| {
+            let before = if self.ramps_up { start } else { u32::MAX };
+            (before.min(inputs - start) / self.batches_in_flight)
+                .clamp(self.min_inputs, self.max_inputs)
+        })
+    }
+
+    /// The positions of each round in a batch of so many `inputs`.
+    fn rounds_of(self, inputs: u32) -> impl Iterator<Item = Range<usize>> {
+        divide(inputs, move |start| match self.rounds {
+            Rounds::SendEach { min_inputs, max_inputs } => {
+                (start / 2).clamp(min_inputs, max_inputs)
+            }
+            _ => self.max_round_inputs(),
+        })
     }
 }
 
-/// A partition of the inputs that every node of an attempt derives alike.
+/// Divides `0..total` into consecutive ranges, whose lengths `len_at` gives from their starts.
+fn divide(total: u32, len_at: impl Fn(u32) -> u32) -> impl Iterator<Item = Range<usize>> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let end = (start < total).then(|| start.saturating_add(len_at(start)).min(total))?;
+        Some(std::mem::replace(&mut start, end) as usize..end as usize)
+    })
+}
+
+/// The batches of an attempt, which every member derives alike.
+///
+/// A tile's blocks are numbered `batch * blocks_per_batch + round`. Unless every round sends blocks,
+/// that is just the batch's number.
 pub(crate) struct Batches {
+    batching: Batching,
+    blocks_per_batch: u32,
     /// The inputs, in the order of reading.
     order: Vec<u32>,
-    /// Where each batch starts in `order`, and where the last one ends.
-    bounds: Vec<u32>,
-    /// For each input.
-    batch_of: Vec<u32>,
+    /// The positions of each batch in `order`.
+    batches: Vec<Range<usize>>,
+    /// For each input, the number of the blocks that it goes into.
+    block_of_input: Vec<u32>,
 }
 
 impl Batches {
     pub fn new(attempt: &Attempt) -> Self {
-        let inputs = attempt.task.sub_shuffle.inputs();
-        let mut order: Vec<u32> = (0..inputs).collect();
-        if attempt.sizing.sieve {
-            // Cut-offs rest on the first inputs being a fair sample, whatever the data.
+        let mut order: Vec<u32> = (0..attempt.task.sub_shuffle.inputs()).collect();
+        if attempt.sizing.exchange.uses_feedback {
+            // Feedback is made from the first inputs, so they must be a random sample.
             order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(attempt.id.0));
         }
-        let bounds: Vec<u32> =
-            [0].into_iter().chain(attempt.sizing.batching.ends(inputs)).collect();
-        let mut batch_of = vec![0; order.len()];
-        for (batch, &[start, end]) in bounds.array_windows().enumerate() {
-            for &input in &order[start as usize..end as usize] {
-                batch_of[input as usize] = batch as u32;
-            }
-        }
-        Self { order, bounds, batch_of }
+        Self::in_order(order, attempt.sizing.batching)
     }
 
+    fn in_order(order: Vec<u32>, batching: Batching) -> Self {
+        let batches: Vec<_> = batching.batches_of(order.len() as u32).collect();
+        let (blocks_per_batch, mut block_of_input) =
+            (batching.blocks_per_batch(), vec![0; order.len()]);
+        let all = Self { batching, blocks_per_batch, order, batches, block_of_input: Vec::new() };
+        for batch in 0..all.batches.len() as u32 {
+            for Round { block, positions } in all.rounds(batch) {
+                for &input in &all.inputs(batch)[positions] {
+                    block_of_input[input as usize] = block;
+                }
+            }
+        }
+        Self { block_of_input, ..all }
+    }
+
+    /// The inputs of `batch`, or none if there is no such batch.
     pub fn inputs(&self, batch: u32) -> &[u32] {
-        let bounds = self.bounds.array_windows().nth(batch as usize);
-        bounds.map_or(&[], |&[start, end]| &self.order[start as usize..end as usize])
+        self.batches.get(batch as usize).map_or(&[], |positions| &self.order[positions.clone()])
+    }
+
+    /// The rounds of `batch`, in order.
+    pub fn rounds(&self, batch: u32) -> impl Iterator<Item = Round> {
+        let rounds = self.batching.rounds_of(self.inputs(batch).len() as u32).zip(0..);
+        rounds.map(move |(positions, index): (_, u32)| Round {
+            block: batch * self.blocks_per_batch + index.min(self.blocks_per_batch - 1),
+            positions,
+        })
     }
 
     /// The batch that has `input`, if there is such an input.
     pub fn of(&self, input: u32) -> Option<u32> {
-        self.batch_of.get(input as usize).copied()
+        self.block_of_input.get(input as usize).map(|&block| self.of_block(block))
     }
 
-    /// The batches that owe `tile` a block.
-    pub fn owing(&self, sub_shuffle: &SubShuffle, tile: u32) -> BatchSet {
-        sub_shuffle.inputs_of(tile).map(|input| self.batch_of[input as usize]).collect()
+    /// The batch that sends the blocks with this number.
+    pub fn of_block(&self, block: u32) -> u32 {
+        block / self.blocks_per_batch
+    }
+
+    /// The numbers of all the blocks that `tile` must get.
+    pub fn expected_blocks(&self, sub_shuffle: &SubShuffle, tile: u32) -> BatchSet {
+        sub_shuffle.inputs_of(tile).map(|input| self.block_of_input[input as usize]).collect()
     }
 }
 
@@ -96,7 +203,29 @@ mod tests {
 
     #[test]
     fn batches_grow_and_shrink_and_leave_nothing_out() {
-        let ends = Batching { least: 1, most: 4, batches_in_flight: 2, ramps_up: true }.ends(30);
-        assert_eq!(ends.collect::<Vec<_>>(), [1, 2, 3, 4, 6, 9, 13, 17, 21, 25, 27, 28, 29, 30]);
+        let (ramps_up, rounds) = (true, Rounds::One);
+        let batching =
+            Batching { min_inputs: 1, max_inputs: 4, batches_in_flight: 2, ramps_up, rounds };
+        let ends: Vec<_> = batching.batches_of(30).map(|batch| batch.end).collect();
+        assert_eq!(ends, [1, 2, 3, 4, 6, 9, 13, 17, 21, 25, 27, 28, 29, 30]);
+    }
+
+    #[test]
+    fn each_round_that_sends_blocks_has_a_number_of_its_own() {
+        let blocks = |rounds| {
+            let batching = Batching {
+                min_inputs: 10,
+                max_inputs: 10,
+                batches_in_flight: 2,
+                ramps_up: false,
+                rounds,
+            };
+            let batches = Batches::in_order((0..15).collect(), batching);
+            assert!((0..15).all(|input| batches.of(input) == Some(input / 10)));
+            batches.block_of_input
+        };
+        let each = blocks(Rounds::SendEach { min_inputs: 1, max_inputs: 3 });
+        assert_eq!(each, [0, 1, 2, 3, 4, 4, 5, 5, 5, 6, 7, 8, 9, 10, 11]);
+        assert_eq!(blocks(Rounds::SendLast { inputs: 3 }), [&[0; 10][..], &[1; 5]].concat());
     }
 }

@@ -1,34 +1,37 @@
-//! Cutting a task to fit its gang: how large a batch, a frame and a run are, which partials pay,
-//! and how much memory a member must be sure of.
+//! The physical configuration of an attempt: which exchange it uses, how large its batches and
+//! frames are, and how much memory and disk a member must reserve.
 //!
-//! Nothing decided here changes the answer.
+//! ```text
+//!   task, gang ─► exchange options ─► batching ─► block limits ─► frames ─┬─► reader's memory
+//!                                                                         └─► owner's memory, disk
+//! ```
+//!
+//! Each part is a function of the parts before it, and is never changed afterwards. Nothing that is
+//! decided here changes the result.
 
 mod batches;
+mod limits;
+mod owner;
+mod reader;
 mod sizer;
 
-use gridshift_formats::{ReadMemory, Source};
-use gridshift_grid::Tile;
-use gridshift_reduce::Kernel;
+use gridshift_formats::Source;
+use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{Capacity, size_class};
+use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batches::Batches;
-pub use self::batches::Batching;
+pub(crate) use self::batches::{Batches, Round};
 use self::sizer::Sizer;
-use crate::{
-    Task,
-    owner::{RECORD_OVERHEAD, spill_range_bytes},
+pub use self::{
+    batches::{Batching, Rounds},
+    limits::{BlockLimits, Compaction},
+    owner::OwnerSizing,
+    reader::ReaderSizing,
 };
+use crate::Task;
 
-const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
-
-/// A message costs as much as 100 KB of payload. This much input, sieved, makes three times that.
-const LEAST_OWED_BYTES: u64 = 5 * MIB / 4;
-/// A batch takes no more than this part of a node's memory, however many owners it must serve.
-const BATCHES_IN_MEMORY: u64 = 4;
-/// A reader has at least so many batches for each of its turns, so that all end together.
-const BATCHES_PER_TURN: u64 = 4;
 
 /// The bytes in which an owner can hold shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,131 +42,117 @@ pub struct ShardSpace {
     pub memory_bytes: u64,
 }
 
-/// The nodes that a task is cut for.
+/// The nodes that a task is sized for.
 #[derive(Clone, Copy, Debug)]
 pub struct Gang {
-    /// How many.
+    /// The number of nodes.
     pub width: u32,
-    /// The smallest of them.
+    /// The capacity of the smallest node.
     pub node: Capacity,
-    /// Whether readers may sieve by cut-offs, where that pays.
-    pub cutoffs: bool,
-    /// Whether no network lies between them.
+    /// Whether owners may send feedback to readers, where that pays.
+    pub allows_feedback: bool,
+    /// Whether all nodes share a machine, so that no network lies between them.
     pub is_on_one_machine: bool,
 }
 
-/// How one attempt cuts its work.
+/// The physical configuration of one attempt, which all its members share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[expect(clippy::struct_excessive_bools, reason = "each is a choice of its own")]
 pub struct Sizing {
-    /// How large batches are.
+    /// The options that select the exchange. It uses every one of them that is set.
+    pub exchange: ExchangeOptions,
+    /// How the inputs are divided into batches and rounds.
     pub batching: Batching,
-    /// How many that makes.
+    /// The number of batches.
     pub batches: u32,
-    /// Inputs in memory at once: a whole batch, unless it is folded as it is read.
-    pub read_inputs: u32,
-    /// Readers fold, and send accumulators.
-    pub fold: bool,
-    /// Owners merge a tile's blocks when they take too much room.
-    pub merge: bool,
-    /// Room is so short that they merge whatever memory it takes, and twice as often.
-    pub thrifty: bool,
-    /// Memory is so ample that they put a merge off for longer than a sieve should need.
-    pub roomy: bool,
-    /// Owners send cut-offs, and readers sieve by them.
-    pub sieve: bool,
-    /// Bytes are cheap, so less work is spent on cut-offs.
-    pub is_on_one_machine: bool,
-    /// Blocks may be squeezed.
-    pub squeeze: bool,
-    /// The distance between decoded input chunks in a reader's buffer.
-    pub stride_bytes: u64,
-    /// The largest piece, which is too slow to find again for each tile.
-    pub piece_elements: u64,
-    /// A frame is sent once it is this long.
-    pub frame_target_bytes: u64,
-    /// No frame is longer.
-    pub frame_bytes: u64,
-    /// Owners gather a tile's blocks in runs this long.
-    pub run_bytes: u64,
-    /// What the source needs to read `read_inputs` chunks.
-    pub read_memory: ReadMemory,
-    /// Memory for fetching that many from an object store, until they are decoded.
-    pub fetching_bytes: u64,
-    /// Memory for one batch.
-    pub reading_bytes: u64,
-    /// Memory for finishing one shard, or merging one tile.
-    pub finishing_bytes: u64,
-    /// Memory for an owner's knowledge of its tiles.
-    pub ledger_bytes: u64,
-    /// The longest cut-offs of a tile.
-    pub cutoff_bytes: u64,
-    /// Memory for a reader's abridged copy of all cut-offs. Without it, it sends every value.
-    pub sieves_bytes: u64,
-    /// Room that the largest shard can need at its owner.
+    /// How many blocks a tile can get, and how large they can be.
+    pub blocks: BlockLimits,
+    /// The sizes of frames.
+    pub frames: FrameSizing,
+    /// The memory of a reader.
+    pub reader: ReaderSizing,
+    /// The memory of an owner, and how it holds blocks.
+    pub owner: OwnerSizing,
+    /// The most memory or scratch that the largest shard can need at its owner.
     pub shard_bytes: u64,
-    /// Room that all shards can need.
+    /// The most memory or scratch that all shards together can need.
     pub total_bytes: u64,
     /// A guess at the bytes that one pass over all tiles sends.
     pub sent_bytes: u64,
 }
 
+/// The sizes of an attempt's frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameSizing {
+    /// A frame is sent once its blocks take this much.
+    pub target_bytes: u64,
+    /// No frame is longer than this, and nor is the feedback in its acknowledgement.
+    pub max_bytes: u64,
+    /// Whether blocks may be compressed.
+    pub may_compress: bool,
+}
+
 impl Sizing {
-    /// Cuts `task` for `gang`. The result may not fit: ask [`Self::space_on`].
+    /// Sizes `task` for `gang`. The result may not fit the nodes: ask [`Self::space_on`].
     pub fn new(task: &Task, source: &dyn Source, gang: Gang) -> Self {
         let sizer = Sizer::new(task, source, gang);
         let memory_bytes = gang.node.usable_bytes();
-        let mut usual = sizer.cut(memory_bytes, false);
+        let mut usual = sizer.size(memory_bytes, Compaction::Normal);
         if usual.space_on(gang.node).is_none() {
-            // Leave more of the memory to the shards, at the price of small batches and many slabs.
-            usual = sizer.cut(0, false);
+            // Leave more memory to the shards, at the price of small batches and slow finishing.
+            usual = sizer.size(0, Compaction::Normal);
         }
         let passes = |sizing: &Self| sizing.passes(gang).unwrap_or(u64::MAX);
         if passes(&usual) == 1 {
             return usual;
         }
-        let mut thrifty = [memory_bytes / 2, 0].into_iter().map(|bytes| sizer.cut(bytes, true));
-        thrifty.find(|sizing| sizing.merge && passes(sizing) < passes(&usual)).unwrap_or(usual)
+        // Eager compaction costs time, so it is used only if it saves a pass (journal 024).
+        let eager =
+            [memory_bytes / 2, 0].into_iter().map(|bytes| sizer.size(bytes, Compaction::Eager));
+        let mut compacting = eager.filter(|sizing| sizing.owner.compaction == Compaction::Eager);
+        compacting.find(|sizing| passes(sizing) < passes(&usual)).unwrap_or(usual)
     }
 
     /// The least `--memory` under which `task` runs, on nodes that are otherwise like `gang`'s.
     pub fn least_memory_bytes(task: &Task, source: &dyn Source, mut gang: Gang) -> u64 {
+        // The search starts below any node's memory, and takes steps of a sixteenth.
         gang.node.memory_bytes = 16 * MIB;
         let sizer = Sizer::new(task, source, gang);
-        let tight = [false, true].map(|thrifty| sizer.cut(0, thrifty));
-        while tight.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
+        let smallest = [Compaction::Normal, Compaction::Eager].map(|it| sizer.size(0, it));
+        while smallest.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
             gang.node.memory_bytes += (gang.node.memory_bytes / 16).next_multiple_of(MIB);
         }
         gang.node.memory_bytes
     }
 
-    /// The widest gang of such nodes whose frames are worth their messages.
+    /// The widest gang of such nodes whose frames are still worth their messages (journal 030).
     pub fn most_owners(inputs: u64, chunk_bytes: u64, node: Capacity) -> u64 {
-        let affordable_bytes = (node.usable_bytes() / BATCHES_IN_MEMORY).max(chunk_bytes);
-        // Each further member both shortens the batches and cuts them finer.
-        let frames = inputs * chunk_bytes / LEAST_OWED_BYTES;
-        let balanced = (frames / (BATCHES_PER_TURN * u64::from(node.cpu_permits()))).isqrt();
-        (affordable_bytes / LEAST_OWED_BYTES).min(balanced.max(chunk_bytes / LEAST_OWED_BYTES))
+        let tuning = &tuning().shuffle;
+        let per_owner_bytes = tuning.min_input_per_owner_bytes;
+        let batch_bytes = (node.usable_bytes() / tuning.wide_batch_memory_divisor).max(chunk_bytes);
+        // Each further member both shortens the batches and divides them among more owners.
+        let frames = inputs * chunk_bytes / per_owner_bytes;
+        let balanced =
+            (frames / (tuning.batches_per_permit * u64::from(node.cpu_permits()))).isqrt();
+        (batch_bytes / per_owner_bytes).min(balanced.max(chunk_bytes / per_owner_bytes))
     }
 
-    /// The memory that a member reserves before it starts.
+    /// The memory that a member reserves before it starts: the least that it can work in.
     pub fn min_reservation_bytes(&self) -> u64 {
-        self.fetching_bytes
-            + self.reading_bytes
+        self.reader.fetching_bytes
+            + self.reader.reading_bytes
             + 2 * self.frame_reservation_bytes()
-            + self.finishing_bytes
-            + self.ledger_bytes
+            + self.owner.finishing_bytes
+            + self.owner.bookkeeping_bytes
     }
 
-    /// The buffer that a batch's inputs are decoded into, unless they are fetched to their places.
-    pub(crate) fn decoded_bytes(&self) -> u64 {
-        let is_fetched = self.read_memory.fetch.is_some_and(|it| it.stored_stride_bytes.is_none());
-        if is_fetched { 0 } else { u64::from(self.read_inputs) * self.stride_bytes }
-    }
-
-    /// A frame, and the cut-offs that may come back in its acknowledgement.
+    /// The memory for a frame, and for the feedback that may come back in its acknowledgement.
     pub(crate) fn frame_reservation_bytes(&self) -> u64 {
-        size_class(self.frame_bytes) * (1 + u64::from(self.sieve))
+        size_class(self.frames.max_bytes) * (1 + u64::from(self.exchange.uses_feedback))
+    }
+
+    /// The memory or scratch that the owner of `shard` reserves for it.
+    pub(crate) fn shard_need_bytes(&self, task: &Task, exchange: &dyn Exchange, shard: u32) -> u64 {
+        self.blocks.shard_bytes(&task.sub_shuffle, exchange, shard, self.owner.compaction)
     }
 
     /// What an otherwise idle `node` has left for shards, if that is enough for any one of them.
@@ -174,8 +163,8 @@ impl Sizing {
         Some(space).filter(|&space| self.has_shard_room(space))
     }
 
-    /// What shards may take of the `free` bytes of a `node`. They leave some memory for a small
-    /// job, unless none of them would then fit.
+    /// What shards may take of the `free` bytes of a `node`. They leave some memory for a short
+    /// job, unless no shard would then fit.
     pub(crate) fn space_in(&self, free: ShardSpace, node: Capacity) -> ShardSpace {
         // A buffer's size class is up to an eighth more than its length.
         let leaving = |bytes| ShardSpace {
@@ -190,53 +179,12 @@ impl Sizing {
         space.scratch_bytes.max(space.memory_bytes) >= self.shard_bytes
     }
 
-    /// How often the inputs must be read for every shard to have had room. `None` if none has.
+    /// How often the inputs must be read until every shard has had an owner with room for it.
+    /// `None` if no shard fits at all.
     pub fn passes(&self, gang: Gang) -> Option<u64> {
         let ShardSpace { scratch_bytes, memory_bytes } = self.space_on(gang.node)?;
         let whole_shards = |bytes: u64| bytes / self.shard_bytes.max(1) * self.shard_bytes.max(1);
         let node_bytes = whole_shards(scratch_bytes) + whole_shards(memory_bytes);
         Some(self.total_bytes.div_ceil(node_bytes.saturating_mul(gang.width.into())).max(1))
-    }
-
-    /// The most that the blocks of a tile, cut from `pieces` inputs, take at its owner.
-    pub(crate) fn tile_bytes(&self, kernel: &Kernel, tile: &Tile, pieces: u64) -> u64 {
-        let blocks = pieces.min(self.batches.into());
-        let block_bytes = self.block_bytes(kernel, tile) + RECORD_OVERHEAD;
-        let unmerged = if self.fold {
-            blocks * block_bytes
-        } else {
-            kernel.block_bound(tile.region.elements(), pieces)
-                + blocks * (kernel.block_bound(0, 0) + RECORD_OVERHEAD)
-        };
-        // At three times the merged size, a merge frees twice what it keeps.
-        let merged = kernel.merged_bound(tile).filter(|_| self.merge);
-        let times = if self.thrifty { 2 } else { 3 + u64::from(self.roomy) };
-        merged
-            .map_or(unmerged, |bytes| unmerged.min(times * (bytes + RECORD_OVERHEAD) + block_bytes))
-    }
-
-    /// The room that a shard's owner reserves for it.
-    pub(crate) fn shard_need_bytes(&self, task: &Task, kernel: &Kernel, shard: u32) -> u64 {
-        let sub_shuffle = &task.sub_shuffle;
-        let tiles = sub_shuffle.shard(shard).tiles.into_iter().map(|(tile, _)| {
-            let pieces = sub_shuffle.input_box(tile).elements();
-            spill_range_bytes(self.tile_bytes(kernel, &sub_shuffle.tile(tile), pieces))
-        });
-        tiles.sum::<u64>().next_multiple_of(4 * KIB)
-    }
-
-    /// The most that one batch sends to `tile`.
-    fn block_bytes(&self, kernel: &Kernel, tile: &Tile) -> u64 {
-        kernel.merged_bound(tile).filter(|_| self.fold).unwrap_or_else(|| {
-            let pieces = u64::from(self.batching.most);
-            let elements = pieces * self.piece_elements;
-            kernel.block_bound(elements.min(tile.region.elements()), pieces)
-        })
-    }
-
-    /// The longest run that an owner may have to read back in one go.
-    pub(crate) fn longest_run_bytes(&self, kernel: &Kernel, tile: &Tile) -> u64 {
-        let merged = kernel.merged_bound(tile).filter(|_| self.merge).unwrap_or(0);
-        self.run_bytes.max(self.frame_bytes).max(merged + RECORD_OVERHEAD).next_multiple_of(4 * KIB)
     }
 }

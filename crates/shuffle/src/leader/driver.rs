@@ -21,7 +21,7 @@ use super::{
     state::{Leader, LeaderAction, ShardSize},
 };
 use crate::{
-    Assignment, Attempt, Reuse, Sizing, Wait,
+    Assignment, Attempt, Compaction, Reuse, Sizing, Wait,
     config::Batches,
     health::{PoisonTracker, poison_error},
     owner::StagingWrites,
@@ -215,16 +215,16 @@ impl LeaderDriver {
     /// Creates the state machine, and starts the task that ticks it.
     async fn start_state_machine(self: &Arc<Self>) {
         let attempt = self.attempt.clone();
-        let Sizing { batches, fold, sieve, thrifty, .. } = attempt.sizing;
+        let Sizing { batches, exchange, owner, .. } = attempt.sizing;
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
         Event::LeaderStarted {
             label: label.clone(),
             epoch: self.epoch.into(),
             members: gang,
             batches,
-            aggregates_partially: fold,
-            uses_feedback: sieve,
-            compacts_eagerly: thrifty,
+            aggregates_partially: exchange.aggregates_at_readers,
+            uses_feedback: exchange.uses_feedback,
+            compacts_eagerly: owner.compaction == Compaction::Eager,
         }
         .emit();
         let sizes = self.scope.blocking(move || shard_sizes(&attempt)).await;
@@ -351,12 +351,12 @@ impl LeaderDriver {
 
 /// The work and the space of each shard. This walks every tile, so it blocks.
 fn shard_sizes(attempt: &Attempt) -> Vec<ShardSize> {
-    let (task, kernel) = (&attempt.task, attempt.task.kernel(attempt.sizing.is_on_one_machine));
+    let (task, exchange) = (&attempt.task, attempt.task.exchange(attempt.sizing.exchange));
     let size = |shard| {
         let tiles = task.sub_shuffle.shard(shard).tiles.into_iter();
         ShardSize {
             elements: tiles.map(|(tile, _)| task.sub_shuffle.tile(tile).region.elements()).sum(),
-            need_bytes: attempt.sizing.shard_need_bytes(task, &kernel, shard),
+            need_bytes: attempt.sizing.shard_need_bytes(task, &*exchange, shard),
         }
     };
     (0..task.sub_shuffle.shards()).map(size).collect()

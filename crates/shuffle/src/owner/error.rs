@@ -1,4 +1,4 @@
-//! Why an owner loses a tile.
+//! Why an owner drops a shard.
 
 use gridshift_events::ShardLossCause;
 
@@ -9,7 +9,7 @@ pub(super) enum ShardError {
     #[error(transparent)]
     Spill(#[from] SpillError),
     #[error(transparent)]
-    Kernel(#[from] gridshift_reduce::Error),
+    Exchange(#[from] gridshift_reduce::Error),
     #[error(transparent)]
     Store(#[from] gridshift_formats::Error),
 }
@@ -27,9 +27,9 @@ impl ShardError {
         match self {
             Self::Spill(SpillError::Damaged) => ShardLossCause::SpillCorrupt,
             Self::Spill(_) => ShardLossCause::SpillFailed,
-            Self::Kernel(FeedbackFailed) => ShardLossCause::FeedbackFailed,
-            Self::Kernel(Inexact { .. }) | Self::Store(_) => ShardLossCause::ResultFailed,
-            Self::Kernel(_) => ShardLossCause::InvalidBlocks,
+            Self::Exchange(FeedbackFailed) => ShardLossCause::FeedbackFailed,
+            Self::Exchange(Inexact { .. }) | Self::Store(_) => ShardLossCause::ResultFailed,
+            Self::Exchange(_) => ShardLossCause::InvalidBlocks,
         }
     }
 }

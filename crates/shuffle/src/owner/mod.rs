@@ -1,13 +1,14 @@
-//! Owning shards: taking in blocks, each once, until a shard can be staged.
+//! The owner: receives blocks, each exactly once, until a shard is complete and can be staged.
 //!
 //! ```text
-//!   frame ► credit ► check ► tile ─► tile_buffer ─ memory ⇄ spill ─► finish ► stage ► receipt
-//!                             │  ▲              │
-//!                  cut-offs ◄─┘  └──── merge ◄──┘
+//!   frame ► credit ► check ► tile ─► tile buffer: memory ⇄ spill ─► finish ► stage ► receipt
+//!                             │  ▲                 │
+//!                  feedback ◄─┘  └──── compact ◄───┘
 //! ```
 //!
-//! Whatever goes wrong with a shard, the owner lets go of it and asks for an inventory. The leader
-//! then finds it a new ownership, and has its inputs read again.
+//! Whatever goes wrong with a shard, the owner drops it and asks for an inventory. The leader then
+//! gives the shard a new ownership, and has its inputs read again. If the exchange says that its
+//! feedback has failed, the new ownership uses none.
 
 mod error;
 mod finish;
@@ -30,6 +31,7 @@ use gridshift_events::Event;
 use gridshift_grid::Shard;
 use gridshift_reduce::BatchSet;
 use gridshift_timing::blocked;
+use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
@@ -38,12 +40,15 @@ pub(crate) use self::tile_buffer::records;
 use self::{
     error::ShardError,
     spill::{Spill, SpillError},
-    tile::{Lacking, OwnedTile},
+    tile::{MissingBlocks, OwnedTile},
     tile_buffer::TileBuffer,
 };
 pub(crate) use self::{
-    finish::ShardBuffers, spill::spill_range_bytes, staging::StagingWrites, stream::StreamMemory,
-    tile_buffer::RECORD_OVERHEAD,
+    finish::ShardBuffers,
+    spill::{PAGE_BYTES, spill_range_bytes},
+    staging::StagingWrites,
+    stream::StreamMemory,
+    tile_buffer::RECORD_OVERHEAD_BYTES,
 };
 use crate::{
     receipts::PerInputBox,
@@ -51,60 +56,65 @@ use crate::{
     worker::AttemptContext,
 };
 
-/// Damage may be a fluke, but a disk that keeps doing it is failing.
-const DAMAGES_FORGIVEN: u32 = 2;
-
 pub(crate) struct Owner {
     context: Arc<AttemptContext>,
-    holdings: Mutex<Holdings>,
-    /// Cut-offs are urgent, so they do not wait for a turn. This bounds them instead.
-    sampling: Semaphore,
+    state: Mutex<OwnerState>,
+    /// Feedback is urgent, so making it does not wait for a CPU permit. These permits limit it
+    /// instead.
+    feedback_permits: Semaphore,
 }
 
 #[derive(Default)]
-struct Holdings {
+struct OwnerState {
     shards: BTreeMap<u32, Arc<OwnedShard>>,
-    /// Every ownership that was ever offered. None is adopted twice.
+    /// Every ownership that this node was ever given. None is adopted twice.
     ownerships: BTreeMap<u64, Ownership>,
-    damages: u32,
+    /// How often spill has been lost.
+    spill_losses: u32,
 }
 
 struct OwnedShard {
     index: u32,
     shard: Shard,
     ownership: u64,
-    /// In the order of `shard.tiles`. Locked only on blocking threads: a holder may be spilling.
+    /// The tiles, in the order of `shard.tiles`. They are locked only on blocking threads, since
+    /// the lock's holder may be spilling.
     tiles: Vec<Mutex<OwnedTile>>,
-    lacking: Vec<Lacking>,
+    /// For each tile, the blocks that it is missing.
+    missing: Vec<MissingBlocks>,
+    /// The number of tiles that are still missing blocks.
     incomplete: AtomicUsize,
+    /// The number of elements that the blocks so far stand for.
     elements: AtomicU64,
 }
 
 impl OwnedShard {
-    /// Locks a tile. Its holder may be spilling, so waiting for it is not recorded as computing.
-    fn lock_tile(&self, place: usize) -> MutexGuard<'_, OwnedTile> {
-        self.tiles[place].try_lock().unwrap_or_else(|| blocked(|| self.tiles[place].lock()))
+    /// Locks a tile. The lock's holder may be spilling, so waiting for it is not recorded as
+    /// computing.
+    fn lock_tile(&self, position: usize) -> MutexGuard<'_, OwnedTile> {
+        self.tiles[position].try_lock().unwrap_or_else(|| blocked(|| self.tiles[position].lock()))
     }
 }
 
 impl Owner {
     pub fn new(context: Arc<AttemptContext>) -> Self {
-        let sampling = Semaphore::new(context.budgets.capacity.threads as usize);
-        Self { context, holdings: Mutex::default(), sampling }
+        let feedback_permits = Semaphore::new(context.budgets.capacity.threads as usize);
+        Self { context, state: Mutex::default(), feedback_permits }
     }
 
-    /// Lets go of what `routes` gives to others, and adopts what it gives to this node. Blocks.
+    /// Drops the shards that `routes` gives to others, and adopts those that it gives to this node.
+    /// This blocks.
     pub fn follow(self: &Arc<Self>, routes: &RoutingTable) {
-        let mine = || routes.ownerships.iter().filter(|t| t.owner.id == self.context.worker.me.id);
+        let mine =
+            || routes.ownerships.iter().filter(|it| it.owner.id == self.context.worker.me.id);
         let given: BTreeSet<_> =
-            mine().flat_map(|t| t.shards.iter().map(|&shard| (shard, t.number))).collect();
-        self.holdings.lock().shards.retain(|&index, held| given.contains(&(index, held.ownership)));
+            mine().flat_map(|it| it.shards.iter().map(|&shard| (shard, it.number))).collect();
+        self.state.lock().shards.retain(|&index, held| given.contains(&(index, held.ownership)));
         for ownership in mine() {
-            if self.holdings.lock().ownerships.insert(ownership.number, ownership.clone()).is_none()
-            {
+            if self.state.lock().ownerships.insert(ownership.number, ownership.clone()).is_none() {
                 for held in self.adopt(ownership).unwrap_or_default() {
-                    self.holdings.lock().shards.insert(held.index, held.clone());
-                    // A period without a single time is owed nothing.
+                    self.state.lock().shards.insert(held.index, held.clone());
+                    // A period without any time step expects no blocks, so it is complete at once.
                     if held.incomplete.load(Relaxed) == 0 {
                         self.context.scope.spawn(self.clone().stage(held));
                     }
@@ -113,40 +123,47 @@ impl Owner {
         }
     }
 
-    /// The empty shards of `ownership`, if there is room for all that they can need.
+    /// Creates the empty shards of `ownership`, if all the memory or scratch that they can need can
+    /// be reserved.
     fn adopt(&self, ownership: &Ownership) -> Option<Vec<Arc<OwnedShard>>> {
         let (context, sub_shuffle) = (&*self.context, self.context.sub_shuffle());
-        let (task, sizing, kernel) = (&context.attempt.task, context.sizing(), &context.kernel);
-        let needs = ownership.shards.iter().map(|&s| sizing.shard_need_bytes(task, kernel, s));
+        let (task, sizing, exchange) =
+            (&context.attempt.task, context.sizing(), &*context.exchange);
+        let needs =
+            ownership.shards.iter().map(|&shard| sizing.shard_need_bytes(task, exchange, shard));
         let spill = Arc::new(Spill::reserve(context, ownership.backing, needs.sum())?);
 
-        let (mut offset, mut owed) = (0, PerInputBox::default());
-        let mut hold = |index: u32| {
-            let pieces = sub_shuffle.input_box(index).elements();
-            let (start, bytes) =
-                (offset, sizing.tile_bytes(kernel, &sub_shuffle.tile(index), pieces));
+        let (mut offset, mut expected) = (0, PerInputBox::default());
+        let mut new_tile = |index: u32| {
+            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.input_box(index).elements());
+            let bytes = sizing.blocks.tile_bytes(
+                &tile,
+                &exchange.costs(&tile),
+                pieces,
+                sizing.owner.compaction,
+            );
+            let buffer = TileBuffer::new(spill.clone(), offset, bytes);
             offset += spill_range_bytes(bytes);
-            let owed = owed
-                .get(sub_shuffle, index, || Arc::new(context.batches.owing(sub_shuffle, index)));
-            let tile_buffer = TileBuffer::new(spill.clone(), start, bytes);
-            Mutex::new(OwnedTile::new(context, index, owed.clone(), tile_buffer, ownership.sieve))
+            let blocks = || Arc::new(context.batches.expected_blocks(sub_shuffle, index));
+            let expected = expected.get(sub_shuffle, index, blocks).clone();
+            Mutex::new(OwnedTile::new(context, index, expected, buffer, ownership.uses_feedback))
         };
         let shards = ownership.shards.iter().map(|&index| {
             let shard = sub_shuffle.shard(index);
-            let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| hold(tile)).collect();
+            let tiles: Vec<_> = shard.tiles.iter().map(|&(tile, _)| new_tile(tile)).collect();
             let incomplete = tiles.iter().filter(|tile| !tile.lock().is_complete()).count().into();
-            let lacking = tiles.iter().map(|tile| tile.lock().lacking()).collect();
+            let missing = tiles.iter().map(|tile| tile.lock().missing()).collect();
             let (ownership, elements) = (ownership.number, AtomicU64::default());
-            Arc::new(OwnedShard { index, shard, ownership, tiles, lacking, incomplete, elements })
+            Arc::new(OwnedShard { index, shard, ownership, tiles, missing, incomplete, elements })
         });
         Some(shards.collect())
     }
 
     fn shards(&self) -> Vec<Arc<OwnedShard>> {
-        self.holdings.lock().shards.values().cloned().collect()
+        self.state.lock().shards.values().cloned().collect()
     }
 
-    /// What it holds, and which batches that lacks. Blocks.
+    /// The shards that this owner holds, and the batches that they are missing. This blocks.
     pub fn inventory(&self) -> Inventory {
         let mut holds: BTreeMap<u64, Vec<u32>> = BTreeMap::new();
         let mut missing: Vec<MissingBatches> = Vec::new();
@@ -155,30 +172,32 @@ impl Owner {
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
-            let mut covers: Vec<BatchSet> =
-                held.lacking.iter().map(|it| it.lock().clone()).collect();
-            covers.dedup();
-            let batches: BatchSet = covers.iter().flat_map(BatchSet::iter).collect();
+            let mut sets: Vec<BatchSet> = held.missing.iter().map(|it| it.lock().clone()).collect();
+            sets.dedup();
+            let blocks = sets.iter().flat_map(BatchSet::iter);
+            let batches: BatchSet =
+                blocks.map(|block| self.context.batches.of_block(block)).collect();
             match missing.last_mut() {
-                Some(lack) if lack.batches == batches => lack.shards.push(held.index),
+                Some(last) if last.batches == batches => last.shards.push(held.index),
                 _ => missing.push(MissingBatches { shards: vec![held.index], batches }),
             }
         }
-        let ownerships = &self.holdings.lock().ownerships;
+        let ownerships = &self.state.lock().ownerships;
         let holds =
             holds.into_iter().map(|(n, shards)| Ownership { shards, ..ownerships[&n].clone() });
         Inventory {
             holds: holds.collect(),
             missing,
-            missed: self.context.report_state.pending().missed.clone(),
+            feedback_failed: self.context.report_state.pending().feedback_failed.clone(),
         }
     }
 
+    /// The number of input elements that have arrived for the shards that it holds.
     pub fn held_elements(&self) -> u64 {
-        self.holdings.lock().shards.values().map(|held| held.elements.load(Relaxed)).sum()
+        self.state.lock().shards.values().map(|held| held.elements.load(Relaxed)).sum()
     }
 
-    /// Spills until nobody waits for memory. Blocks.
+    /// Spills until the memory pressure is gone. This blocks.
     pub fn reclaim_memory(&self) {
         for held in self.shards() {
             for tile in &held.tiles {
@@ -191,7 +210,7 @@ impl Owner {
                     continue;
                 };
                 if let Err(error) = tile.evict(&self.context) {
-                    return self.lose(&held, error.into());
+                    return self.drop_shard(&held, error.into());
                 }
             }
         }
@@ -199,45 +218,49 @@ impl Owner {
 
     async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
         match finish::stage(&self.context, held.clone()).await {
-            // Both under one lock: an inventory must find the shard held, or its receipt.
+            // Do both under one lock: an inventory must find either the shard or its receipt.
             Ok(receipt) => {
-                let mut holdings = self.holdings.lock();
-                if holdings.shards.get(&held.index).is_some_and(|now| Arc::ptr_eq(now, &held)) {
-                    holdings.shards.remove(&held.index);
+                let mut state = self.state.lock();
+                if state.shards.get(&held.index).is_some_and(|now| Arc::ptr_eq(now, &held)) {
+                    state.shards.remove(&held.index);
                 }
-                // Its room is free before the leader hears, since the next pass may need it.
+                // Free its memory and scratch before the leader hears, since the next pass may need
+                // them.
                 drop(held);
                 self.context.report_state.update_now(|pending| pending.receipts.push(receipt));
             }
-            Err(loss) => self.lose(&held, loss),
+            Err(error) => self.drop_shard(&held, error),
         }
     }
 
-    /// Lets go of a shard that cannot be finished here, and of all that share its spill if that
-    /// is the reason.
-    fn lose(&self, held: &OwnedShard, loss: ShardError) {
-        let (context, mut holdings) = (&self.context, self.holdings.lock());
-        if holdings.shards.get(&held.index).is_none_or(|now| now.ownership != held.ownership) {
+    /// Drops a shard that cannot be finished here. If its spill has failed, drops all shards that
+    /// share that spill.
+    fn drop_shard(&self, held: &OwnedShard, error: ShardError) {
+        let (context, mut state) = (&self.context, self.state.lock());
+        if state.shards.get(&held.index).is_none_or(|now| now.ownership != held.ownership) {
             return;
         }
-        Event::ShardLost { shard: held.index, cause: loss.cause(), error: loss.to_string() }.emit();
-        holdings.shards.remove(&held.index);
-        match loss {
+        Event::ShardLost { shard: held.index, cause: error.cause(), error: error.to_string() }
+            .emit();
+        state.shards.remove(&held.index);
+        match error {
             ShardError::Spill(error) => {
-                holdings.shards.retain(|_, other| other.ownership != held.ownership);
-                holdings.damages += 1;
-                if matches!(error, SpillError::Disk(_)) || holdings.damages > DAMAGES_FORGIVEN {
+                state.shards.retain(|_, other| other.ownership != held.ownership);
+                state.spill_losses += 1;
+                if matches!(error, SpillError::Disk(_))
+                    || state.spill_losses > tuning().shuffle.max_spill_losses
+                {
                     context.budgets.quarantine_scratch(error.to_string());
                 }
             }
-            ShardError::Kernel(gridshift_reduce::Error::FeedbackFailed) => {
-                context.report_state.pending().missed.push(held.index);
+            ShardError::Exchange(gridshift_reduce::Error::FeedbackFailed) => {
+                context.report_state.pending().feedback_failed.push(held.index);
             }
-            ShardError::Kernel(error @ gridshift_reduce::Error::Inexact { .. }) => {
+            ShardError::Exchange(error @ gridshift_reduce::Error::Inexact { .. }) => {
                 context.report_state.fail(MemberError { message: error.to_string(), local: false });
             }
-            ShardError::Kernel(error) => {
-                let message = format!("the partials of shard {} are wrong: {error}", held.index);
+            ShardError::Exchange(error) => {
+                let message = format!("the blocks of shard {} are wrong: {error}", held.index);
                 context.report_state.fail(MemberError { message, local: true });
             }
             ShardError::Store(error) => context.report_state.fail(error),

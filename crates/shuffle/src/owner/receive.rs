@@ -1,4 +1,4 @@
-//! A frame at its owner: each block goes to its tile, and the tiles' cut-offs go back.
+//! A frame at its owner: each block goes to its tile, and the tiles' feedback goes back.
 
 use std::{
     io,
@@ -11,138 +11,144 @@ use gridshift_timing::Activity;
 use super::{OwnedShard, Owner, tile::InsertOutcome};
 use crate::wire::{
     frame::{BlockHeader, Frame, HEADER_LEN},
-    link::{Body, Feedback},
+    link::{FeedbackMessage, IncomingFrame},
 };
 
-/// What an acknowledgement spends on a tile's cut-offs besides their values, at most.
-const CUTOFFS_OVERHEAD: u64 = 32;
+/// The most that an acknowledgement spends on one tile's feedback besides the message itself.
+const FEEDBACK_OVERHEAD_BYTES: u64 = 32;
 
-/// How far a frame has been taken in.
-struct Arrival {
+/// A frame whose blocks are being inserted, and the feedback for its acknowledgement.
+struct FrameProgress {
     frame: Frame,
-    taken: usize,
-    cutoffs: Vec<Feedback>,
-    cutoff_bytes: u64,
+    blocks_done: usize,
+    feedback: Vec<FeedbackMessage>,
+    feedback_bytes: u64,
 }
 
 impl Owner {
-    /// Takes a frame off a link, once there is credit for it.
-    pub async fn receive(self: &Arc<Self>, body: Body<'_>) -> io::Result<Vec<Feedback>> {
-        let (context, len) = (&self.context, body.header.len);
-        if !(HEADER_LEN as u64..=context.sizing().frame_bytes).contains(&len) {
+    /// Reads a frame from a link once there is memory for it, and accepts it. Until then the frame
+    /// stays in its socket, which is backpressure on its reader.
+    pub async fn receive(
+        self: &Arc<Self>,
+        incoming: IncomingFrame<'_>,
+    ) -> io::Result<Vec<FeedbackMessage>> {
+        let (context, len) = (&self.context, incoming.header.len);
+        if !(HEADER_LEN as u64..=context.sizing().frames.max_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let credit = async {
-            self.give_way_to_samples().await;
+            self.wait_for_feedback().await;
             context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await
         };
         let Some(reservation) = context.scope.within(credit).await else {
-            return body.discard().await.map(|()| Vec::new());
+            return incoming.discard().await.map(|()| Vec::new());
         };
         let mut buffer = context.frame_buffer(reservation);
-        context.timer.wait(Activity::Network, body.read(&mut buffer[..len as usize])).await?;
-        let frame = Frame::check(buffer, len as usize).map_err(io::Error::other)?;
+        context.timer.wait(Activity::Network, incoming.read(&mut buffer[..len as usize])).await?;
+        let frame = Frame::check(buffer, len as usize, context.exchange.codec())
+            .map_err(io::Error::other)?;
         Ok(context.scope.within(self.accept(frame)).await.unwrap_or_default())
     }
 
-    /// Takes in the blocks of `frame`, and returns the cut-offs that its reader should have.
-    pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<Feedback> {
+    /// Inserts the blocks of `frame`, and returns the feedback that its reader does not have yet.
+    pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<FeedbackMessage> {
         let context = &self.context;
-        let mut arrival = Arrival { frame, taken: 0, cutoffs: Vec::new(), cutoff_bytes: 0 };
-        let mut merge_reservation = None;
+        let mut progress =
+            FrameProgress { frame, blocks_done: 0, feedback: Vec::new(), feedback_bytes: 0 };
+        let mut reservation = None;
         loop {
             let owner = self.clone();
-            let done;
-            (done, arrival) = context
-                .compute(Activity::Filtering, move || {
-                    (owner.take_in(&mut arrival, merge_reservation), arrival)
-                })
-                .await;
-            if done {
-                return arrival.cutoffs;
+            let insert = move || (owner.insert_blocks(&mut progress, reservation), progress);
+            let is_done;
+            (is_done, progress) = context.compute(Activity::Filtering, insert).await;
+            if is_done {
+                return progress.feedback;
             }
-            merge_reservation =
-                Some(context.memory.finishing.reserve(context.sizing().finishing_bytes).await);
+            let bytes = context.sizing().owner.finishing_bytes;
+            reservation = Some(context.memory.finishing.reserve(bytes).await);
         }
     }
 
-    /// Goes on with a frame. False if it stopped at a tile that must be merged, for want of room.
-    fn take_in(
+    /// Inserts the rest of a frame's blocks. Returns false if it stopped at a tile that must be
+    /// compacted, and has no `reservation` left for that.
+    fn insert_blocks(
         self: &Arc<Self>,
-        arrival: &mut Arrival,
-        mut merge_reservation: Option<Reservation>,
+        progress: &mut FrameProgress,
+        mut reservation: Option<Reservation>,
     ) -> bool {
-        let (context, header) = (&*self.context, *arrival.frame.header());
-        for (label, block) in arrival.frame.blocks().skip(arrival.taken) {
-            if let Some((held, place)) = self.addressee(&label) {
-                let mut tile = held.lock_tile(place);
-                match tile.take(context, label.batch, label.summary, block, &mut merge_reservation)
-                {
+        let (context, frame_header) = (&*self.context, *progress.frame.header());
+        for (header, block) in progress.frame.blocks().skip(progress.blocks_done) {
+            if let Some((shard, position)) = self.destination_of(&header) {
+                let mut tile = shard.lock_tile(position);
+                match tile.insert(context, &header, block, &mut reservation) {
                     Ok(InsertOutcome::NeedsCompaction) => return false,
-                    Ok(intake) => self.note(&held, place, &intake, label.summary.elements),
-                    Err(loss) => self.lose(&held, loss),
+                    Ok(outcome) => self.after_insert(&shard, position, &outcome, &header),
+                    Err(error) => self.drop_shard(&shard, error),
                 }
-                let room_bytes = context.sizing().frame_bytes.saturating_sub(arrival.cutoff_bytes);
-                if header.sieves != 0
-                    && let Some(values) = tile.cutoffs_for(NodeId(header.reader), room_bytes)
+                let max_bytes =
+                    context.sizing().frames.max_bytes.saturating_sub(progress.feedback_bytes);
+                if frame_header.wants_feedback != 0
+                    && let Some(bytes) = tile.feedback_for(NodeId(frame_header.reader), max_bytes)
                 {
-                    arrival.cutoff_bytes += values.len() as u64 + CUTOFFS_OVERHEAD;
-                    let (tile, ownership) = (label.tile, label.ownership);
-                    arrival.cutoffs.push(Feedback { tile, ownership, values });
+                    progress.feedback_bytes += bytes.len() as u64 + FEEDBACK_OVERHEAD_BYTES;
+                    let BlockHeader { tile, ownership, .. } = header;
+                    progress.feedback.push(FeedbackMessage { tile, ownership, bytes });
                 }
             }
-            arrival.taken += 1;
+            progress.blocks_done += 1;
         }
         true
     }
 
-    /// The shard that a block is for, and its tile's place in it.
-    fn addressee(&self, label: &BlockHeader) -> Option<(Arc<OwnedShard>, usize)> {
+    /// The shard that a block is for, and its tile's position in that shard. `None` if this node
+    /// does not hold the shard under the ownership that the block names.
+    fn destination_of(&self, header: &BlockHeader) -> Option<(Arc<OwnedShard>, usize)> {
         let sub_shuffle = self.context.sub_shuffle();
-        let tile = Some(label.tile).filter(|&tile| tile < sub_shuffle.tiles())?;
-        let held = self.holdings.lock().shards.get(&sub_shuffle.shard_of(tile))?.clone();
-        let place = held.shard.tiles.iter().position(|&(index, _)| index == tile)?;
-        (held.ownership == label.ownership).then_some((held, place))
+        let tile = Some(header.tile).filter(|&tile| tile < sub_shuffle.tiles())?;
+        let held = self.state.lock().shards.get(&sub_shuffle.shard_of(tile))?.clone();
+        let position = held.shard.tiles.iter().position(|&(index, _)| index == tile)?;
+        (held.ownership == header.ownership).then_some((held, position))
     }
 
-    /// Starts whatever a block has made due.
-    fn note(
+    /// Counts a block's elements, and starts the feedback or the staging that it has made due.
+    fn after_insert(
         self: &Arc<Self>,
-        held: &Arc<OwnedShard>,
-        place: usize,
-        intake: &InsertOutcome,
-        elements: u64,
+        shard: &Arc<OwnedShard>,
+        position: usize,
+        outcome: &InsertOutcome,
+        header: &BlockHeader,
     ) {
-        if *intake != InsertOutcome::Dropped {
-            held.elements.fetch_add(elements, Relaxed);
+        if *outcome != InsertOutcome::Dropped {
+            shard.elements.fetch_add(header.summary.elements, Relaxed);
         }
-        match intake {
-            InsertOutcome::Sampled => {
-                self.context.scope.spawn(self.clone().sample(held.clone(), place))
+        match outcome {
+            InsertOutcome::FeedbackDue => {
+                self.context.scope.spawn(self.clone().update_feedback(shard.clone(), position));
             }
-            InsertOutcome::Complete if held.incomplete.fetch_sub(1, Relaxed) == 1 => {
-                self.context.scope.spawn(self.clone().stage(held.clone()));
+            InsertOutcome::Complete if shard.incomplete.fetch_sub(1, Relaxed) == 1 => {
+                self.context.scope.spawn(self.clone().stage(shard.clone()));
             }
             _ => {}
         }
     }
 
-    /// Waits until all samples that are due have begun.
+    /// Waits until work has begun on all the feedback that is due.
     ///
-    /// A hundred links can keep a core too busy to make cut-offs, and without cut-offs they always
-    /// will. So frames wait in their sockets, and then take the new cut-offs back with them.
-    pub async fn give_way_to_samples(&self) {
-        self.sampling.acquire().await.ok();
+    /// A hundred links can keep a core too busy to make feedback, and without feedback they always
+    /// will. So frames wait in their sockets, and then take the new feedback back (journal 039).
+    pub async fn wait_for_feedback(&self) {
+        self.feedback_permits.acquire().await.ok();
     }
 
-    async fn sample(self: Arc<Self>, held: Arc<OwnedShard>, place: usize) {
-        let _sampling = self.sampling.acquire().await;
+    async fn update_feedback(self: Arc<Self>, shard: Arc<OwnedShard>, position: usize) {
+        let _permit = self.feedback_permits.acquire().await;
         let (context, owner) = (&self.context, self.clone());
-        let reservation = context.memory.finishing.reserve(context.sizing().finishing_bytes).await;
-        let sampling = context.compute(Activity::Filtering, move || {
-            let made = held.lock_tile(place).make_cutoffs(&owner.context, reservation);
-            made.unwrap_or_else(|loss| owner.lose(&held, loss));
-        });
-        sampling.await;
+        let reservation =
+            context.memory.finishing.reserve(context.sizing().owner.finishing_bytes).await;
+        let update = move || {
+            let updated = shard.lock_tile(position).update_feedback(&owner.context, reservation);
+            updated.unwrap_or_else(|error| owner.drop_shard(&shard, error));
+        };
+        context.compute(Activity::Filtering, update).await;
     }
 }

@@ -1,8 +1,8 @@
 //! Where blocks go when memory is short.
 //!
-//! A ownership has one file, in which each tile has a stretch as long as it can ever need. So the
-//! file never outgrows its reservation, and a tile is read back in one sweep. Spill can be
-//! recomputed: it is never synced, and nothing but this process ever trusts it.
+//! An ownership has one spill file, in which each tile has a range as long as it can ever need. So the
+//! file never outgrows its reservation, and a tile is read back sequentially. Spill can be
+//! recomputed: it is never synced, and no other process ever reads it.
 
 use std::{io, ops::Range, sync::OnceLock};
 
@@ -28,56 +28,56 @@ pub(crate) enum SpillError {
     Damaged,
 }
 
-/// The reserved room of one ownership.
+/// The scratch space or memory that is reserved for the tiles of one ownership.
 pub(super) enum Spill {
-    /// The file is made when it is first needed. It is declared first so that it is gone before
-    /// its room is given back.
+    /// The file is created when it is first needed. It is declared first, so that it is deleted
+    /// before its reservation is released.
     Scratch { file: OnceLock<io::Result<Box<dyn SpillFile>>>, _reservation: Reservation },
-    /// For a node whose scratch budget is too small.
+    /// Memory stands in for the file on a node whose scratch budget is too small.
     Memory(RwLock<Buffer>),
 }
 
-/// A disk takes whole pages straight from memory. Going through the page cache instead touches
-/// fresh memory for every byte, which on a small machine is slower than the disk.
-pub(super) const PAGE_BYTES: u64 = 4096;
+/// Whole pages are written with direct I/O. The page cache would touch fresh memory for every byte,
+/// which on a small machine is slower than the disk.
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
-/// A shorter run is not padded to whole pages. So padding adds at most a sixteenth.
-const PADDED_FROM_BYTES: u64 = 32 * PAGE_BYTES;
+/// A run shorter than this is not padded to whole pages, so padding adds at most a sixteenth.
+const MIN_PADDED_RUN_BYTES: u64 = 32 * PAGE_BYTES;
 
-/// The most that runs of `bytes` in all take of a spill file.
+/// The most that runs with a total of `bytes` take in a spill file, with their padding.
 pub(crate) fn spill_range_bytes(bytes: u64) -> u64 {
     let padded = || (bytes + bytes / 16).next_multiple_of(PAGE_BYTES);
-    if bytes < PADDED_FROM_BYTES { bytes } else { padded() }
+    if bytes < MIN_PADDED_RUN_BYTES { bytes } else { padded() }
 }
 
-/// One run in a spill file, which is checked as a whole.
+/// One run of blocks in a spill file, with its checksum.
 #[derive(Clone)]
-pub(super) struct Extent {
-    /// With its padding.
-    pub place: Range<u64>,
+pub(super) struct SpillExtent {
+    /// The run's range in the file, with its padding.
+    pub range: Range<u64>,
     /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
     pub elements: Range<u64>,
     len: usize,
     checksum: u64,
 }
 
-impl Extent {
-    /// Where `run` goes, if the file is used up to `end`.
+impl SpillExtent {
+    /// Places the parts of `run` in a file that is used up to `end`.
     pub fn after(end: u64, run: &[&[u8]], elements: Range<u64>) -> Self {
         let mut digest = crc_fast::Digest::new(CHECKSUM);
         for part in run {
             digest.update(part);
         }
         let len = digest.get_amount();
-        let step = if len < PADDED_FROM_BYTES { 1 } else { PAGE_BYTES };
+        let step = if len < MIN_PADDED_RUN_BYTES { 1 } else { PAGE_BYTES };
         let start = end.next_multiple_of(step);
-        let place = start..start + len.next_multiple_of(step);
-        Self { place, elements, len: len as usize, checksum: digest.finalize() }
+        let range = start..start + len.next_multiple_of(step);
+        Self { range, elements, len: len as usize, checksum: digest.finalize() }
     }
 
-    /// The run, out of `bytes` that were read from `offset`.
+    /// Finds the run in `bytes`, which were read from `offset`, and verifies its checksum.
     pub fn run_in<'a>(&self, bytes: &'a [u8], offset: u64) -> Result<&'a [u8], SpillError> {
-        let run = &bytes[(self.place.start - offset) as usize..][..self.len];
+        let run = &bytes[(self.range.start - offset) as usize..][..self.len];
         if checksum(run) == self.checksum { Ok(run) } else { Err(SpillError::Damaged) }
     }
 }
@@ -119,6 +119,7 @@ impl Spill {
         Ok(())
     }
 
+    /// Tells the file that it will be read several times, so that the page cache is worth using.
     pub fn expect_rereads(&self) {
         if let Self::Scratch { file, .. } = self
             && let Some(Ok(file)) = file.get()
@@ -127,17 +128,17 @@ impl Spill {
         }
     }
 
-    /// Reads `place` to the start of `into`.
-    pub fn read<'a>(&self, place: Range<u64>, into: &'a mut [u8]) -> Result<&'a [u8], SpillError> {
-        let into = &mut into[..(place.end - place.start) as usize];
+    /// Reads `range` of the spill into the start of `into`.
+    pub fn read<'a>(&self, range: Range<u64>, into: &'a mut [u8]) -> Result<&'a [u8], SpillError> {
+        let into = &mut into[..(range.end - range.start) as usize];
         match self {
             _ if into.is_empty() => {}
             Self::Scratch { file, .. } => {
                 let file = opened(file.get().ok_or(SpillError::Damaged)?)?;
-                during(Activity::Spill, || file.read_at(place.start, into))?;
+                during(Activity::Spill, || file.read_at(range.start, into))?;
             }
             Self::Memory(memory) => {
-                into.copy_from_slice(&memory.read()[place.start as usize..place.end as usize]);
+                into.copy_from_slice(&memory.read()[range.start as usize..range.end as usize]);
             }
         }
         Ok(into)

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use gridshift_formats::ChunkCompressor;
 use gridshift_grid::Tile;
-use gridshift_reduce::{BandAssembler, TileCounts};
+use gridshift_reduce::{BandAssembler, Exchange, TileCounts};
 use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
 use gridshift_storage::{Backoff, FilePart, PartHasher, part_bytes};
 use gridshift_timing::Activity;
@@ -43,10 +43,10 @@ pub(crate) struct StreamMemory {
 }
 
 impl StreamMemory {
-    /// Whether the tiles of `task` may be streamed: they are not reduced, their format allows it,
-    /// and they are large enough to gain by it.
-    pub fn suits(task: &Task) -> bool {
-        task.reduce.is_empty()
+    /// Whether the tiles of `task` may be streamed: its exchange and its format allow it, and they
+    /// are large enough to gain by it.
+    pub fn suits(task: &Task, exchange: &dyn Exchange) -> bool {
+        exchange.bands().is_some()
             && task.encoder.can_stream()
             && chunk_bytes(task, &task.sub_shuffle.largest_tile())
                 >= tuning().shuffle.min_streamed_chunk_bytes
@@ -122,7 +122,7 @@ fn chunk_bytes(task: &Task, tile: &Tile) -> u64 {
 
 /// Makes the parts of one tile's file, in order.
 struct PartProducer {
-    assembler: BandAssembler,
+    assembler: Box<dyn BandAssembler>,
     compressor: ChunkCompressor,
     hasher: PartHasher,
     /// Its reservation also pays for the compressor and the assembler.
@@ -186,7 +186,7 @@ impl PartProducer {
         let start = self.unassembled.start;
         let wanted = start..self.unassembled.end.min(start + self.band.len() as u64);
         let band = &mut self.band[..(wanted.end - start) as usize];
-        tile.buffer().fill_band(context, &mut self.workspace, &mut self.assembler, start, band)?;
+        tile.buffer().fill_band(context, &mut self.workspace, &mut *self.assembler, start, band)?;
         (self.unread, self.unassembled.start) = (0..band.len(), wanted.end);
         Ok(())
     }

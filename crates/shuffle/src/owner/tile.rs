@@ -1,269 +1,275 @@
-//! One tile at its owner: which batches it has, and what it does with the next block.
+//! One tile at its owner: which blocks it is missing, and what it does with the next one.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_grid::Tile;
-use gridshift_reduce::{BandAssembler, BatchSet, TileCounts};
+use gridshift_reduce::{BandAssembler, BatchSet, Feedback, Received, TileCosts, TileCounts};
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use super::{error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
-use crate::{receipts::ReadSummary, worker::AttemptContext};
+use crate::{
+    config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader, worker::AttemptContext,
+};
 
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum InsertOutcome {
-    /// The tile has this batch already, or is not owed it.
+    /// The tile has this block already, or does not expect it.
     Dropped,
-    /// The tile must be merged first. Nothing has changed.
+    /// The tile must be compacted first. Nothing has changed.
     NeedsCompaction,
     Kept,
-    /// The tile now has enough of a sample for new cut-offs.
-    Sampled,
-    /// That was the last one.
+    /// The block was kept, and the tile now has a large enough sample for new feedback.
+    FeedbackDue,
+    /// The block was kept, and it was the tile's last.
     Complete,
 }
 
-/// The batches that a tile lacks. It has a lock of its own, since nobody reads during an inventory, and
-/// the tile's may be held for a sample or a spill.
-pub(super) type Lacking = Arc<Mutex<BatchSet>>;
+/// The numbers of the blocks that a tile is missing. They have a lock of their own: no batch is
+/// handed out during an inventory, and the tile's lock may be held for long (journal 040).
+pub(super) type MissingBlocks = Arc<Mutex<BatchSet>>;
 
 pub(super) struct OwnedTile {
     index: u32,
     tile: Tile,
-    owed: Arc<BatchSet>,
-    /// Those that are not in `tile_buffer`. The two, and `summary`, change together or not at all.
-    lacking: Lacking,
-    tile_buffer: TileBuffer,
+    /// The numbers of all the blocks that the tile must get.
+    expected: Arc<BatchSet>,
+    /// The blocks that are not in `buffer`. These two and `summary` change together or not at all.
+    missing: MissingBlocks,
+    buffer: TileBuffer,
+    /// The sum of what readers have reported of the blocks in `buffer`.
     pub summary: ReadSummary,
-    /// The numbers of elements at which cut-offs are due, last first.
-    stages: Vec<u64>,
-    cutoffs: Option<Vec<u8>>,
-    /// What readers are sent of them.
-    abridged: Option<Bytes>,
-    /// The readers that have been.
-    told: BTreeSet<NodeId>,
+    /// The numbers of elements at whose arrival new feedback is still due.
+    feedback_due_at: Vec<u64>,
+    feedback: Option<Feedback>,
+    /// The readers that have already received the current feedback.
+    informed: BTreeSet<NodeId>,
 }
 
 impl OwnedTile {
     pub fn new(
         context: &AttemptContext,
         index: u32,
-        owed: Arc<BatchSet>,
-        tile_buffer: TileBuffer,
-        sieve: bool,
+        expected: Arc<BatchSet>,
+        buffer: TileBuffer,
+        uses_feedback: bool,
     ) -> Self {
         let tile = context.sub_shuffle().tile(index);
-        let mut stages = Vec::new();
-        if sieve && context.sizing().sieve {
-            let shares =
-                context.kernel.cutoff_stages(&tile, context.attempt.task.draws(&tile, index));
-            let elements = tile.region.elements() as f64;
-            stages.extend(shares.iter().rev().map(|share| (share * elements) as u64));
+        let mut feedback_due_at = Vec::new();
+        if uses_feedback && context.sizing().exchange.uses_feedback {
+            let draws = context.attempt.task.draws(&tile, index);
+            let (shares, elements) =
+                (context.exchange.feedback_schedule(&tile, draws), tile.region.elements() as f64);
+            feedback_due_at.extend(shares.iter().map(|share| (share * elements) as u64));
         }
         Self {
             index,
             tile,
-            lacking: Arc::new(Mutex::new(BatchSet::clone(&owed))),
-            owed,
-            tile_buffer,
+            missing: Arc::new(Mutex::new(BatchSet::clone(&expected))),
+            expected,
+            buffer,
             summary: ReadSummary::default(),
-            stages,
-            cutoffs: None,
-            abridged: None,
-            told: BTreeSet::new(),
+            feedback_due_at,
+            feedback: None,
+            informed: BTreeSet::new(),
         }
     }
 
     pub fn is_complete(&self) -> bool {
-        self.lacking.lock().is_empty()
+        self.missing.lock().is_empty()
     }
 
-    pub fn lacking(&self) -> Lacking {
-        self.lacking.clone()
+    pub fn missing(&self) -> MissingBlocks {
+        self.missing.clone()
     }
 
-    /// Takes a block in. A merge that is due first uses up `merge_reservation`, if there is some.
-    pub fn take(
+    /// Inserts a block. If the tile must be compacted first, that uses up `reservation`, and without
+    /// one nothing happens.
+    pub fn insert(
         &mut self,
         context: &AttemptContext,
-        batch: u32,
-        summary: ReadSummary,
+        header: &BlockHeader,
         block: &[u8],
-        merge_reservation: &mut Option<Reservation>,
+        reservation: &mut Option<Reservation>,
     ) -> Result<InsertOutcome, ShardError> {
-        match self.take_unless_crowded(context, batch, summary, block)? {
-            InsertOutcome::NeedsCompaction if let Some(reservation) = merge_reservation.take() => {
-                self.merge(context, reservation)?;
-                Ok(self.take_unless_crowded(context, batch, summary, block)?)
+        match self.try_insert(context, header, block)? {
+            InsertOutcome::NeedsCompaction if let Some(reservation) = reservation.take() => {
+                self.compact(context, reservation)?;
+                Ok(self.try_insert(context, header, block)?)
             }
-            intake => Ok(intake),
+            outcome => Ok(outcome),
         }
     }
 
-    fn take_unless_crowded(
+    fn try_insert(
         &mut self,
         context: &AttemptContext,
-        batch: u32,
-        summary: ReadSummary,
+        header: &BlockHeader,
         block: &[u8],
     ) -> Result<InsertOutcome, SpillError> {
-        if !self.lacking.lock().contains(batch) {
+        if !self.missing.lock().contains(header.number) {
             return Ok(InsertOutcome::Dropped);
         }
-        if context.sizing().merge && self.should_merge_before(context, block) {
+        if self.should_compact_before(context, block) {
             return Ok(InsertOutcome::NeedsCompaction);
         }
-        self.tile_buffer.push(context, block)?;
-        self.lacking.lock().remove(batch);
-        self.summary += summary;
+        self.buffer.push(context, block)?;
+        self.missing.lock().remove(header.number);
+        self.summary += header.summary;
 
-        let stages = self.stages.len();
-        self.stages.retain(|&due| due > self.summary.elements);
+        let due_before = self.feedback_due_at.len();
+        self.feedback_due_at.retain(|&elements| elements > self.summary.elements);
         Ok(if self.is_complete() {
             InsertOutcome::Complete
-        } else if self.stages.len() < stages {
-            InsertOutcome::Sampled
+        } else if self.feedback_due_at.len() < due_before {
+            InsertOutcome::FeedbackDue
         } else {
             InsertOutcome::Kept
         })
     }
 
-    /// A merge is due when the reservation is used up, or when it saves a trip to the disk.
-    fn should_merge_before(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
-        !self.tile_buffer.has_room_for(block)
-            || !self.tile_buffer.make_room_in_memory(context, block)
-                && self.tile_buffer.resident_bytes() > 2 * self.merged_bytes(context) + 64
+    /// Compaction is due when the tile's reservation is used up, or when it would free at least half
+    /// of the tile's memory and so avoid a spill.
+    fn should_compact_before(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
+        context.sizing().owner.compaction != Compaction::Never
+            && (!self.buffer.has_room_for(context.exchange.codec(), block)
+                || !self.buffer.make_room_in_memory(context, block)
+                    && self.buffer.resident_bytes() > 2 * self.compacted_bytes(context) + 64)
     }
 
-    fn merged_bytes(&self, context: &AttemptContext) -> u64 {
-        context.kernel.merged_bound(&self.tile).unwrap_or(0)
+    fn costs(&self, context: &AttemptContext) -> TileCosts {
+        context.exchange.costs(&self.tile)
     }
 
-    /// Replaces all blocks by one, in `reservation`, which is the attempt's finishing minimum reservation.
-    fn merge(
+    fn compacted_bytes(&self, context: &AttemptContext) -> u64 {
+        self.costs(context).compacted_bytes.unwrap_or(0)
+    }
+
+    /// Replaces all blocks by one. `reservation` is as large as the attempt's for finishing.
+    fn compact(
         &mut self,
         context: &AttemptContext,
         mut reservation: Reservation,
     ) -> Result<(), ShardError> {
-        let buffer_pool = &context.budgets.buffer_pool;
-        let mut merged = buffer_pool.carve(&mut reservation, self.merged_bytes(context));
-        let mut loaded = buffer_pool.buffer(reservation, self.tile_buffer.loading_bytes() as usize);
-        let work_bytes = loaded.leftover_bytes();
-        let merge =
-            |blocks: &[&[u8]]| context.kernel.merge(&self.tile, blocks, work_bytes, &mut merged);
-        let len = self.tile_buffer.load(&context.kernel, &mut loaded, merge)?;
+        let (buffer_pool, codec) = (&context.budgets.buffer_pool, context.exchange.codec());
+        let mut compacted = buffer_pool.carve(&mut reservation, self.compacted_bytes(context));
+        let mut loaded = buffer_pool.buffer(reservation, self.buffer.loading_bytes() as usize);
+        let (receiver, work_bytes) =
+            (context.exchange.receiver(&self.tile), loaded.leftover_bytes());
+        let compact = |blocks: &[&[u8]]| receiver.compact(blocks, work_bytes, &mut compacted);
+        let len = self.buffer.load(codec, &mut loaded, compact)?;
         Event::TileCompacted { tile: self.index.into(), bytes: len }.emit();
-        let was_squeezed = self.tile_buffer.is_squeezed();
-        self.tile_buffer.clear();
-        let merged = &merged[..len];
-        // A tail is squeezed if its parts were, in the memory that they have left.
-        let squeezed = was_squeezed.then(|| context.kernel.squeeze(merged, &mut loaded)).flatten();
-        Ok(self.tile_buffer.push(context, squeezed.map_or(merged, |len| &loaded[..len]))?)
+        let was_compressed = self.buffer.is_compressed();
+        self.buffer.clear();
+        let compacted = &compacted[..len];
+        // The new block is compressed if the old ones were, into the memory that they have left.
+        let compressed = was_compressed.then(|| codec.compress(compacted, &mut loaded)).flatten();
+        Ok(self.buffer.push(context, compressed.map_or(compacted, |len| &loaded[..len]))?)
     }
 
+    /// Spills all of the tile's blocks that are in memory.
     pub fn evict(&mut self, context: &AttemptContext) -> Result<(), SpillError> {
-        self.tile_buffer.evict(context)
+        self.buffer.evict(context)
     }
 
-    /// The room in which this tile is worked on at full speed.
+    /// The memory in which this tile is worked on at full speed.
     pub fn workspace_bytes(&self, context: &AttemptContext) -> u64 {
         size_class(self.ample_bytes(context)) + self.work_bytes(context).end
     }
 
-    /// A buffer for its blocks that is long enough, and as long as other tiles', so that one serves all.
+    /// The length of a buffer for reading its blocks back at full speed. It is rounded up, so that
+    /// the buffer pool can reuse one buffer for many tiles.
     fn ample_bytes(&self, context: &AttemptContext) -> u64 {
-        let streaming_bytes = self.tile_buffer.streaming_bytes();
-        // Assembling a chunk looks at each block once, so it gains nothing by loading all.
-        let is_rechunk = context.attempt.task.reduce.is_empty();
-        let len = if is_rechunk { streaming_bytes } else { self.tile_buffer.loading_bytes() };
-        if len == 0 {
-            0
-        } else {
-            len.next_power_of_two().min(self.tile_buffer.limit_bytes()).max(len)
+        let buffer = &self.buffer;
+        match if context.is_single_pass { buffer.streaming_bytes() } else { buffer.loading_bytes() }
+        {
+            0 => 0,
+            len => len.next_power_of_two().min(buffer.limit_bytes()).max(len),
         }
     }
 
-    /// The least and the most that the kernel can use, however it is given the blocks.
+    /// From the least memory that the receiver needs, however it gets the blocks, to the most that
+    /// it can use if they are all in memory.
     fn work_bytes(&self, context: &AttemptContext) -> Range<u64> {
-        let [at_once, in_slabs] = [false, true].map(|s| context.kernel.work_bytes(&self.tile, s));
-        let least = at_once.start.max(in_slabs.start);
-        least..at_once.end.max(least)
+        let TileCosts { resident_work_bytes, streamed_work_bytes, .. } = self.costs(context);
+        let least = resident_work_bytes.start.max(streamed_work_bytes.start);
+        least..resident_work_bytes.end.max(least)
     }
 
-    /// Makes a buffer in `reservation` for blocks that must be read back or expanded: for all if they fit.
+    /// Makes a buffer in `reservation` for reading back and decompressing the blocks: all of them at
+    /// once if they fit. The rest of the reservation is for the receiver.
     pub fn workspace(&self, context: &AttemptContext, reservation: Reservation) -> Buffer {
-        let (work, tile_buffer) = (self.work_bytes(context), &self.tile_buffer);
-        let choices =
-            [(self.ample_bytes(context), work.end), (tile_buffer.loading_bytes(), work.start)];
+        let (work, buffer) = (self.work_bytes(context), &self.buffer);
+        let choices = [(self.ample_bytes(context), work.end), (buffer.loading_bytes(), work.start)];
         let fitting =
             choices.into_iter().find(|&(len, work)| size_class(len) + work <= reservation.bytes());
-        // It is reduced in slabs, then, and each of them takes a sweep over all its blocks.
-        if fitting.is_none() && !context.attempt.task.reduce.is_empty() {
-            tile_buffer.spill().expect_rereads();
+        if fitting.is_none() && !context.is_single_pass {
+            // The receiver will stream all blocks several times.
+            buffer.spill().expect_rereads();
         }
-        let len = fitting.map_or(tile_buffer.streaming_bytes(), |(len, _)| len);
+        let len = fitting.map_or(buffer.streaming_bytes(), |(len, _)| len);
         context.budgets.buffer_pool.buffer(reservation, len as usize)
     }
 
-    /// Tightens the cut-offs, from all that the tile has so far.
-    pub fn make_cutoffs(
+    /// Makes new feedback from all the blocks so far, unless it would come too late to pay.
+    pub fn update_feedback(
         &mut self,
         context: &AttemptContext,
         reservation: Reservation,
     ) -> Result<(), ShardError> {
-        // An owner that is so late would take nearly as long as to finish, and save little.
+        let share = self.summary.elements as f64 / self.tile.region.elements() as f64;
         let is_too_late =
-            self.cutoffs.is_some() && 2 * self.summary.elements > self.tile.region.elements();
+            self.feedback.is_some() && share > tuning().shuffle.max_share_for_new_feedback;
         if self.is_complete() || is_too_late {
             return Ok(());
         }
         let mut workspace = self.workspace(context, reservation);
-        let (work_bytes, previous) = (workspace.leftover_bytes(), self.cutoffs.as_deref());
+        let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.as_ref());
         let draws = context.attempt.task.draws(&self.tile, self.index);
-        let cutoffs = self.tile_buffer.open(&context.kernel, &mut workspace, |blocks| {
-            context.kernel.cutoffs(&self.tile, draws, blocks, previous, work_bytes)
+        let newer = self.buffer.open(context.exchange.codec(), &mut workspace, |blocks| {
+            context
+                .exchange
+                .receiver(&self.tile)
+                .feedback(Received { blocks, feedback, work_bytes }, draws)
         })?;
-        self.abridged = Some(context.kernel.abridge(&self.tile, &cutoffs)?.into());
-        self.cutoffs = Some(cutoffs);
-        self.told.clear();
+        self.feedback = Some(newer);
+        self.informed.clear();
         Ok(())
     }
 
-    /// The cut-offs, if `reader` has not been sent them and they are at most `most_bytes` long.
-    pub fn cutoffs_for(&mut self, reader: NodeId, most_bytes: u64) -> Option<Bytes> {
-        let cutoffs =
-            self.abridged.as_ref().filter(|cutoffs| cutoffs.len() as u64 <= most_bytes)?;
-        self.told.insert(reader).then(|| cutoffs.clone())
+    /// The current feedback message, if `reader` has not received it and it fits in `max_bytes`.
+    pub fn feedback_for(&mut self, reader: NodeId, max_bytes: u64) -> Option<Bytes> {
+        let message = &self.feedback.as_ref()?.message;
+        (message.len() as u64 <= max_bytes && self.informed.insert(reader)).then(|| message.clone())
     }
 
-    /// Writes the tile's chunk of each field, lets go of its blocks, and counts what they held.
+    /// Writes the tile's chunk of each output array, frees its blocks, and counts what they held.
     pub fn finish(
         &mut self,
         context: &AttemptContext,
         workspace: &mut Buffer,
         chunks: &mut [&mut [u8]],
     ) -> Result<TileCounts, ShardError> {
-        let (work_bytes, cutoffs) = (workspace.leftover_bytes(), self.cutoffs.take());
-        self.abridged = None;
-        let finished = self.tile_buffer.open(&context.kernel, workspace, |blocks| {
-            let cutoffs = cutoffs.as_deref();
-            context.kernel.finish(&self.tile, &self.owed, blocks, cutoffs, work_bytes, chunks)
+        let (work_bytes, feedback) = (workspace.leftover_bytes(), self.feedback.take());
+        let counts = self.buffer.open(context.exchange.codec(), workspace, |blocks| {
+            let received = Received { blocks, feedback: feedback.as_ref(), work_bytes };
+            context.exchange.receiver(&self.tile).finish(received, &self.expected, chunks)
         })?;
-        self.tile_buffer.clear();
-        Ok(finished)
+        self.buffer.clear();
+        Ok(counts)
     }
 
-    /// An assembler for streaming the tile of a rechunk.
-    pub fn band_assembler(&self, context: &AttemptContext) -> BandAssembler {
-        let (encoding, fill_bits) = (&context.attempt.task.encoding, context.fields[0].fill);
-        BandAssembler::new(encoding, fill_bits, &self.tile, self.owed.clone())
+    /// An assembler for finishing the tile as a stream. The attempt must stream its tiles.
+    pub fn band_assembler(&self, context: &AttemptContext) -> Box<dyn BandAssembler> {
+        context.bands().expect("tiles are streamed").assembler(&self.tile, self.expected.clone())
     }
 
     pub fn buffer(&self) -> &TileBuffer {
-        &self.tile_buffer
+        &self.buffer
     }
 
     pub fn tile(&self) -> &Tile {

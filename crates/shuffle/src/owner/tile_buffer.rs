@@ -1,53 +1,54 @@
-//! The blocks of one tile: in memory while there is room, then in the tile's stretch of spill.
+//! The blocks of one tile: in memory while there is some to spare, and then in the tile's spill range.
 //!
 //! ```text
 //!   run:  │ length │ block ░│ length │ block ░░│ ...      the same in memory and on disk
 //! ```
 //!
-//! Squeezed blocks stay so until a kernel needs them. They count against the tile's limit as if
-//! they were not, since that also bounds the memory in which they are expanded.
+//! Blocks are appended to *runs*, which are the unit of allocation and of spilling. Compressed blocks
+//! stay compressed until a receiver needs them. They count against the tile's limit at their
+//! decompressed size, since that limit also sizes the memory that they are decompressed into.
 
 use std::{ops::Range, sync::Arc};
 
 use gridshift_events::Event;
-use gridshift_reduce::{
-    BandAssembler, BlockVisitor, Blocks, Error, Kernel, decompressed_len, element_range,
-};
+use gridshift_reduce::{BandAssembler, BlockCodec, BlockVisitor, Blocks, Error};
 use gridshift_runtime::Buffer;
 
 use super::{
     error::ShardError,
-    spill::{Extent, PAGE_BYTES, Spill, SpillError},
+    spill::{PAGE_BYTES, Spill, SpillError, SpillExtent},
 };
 use crate::worker::AttemptContext;
 
 /// The most that a run adds to a block: its length, and padding.
-pub(crate) const RECORD_OVERHEAD: u64 = 16;
+pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
 
 pub(super) struct TileBuffer {
     spill: Arc<Spill>,
-    /// Where its stretch begins.
+    /// The offset of the tile's range in the spill.
     start: u64,
     /// The most that its runs may hold, wherever they are.
     limit_bytes: u64,
+    /// What the blocks so far count for against `limit_bytes`.
     held_bytes: u64,
-    /// The most that any squeezed block expands to. Zero if there is none.
-    widest_bytes: u64,
+    /// The most that any compressed block decompresses to. Zero if no block is compressed.
+    max_decompressed_bytes: u64,
     /// The most elements in the range of one block in memory, or of one spilled run.
     longest_range: u64,
-    extents: Vec<Extent>,
-    runs: Vec<Run>,
+    extents: Vec<SpillExtent>,
+    runs: Vec<BlockRun>,
+    /// The bytes of the runs that are in memory.
     resident_bytes: u64,
 }
 
-struct Run {
+struct BlockRun {
     buffer: Buffer,
     len: usize,
     /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
     elements: Range<u64>,
 }
 
-impl Run {
+impl BlockRun {
     fn new(buffer: Buffer) -> Self {
         Self { buffer, len: 0, elements: 0..0 }
     }
@@ -74,13 +75,14 @@ fn record_len(block: &[u8]) -> usize {
     8 + block.len().next_multiple_of(8)
 }
 
-fn whole_len(block: &[u8]) -> usize {
-    decompressed_len(block).unwrap_or(block.len())
+/// The length of `block` once it is decompressed.
+fn full_len(codec: &dyn BlockCodec, block: &[u8]) -> usize {
+    codec.decompressed_len(block).unwrap_or(block.len())
 }
 
-/// What `block` takes of its tile's limit.
-fn weight_bytes(block: &[u8]) -> u64 {
-    record_len(block).max(8 + whole_len(block)) as u64
+/// What `block` counts for against its tile's limit.
+fn counted_bytes(codec: &dyn BlockCodec, block: &[u8]) -> u64 {
+    record_len(block).max(8 + full_len(codec, block)) as u64
 }
 
 /// The blocks in a run, or in runs laid end to end.
@@ -99,7 +101,7 @@ impl TileBuffer {
             start,
             limit_bytes,
             held_bytes: 0,
-            widest_bytes: 0,
+            max_decompressed_bytes: 0,
             longest_range: 0,
             extents: Vec::new(),
             runs: Vec::new(),
@@ -107,9 +109,9 @@ impl TileBuffer {
         }
     }
 
-    /// The part of its stretch that is used.
+    /// The part of the tile's spill range that is used.
     fn spilled(&self) -> Range<u64> {
-        self.start..self.extents.last().map_or(self.start, |extent| extent.place.end)
+        self.start..self.extents.last().map_or(self.start, |extent| extent.range.end)
     }
 
     fn spilled_bytes(&self) -> u64 {
@@ -120,9 +122,9 @@ impl TileBuffer {
         self.limit_bytes
     }
 
-    /// Whether any block is.
-    pub fn is_squeezed(&self) -> bool {
-        self.widest_bytes > 0
+    /// Whether any block is compressed.
+    pub fn is_compressed(&self) -> bool {
+        self.max_decompressed_bytes > 0
     }
 
     pub fn spill(&self) -> &Spill {
@@ -133,31 +135,34 @@ impl TileBuffer {
         self.resident_bytes
     }
 
-    /// Whether everything would still fit the stretch, with `block` added.
-    pub fn has_room_for(&self, block: &[u8]) -> bool {
-        self.held_bytes + weight_bytes(block) <= self.limit_bytes
+    /// Whether all blocks would still fit the tile's spill range if `block` were added.
+    pub fn has_room_for(&self, codec: &dyn BlockCodec, block: &[u8]) -> bool {
+        self.held_bytes + counted_bytes(codec, block) <= self.limit_bytes
     }
 
-    /// Whether `block` can be kept without going to the disk.
+    /// Borrows memory for `block` if it needs any, and returns whether it can be kept without
+    /// spilling.
     pub fn make_room_in_memory(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
         if self.runs.last().is_some_and(|run| run.fits(block)) {
             return true;
         }
         // A large block would leave too much of a run unused, so it gets one of its own size.
-        let (len, usual) = (record_len(block), context.sizing().run_bytes as usize);
+        let (len, usual) = (record_len(block), context.sizing().owner.run_bytes as usize);
         let len = if len > usual / 4 { len.next_multiple_of(PAGE_BYTES as usize) } else { usual };
         let Some(buffer) = context.budgets.optional_buffer(len) else { return false };
-        self.runs.push(Run::new(buffer));
+        self.runs.push(BlockRun::new(buffer));
         true
     }
 
     pub fn push(&mut self, context: &AttemptContext, block: &[u8]) -> Result<(), SpillError> {
-        assert!(self.has_room_for(block), "a tile's blocks stay within its reservation");
-        self.held_bytes += weight_bytes(block);
-        self.widest_bytes = self.widest_bytes.max(decompressed_len(block).unwrap_or(0) as u64);
+        let codec = context.exchange.codec();
+        assert!(self.has_room_for(codec, block), "a tile's blocks stay within its reservation");
+        self.held_bytes += counted_bytes(codec, block);
+        self.max_decompressed_bytes =
+            self.max_decompressed_bytes.max(codec.decompressed_len(block).unwrap_or(0) as u64);
         // A malformed block goes into no band, so its tile then fails the coverage check.
-        let elements = context.streams_tiles.then(|| element_range(block).ok());
-        let elements = elements.flatten().unwrap_or_default();
+        let elements = context.bands().and_then(|bands| bands.element_range(block).ok());
+        let elements = elements.unwrap_or_default();
         self.note_range(&elements);
         if !self.make_room_in_memory(context, block) {
             // Memory is short. The last run goes to the disk, and its buffer is filled again.
@@ -172,24 +177,24 @@ impl TileBuffer {
         Ok(())
     }
 
-    /// Gives up all memory.
+    /// Spills all runs, and frees their memory.
     pub fn evict(&mut self, context: &AttemptContext) -> Result<(), SpillError> {
         while self.spill_run(context)?.is_some() {}
         Ok(())
     }
 
-    fn spill_run(&mut self, context: &AttemptContext) -> Result<Option<Run>, SpillError> {
+    fn spill_run(&mut self, context: &AttemptContext) -> Result<Option<BlockRun>, SpillError> {
         let Some(run) = self.runs.pop() else { return Ok(None) };
         self.resident_bytes -= run.len as u64;
-        let extent = Extent::after(self.spilled().end, &[run.bytes()], run.elements.clone());
+        let extent = SpillExtent::after(self.spilled().end, &[run.bytes()], run.elements.clone());
         self.note_range(&run.elements);
-        let Range { start, end } = extent.place;
+        let Range { start, end } = extent.range;
         self.spill.write(context, start, &run.buffer[..(end - start) as usize])?;
         self.extents.push(extent);
-        Ok(Some(Run::new(run.buffer)))
+        Ok(Some(BlockRun::new(run.buffer)))
     }
 
-    /// With no memory at all, a block makes a run on the disk by itself.
+    /// Spills `block` as a run by itself, for when there is no memory at all.
     fn spill_block(
         &mut self,
         context: &AttemptContext,
@@ -199,8 +204,8 @@ impl TileBuffer {
         const ZEROS: [u8; PAGE_BYTES as usize + 8] = [0; _];
         let length = (block.len() as u64).to_le_bytes();
         let padding = &ZEROS[..record_len(block) - 8 - block.len()];
-        let extent = Extent::after(self.spilled().end, &[&length, block, padding], elements);
-        let Range { start, end } = extent.place;
+        let extent = SpillExtent::after(self.spilled().end, &[&length, block, padding], elements);
+        let Range { start, end } = extent.range;
         let block_end = start + 8 + block.len() as u64;
         self.spill.write(context, start, &length)?;
         self.spill.write(context, start + 8, block)?;
@@ -219,28 +224,30 @@ impl TileBuffer {
         self.longest_range
     }
 
-    /// Fills the `band` that begins at `start_byte` of a rechunk's chunk. Only the runs and blocks
+    /// Fills the `band` that begins at `start_byte` of the result chunk. Only the runs and blocks
     /// that touch it are read and unpacked, in a `workspace` of [`Self::streaming_bytes`].
     pub fn fill_band(
         &self,
         context: &AttemptContext,
         workspace: &mut [u8],
-        assembler: &mut BandAssembler,
+        assembler: &mut dyn BandAssembler,
         start_byte: u64,
         band: &mut [u8],
     ) -> Result<(), ShardError> {
         let (staging, unpacked) = workspace.split_at_mut(self.staging_bytes() as usize);
+        let (codec, bands) =
+            (context.exchange.codec(), context.bands().expect("tiles are streamed"));
         let end_byte = start_byte + band.len() as u64;
-        let touches = |assembler: &BandAssembler, elements: &Range<u64>| {
+        let touches = |assembler: &dyn BandAssembler, elements: &Range<u64>| {
             let bytes = assembler.byte_range(elements);
             bytes.start < end_byte && start_byte < bytes.end
         };
         assembler.clear(band);
-        let mut place_run = |assembler: &mut BandAssembler, run: &[u8]| {
+        let mut place_run = |assembler: &mut dyn BandAssembler, run: &[u8]| {
             for mut block in records(run) {
-                if touches(assembler, &element_range(block)?) {
-                    if let Some(len) = decompressed_len(block) {
-                        context.kernel.expand(block, unpacked)?;
+                if touches(assembler, &bands.element_range(block)?) {
+                    if let Some(len) = codec.decompressed_len(block) {
+                        codec.decompress(block, unpacked)?;
                         block = &unpacked[..len];
                     }
                     assembler.place(block, start_byte, band)?;
@@ -250,8 +257,8 @@ impl TileBuffer {
         };
         for extent in &self.extents {
             if touches(assembler, &extent.elements) {
-                let bytes = self.spill.read(extent.place.clone(), staging)?;
-                place_run(assembler, extent.run_in(bytes, extent.place.start)?)?;
+                let bytes = self.spill.read(extent.range.clone(), staging)?;
+                place_run(assembler, extent.run_in(bytes, extent.range.start)?)?;
             }
         }
         for run in &self.runs {
@@ -266,40 +273,42 @@ impl TileBuffer {
         *self = Self::new(self.spill.clone(), self.start, self.limit_bytes);
     }
 
-    /// The buffer in which all blocks can be shown at once.
+    /// The length of the buffer that all blocks can be loaded into at once.
     pub fn loading_bytes(&self) -> u64 {
-        if self.is_squeezed() {
+        if self.is_compressed() {
             self.staging_bytes() + self.held_bytes
         } else {
             self.spilled_bytes()
         }
     }
 
-    /// The buffer in which they can be shown one by one.
+    /// The length of the buffer that blocks can be streamed through one by one.
     pub fn streaming_bytes(&self) -> u64 {
-        self.staging_bytes() + self.widest_bytes
+        self.staging_bytes() + self.max_decompressed_bytes
     }
 
-    /// What any one run takes when it is read back.
+    /// The length of the longest spilled run.
     fn staging_bytes(&self) -> u64 {
-        let lens = self.extents.iter().map(|extent| extent.place.end - extent.place.start);
+        let lens = self.extents.iter().map(|extent| extent.range.end - extent.range.start);
         lens.max().unwrap_or(0)
     }
 
-    /// Shows `work` all blocks at once, expanded. `buffer` has the [`Self::loading_bytes`].
+    /// Calls `work` with all blocks at once, decompressed. `buffer` is as long as
+    /// [`Self::loading_bytes`].
     pub fn load<T>(
         &self,
-        kernel: &Kernel,
+        codec: &dyn BlockCodec,
         buffer: &mut [u8],
         work: impl FnOnce(&[&[u8]]) -> Result<T, Error>,
     ) -> Result<T, ShardError> {
         let mut blocks: Vec<&[u8]> = Vec::new();
-        if self.is_squeezed() {
+        if self.is_compressed() {
             let (staging, mut rest) = buffer.split_at_mut(self.staging_bytes() as usize);
             self.replay(staging, |block| {
-                let place = rest.split_off_mut(..whole_len(block)).expect("it was counted as held");
-                if decompressed_len(block).is_some() {
-                    kernel.expand(block, place)?;
+                let place =
+                    rest.split_off_mut(..full_len(codec, block)).expect("it was counted as held");
+                if codec.decompressed_len(block).is_some() {
+                    codec.decompress(block, place)?;
                 } else {
                     place.copy_from_slice(block);
                 }
@@ -316,42 +325,42 @@ impl TileBuffer {
         Ok(work(&blocks)?)
     }
 
-    /// Shows `work` the blocks, expanded: all at once if `buffer` allows, and otherwise one by one,
-    /// as often as it asks.
+    /// Calls `work` with the decompressed blocks: all at once if they fit in `buffer`, and
+    /// otherwise as a stream that it can replay.
     pub fn open<T>(
         &self,
-        kernel: &Kernel,
+        codec: &dyn BlockCodec,
         buffer: &mut [u8],
         work: impl FnOnce(Blocks<'_>) -> Result<T, Error>,
     ) -> Result<T, ShardError> {
-        let at_once = self.loading_bytes() <= buffer.len() as u64;
-        Event::TileOpened { is_bit_packed: self.is_squeezed(), fits_in_memory: at_once }.emit();
-        if at_once {
-            return self.load(kernel, buffer, |blocks| work(Blocks::Resident(blocks)));
+        let fits_in_memory = self.loading_bytes() <= buffer.len() as u64;
+        Event::TileOpened { is_bit_packed: self.is_compressed(), fits_in_memory }.emit();
+        if fits_in_memory {
+            return self.load(codec, buffer, |blocks| work(Blocks::Resident(blocks)));
         }
-        let (staging, bench) = buffer.split_at_mut(self.staging_bytes() as usize);
+        let (staging, decompressed) = buffer.split_at_mut(self.staging_bytes() as usize);
         let mut lost = None;
         let mut replay = |visit: BlockVisitor<'_>| {
             let replayed = self.replay(staging, |block| {
-                let Some(len) = decompressed_len(block) else { return visit(block) };
-                kernel.expand(block, bench)?;
-                visit(&bench[..len])
+                let Some(len) = codec.decompressed_len(block) else { return visit(block) };
+                codec.decompress(block, decompressed)?;
+                visit(&decompressed[..len])
             });
-            replayed.map_err(|loss| Error::Unreadable(lost.insert(loss).to_string()))
+            replayed.map_err(|error| Error::Unreadable(lost.insert(error).to_string()))
         };
         let done = work(Blocks::Streamed(&mut replay));
         lost.map_or(done.map_err(ShardError::from), Err)
     }
 
-    /// Shows each block as it is held. Spilled runs pass through `staging`.
+    /// Calls `visit` with each block as it is stored. Spilled runs are read into `staging`.
     fn replay(
         &self,
         staging: &mut [u8],
         mut visit: impl FnMut(&[u8]) -> Result<(), Error>,
     ) -> Result<(), ShardError> {
         for extent in &self.extents {
-            let bytes = self.spill.read(extent.place.clone(), staging)?;
-            records(extent.run_in(bytes, extent.place.start)?).try_for_each(&mut visit)?;
+            let bytes = self.spill.read(extent.range.clone(), staging)?;
+            records(extent.run_in(bytes, extent.range.start)?).try_for_each(&mut visit)?;
         }
         Ok(self.runs.iter().flat_map(|run| records(run.bytes())).try_for_each(visit)?)
     }

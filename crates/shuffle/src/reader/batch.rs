@@ -1,28 +1,28 @@
-//! One batch in a reader's memory, and what it owes each tile.
+//! One batch at a reader: its rounds go through a sender for each tile, and come out as blocks.
 //!
 //! ```text
-//!   inputs ► read ─┬─ values, sieved if the tile has cut-offs ► squeezed ─┬► a block for each debt
-//!             ▲    └─ fold ─┬─ accumulators ──────────────────────────────┘
-//!             └─────────────┘
+//!   inputs ► read a round ► sender ─┬─► block ► compress ► frame
+//!                 ▲           ▲     └─► partial result, kept for a later block
+//!                 │        feedback                 │
+//!                 └─────────────────────────────────┘
 //! ```
 //!
-//! All of this blocks, and none of it knows of the network.
+//! All of this runs on a compute thread, and none of it touches the network.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use gridshift_formats::ReadBuffers;
-use gridshift_grid::{Input, Region};
-use gridshift_reduce::{Chunk, PartialAggregate, WrittenBlock};
+use gridshift_reduce::{BlockInputs, BlockSender};
 use gridshift_runtime::{Buffer, Reservation};
-use gridshift_timing::{Activity, during};
 
 use super::{
-    feedback::{FeedbackCache, Yield},
-    inputs::BatchInputs,
+    feedback::{FeedbackCache, FeedbackStats},
+    inputs::{BatchInputs, TileRoute},
     prefetch::FetchedRound,
+    round::RoundBuffer,
 };
 use crate::{
-    receipts::{ReadSummary, version_hash},
+    config::Rounds,
+    receipts::ReadSummary,
     wire::{
         ReadRequest, RoutingTable,
         frame::{BlockHeader, Frame},
@@ -31,84 +31,54 @@ use crate::{
 };
 
 pub(super) struct Batch {
-    contents: Contents,
-    /// Where each block is packed before it is squeezed. Empty if none is.
-    /// It is used again and again, like the next, and so stays in the cache.
-    block: Buffer,
-    /// Where the cut-offs of each block's tile are restored.
-    cutoffs: Buffer,
     inputs: Arc<BatchInputs>,
+    /// The routing table that `tiles` refers to.
+    pub routes: Arc<RoutingTable>,
+    round: RoundBuffer,
     rounds_read: usize,
-    /// In the order of sending, which keeps each owner's blocks together.
-    debts: Vec<PendingBlock>,
-    paid: usize,
+    /// The tiles that get blocks, in the order of sending, which keeps each owner's together.
+    tiles: Vec<TileSender>,
+    /// The first of `tiles` that may still be due a block for the rounds read so far.
+    next_tile: usize,
+    /// Where a block is written before it is compressed. It is reused, so it stays in the cache.
+    uncompressed: Buffer,
+    sender_scratch: Buffer,
 }
 
-/// The inputs now in memory: all of the batch's, unless it is being folded.
-struct Contents {
-    batch: u32,
-    /// Each comes with its stamp.
-    inputs: Vec<(Input, u64)>,
-    /// Their elements. `None` while a batch that is fetched straight to its place has no round.
-    buffer: Option<Buffer>,
-    /// The source's working space.
-    scratch: Buffer,
-}
-
-/// What a batch owes one tile.
-struct PendingBlock {
-    tile: u32,
-    /// A place among the ownerships of the routes.
-    ownership: usize,
-    /// Places among the inputs that are read, ascending.
-    pieces: Vec<u32>,
-    fold: Option<PartialAggregate>,
+/// What a batch keeps for one tile.
+struct TileSender {
+    route: TileRoute,
+    /// The exchange's sender, from the first round that overlaps the tile until its last block.
+    sender: Option<Box<dyn BlockSender>>,
+    /// The sum of the version hashes of the inputs that the sender has been given.
     version_hashes: u64,
 }
 
 impl Batch {
-    /// The inputs that `read` needs. This takes time only in a repair.
-    pub fn inputs(
-        context: &AttemptContext,
-        read: &ReadRequest,
-        routes: &RoutingTable,
-    ) -> BatchInputs {
-        let mut inputs = BatchInputs {
-            numbers: context.batches.inputs(read.batch).to_vec(),
-            wanted: context.sub_shuffle().region(),
-            is_repair: read.repair,
-            inputs_a_round: context.sizing().read_inputs as usize,
-        };
-        if read.repair {
-            let (numbers, debts) = debts(context, read, routes);
-            inputs.numbers = numbers;
-            inputs.wanted = hull(context, &debts).unwrap_or(inputs.wanted);
-        }
-        inputs
-    }
-
     /// A batch of which nothing is read yet. Its `inputs` must come from the same `routes`.
     pub fn new(
         context: &AttemptContext,
         read: &ReadRequest,
-        routes: &RoutingTable,
+        routes: Arc<RoutingTable>,
         inputs: Arc<BatchInputs>,
         mut reservation: Reservation,
     ) -> Self {
-        let (sizing, buffer_pool) = (context.sizing(), &context.budgets.buffer_pool);
-        let (_, debts) = debts(context, read, routes);
-        let rounds_read = if debts.is_empty() { inputs.rounds() } else { 0 };
-        let block = buffer_pool
-            .carve(&mut reservation, if sizing.squeeze { sizing.frame_bytes } else { 0 });
-        let cutoffs = buffer_pool.carve(&mut reservation, sizing.cutoff_bytes);
-        let buffer = Some(buffer_pool.carve(&mut reservation, sizing.decoded_bytes()));
-        let scratch = buffer_pool.buffer(reservation, sizing.read_memory.scratch_bytes as usize);
-        let contents = Contents { batch: read.batch, inputs: Vec::new(), buffer, scratch };
-        Self { contents, block, cutoffs, inputs, rounds_read, debts, paid: 0 }
+        let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
+        let tiles = TileSender::all(inputs.routes(context, read, &routes));
+        Self {
+            uncompressed: buffer_pool.carve(&mut reservation, sizing.uncompressed_bytes),
+            sender_scratch: buffer_pool.carve(&mut reservation, sizing.sender_scratch_bytes),
+            round: RoundBuffer::new(context, reservation),
+            rounds_read: if tiles.is_empty() { inputs.rounds.len() } else { 0 },
+            next_tile: tiles.len(),
+            tiles,
+            inputs,
+            routes,
+        }
     }
 
-    /// Reads the next round, which has been `fetched` if the source needs that, and folds it if the
-    /// attempt does.
+    /// Reads the next round, which has been `fetched` if the source needs that. Blocks that then
+    /// are due must be written before another round is read.
     pub fn read_round(
         &mut self,
         context: &AttemptContext,
@@ -117,17 +87,21 @@ impl Batch {
         if self.is_read() {
             return Ok(());
         }
-        let first = self.rounds_read * self.inputs.inputs_a_round;
-        self.contents.read(context, &self.inputs, self.rounds_read, fetched)?;
+        self.round.read(context, &self.inputs, self.rounds_read, fetched)?;
         self.rounds_read += 1;
-        if context.sizing().fold {
-            for debt in &mut self.debts {
-                let chunks = self.contents.chunks(context, debt, first);
-                let tile = || context.kernel.fold(&context.sub_shuffle().tile(debt.tile));
-                debt.fold.get_or_insert_with(tile).add(&chunks);
-            }
-            // The next fetch may need this one's memory.
-            self.contents.buffer.take_if(|_| context.sizing().decoded_bytes() == 0);
+        if !sends_only_last(context) {
+            self.next_tile = 0;
+            return Ok(());
+        }
+        for tile in &mut self.tiles {
+            let (chunks, hashes) =
+                self.round.chunks(context, self.round.present(&tile.route.pieces));
+            tile.version_hashes = tile.version_hashes.wrapping_add(hashes);
+            tile.sender(context).add(&chunks);
+        }
+        self.round.release(context);
+        if self.is_read() {
+            self.next_tile = 0;
         }
         Ok(())
     }
@@ -137,205 +111,147 @@ impl Batch {
     }
 
     pub fn is_read(&self) -> bool {
-        self.rounds_read == self.inputs.rounds()
+        self.rounds_read == self.inputs.rounds.len()
     }
 
-    /// From 0 to 1.
+    /// The share of its rounds that have been read, from 0 to 1.
     pub fn share_read(&self) -> f64 {
-        self.rounds_read as f64 / self.inputs.rounds().max(1) as f64
+        self.rounds_read as f64 / self.inputs.rounds.len().max(1) as f64
     }
 
-    /// Works out its debts anew, if all its inputs are in memory and whole. Says whether it has.
+    /// Sends to the owners in `routes` instead, if the whole batch is in memory. After an owner is
+    /// lost, that saves the new owners of its shards a second read (journal 040).
     pub fn reroute(
         &mut self,
         context: &AttemptContext,
         read: &ReadRequest,
-        routes: &RoutingTable,
-    ) -> bool {
-        let is_whole = !read.repair && !context.sizing().fold && !self.debts.is_empty();
-        if is_whole {
-            (_, self.debts) = debts(context, read, routes);
+        routes: Arc<RoutingTable>,
+    ) {
+        let is_whole =
+            !read.repair && !context.sizing().batching.has_long_batches() && !self.tiles.is_empty();
+        if is_whole && routes.ownerships != self.routes.ownerships {
+            self.tiles = TileSender::all(self.inputs.routes(context, read, &routes));
+            self.routes = routes;
         }
-        is_whole
     }
 
-    /// The place in the routes of the ownership that is to be paid next, if any is.
-    pub fn next_creditor(&self) -> Option<usize> {
-        self.debts.get(self.paid).map(|debt| debt.ownership)
+    /// The index in the routing table of the ownership that the next block is for. `None` if no
+    /// more blocks are due for the rounds read so far.
+    pub fn next_destination(&mut self, context: &AttemptContext) -> Option<usize> {
+        while let Some(TileSender { route, .. }) = self.tiles.get(self.next_tile) {
+            if sends_only_last(context) || !self.round.present(&route.pieces).is_empty() {
+                return Some(route.ownership);
+            }
+            self.next_tile += 1;
+        }
+        self.round.release(context);
+        None
     }
 
-    /// Fills `frame` with the next debts, as long as they belong to one ownership.
-    pub fn pack(
+    /// Writes the blocks that are due for `destination` into `frame`, until it is full.
+    pub fn write_blocks(
         &mut self,
         context: &AttemptContext,
-        sieves: Option<&FeedbackCache>,
-        routes: &RoutingTable,
+        feedback: Option<&FeedbackCache>,
+        destination: usize,
         frame: &mut Frame,
     ) {
-        let Self { contents, block, cutoffs, debts, paid, .. } = self;
-        let (batch, owed_to) = (contents.batch, debts[*paid].ownership);
-        let ownership = &routes.ownerships[owed_to];
-        // On one machine a reduction gains no time by it, and expands whole tiles into more memory.
-        let squeezes = context.sizing().squeeze
-            && (context.attempt.task.reduce.is_empty()
-                || !ownership.owner.shares_host_with(&context.worker.me));
-        let mut pack_values = |debt: &mut PendingBlock, out: &mut [u8]| {
-            contents.pack(context, sieves, debt, ownership.number, cutoffs, out)
-        };
-        while frame.block_bytes() < context.sizing().frame_target_bytes
-            && let Some(debt) = debts.get_mut(*paid).filter(|debt| debt.ownership == owed_to)
+        let (owner, frames) = (&self.routes.ownerships[destination].owner, context.sizing().frames);
+        // Within one machine compression saves no time, and an owner that must load a whole tile
+        // needs more memory to decompress it (journal 028).
+        let compresses = frames.may_compress
+            && (context.is_single_pass || !owner.shares_host_with(&context.worker.me));
+        while frame.block_bytes() < frames.target_bytes
+            && self.next_destination(context) == Some(destination)
         {
-            frame.push(|out| {
-                let packed = if let Some(fold) = debt.fold.take() {
-                    fold.pack(batch, out)
-                } else if squeezes {
-                    let packed = pack_values(debt, block);
-                    WrittenBlock { len: squeeze(context, &block[..packed.len], out), ..packed }
-                } else {
-                    pack_values(debt, out)
-                };
-                let (elements, valid) = (packed.elements, packed.valid);
-                let (tile, len) = (debt.tile, packed.len as u64);
-                let summary = ReadSummary { elements, valid, version_hashes: debt.version_hashes };
-                BlockHeader { ownership: ownership.number, tile, batch, len, summary }
-            });
-            *paid += 1;
+            frame.push(|out| self.write_block(context, feedback, compresses, out));
+            self.next_tile += 1;
         }
     }
-}
 
-impl Contents {
-    /// Replaces the inputs in memory by those of `round`.
-    fn read(
+    /// Writes the block of the next tile to `out`, and returns its header.
+    fn write_block(
         &mut self,
         context: &AttemptContext,
-        batch: &BatchInputs,
-        round: usize,
-        fetched: Option<FetchedRound>,
-    ) -> gridshift_formats::Result<()> {
-        let (sizing, numbers) = (context.sizing(), batch.numbers_in(round));
-        let (mut stored, fetched) = fetched.map(|it| (it.buffer, it.chunks)).unzip();
-        if sizing.decoded_bytes() == 0 {
-            self.buffer = stored.take();
-        }
-        let stored_stride = sizing.read_memory.fetch.and_then(|fetch| fetch.stored_stride_bytes);
-        let buffers = ReadBuffers {
-            into: self.buffer.as_deref_mut().unwrap_or_default(),
-            stride: sizing.stride_bytes as usize,
-            wanted: Some(&batch.wanted),
-            fetched: fetched.as_deref().unwrap_or_default(),
-            stored: stored.as_deref_mut().unwrap_or_default(),
-            stored_stride: stored_stride.unwrap_or(0) as usize,
-            scratch: &mut self.scratch,
-        };
-        let inputs = batch.round(context, round);
-        // The source marks the parts of this in which it waits for a file.
-        let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
-        let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
-        let mut pending = context.report_state.pending();
-        pending.costs.input_chunks += inputs.len() as u64;
-        pending.costs.bytes_read += elements * element_bytes(context) as u64;
-        drop(pending);
-
-        let version_hashes =
-            numbers.iter().zip(versions).map(|(&n, version)| version_hash(n, version));
-        self.inputs = inputs.into_iter().zip(version_hashes).collect();
-        Ok(())
-    }
-
-    /// The chunks in memory that `debt` needs, of which the first has place `first` in the batch.
-    /// They are added to the debt's stamps.
-    fn chunks(
-        &self,
-        context: &AttemptContext,
-        debt: &mut PendingBlock,
-        first: usize,
-    ) -> Vec<Chunk<'_>> {
-        let present = debt.pieces.iter().filter_map(|&place| {
-            let at = (place as usize).checked_sub(first)?;
-            let (input, version_hash) = self.inputs.get(at)?;
-            debt.version_hashes = debt.version_hashes.wrapping_add(*version_hash);
-            let len = input.region.elements() as usize * element_bytes(context);
-            let buffer = self.buffer.as_ref().expect("the round is in memory");
-            let bytes = &buffer[at * context.sizing().stride_bytes as usize..][..len];
-            Some(Chunk { region: &input.region, bytes })
-        });
-        present.collect()
-    }
-
-    /// Writes the values that `debt` stands for, sieved if `ownership` has sent cut-offs that pay.
-    fn pack(
-        &self,
-        context: &AttemptContext,
-        sieves: Option<&FeedbackCache>,
-        debt: &mut PendingBlock,
-        ownership: u64,
-        cutoffs: &mut [u8],
+        feedback: Option<&FeedbackCache>,
+        compresses: bool,
         out: &mut [u8],
-    ) -> WrittenBlock {
-        let tile = context.sub_shuffle().tile(debt.tile);
-        let abridged = sieves.and_then(|sieves| sieves.of(debt.tile, ownership));
-        let cutoffs = abridged.and_then(|it| context.kernel.restore(&tile, &it, cutoffs));
-        let chunks = self.chunks(context, debt, 0);
-        let packed = context.kernel.pack(&tile, self.batch, &chunks, cutoffs, out);
-        if let Some(sieves) = sieves.filter(|_| cutoffs.is_some()) {
-            let (pieces, sent_bytes) = (chunks.len() as u64, packed.len as u64);
-            let whole_bytes = packed.elements * element_bytes(context) as u64;
-            sieves.note(debt.tile, Yield { pieces, whole_bytes, sent_bytes });
+    ) -> BlockHeader {
+        let Self { tiles, next_tile, round, uncompressed, sender_scratch, .. } = self;
+        let tile = &mut tiles[*next_tile];
+        let (index, ownership) =
+            (tile.route.tile, self.routes.ownerships[tile.route.ownership].number);
+        let present = round.present(&tile.route.pieces);
+        let (chunks, hashes) = round.chunks(context, present);
+        let message = feedback.and_then(|cache| cache.get(index, ownership));
+        let inputs = BlockInputs {
+            number: self.inputs.rounds[self.rounds_read - 1].block,
+            chunks: &chunks,
+            feedback: message.as_deref(),
+            is_last: present.is_empty() || present.last() == tile.route.pieces.last(),
+        };
+        let to = if compresses { &mut uncompressed[..] } else { &mut *out };
+        let written = tile.sender(context).write(&inputs, sender_scratch, to);
+        tile.sender.take_if(|_| inputs.is_last);
+        if let Some(cache) = feedback.filter(|_| message.is_some()) {
+            let (pieces, sent_bytes) = (chunks.len() as u64, written.len as u64);
+            let input_bytes = written.elements * context.element_bytes();
+            cache.record(index, FeedbackStats { pieces, input_bytes, sent_bytes });
         }
-        packed
+        let len = if compresses {
+            compress(context, &uncompressed[..written.len], out)
+        } else {
+            written.len
+        };
+        let version_hashes = tile.block_version_hashes(context, hashes, inputs.is_last);
+        let summary =
+            ReadSummary { elements: written.elements, valid: written.valid, version_hashes };
+        BlockHeader { ownership, tile: index, number: inputs.number, len: len as u64, summary }
     }
 }
 
-/// The inputs to read, and the tiles that they serve. Each reader begins with another owner.
-fn debts(
-    context: &AttemptContext,
-    read: &ReadRequest,
-    routes: &RoutingTable,
-) -> (Vec<u32>, Vec<PendingBlock>) {
-    let sub_shuffle = context.sub_shuffle();
-    let mut ownership_of = vec![None; sub_shuffle.shards() as usize];
-    for (index, ownership) in routes.ownerships.iter().enumerate() {
-        let wanted = |shard| read.shards.as_ref().is_none_or(|s| s.contains(shard));
-        for &shard in ownership.shards.iter().filter(|shard| wanted(shard)) {
-            ownership_of[shard as usize] = Some(index);
+impl TileSender {
+    fn all(routes: Vec<TileRoute>) -> Vec<Self> {
+        routes.into_iter().map(|route| Self { route, sender: None, version_hashes: 0 }).collect()
+    }
+
+    fn sender(&mut self, context: &AttemptContext) -> &mut dyn BlockSender {
+        let new = || context.exchange.clone().sender(&context.sub_shuffle().tile(self.route.tile));
+        &mut **self.sender.get_or_insert_with(new)
+    }
+
+    /// What a block reports of its inputs' versions, given the sum of the `hashes` of its own chunks.
+    ///
+    /// If every round sends a block, the owner may keep blocks from different readings of a batch,
+    /// while the partial result in the last block comes from one. So each block counts its own
+    /// chunks twice, and the last takes away all that went into the partial result. The blocks then
+    /// add up to the planned sum only if both saw the planned versions.
+    fn block_version_hashes(
+        &mut self,
+        context: &AttemptContext,
+        hashes: u64,
+        is_last: bool,
+    ) -> u64 {
+        self.version_hashes = self.version_hashes.wrapping_add(hashes);
+        match context.sizing().batching.rounds {
+            Rounds::One | Rounds::SendLast { .. } => self.version_hashes,
+            Rounds::SendEach { .. } if is_last => {
+                hashes.wrapping_mul(2).wrapping_sub(self.version_hashes)
+            }
+            Rounds::SendEach { .. } => hashes.wrapping_mul(2),
         }
     }
-    let ownership_of = |tile| ownership_of[sub_shuffle.shard_of(tile) as usize];
-    let mut inputs = context.batches.inputs(read.batch).to_vec();
-    if read.repair {
-        inputs.retain(|&input| sub_shuffle.tiles_of(input).any(|t| ownership_of(t).is_some()));
-    }
-    let mut pieces: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
-    for (place, &input) in inputs.iter().enumerate() {
-        for tile in sub_shuffle.tiles_of(input) {
-            pieces.entry(tile).or_default().push(place as u32);
-        }
-    }
-    let owed = pieces.into_iter().filter_map(|(tile, pieces)| {
-        let ownership = ownership_of(tile)?;
-        Some(PendingBlock { tile, ownership, pieces, fold: None, version_hashes: 0 })
-    });
-    let mut debts: Vec<_> = owed.collect();
-    debts.sort_by_key(|debt| (debt.ownership + read.batch as usize) % routes.ownerships.len());
-    (inputs, debts)
 }
 
-/// The smallest box around the tiles of `debts`. An owner's tiles are neighbours, so what is
-/// lost with it is a band of rows.
-fn hull(context: &AttemptContext, debts: &[PendingBlock]) -> Option<Region> {
-    let regions = debts.iter().map(|debt| context.sub_shuffle().tile(debt.tile).region);
-    regions.reduce(|hull, region| hull.hull(&region))
+/// Whether a batch sends nothing but partial results, after its last round.
+fn sends_only_last(context: &AttemptContext) -> bool {
+    matches!(context.sizing().batching.rounds, Rounds::SendLast { .. })
 }
 
-/// Writes `block`, squeezed if that is worth it, and returns the length.
-fn squeeze(context: &AttemptContext, block: &[u8], out: &mut [u8]) -> usize {
-    context.kernel.squeeze(block, out).unwrap_or_else(|| {
+/// Writes `block` to `out`, compressed if that pays, and returns its length there.
+fn compress(context: &AttemptContext, block: &[u8], out: &mut [u8]) -> usize {
+    context.exchange.codec().compress(block, out).unwrap_or_else(|| {
         out[..block.len()].copy_from_slice(block);
         block.len()
     })
-}
-
-fn element_bytes(context: &AttemptContext) -> usize {
-    context.attempt.task.encoding.dtype.bytes()
 }

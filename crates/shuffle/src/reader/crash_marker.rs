@@ -1,4 +1,5 @@
-//! Keeping a crash marker in CLUSTER for just as long as a read lasts.
+//! Keeping a crash marker in CLUSTER while a batch is read, so that a poison input can be found even if
+//! the leader crashes too (journal 045).
 
 use tokio::sync::oneshot;
 
@@ -16,7 +17,7 @@ pub(super) async fn during<T>(
     let (worker, host) = (&context.worker, context.scope.host());
     let (markers, inputs) = (worker.crash_markers.clone(), context.batches.inputs(batch).to_vec());
     let (id, number) = ((context.attempt.job, context.sub_shuffle().index), host.random());
-    // Each of these signals by dropping its sender.
+    // Each channel signals by dropping its sender.
     let [(writing, written), (unread, read), (removing, removed)] =
         [(); 3].map(|()| oneshot::channel::<()>());
     host.spawn(Box::pin(worker.open_markers.track_future(async move {

@@ -1,65 +1,66 @@
-//! The cut-offs that a reader knows, and whether they pay.
+//! The feedback that a reader has received, and whether it pays.
 //!
-//! Ties with a cut-off and missing values are all sent. Where they are most of a tile, as with rain
-//! or under a land mask, sieving only makes work. So a reader watches what each tile's cut-offs
-//! save, and does without those that save little. A plain block is always right.
+//! Using feedback costs CPU time, and on some data, such as rain or fields under a land mask, it
+//! saves almost nothing. So a reader measures what each tile's feedback saves, and stops using any
+//! that saves little (journal 019). A block that is written without feedback is always right.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use gridshift_runtime::Buffer;
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
-use crate::wire::link::Feedback;
+use crate::wire::link::FeedbackMessage;
 
-/// Single inputs may pass whole, in a hot hour. So many in a row do not by chance.
-const TRIAL_PIECES: u64 = 24;
-/// Cut-offs must keep more than one byte in this many off the wire.
-const LEAST_SAVING: u64 = 6;
-
+/// The newest feedback for each tile.
 pub(super) struct FeedbackCache {
-    tiles: Mutex<BTreeMap<u32, (Feedback, Yield)>>,
+    tiles: Mutex<BTreeMap<u32, (FeedbackMessage, FeedbackStats)>>,
     _reservation: Buffer,
 }
 
-/// What has been put through one tile's cut-offs, and what came out.
+/// What went into the blocks that were written with one feedback message, and what came out.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Yield {
+pub(super) struct FeedbackStats {
     pub pieces: u64,
-    pub whole_bytes: u64,
+    pub input_bytes: u64,
     pub sent_bytes: u64,
 }
 
-impl Yield {
+impl FeedbackStats {
     fn may_pay(self) -> bool {
-        self.pieces < TRIAL_PIECES
-            || self.sent_bytes < self.whole_bytes - self.whole_bytes / LEAST_SAVING
+        let tuning = &tuning().shuffle;
+        self.pieces < tuning.feedback_trial_pieces
+            || self.sent_bytes
+                < self.input_bytes - self.input_bytes / tuning.feedback_saving_divisor
     }
 }
 
 impl FeedbackCache {
-    /// `reservation` pays for the cut-offs of all tiles.
+    /// `reservation` pays for the feedback of all tiles.
     pub fn new(reservation: Buffer) -> Self {
         Self { tiles: Mutex::default(), _reservation: reservation }
     }
 
-    /// Newer cut-offs are tighter, so they get a trial of their own.
-    pub fn learn(&self, cutoffs: Vec<Feedback>) {
-        self.tiles.lock().extend(cutoffs.into_iter().map(|c| (c.tile, (c, Yield::default()))));
+    /// Replaces the tiles' feedback. Newer feedback may save more, so it gets a new trial.
+    pub fn insert(&self, messages: Vec<FeedbackMessage>) {
+        let entry = |message: FeedbackMessage| (message.tile, (message, FeedbackStats::default()));
+        self.tiles.lock().extend(messages.into_iter().map(entry));
     }
 
-    /// The cut-offs to sieve `tile` by, if any.
-    pub fn of(&self, tile: u32, ownership: u64) -> Option<Bytes> {
+    /// The feedback to use for `tile`, if `ownership` has sent some that may pay.
+    pub fn get(&self, tile: u32, ownership: u64) -> Option<Bytes> {
         let tiles = self.tiles.lock();
-        let (cutoffs, so_far) = tiles.get(&tile)?;
-        (cutoffs.ownership == ownership && so_far.may_pay()).then(|| cutoffs.values.clone())
+        let (message, stats) = tiles.get(&tile)?;
+        (message.ownership == ownership && stats.may_pay()).then(|| message.bytes.clone())
     }
 
-    pub fn note(&self, tile: u32, block: Yield) {
-        if let Some((_, so_far)) = self.tiles.lock().get_mut(&tile) {
-            so_far.pieces += block.pieces;
-            so_far.whole_bytes += block.whole_bytes;
-            so_far.sent_bytes += block.sent_bytes;
+    /// Records a `block` that was written with the feedback of `tile`.
+    pub fn record(&self, tile: u32, block: FeedbackStats) {
+        if let Some((_, stats)) = self.tiles.lock().get_mut(&tile) {
+            stats.pieces += block.pieces;
+            stats.input_bytes += block.input_bytes;
+            stats.sent_bytes += block.sent_bytes;
         }
     }
 }
@@ -68,25 +69,26 @@ impl FeedbackCache {
 mod tests {
     use std::sync::Arc;
 
-    use super::*;
     use gridshift_runtime::{BufferPool, MemoryPool};
 
+    use super::*;
+
     #[test]
-    fn cutoffs_that_save_little_are_set_aside_until_newer_ones_come() {
+    fn feedback_that_saves_little_is_set_aside_until_newer_feedback_comes() {
         let reservation = MemoryPool::new(0).try_reserve(0, 0).unwrap();
-        let sieves = FeedbackCache::new(Arc::new(BufferPool::new(0)).buffer(reservation, 0));
-        let cutoffs = |tile| Feedback { tile, ownership: 1, values: Bytes::new() };
+        let cache = FeedbackCache::new(Arc::new(BufferPool::new(0)).buffer(reservation, 0));
+        let message = |tile| FeedbackMessage { tile, ownership: 1, bytes: Bytes::new() };
         let (rain, heat) = (0, 1);
-        sieves.learn(vec![cutoffs(rain), cutoffs(heat)]);
-        for hour in 0..TRIAL_PIECES {
-            assert!(sieves.of(rain, 1).is_some() && sieves.of(heat, 1).is_some());
-            let block = |sent_bytes| Yield { pieces: 1, whole_bytes: 100, sent_bytes };
-            sieves.note(rain, block(103));
-            sieves.note(heat, block(if hour < 6 { 103 } else { 3 }));
+        cache.insert(vec![message(rain), message(heat)]);
+        for hour in 0..tuning().shuffle.feedback_trial_pieces {
+            assert!(cache.get(rain, 1).is_some() && cache.get(heat, 1).is_some());
+            let block = |sent_bytes| FeedbackStats { pieces: 1, input_bytes: 100, sent_bytes };
+            cache.record(rain, block(103));
+            cache.record(heat, block(if hour < 6 { 103 } else { 3 }));
         }
-        assert!(sieves.of(rain, 1).is_none() && sieves.of(heat, 1).is_some());
-        assert!(sieves.of(heat, 2).is_none());
-        sieves.learn(vec![cutoffs(rain)]);
-        assert!(sieves.of(rain, 1).is_some());
+        assert!(cache.get(rain, 1).is_none() && cache.get(heat, 1).is_some());
+        assert!(cache.get(heat, 2).is_none());
+        cache.insert(vec![message(rain)]);
+        assert!(cache.get(rain, 1).is_some());
     }
 }

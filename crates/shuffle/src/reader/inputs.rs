@@ -1,35 +1,115 @@
-//! Which input chunks a batch reads, and which part of them it needs.
+//! Which input chunks a batch reads, and which tiles they go to.
+
+use std::collections::BTreeMap;
 
 use gridshift_grid::{Input, Region};
 
-use crate::worker::AttemptContext;
+use crate::{
+    config::Round,
+    wire::{ReadRequest, RoutingTable},
+    worker::AttemptContext,
+};
 
-/// The inputs of one batch. They are read in *rounds* of as many as fit in memory, and unless the
-/// batch is folded one round reads them all.
+/// The inputs that are read for one batch, round by round.
 pub(super) struct BatchInputs {
-    /// Their numbers in the sub-shuffle.
-    pub numbers: Vec<u32>,
+    /// The inputs' numbers in the sub-shuffle.
+    numbers: Vec<u32>,
+    /// No round is empty.
+    pub rounds: Vec<Round>,
     /// No element outside this region is used.
     pub wanted: Region,
     /// In a repair, a source may fetch only the part of a chunk that holds what is wanted.
-    pub is_repair: bool,
-    pub inputs_a_round: usize,
+    is_repair: bool,
+}
+
+/// A tile that a batch sends blocks to.
+pub(super) struct TileRoute {
+    pub tile: u32,
+    /// The index of the tile's ownership in the routing table.
+    pub ownership: usize,
+    /// The positions of the batch's inputs that overlap the tile, ascending.
+    pub pieces: Vec<u32>,
 }
 
 impl BatchInputs {
-    pub fn rounds(&self) -> usize {
-        self.numbers.len().div_ceil(self.inputs_a_round)
+    /// The inputs that `read` needs. In a repair this goes through all their tiles, and so blocks.
+    pub fn new(context: &AttemptContext, read: &ReadRequest, routes: &RoutingTable) -> Self {
+        let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
+        let ownership_of = read.repair.then(|| ownership_of_tiles(context, read, routes));
+        let is_needed = |&input: &u32| match &ownership_of {
+            Some(of) => sub_shuffle.tiles_of(input).any(|tile| of(tile).is_some()),
+            None => true,
+        };
+        let (mut numbers, mut rounds) = (Vec::new(), Vec::new());
+        for Round { block, positions } in context.batches.rounds(read.batch) {
+            let start = numbers.len();
+            numbers.extend(all[positions].iter().copied().filter(is_needed));
+            if numbers.len() > start {
+                rounds.push(Round { block, positions: start..numbers.len() });
+            }
+        }
+        let mut inputs =
+            Self { numbers, rounds, wanted: sub_shuffle.region(), is_repair: read.repair };
+        if read.repair {
+            // An owner's tiles are neighbours, so what was lost with it is usually a band of rows.
+            let tiles = inputs.routes(context, read, routes).into_iter();
+            let regions = tiles.map(|route| sub_shuffle.tile(route.tile).region);
+            inputs.wanted =
+                regions.reduce(|hull, region| hull.hull(&region)).unwrap_or(inputs.wanted);
+        }
+        inputs
     }
 
-    pub fn numbers_in(&self, round: usize) -> &[u32] {
-        self.numbers.chunks(self.inputs_a_round).nth(round).unwrap_or_default()
+    /// The numbers of the inputs of the round with this `index`.
+    pub fn numbers_in(&self, index: usize) -> &[u32] {
+        &self.numbers[self.rounds[index].positions.clone()]
     }
 
-    pub fn round(&self, context: &AttemptContext, round: usize) -> Vec<Input> {
+    /// The inputs of the round with this `index`.
+    pub fn round(&self, context: &AttemptContext, index: usize) -> Vec<Input> {
         let input = |&number| {
             let input = context.sub_shuffle().input(number);
             if self.is_repair { context.source.narrow(input, &self.wanted) } else { input }
         };
-        self.numbers_in(round).iter().map(input).collect()
+        self.numbers_in(index).iter().map(input).collect()
     }
+
+    /// The tiles that get blocks, grouped by ownership. Each batch begins with another owner, so
+    /// that readers do not all send to the same one at once.
+    pub fn routes(
+        &self,
+        context: &AttemptContext,
+        read: &ReadRequest,
+        routes: &RoutingTable,
+    ) -> Vec<TileRoute> {
+        let mut pieces: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
+        for (position, &input) in self.numbers.iter().enumerate() {
+            for tile in context.sub_shuffle().tiles_of(input) {
+                pieces.entry(tile).or_default().push(position as u32);
+            }
+        }
+        let ownership_of = ownership_of_tiles(context, read, routes);
+        let route =
+            |(tile, pieces)| Some(TileRoute { tile, ownership: ownership_of(tile)?, pieces });
+        let mut tiles: Vec<_> = pieces.into_iter().filter_map(route).collect();
+        tiles.sort_by_key(|tile| (tile.ownership + read.batch as usize) % routes.ownerships.len());
+        tiles
+    }
+}
+
+/// Maps a tile to the index of its ownership in `routes`, if it has one and `read` is meant for it.
+fn ownership_of_tiles(
+    context: &AttemptContext,
+    read: &ReadRequest,
+    routes: &RoutingTable,
+) -> impl Fn(u32) -> Option<usize> {
+    let sub_shuffle = context.sub_shuffle();
+    let is_wanted = |shard: &&u32| read.shards.as_ref().is_none_or(|shards| shards.contains(shard));
+    let mut of_shard = vec![None; sub_shuffle.shards() as usize];
+    for (index, ownership) in routes.ownerships.iter().enumerate() {
+        for &shard in ownership.shards.iter().filter(is_wanted) {
+            of_shard[shard as usize] = Some(index);
+        }
+    }
+    move |tile| of_shard[sub_shuffle.shard_of(tile) as usize]
 }

@@ -1,12 +1,12 @@
-//! Reading a batch, and sending each owner what it is owed.
+//! The reader: reads batches of input chunks, and sends each tile's owner its blocks.
 //!
 //! ```text
-//!   fetch ► turn ► Batch: read, pack ► SendBuffer: frames fill ► window ► owners
-//!                               ▲                                    │
-//!                               └───────── FeedbackCache: cut-offs ◄────────┘
+//!   prefetch ► CPU permit ► round ► batch: blocks ► send buffer ► send window ► owners
+//!                                          ▲                                     │
+//!                                          └─────────── feedback ◄───────────────┘
 //! ```
 //!
-//! A reader makes no promise that its frames arrive. Owners know what they lack.
+//! A reader does not promise that its frames arrive. Owners know which blocks they are missing.
 
 mod batch;
 mod crash_marker;
@@ -14,6 +14,7 @@ mod feedback;
 mod inputs;
 mod preemption;
 mod prefetch;
+mod round;
 mod send_buffer;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -21,11 +22,13 @@ use std::{collections::BTreeSet, sync::Arc};
 use gridshift_events::Event;
 use gridshift_runtime::Peer;
 use gridshift_timing::Activity;
+use gridshift_tuning::tuning;
 use tokio::sync::{Semaphore, watch};
 
 use self::{
+    batch::Batch,
     feedback::FeedbackCache,
-    send_buffer::{InFlightBatch, OutgoingFrame, SendBuffer},
+    send_buffer::{FlushDecision, InFlightBatch, OutgoingFrame, SendBuffer},
 };
 use crate::{
     Wait,
@@ -39,177 +42,204 @@ use crate::{
 
 pub(crate) struct Reader {
     context: Arc<AttemptContext>,
-    /// Frames for this node go to its owner without touching a socket.
+    /// This node's owner, which is given its frames without a socket.
     owner: Arc<Owner>,
     routes: watch::Sender<Arc<RoutingTable>>,
-    /// `None` if there was no room to keep cut-offs.
-    sieves: Option<FeedbackCache>,
+    /// `None` if the exchange has no feedback, or there was no memory to keep it.
+    feedback: Option<FeedbackCache>,
     send_buffer: SendBuffer,
-    /// One permit for each batch in memory. Paused batches hold no turn, so turns do not limit them.
+    /// One permit for each batch in memory. CPU permits do not limit those: a paused batch has none.
     in_memory: Semaphore,
 }
 
 impl Reader {
     pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
         let (sizing, budgets) = (context.sizing(), &context.budgets);
-        // Where memory must stand in for scratch, the shards need it more.
-        let kept_bytes = if budgets.scratch.capacity() < sizing.shard_bytes {
-            2 * sizing.shard_bytes
-        } else {
-            0
-        };
-        let reservation =
-            budgets.memory.try_reserve(sizing.sieves_bytes, kept_bytes).filter(|_| sizing.sieve);
-        let sieves = reservation
+        // Where memory must stand in for scratch, shards need it more than feedback does.
+        let has_scratch = budgets.scratch.capacity() >= sizing.shard_bytes;
+        let free_bytes = if has_scratch { 0 } else { 2 * sizing.shard_bytes };
+        let feedback = (budgets.memory.try_reserve(sizing.reader.feedback_bytes, free_bytes))
+            .filter(|_| sizing.exchange.uses_feedback)
             .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));
         let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
-        let (routes, send_buffer) = Default::default();
-        Self { context, owner, routes, sieves, send_buffer, in_memory }
+        let send_buffer = SendBuffer::new(context.worker.timeouts.max_send_linger());
+        Self { context, owner, routes: watch::Sender::default(), feedback, send_buffer, in_memory }
     }
 
+    /// Sends by `routes` from now on.
     pub fn follow(&self, routes: Arc<RoutingTable>) {
         self.routes.send_replace(routes);
     }
 
+    /// Starts to read a batch, unless it is being read already.
     pub fn start(self: &Arc<Self>, read: ReadRequest) {
-        if let Some(ticket) = InFlightBatch::issue(&self.context.report_state, read.batch) {
-            self.context.scope.spawn(self.clone().serve(read, ticket));
+        if let Some(in_flight) = InFlightBatch::begin(&self.context.report_state, read.batch) {
+            self.context.scope.spawn(self.clone().run_batch(read, in_flight));
         }
     }
 
     /// How many more batches like those that it is `reading` would fill the store's request window.
     pub fn batches_ahead(&self, reading: &BTreeSet<u32>) -> u32 {
         let (context, sizing) = (&self.context, self.context.sizing());
-        // A folded batch is long, and fetches its own later rounds.
-        let Some(fetch) = sizing.read_memory.fetch.filter(|_| !sizing.fold) else { return 0 };
+        // A long batch prefetches its own later rounds.
+        let fetch = sizing.reader.read_memory.fetch.filter(|_| !sizing.batching.has_long_batches());
+        let Some(fetch) = fetch else { return 0 };
         let inputs: usize = reading.iter().map(|&batch| context.batches.inputs(batch).len()).sum();
         let inputs = (inputs / reading.len().max(1)) as u32;
-        let requests = (fetch.requests * inputs).div_ceil(sizing.read_inputs).max(1);
+        let requests = (fetch.requests * inputs).div_ceil(sizing.batching.max_inputs).max(1);
         context.source.request_window() / requests
     }
 
-    /// Sends the frames that wait. Their memory is borrowed, and the next batch may hang in the store.
+    /// Flushes the send buffer, whose memory is borrowed.
     pub fn reclaim_memory(self: &Arc<Self>) {
-        for shipment in self.send_buffer.clear() {
+        for outgoing in self.send_buffer.flush() {
             let reader = self.clone();
-            self.context.scope.spawn(async move { reader.dispatch(shipment).await });
+            self.context.scope.spawn(async move { reader.dispatch(outgoing).await });
         }
     }
 
-    async fn serve(self: Arc<Self>, read: ReadRequest, ticket: Arc<InFlightBatch>) {
-        let (context, budgets) = (&self.context, &self.context.budgets);
-        context.wait_for_priority().await;
-        self.send_buffer.expect(ticket.batch);
-        if let Err(error) = self.read_and_pack(read, &ticket).await {
-            context.report_state.fail(error);
+    async fn run_batch(self: Arc<Self>, read: ReadRequest, in_flight: Arc<InFlightBatch>) {
+        let report_state = &self.context.report_state;
+        self.context.wait_for_priority().await;
+        self.send_buffer.begin_batch();
+        match self.read_batch(&read, &in_flight).await {
+            Ok((mut batch, _permits)) => {
+                let routes = self.routes.borrow().clone();
+                batch.reroute(&self.context, &read, routes);
+                self.write_frames(batch, &in_flight).await;
+            }
+            Err(error) => report_state.fail(error),
         }
-        let enough_bytes = if budgets.memory.is_under_pressure() {
-            0
-        } else {
-            context.sizing().frame_target_bytes / 2
-        };
-        let Some(mut shipments) = self.send_buffer.packed(ticket.batch, enough_bytes) else {
-            context.report_state.update_now(|pending| pending.held_back.insert(ticket.batch));
-            return;
-        };
-        // Each reader begins with another owner.
-        let first = (ticket.batch as usize).checked_rem(shipments.len()).unwrap_or(0);
-        shipments.rotate_left(first);
-        for mut shipment in shipments {
-            shipment.tickets.push(ticket.clone());
-            self.dispatch(shipment).await;
+        self.send_buffer.end_batch();
+        if !self.flush_if_due(&in_flight).await {
+            // The batch only waits for its frames to fill, so ask for another in its place.
+            report_state.update_now(|pending| pending.held_back.insert(in_flight.batch));
         }
     }
 
-    /// Reads a batch, and packs all that it owes.
-    async fn read_and_pack(
+    /// Writes all blocks that are due for the rounds read so far. Full frames are sent at once.
+    async fn write_frames(
         self: &Arc<Self>,
-        read: ReadRequest,
-        ticket: &Arc<InFlightBatch>,
-    ) -> gridshift_formats::Result<()> {
-        let (context, sizing) = (&self.context, self.context.sizing());
-        let (mut batch, mut routes, _permits) = self.read_batch(&read).await?;
-        // If an owner was lost meanwhile, this spares its heirs a second read.
-        let newest = self.routes.borrow().clone();
-        if newest.ownerships != routes.ownerships && batch.reroute(context, &read, &newest) {
-            routes = newest;
-        }
-
-        // Every reader is sending too much until this node has made its cut-offs.
-        self.owner.give_way_to_samples().await;
-
-        while let Some(creditor) = batch.next_creditor() {
-            let mut shipment = self.shipment_for(&routes.ownerships[creditor]).await;
-            shipment.tickets.push(ticket.clone());
-            let (reader, routes) = (self.clone(), routes.clone());
-            let packing = context.compute(Activity::Filtering, move || {
-                batch.pack(&reader.context, reader.sieves.as_ref(), &routes, &mut shipment.frame);
-                (batch, shipment)
+        mut batch: Batch,
+        in_flight: &Arc<InFlightBatch>,
+    ) -> Batch {
+        let context = &self.context;
+        // Every reader sends this node too much until it has made the feedback that is due.
+        self.owner.wait_for_feedback().await;
+        while let Some(destination) = batch.next_destination(context) {
+            let mut outgoing = self.frame_for(&batch.routes.ownerships[destination]).await;
+            outgoing.batches.push(in_flight.clone());
+            let reader = self.clone();
+            let writing = context.compute(Activity::Filtering, move || {
+                let feedback = reader.feedback.as_ref();
+                batch.write_blocks(&reader.context, feedback, destination, &mut outgoing.frame);
+                (batch, outgoing)
             });
-            (batch, shipment) = context.worker.stragglers.during(packing).await;
-            let is_full = shipment.frame.block_bytes() >= sizing.frame_target_bytes;
-            if let Some(shipment) = self.send_buffer.keep(shipment, is_full) {
-                self.dispatch(shipment).await;
+            (batch, outgoing) = context.worker.stragglers.during(writing).await;
+            let is_full = outgoing.frame.block_bytes() >= context.sizing().frames.target_bytes;
+            if let Some(outgoing) = self.send_buffer.put(outgoing, is_full) {
+                self.dispatch(outgoing).await;
             }
         }
-        Ok(())
+        batch
     }
 
-    /// A frame that is waiting for `ownership`, or a new one once there is room.
-    async fn shipment_for(&self, ownership: &Ownership) -> OutgoingFrame {
-        if let Some(shipment) = self.send_buffer.take(ownership.number) {
-            return shipment;
+    /// Flushes the send buffer after a round of `in_flight`, or leaves that to its timer. Returns
+    /// whether it has flushed.
+    async fn flush_if_due(self: &Arc<Self>, in_flight: &Arc<InFlightBatch>) -> bool {
+        let context = &self.context;
+        let share = if context.budgets.memory.is_under_pressure() {
+            0.0
+        } else {
+            tuning().shuffle.flush_at_share_of_target
+        };
+        match self.send_buffer.decide((context.sizing().frames.target_bytes as f64 * share) as u64)
+        {
+            FlushDecision::Flush(frames) => {
+                self.dispatch_all(frames, in_flight.batch, Some(in_flight)).await;
+                return true;
+            }
+            FlushDecision::StartTimer { linger, generation } => {
+                let (reader, batch) = (self.clone(), in_flight.batch);
+                context.scope.spawn(async move {
+                    tokio::time::sleep(linger).await;
+                    reader
+                        .dispatch_all(reader.send_buffer.flush_generation(generation), batch, None)
+                        .await;
+                });
+            }
+            FlushDecision::Wait => {}
+        }
+        false
+    }
+
+    /// A buffered frame for `ownership`, or a new one once there is memory for it.
+    async fn frame_for(&self, ownership: &Ownership) -> OutgoingFrame {
+        if let Some(outgoing) = self.send_buffer.take(ownership.number) {
+            return outgoing;
         }
         let (context, bytes) = (&self.context, self.context.sizing().frame_reservation_bytes());
-        let (reservation, may_wait) = match context.budgets.optional_reservation(bytes) {
-            Some(reservation) => (reservation, true),
-            None => (
+        let borrowed = context.budgets.optional_reservation(bytes);
+        let may_wait = borrowed.is_some();
+        let reservation = match borrowed {
+            Some(reservation) => reservation,
+            None => {
                 context
                     .report_state
                     .wait(Wait::Network, context.memory.outbound.reserve(bytes))
-                    .await,
-                false,
-            ),
+                    .await
+            }
         };
-        let (attempt, reader) = (context.attempt.id.0, context.worker.me.id.0);
         let header = FrameHeader {
-            attempt,
-            reader,
-            sieves: self.sieves.is_some().into(),
+            attempt: context.attempt.id.0,
+            reader: context.worker.me.id.0,
+            wants_feedback: self.feedback.is_some().into(),
             ..FrameHeader::default()
         };
-        let frame = Frame::new(context.frame_buffer(reservation), header);
         OutgoingFrame {
-            frame,
+            frame: Frame::new(context.frame_buffer(reservation), header),
             owner: ownership.owner.clone(),
             ownership: ownership.number,
-            tickets: Vec::new(),
+            batches: Vec::new(),
             may_wait,
         }
     }
 
-    /// Waits for a place in the window, and lets `shipment` go its way.
-    async fn dispatch(self: &Arc<Self>, shipment: OutgoingFrame) {
+    /// Dispatches `frames`, beginning with another owner for each `batch`. The batch that flushes
+    /// them stays `in_flight` until all are acknowledged, which is backpressure on its reader.
+    async fn dispatch_all(
+        self: &Arc<Self>,
+        mut frames: Vec<OutgoingFrame>,
+        batch: u32,
+        in_flight: Option<&Arc<InFlightBatch>>,
+    ) {
+        let first = (batch as usize).checked_rem(frames.len()).unwrap_or(0);
+        frames.rotate_left(first);
+        for mut outgoing in frames {
+            outgoing.batches.extend(in_flight.cloned());
+            self.dispatch(outgoing).await;
+        }
+    }
+
+    /// Waits for a place in the send window, and sends `outgoing` in a task of its own.
+    async fn dispatch(self: &Arc<Self>, outgoing: OutgoingFrame) {
         let (reader, window) = (self.clone(), self.context.budgets.send_window.clone());
         let permit = self.context.report_state.wait(Wait::Network, window.acquire_owned()).await;
         self.context.scope.spawn(async move {
-            let OutgoingFrame { frame, owner, ownership, tickets, .. } = shipment;
-            reader
-                .context
-                .report_state
-                .wait(Wait::Network, reader.send(&owner, ownership, frame))
-                .await;
-            drop((permit, tickets));
+            let OutgoingFrame { frame, owner, ownership, batches, .. } = outgoing;
+            let sending = reader.send(&owner, ownership, frame);
+            reader.context.report_state.wait(Wait::Network, sending).await;
+            drop((permit, batches));
         });
     }
 
-    /// Sends `frame`, unless its ownership ends first.
+    /// Sends `frame` and waits for its acknowledgement, unless its ownership ends first.
     async fn send(&self, owner: &Peer, ownership: u64, mut frame: Frame) {
         let (context, worker) = (&self.context, &self.context.worker);
         let mut routes = self.routes.subscribe();
         // Few peers with many cores need several links each to keep the cores busy.
-        let lanes = (worker.budgets.capacity.threads as usize)
-            .div_ceil(routes.borrow().ownerships.len().max(1));
+        let owners = routes.borrow().ownerships.len().max(1);
+        let max_links = (worker.budgets.capacity.threads as usize).div_ceil(owners);
         let len = frame.bytes().len() as u64;
         let _awaiting = worker.stragglers.awaiting(owner.id, len);
         let delivery = async {
@@ -218,21 +248,26 @@ impl Reader {
             }
             frame.close();
             let _waiting = context.timer.waiting(Activity::Network);
-            let longest_answer = 2 * context.sizing().frame_bytes;
-            worker.links.deliver(context.scope.host(), owner, lanes, &frame, longest_answer).await
+            let max_ack_bytes = 2 * context.sizing().frames.max_bytes;
+            worker
+                .links
+                .deliver(context.scope.host(), owner, max_links, &frame, max_ack_bytes)
+                .await
         };
         let ended =
-            routes.wait_for(|routes| routes.ownerships.iter().all(|t| t.number != ownership));
+            routes.wait_for(|routes| routes.ownerships.iter().all(|it| it.number != ownership));
         let delivered = tokio::select! {
             biased;
             _ = ended => return,
             delivered = delivery => delivered,
         };
         match delivered {
-            Ok(cutoffs) => {
+            Ok(messages) => {
+                let feedback_bytes: usize = messages.iter().map(|it| it.bytes.len()).sum();
+                tracing::trace!(len, feedback_bytes, "a frame was acknowledged");
                 context.report_state.pending().costs.bytes_sent += len;
-                if let Some(sieves) = &self.sieves {
-                    sieves.learn(cutoffs);
+                if let Some(feedback) = &self.feedback {
+                    feedback.insert(messages);
                 }
             }
             Err(error) => {

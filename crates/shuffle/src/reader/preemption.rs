@@ -1,13 +1,13 @@
 //! Reading a batch in rounds, and yielding to other jobs between them.
 //!
 //! ```text
-//!   folded batch   █ █ █ █ ┄┄┄┄┄┄ paused ┄┄┄┄┄┄ █ █ █ █ █ pack
-//!   short job              █ █ █ █ ▒ commits
+//!   long batch   █ █ █ █ ┄┄┄┄┄┄ paused ┄┄┄┄┄┄ █ █ █ █ █ send
+//!   short job            █ █ █ █ ▒ commits
 //! ```
 //!
-//! A folded batch may take many minutes, because its accumulators are sent only at its end. It
-//! pauses with them, so yielding sends no more. Only if the short job cannot start for lack of
-//! memory does a batch in borrowed memory give that back, and start again (journal 049).
+//! A batch with partial results may take many minutes, because those are sent only at its end. It
+//! keeps them while it is paused, so yielding sends no more. Only if the short job cannot start for
+//! lack of memory does a batch in borrowed memory give that back, and start again (journal 049).
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,6 +15,7 @@ use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
 use gridshift_timing::Activity;
+use gridshift_tuning::tuning;
 use tokio::sync::SemaphorePermit;
 
 use super::{
@@ -23,6 +24,7 @@ use super::{
     crash_marker,
     inputs::BatchInputs,
     prefetch::{FetchedRound, Prefetcher},
+    send_buffer::InFlightBatch,
 };
 use crate::{
     Wait,
@@ -30,12 +32,7 @@ use crate::{
     worker::AttemptContext,
 };
 
-/// How long a job ahead must have lacked memory before a batch that has just begun gives its own
-/// back. By then owners have spilled, which is cheaper. A batch that is nearly read waits twice
-/// as long, so those with the least to lose go first.
-const MIN_MEMORY_WAIT: Duration = Duration::from_millis(250);
-
-/// A batch's turn at the cores, and its place among the batches in memory.
+/// A batch's CPU permit, and its place among the batches in memory.
 pub(super) type Permits<'a> = (CpuPermit, SemaphorePermit<'a>);
 
 /// A batch's next round, if it has been fetched, and the fetches of the rounds after it.
@@ -45,73 +42,83 @@ struct Fetches {
     later: Option<Prefetcher>,
 }
 
+/// All that a batch has been granted when it starts to read.
+struct BatchStart {
+    routes: Arc<RoutingTable>,
+    inputs: Arc<BatchInputs>,
+    fetches: Fetches,
+    permit: CpuPermit,
+    reservation: Reservation,
+}
+
 impl Reader {
-    /// Reads all of a batch, as often as it must start again. Also returns the routes that it was
-    /// read for.
-    pub(super) async fn read_batch(
-        &self,
+    /// Reads all rounds of a batch, starting again if it is preempted. The blocks of its last round
+    /// are still to be written.
+    pub(super) async fn read_batch<'a>(
+        self: &'a Arc<Self>,
         read: &ReadRequest,
-    ) -> Result<(Batch, Arc<RoutingTable>, Permits<'_>)> {
+        in_flight: &Arc<InFlightBatch>,
+    ) -> Result<(Batch, Permits<'a>)> {
         let context = &self.context;
         loop {
             let (routes, inputs) = self.routes_and_inputs(read).await;
             let admission = self.admit(&inputs);
             let (fetches, in_memory, permit, reservation) = tokio::select! {
                 biased;
-                () = self.starvation(), if context.sizing().fetching_bytes > 0 => {
-                    self.make_room(read).await;
+                () = self.starvation(), if context.sizing().reader.fetching_bytes > 0 => {
+                    self.yield_memory(read).await;
                     continue;
                 }
                 admitted = admission => admitted?,
             };
-            let reading = self.read_rounds(read, &routes, &inputs, fetches, permit, reservation);
+            let start = BatchStart { routes, inputs, fetches, permit, reservation };
+            let reading = self.read_rounds(read, in_flight, start);
             let outcome = if read.needs_crash_marker {
                 crash_marker::during(context, read.batch, reading).await
             } else {
                 reading.await
             };
             if let Some((batch, permit)) = outcome? {
-                return Ok((batch, routes, (permit, in_memory)));
+                return Ok((batch, (permit, in_memory)));
             }
             drop(in_memory);
-            self.make_room(read).await;
+            self.yield_memory(read).await;
         }
     }
 
     async fn routes_and_inputs(&self, read: &ReadRequest) -> (Arc<RoutingTable>, Arc<BatchInputs>) {
         let routes = self.routes.borrow().clone();
-        let (context, order, used) = (self.context.clone(), read.clone(), routes.clone());
-        let inputs = move || Arc::new(Batch::inputs(&context, &order, &used));
+        let (context, request, table) = (self.context.clone(), read.clone(), routes.clone());
+        let inputs = move || Arc::new(BatchInputs::new(&context, &request, &table));
         (routes, if read.repair { self.context.scope.blocking(inputs).await } else { inputs() })
     }
 
-    /// Returns once a job ahead has lacked memory for so long that fetched chunks are dropped.
+    /// Returns once a job with higher priority has lacked memory for so long that fetched chunks
+    /// must be dropped.
     async fn starvation(&self) {
         let AttemptContext { worker, priority, .. } = &*self.context;
-        worker.budgets.memory_queue.starvation_ahead_of(priority, 2 * MIN_MEMORY_WAIT).await;
+        worker.budgets.memory_queue.starvation_ahead_of(priority, 2 * min_wait()).await;
     }
 
-    /// Waits after a batch has given its memory back, until the jobs ahead have had theirs.
-    async fn make_room(&self, read: &ReadRequest) {
+    /// After a batch has given its memory back, waits until the jobs with higher priority have
+    /// theirs.
+    async fn yield_memory(&self, read: &ReadRequest) {
         let AttemptContext { worker, priority, .. } = &*self.context;
         Event::BatchPreempted { batch: read.batch }.emit();
-        while worker.budgets.memory_queue.is_starving_ahead_of(priority, MIN_MEMORY_WAIT) {
-            self.context
-                .report_state
-                .wait(Wait::OtherJobs, tokio::time::sleep(MIN_MEMORY_WAIT))
-                .await;
+        while worker.budgets.memory_queue.is_starving_ahead_of(priority, min_wait()) {
+            self.context.report_state.wait(Wait::OtherJobs, tokio::time::sleep(min_wait())).await;
         }
         self.context.wait_for_priority().await;
     }
 
     /// Waits for all that reading needs. A batch of one round is fetched first, so that it holds no
-    /// turn meanwhile. A folded one is not: it would hold memory that the batches before it need.
+    /// CPU permit meanwhile. A long batch is not: it would hold memory that earlier batches need.
     async fn admit(
         &self,
         inputs: &Arc<BatchInputs>,
     ) -> Result<(Fetches, SemaphorePermit<'_>, CpuPermit, Reservation)> {
         let (context, mut fetches) = (&self.context, Fetches::default());
-        if !context.sizing().fold {
+        if !context.sizing().batching.has_long_batches() {
             fetches.wait(context, inputs, 0).await?;
         }
         let in_memory = context.timer.wait(Activity::Queue, self.in_memory.acquire()).await;
@@ -119,49 +126,54 @@ impl Reader {
         Ok((fetches, in_memory.expect("the semaphore is never closed"), permit, reservation))
     }
 
-    /// Holds no turn while it waits for memory: a paused batch may have that, and need the turn.
+    /// Waits for a CPU permit and for memory. It holds no permit while it waits for memory: a
+    /// paused batch may have that memory, and need the permit.
     async fn permit_and_reservation(&self) -> (CpuPermit, Reservation) {
-        let (context, bytes) = (&self.context, self.context.sizing().reading_bytes);
+        let (context, bytes) = (&self.context, self.context.sizing().reader.reading_bytes);
         let permit = context.cpu_permit().await;
         if let Some(reservation) = context.memory.reading.try_reserve(bytes) {
             return (permit, reservation);
         }
         drop(permit);
-        // Not shown as a wait: an earlier batch has the room, and shows what it is held up by.
+        // This is not reported as a wait: an earlier batch has the memory, and reports what holds
+        // it up.
         let reservation =
             context.timer.wait(Activity::Memory, context.memory.reading.reserve(bytes)).await;
         (context.cpu_permit().await, reservation)
     }
 
-    /// `None` if the batch had to give its memory back.
+    /// Reads the rounds of a batch, and sends the blocks of all but the last. `None` if the batch
+    /// had to give its memory back.
     async fn read_rounds(
-        &self,
+        self: &Arc<Self>,
         read: &ReadRequest,
-        routes: &Arc<RoutingTable>,
-        inputs: &Arc<BatchInputs>,
-        fetches: Fetches,
-        mut permit: CpuPermit,
-        reservation: Reservation,
+        in_flight: &Arc<InFlightBatch>,
+        start: BatchStart,
     ) -> Result<Option<(Batch, CpuPermit)>> {
         let (context, memory_queue) = (&self.context, &self.context.budgets.memory_queue);
+        let BatchStart { routes, inputs, fetches, mut permit, reservation } = start;
         let is_borrowed = context.memory.reading.is_borrowed(&reservation);
         let (mut batch, mut fetches) = {
-            let (read, routes, inputs) = (read.clone(), routes.clone(), inputs.clone());
+            let (read, inputs) = (read.clone(), inputs.clone());
             let new = move |context: &AttemptContext| {
-                Batch::new(context, &read, &routes, inputs, reservation)
+                Batch::new(context, &read, routes, inputs, reservation)
             };
             self.read_until_preempted(new, fetches, permit.number(), is_borrowed).await?
         };
         while !batch.is_read() {
+            if batch.next_destination(context).is_some() {
+                batch = self.write_frames(batch, in_flight).await;
+                self.flush_if_due(in_flight).await;
+            }
             drop(permit);
             permit = loop {
                 let starvation =
                     memory_queue.starvation_ahead_of(&context.priority, memory_wait(&batch));
                 let (round, holds_fetches) =
-                    (batch.rounds_read(), context.sizing().fetching_bytes > 0);
+                    (batch.rounds_read(), context.sizing().reader.fetching_bytes > 0);
                 let resume = async {
                     context.wait_for_priority().await;
-                    fetches.wait(context, inputs, round).await?;
+                    fetches.wait(context, &inputs, round).await?;
                     Result::<_>::Ok(context.cpu_permit().await)
                 };
                 tokio::select! {
@@ -173,7 +185,7 @@ impl Reader {
                     return Ok(None);
                 }
                 fetches = Fetches::default();
-                self.make_room(read).await;
+                self.yield_memory(read).await;
             };
             (batch, fetches) =
                 self.read_until_preempted(|_| batch, fetches, permit.number(), is_borrowed).await?;
@@ -181,9 +193,9 @@ impl Reader {
         Ok(Some((batch, permit)))
     }
 
-    /// Reads rounds of `batch` for as long as they have been fetched and no other job needs its turn
-    /// or its memory. The thread asks that itself: on a busy machine, a change of thread for each
-    /// round made a mean a third slower.
+    /// Reads rounds of `batch` while they have been fetched, no blocks are due, and no other job
+    /// needs its CPU permit or its memory. The compute thread checks that itself: on a busy
+    /// machine, changing threads for each round made a mean a third slower (journal 049).
     async fn read_until_preempted(
         &self,
         batch: impl FnOnce(&AttemptContext) -> Batch + Send + 'static,
@@ -198,8 +210,9 @@ impl Reader {
             while fetches.has_round(&context)? {
                 let _waiting = context.report_state.waiting(Wait::Store);
                 batch.read_round(&context, fetches.round.take())?;
-                // The turn of an attempt that has ended is gone too, so this also stops its work.
+                // An attempt that has ended has lost its permit too, so this also stops its work.
                 if batch.is_read()
+                    || batch.next_destination(&context).is_some()
                     || budgets.cpu_permits.is_preempted(permit_number)
                     || budgets.priority_gate.is_behind_another_job(priority)
                     || is_borrowed
@@ -234,10 +247,16 @@ impl Fetches {
         if self.round.is_none() {
             self.round = self.later.as_mut().and_then(Prefetcher::try_next).transpose()?;
         }
-        Ok(self.round.is_some() || context.sizing().read_memory.fetch.is_none())
+        Ok(self.round.is_some() || context.sizing().reader.read_memory.fetch.is_none())
     }
 }
 
+fn min_wait() -> Duration {
+    tuning().shuffle.min_preemption_wait
+}
+
+/// How long a job with higher priority must lack memory before `batch` gives up its own. A batch
+/// that is nearly read waits twice as long, so those with the least to lose go first.
 fn memory_wait(batch: &Batch) -> Duration {
-    MIN_MEMORY_WAIT.mul_f64(1.0 + batch.share_read())
+    min_wait().mul_f64(1.0 + batch.share_read())
 }

@@ -1,12 +1,12 @@
 //! Fetching a batch's chunks from an object store ahead of the cores that decode them.
 //!
 //! ```text
-//!   batch 7   fetch ░░░░░░ █ decode, pack
+//!   batch 7   fetch ░░░░░░ █ decode, send
 //!   batch 8     fetch ░░░░░░ █
-//!   batch 9       fetch ░░░░░░ █        a fetch holds memory, but no turn at the cores
+//!   batch 9       fetch ░░░░░░ █        a fetch holds memory, but no CPU permit
 //! ```
 //!
-//! How far ahead is up to the store's request window, which grows with its delay, and to the
+//! How far ahead depends on the store's request window, which grows with its latency, and on the
 //! memory that can be borrowed. One round always fits in the attempt's own reservation.
 
 use std::{collections::VecDeque, sync::Arc};
@@ -39,14 +39,19 @@ pub(super) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Begins with `first_round`, once it is asked for. `None` if the source needs no fetching.
+    /// A prefetcher that begins with `first_round` once it is asked for that. `None` if the source
+    /// needs no fetching, or no round is left.
     pub fn new(
         context: &Arc<AttemptContext>,
         inputs: &Arc<BatchInputs>,
         first_round: usize,
     ) -> Option<Self> {
-        let memory =
-            context.sizing().read_memory.fetch.filter(|_| first_round < inputs.rounds())?;
+        let memory = context
+            .sizing()
+            .reader
+            .read_memory
+            .fetch
+            .filter(|_| first_round < inputs.rounds.len())?;
         let (scope, guard) = context.scope.child();
         Some(Self {
             context: context.clone(),
@@ -63,7 +68,8 @@ impl Prefetcher {
     pub async fn next(&mut self) -> Result<FetchedRound> {
         let context = self.context.clone();
         if self.started.is_empty() {
-            let reservation = context.memory.fetching.reserve(context.sizing().fetching_bytes);
+            let reservation =
+                context.memory.fetching.reserve(context.sizing().reader.fetching_bytes);
             self.start(context.timer.wait(Activity::Memory, reservation).await);
         }
         self.run_ahead();
@@ -71,7 +77,7 @@ impl Prefetcher {
         let round = context.worker.stragglers.during(context.timer.wait(Activity::Store, round));
         match context.report_state.wait(Wait::Store, round).await {
             Ok(round) => round,
-            // The attempt has ended, and this task is next.
+            // The attempt has ended, and this task is about to be cancelled.
             Err(_) => std::future::pending().await,
         }
     }
@@ -87,12 +93,13 @@ impl Prefetcher {
     /// Starts this batch's share of the request window, and one round more, as memory allows.
     fn run_ahead(&mut self) {
         let context = self.context.clone();
-        let requests_a_round = self.memory.requests * context.budgets.capacity.cpu_permits();
-        let rounds = 1 + context.source.request_window().div_ceil(requests_a_round).max(1) as usize;
+        let requests_per_round = self.memory.requests * context.budgets.capacity.cpu_permits();
+        let rounds =
+            1 + context.source.request_window().div_ceil(requests_per_round).max(1) as usize;
         while self.started.len() < rounds
-            && self.next_round < self.inputs.rounds()
+            && self.next_round < self.inputs.rounds.len()
             && let Some(reservation) =
-                context.memory.fetching.try_reserve(context.sizing().fetching_bytes)
+                context.memory.fetching.try_reserve(context.sizing().reader.fetching_bytes)
         {
             self.start(reservation);
         }
@@ -101,14 +108,15 @@ impl Prefetcher {
     fn start(&mut self, mut reservation: Reservation) {
         let (context, (done, round)) = (self.context.clone(), oneshot::channel());
         let inputs = self.inputs.round(&context, self.next_round);
-        let stride = self.memory.stored_stride_bytes.unwrap_or(context.sizing().stride_bytes);
+        let stride =
+            self.memory.stored_stride_bytes.unwrap_or(context.sizing().reader.stride_bytes);
         self.next_round += 1;
         self.started.push_back(round);
         self.scope.spawn(async move {
             let budgets = &context.budgets;
-            let len = u64::from(context.sizing().read_inputs) * stride;
+            let len = u64::from(context.sizing().batching.max_round_inputs()) * stride;
             let mut buffer = budgets.buffer_pool.carve(&mut reservation, len);
-            let _for_the_client = budgets.buffer_pool.buffer(reservation, 0);
+            let _http_client_memory = budgets.buffer_pool.buffer(reservation, 0);
             let limits = budgets.capacity.fetch_limits(context.priority.get());
             let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
             done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();

@@ -1,29 +1,26 @@
-//! Frames that wait to be filled.
+//! A coalescing send buffer, like Nagle's algorithm or Kafka's `linger.ms`.
 //!
 //! ```text
-//!   batch      1   2   3   4   5   6   7   8   9  10  11  12  13
-//!   frames     ▪   ▪   ▪   ▪   ▪───▪   ▪───▪───▪   ▪───▪───▪───▪
+//!   round      1   2   3   4   5   6   7   8   9  10  11  12  13
+//!   frames     ▪   ▪   ▪───▪   ▪───▪───▪   ▪───▪───▪   ▪───▪───▪
 //! ```
 //!
-//! A network charges for each frame, and what one batch owes one of a hundred owners, once it is
-//! sieved, is not worth a message. So its blocks stay at the send_buffer, and the next batch's join them.
-//! All frames leave together, so that no owner seems to be behind the others.
-//!
-//! Frames wait only for the batch that began last. An earlier one that is still not packed may hang
-//! in the store, and the leader would then have all that waited for it read again.
+//! A network charges for each frame, and what one round has for one of a hundred owners may not be
+//! worth a message. So short frames wait here for the blocks of later rounds. All are flushed
+//! together, so that no owner seems to be behind the others: when they are large enough, when their
+//! timer ends, or when no batch is being read that could add to them (journal 063).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::Peer;
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{wire::frame::Frame, worker::ReportState};
 
-/// Owners make cut-offs from what has arrived, and readers learn of them from the answers to
-/// frames. So for each batch that a reader holds back, it must have sent this many.
-const SENT_FOR_EACH_HELD: u32 = 2;
-
-/// A batch counts as being read for as long as its ticket lives.
+/// A batch is reported to the leader as being read for as long as this guard lives. Every frame
+/// that has blocks of the batch holds a reference to it.
 pub(super) struct InFlightBatch {
     pub batch: u32,
     report_state: Arc<ReportState>,
@@ -31,7 +28,7 @@ pub(super) struct InFlightBatch {
 
 impl InFlightBatch {
     /// `None` if `batch` is being read already.
-    pub fn issue(report_state: &Arc<ReportState>, batch: u32) -> Option<Arc<Self>> {
+    pub fn begin(report_state: &Arc<ReportState>, batch: u32) -> Option<Arc<Self>> {
         let is_new = report_state.pending().reading.insert(batch);
         is_new.then(|| Arc::new(Self { batch, report_state: report_state.clone() }))
     }
@@ -46,151 +43,197 @@ impl Drop for InFlightBatch {
     }
 }
 
-/// A frame, where it is going, and the batches that are not delivered until it is.
+/// A frame with its destination.
 pub(super) struct OutgoingFrame {
     pub frame: Frame,
     pub owner: Peer,
+    /// The number of the ownership that its blocks are for.
     pub ownership: u64,
-    pub tickets: Vec<Arc<InFlightBatch>>,
-    /// Not if it is in the attempt's minimum reservation, which the next frame may need.
+    /// The batches that stay in flight until this frame is acknowledged.
+    pub batches: Vec<Arc<InFlightBatch>>,
+    /// Whether its memory is borrowed. If not, the next frame may need it, so it cannot wait.
     pub may_wait: bool,
 }
 
-#[derive(Default)]
-pub(super) struct SendBuffer(Mutex<Pending>);
+/// What the reader must do after it has written the blocks of a round.
+pub(super) enum FlushDecision {
+    /// Send these frames.
+    Flush(Vec<OutgoingFrame>),
+    /// Frames wait. Call [`SendBuffer::flush_generation`] with `generation` after `linger`.
+    StartTimer { linger: Duration, generation: u64 },
+    /// Frames wait, and their timer is running.
+    Wait,
+}
+
+pub(super) struct SendBuffer {
+    max_linger: Duration,
+    state: Mutex<BufferedFrames>,
+}
 
 #[derive(Default)]
-struct Pending {
-    /// By ownership. There are several if threads pack for one ownership at the same time.
-    shipments: BTreeMap<u64, Vec<OutgoingFrame>>,
-    /// The batch that began last, until it is packed.
-    coming: Option<u32>,
-    /// Batches that were packed since frames last left, and before.
-    held: u32,
-    sent: u32,
-    /// Some frame could not wait, so the others must not.
-    is_overdue: bool,
+struct BufferedFrames {
+    /// The frames of each ownership. There are several if threads write for one at the same time.
+    frames: BTreeMap<u64, Vec<OutgoingFrame>>,
+    /// The number of batches that have begun and have rounds left.
+    active_batches: u32,
+    first_batch_began: Option<Instant>,
+    /// Whether a frame has left by itself, so that the others must follow.
+    must_flush: bool,
+    has_timer: bool,
+    /// The number of flushes so far. A timer only flushes the frames that it was started for.
+    generation: u64,
 }
 
 impl SendBuffer {
-    /// `batch` has begun. [`Self::packed`] must follow.
-    pub fn expect(&self, batch: u32) {
-        self.0.lock().coming = Some(batch);
+    pub fn new(max_linger: Duration) -> Self {
+        Self { max_linger, state: Mutex::default() }
     }
 
-    /// A frame for `ownership` that has room left.
+    /// Counts a batch that will add blocks, until [`Self::end_batch`].
+    pub fn begin_batch(&self) {
+        let mut state = self.state.lock();
+        state.active_batches += 1;
+        state.first_batch_began.get_or_insert_with(Instant::now);
+    }
+
+    pub fn end_batch(&self) {
+        self.state.lock().active_batches -= 1;
+    }
+
+    /// Removes a frame for `ownership` that has room left, if there is one.
     pub fn take(&self, ownership: u64) -> Option<OutgoingFrame> {
-        self.0.lock().shipments.get_mut(&ownership)?.pop()
+        self.state.lock().frames.get_mut(&ownership)?.pop()
     }
 
-    /// Keeps `shipment`, or gives it back if it must leave now.
-    pub fn keep(&self, shipment: OutgoingFrame, is_full: bool) -> Option<OutgoingFrame> {
-        let mut quay = self.0.lock();
-        if is_full || !shipment.may_wait {
-            quay.is_overdue = true;
-            return Some(shipment);
+    /// Buffers `outgoing`, or returns it if it must be sent now.
+    pub fn put(&self, outgoing: OutgoingFrame, is_full: bool) -> Option<OutgoingFrame> {
+        let mut state = self.state.lock();
+        if is_full || !outgoing.may_wait {
+            state.must_flush = true;
+            return Some(outgoing);
         }
-        quay.shipments.entry(shipment.ownership).or_default().push(shipment);
+        state.frames.entry(outgoing.ownership).or_default().push(outgoing);
         None
     }
 
-    /// `batch` is packed. Returns all frames if it is time for them: at the latest when they
-    /// have `enough_bytes` on average.
-    pub fn packed(&self, batch: u32, enough_bytes: u64) -> Option<Vec<OutgoingFrame>> {
-        let mut quay = self.0.lock();
-        quay.coming.take_if(|coming| *coming == batch);
-        quay.held += 1;
-        let shipments = quay.shipments.values().flatten();
-        let (count, bytes) = shipments
-            .fold((0, 0), |(n, bytes), shipment| (n + 1, bytes + shipment.frame.block_bytes()));
-        let may_wait = quay.coming.is_some()
-            && !quay.is_overdue
-            && (quay.held + 1) * SENT_FOR_EACH_HELD <= quay.sent
-            && bytes < count * enough_bytes;
-        (!may_wait).then(|| quay.clear())
+    /// Decides whether to flush. Frames are large enough once they average `enough_bytes`.
+    pub fn decide(&self, enough_bytes: u64) -> FlushDecision {
+        let mut state = self.state.lock();
+        let lens = state.frames.values().flatten().map(|outgoing| outgoing.frame.block_bytes());
+        let (count, bytes) = lens.fold((0, 0), |(count, bytes), len| (count + 1, bytes + len));
+        // Feedback is made from the first blocks, and comes back with acknowledgements. So the
+        // timer is short at first.
+        let elapsed = state.first_batch_began.map_or(Duration::ZERO, |began| began.elapsed());
+        let linger = elapsed.mul_f64(tuning().shuffle.linger_share).min(self.max_linger);
+        let is_due = bytes >= count * enough_bytes || state.must_flush || linger.is_zero();
+        if is_due || state.active_batches == 0 {
+            FlushDecision::Flush(state.flush())
+        } else if std::mem::replace(&mut state.has_timer, true) {
+            FlushDecision::Wait
+        } else {
+            FlushDecision::StartTimer { linger, generation: state.generation }
+        }
     }
 
-    /// Returns all frames, however short they are.
-    pub fn clear(&self) -> Vec<OutgoingFrame> {
-        self.0.lock().clear()
+    /// Removes all frames, however short they are.
+    pub fn flush(&self) -> Vec<OutgoingFrame> {
+        self.state.lock().flush()
+    }
+
+    /// Removes all frames, unless there has been a flush since the timer of `generation` started.
+    pub fn flush_generation(&self, generation: u64) -> Vec<OutgoingFrame> {
+        let mut state = self.state.lock();
+        if state.generation == generation { state.flush() } else { Vec::new() }
     }
 }
 
-impl Pending {
-    fn clear(&mut self) -> Vec<OutgoingFrame> {
-        self.sent += std::mem::take(&mut self.held);
-        self.is_overdue = false;
-        std::mem::take(&mut self.shipments).into_values().flatten().collect()
+impl BufferedFrames {
+    fn flush(&mut self) -> Vec<OutgoingFrame> {
+        (self.must_flush, self.has_timer) = (false, false);
+        self.generation += 1;
+        std::mem::take(&mut self.frames).into_values().flatten().collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::wire::frame::{BlockHeader, FrameHeader};
     use gridshift_runtime::{BufferPool, MemoryPool, NodeId};
 
+    use super::{FlushDecision::*, *};
+    use crate::wire::frame::{BlockHeader, FrameHeader};
+
     const AMPLE_BYTES: u64 = 1 << 20;
+    const MAX_LINGER: Duration = Duration::from_secs(2);
 
-    /// Packs a block for one ownership, and says how many batches' blocks then leave.
-    fn pack(
-        send_buffer: &SendBuffer,
-        report_state: &Arc<ReportState>,
+    /// A buffer whose one batch began `age` ago, and never ends.
+    async fn busy_buffer(age: Duration) -> (SendBuffer, Arc<ReportState>) {
+        let buffer = SendBuffer::new(MAX_LINGER);
+        buffer.begin_batch();
+        tokio::time::advance(age).await;
+        (buffer, Arc::default())
+    }
+
+    /// Adds an empty block of `batch` to the frame for `ownership`. Returns whether it must leave.
+    fn write(
+        buffer: &SendBuffer,
+        state: &Arc<ReportState>,
         batch: u32,
-        enough_bytes: u64,
-    ) -> Option<usize> {
-        let mut shipment = send_buffer.take(1).unwrap_or_else(|| {
+        (ownership, is_full): (u64, bool),
+    ) -> bool {
+        let mut outgoing = buffer.take(ownership).unwrap_or_else(|| {
             let reservation = MemoryPool::new(4096).try_reserve(4096, 0).unwrap();
-            let buffer = Arc::new(BufferPool::new(4096)).buffer(reservation, 4096);
-            let (frame, owner) = (
-                Frame::new(buffer, FrameHeader::default()),
-                Peer { id: NodeId(1), address: "".into() },
-            );
-            OutgoingFrame { frame, owner, ownership: 1, tickets: Vec::new(), may_wait: true }
+            let memory = Arc::new(BufferPool::new(4096)).buffer(reservation, 4096);
+            let frame = Frame::new(memory, FrameHeader::default());
+            let owner = Peer { id: NodeId(1), address: "".into() };
+            OutgoingFrame { frame, owner, ownership, batches: Vec::new(), may_wait: true }
         });
-        shipment.frame.push(|_| BlockHeader { batch, ..BlockHeader::default() });
-        shipment.tickets.extend(InFlightBatch::issue(report_state, batch));
-        assert!(send_buffer.keep(shipment, false).is_none());
-        Some(send_buffer.packed(batch, enough_bytes)?[0].frame.blocks().count())
+        outgoing.frame.push(|_| BlockHeader::default());
+        outgoing.batches.extend(InFlightBatch::begin(state, batch));
+        buffer.put(outgoing, is_full).is_some()
     }
 
-    #[test]
-    fn frames_wait_longer_and_longer_but_never_for_a_batch_that_has_not_begun() {
-        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
-        (0..22).for_each(|batch| send_buffer.expect(batch));
-        let sent =
-            (0..21).filter_map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES));
-        assert_eq!(sent.collect::<Vec<_>>(), [1, 1, 1, 1, 2, 3, 4, 6]);
-        assert_eq!(report_state.pending().reading, [19, 20].into(), "they are not delivered yet");
-        assert_eq!(pack(&send_buffer, &report_state, 21, AMPLE_BYTES), Some(3));
-        assert!(report_state.pending().reading.is_empty());
-    }
-
-    #[test]
-    fn frames_that_wait_for_a_stuck_batch_can_be_sent_without_it() {
-        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
-        (0..6).for_each(|batch| send_buffer.expect(batch));
-        let sent: Vec<_> =
-            (0..5).map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES)).collect();
-        assert_eq!((sent[4], send_buffer.clear().len()), (None, 1));
-        assert!(report_state.pending().reading.is_empty());
-    }
-
-    #[test]
-    fn frames_do_not_wait_for_a_batch_that_was_overtaken() {
-        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
-        (0..6).for_each(|batch| send_buffer.expect(batch));
-        let sent = (1..6).filter_map(|batch| pack(&send_buffer, &report_state, batch, AMPLE_BYTES));
-        assert_eq!(sent.sum::<usize>(), 5);
-    }
-
-    #[test]
-    fn frames_that_are_long_enough_leave() {
-        let (send_buffer, report_state) = (SendBuffer::default(), Arc::default());
-        (0..99).for_each(|batch| send_buffer.expect(batch));
+    #[tokio::test(start_paused = true)]
+    async fn frames_leave_once_they_are_long_enough() {
+        let (buffer, state) = busy_buffer(MAX_LINGER).await;
         let three_blocks = 3 * size_of::<BlockHeader>() as u64;
-        let sent =
-            (0..30).filter_map(|batch| pack(&send_buffer, &report_state, batch, three_blocks));
-        assert_eq!(sent.max(), Some(3));
+        let flushed = (0..7).filter_map(|batch| {
+            write(&buffer, &state, batch, (1, false));
+            let Flush(frames) = buffer.decide(three_blocks) else { return None };
+            Some(frames[0].frame.blocks().count())
+        });
+        assert_eq!(flushed.collect::<Vec<_>>(), [3, 3]);
+        assert_eq!(state.pending().reading, [6].into(), "the last is not delivered yet");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_timer_grows_to_its_limit_and_frees_frames_from_a_stuck_batch() {
+        for (age_ms, linger_ms) in [(10, 5), (1000, 500), (60_000, 2000)] {
+            let (buffer, state) = busy_buffer(Duration::from_millis(age_ms)).await;
+            write(&buffer, &state, 0, (1, false));
+            let StartTimer { linger, generation } = buffer.decide(AMPLE_BYTES) else { panic!() };
+            assert_eq!(linger.as_millis(), linger_ms);
+            assert!(matches!(buffer.decide(AMPLE_BYTES), Wait));
+            assert_eq!(buffer.flush_generation(generation).len(), 1);
+            assert!(state.pending().reading.is_empty());
+
+            write(&buffer, &state, 1, (1, false));
+            assert!(buffer.flush_generation(generation).is_empty(), "that timer is spent");
+            assert!(matches!(buffer.decide(AMPLE_BYTES), StartTimer { .. }));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_never_wait_for_a_batch_that_has_not_begun() {
+        let (buffer, state) = busy_buffer(MAX_LINGER).await;
+        write(&buffer, &state, 0, (1, false));
+        buffer.end_batch();
+        assert!(matches!(buffer.decide(AMPLE_BYTES), Flush(frames) if frames.len() == 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_frames_follow_a_full_one() {
+        let (buffer, state) = busy_buffer(MAX_LINGER).await;
+        assert!(!write(&buffer, &state, 0, (1, false)) && write(&buffer, &state, 1, (2, true)));
+        assert!(matches!(buffer.decide(AMPLE_BYTES), Flush(frames) if frames.len() == 1));
     }
 }

@@ -1,12 +1,12 @@
-//! What travels from a reader to an owner: blocks, of one batch or of several.
+//! A frame: the blocks, of one batch or of several, that travel together from a reader to an owner.
 //!
 //! ```text
-//!   │ header │ label │ block ░│ label │ block ░░│ ...      everything aligned to 8
+//!   │ frame header │ block header │ block ░│ block header │ block ░░│ ...      all aligned to 8
 //!     └ its checksum covers all that follows it
 //! ```
 
 use bytemuck::{Pod, Zeroable};
-use gridshift_reduce::decompressed_len;
+use gridshift_reduce::BlockCodec;
 use gridshift_runtime::Buffer;
 
 use crate::receipts::ReadSummary;
@@ -16,47 +16,50 @@ use crate::receipts::ReadSummary;
 #[repr(C)]
 pub(crate) struct FrameHeader {
     pub checksum: u64,
-    /// Of the whole frame.
+    /// The length of the whole frame, with this header.
     pub len: u64,
     pub attempt: u64,
     pub reader: u64,
-    /// Non-zero if the reader has room for cut-offs.
-    pub sieves: u64,
+    /// Non-zero if the reader has memory to keep feedback.
+    pub wants_feedback: u64,
 }
 
-/// What an owner must know of a block without opening it.
+/// What an owner must know about a block, whose bytes it cannot read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct BlockHeader {
+    /// The number of the ownership that the block is for. It is dropped under any other.
     pub ownership: u64,
     pub tile: u32,
-    pub batch: u32,
+    /// The block's number, by which its tile drops duplicates.
+    pub number: u32,
     pub len: u64,
     pub summary: ReadSummary,
 }
 
 pub(crate) const HEADER_LEN: usize = size_of::<FrameHeader>();
 const CHECKSUM_LEN: usize = size_of::<u64>();
-const LABEL_LEN: usize = size_of::<BlockHeader>();
+const BLOCK_HEADER_LEN: usize = size_of::<BlockHeader>();
 
-/// The longest frame that is closed at `target_bytes`, if no block exceeds `block_bytes`.
-pub(crate) fn longest(target_bytes: u64, block_bytes: u64) -> u64 {
-    (HEADER_LEN + LABEL_LEN) as u64 + target_bytes + block_bytes.next_multiple_of(8)
+/// The length of the longest frame that is closed at `target_bytes`, if no block exceeds
+/// `block_bytes`.
+pub(crate) fn max_len(target_bytes: u64, block_bytes: u64) -> u64 {
+    (HEADER_LEN + BLOCK_HEADER_LEN) as u64 + target_bytes + block_bytes.next_multiple_of(8)
 }
 
-/// Detects damage on the wire and on the scratch disk.
+/// The checksum that detects corruption on the network and on the scratch disk.
 pub(crate) const CHECKSUM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc64Nvme;
 
 pub(crate) fn checksum(bytes: &[u8]) -> u64 {
     crc_fast::checksum(CHECKSUM, bytes)
 }
 
-/// The bytes are not a frame.
+/// Received bytes fail their checksum, or cannot be parsed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a damaged frame")]
-pub(crate) struct Damaged;
+pub(crate) struct CorruptFrame;
 
-/// A frame whose header and labels can be trusted.
+/// A frame whose headers are known to be consistent with its length.
 pub(crate) struct Frame {
     buffer: Buffer,
 }
@@ -69,20 +72,20 @@ impl Frame {
         Self { buffer }
     }
 
-    /// The frame in the first `len` bytes of `buffer`, which came over a link.
-    pub fn check(buffer: Buffer, len: usize) -> Result<Self, Damaged> {
+    /// Verifies the frame in the first `len` bytes of `buffer`, which came over a link.
+    pub fn check(buffer: Buffer, len: usize, codec: &dyn BlockCodec) -> Result<Self, CorruptFrame> {
         let header: FrameHeader =
-            bytemuck::pod_read_unaligned(buffer[..len].get(..HEADER_LEN).ok_or(Damaged)?);
+            bytemuck::pod_read_unaligned(buffer[..len].get(..HEADER_LEN).ok_or(CorruptFrame)?);
         if header.len != len as u64 || header.checksum != checksum(&buffer[CHECKSUM_LEN..len]) {
-            return Err(Damaged);
+            return Err(CorruptFrame);
         }
         let frame = Self { buffer };
         let mut rest = &frame.bytes()[HEADER_LEN..];
         while !rest.is_empty() {
-            let (_, block) = next_block(&mut rest).ok_or(Damaged)?;
-            // Owners make room for a block by what it says of itself.
-            if decompressed_len(block).is_some_and(|len| len > frame.buffer.len()) {
-                return Err(Damaged);
+            let (_, block) = next_block(&mut rest).ok_or(CorruptFrame)?;
+            // An owner reserves memory for the size that a compressed block claims.
+            if codec.decompressed_len(block).is_some_and(|len| len > frame.buffer.len()) {
+                return Err(CorruptFrame);
             }
         }
         Ok(frame)
@@ -100,23 +103,24 @@ impl Frame {
         &self.buffer[..self.header().len as usize]
     }
 
+    /// The length of the frame's blocks, with their headers.
     pub fn block_bytes(&self) -> u64 {
         self.header().len - HEADER_LEN as u64
     }
 
-    /// Adds the block that `pack` writes. It returns the block's label.
-    pub fn push(&mut self, pack: impl FnOnce(&mut [u8]) -> BlockHeader) {
+    /// Appends the block that `write` writes. `write` returns the block's header.
+    pub fn push(&mut self, write: impl FnOnce(&mut [u8]) -> BlockHeader) {
         let end = self.header().len as usize;
-        let (place, block) = self.buffer[end..].split_at_mut(LABEL_LEN);
-        let label = pack(block);
-        let (len, padded) = (label.len as usize, label.len.next_multiple_of(8) as usize);
-        // The buffer is recycled, and what it held is not this owner's to see.
+        let (place, block) = self.buffer[end..].split_at_mut(BLOCK_HEADER_LEN);
+        let header = write(block);
+        let (len, padded) = (header.len as usize, header.len.next_multiple_of(8) as usize);
+        // The buffer is reused, and its old contents may be another user's data.
         block[len..padded].fill(0);
-        *bytemuck::from_bytes_mut(place) = label;
-        self.header_mut().len += (LABEL_LEN + padded) as u64;
+        *bytemuck::from_bytes_mut(place) = header;
+        self.header_mut().len += (BLOCK_HEADER_LEN + padded) as u64;
     }
 
-    /// Makes the frame ready for a link.
+    /// Sets the checksum, after which the frame can be sent over a link.
     pub fn close(&mut self) {
         self.header_mut().checksum = checksum(&self.bytes()[CHECKSUM_LEN..]);
     }
@@ -128,7 +132,7 @@ impl Frame {
 }
 
 fn next_block<'a>(bytes: &mut &'a [u8]) -> Option<(BlockHeader, &'a [u8])> {
-    let label: BlockHeader = bytemuck::pod_read_unaligned(bytes.split_off(..LABEL_LEN)?);
-    let padded = bytes.split_off(..label.len.checked_next_multiple_of(8)? as usize)?;
-    Some((label, &padded[..label.len as usize]))
+    let header: BlockHeader = bytemuck::pod_read_unaligned(bytes.split_off(..BLOCK_HEADER_LEN)?);
+    let padded = bytes.split_off(..header.len.checked_next_multiple_of(8)? as usize)?;
+    Some((header, &padded[..header.len as usize]))
 }

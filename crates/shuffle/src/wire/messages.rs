@@ -28,7 +28,7 @@ pub(crate) struct Ownership {
     pub number: u64,
     pub owner: Peer,
     pub backing: Backing,
-    pub sieve: bool,
+    pub uses_feedback: bool,
     pub shards: Vec<u32>,
 }
 
@@ -46,8 +46,8 @@ pub(crate) struct Inventory {
     /// The shards that the owner holds and has not staged.
     pub holds: Vec<Ownership>,
     pub missing: Vec<MissingBatches>,
-    /// Shards whose cut-offs proved too high.
-    pub missed: Vec<u32>,
+    /// Shards that were dropped because their feedback failed.
+    pub feedback_failed: Vec<u32>,
 }
 
 /// A group of shards that all lack the same batches.

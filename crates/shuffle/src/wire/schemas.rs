@@ -8,7 +8,7 @@ use crate::{
     wire::{
         Leaving, PollLeader, Report,
         frame::{BlockHeader, FrameHeader},
-        link::Feedback,
+        link::FeedbackMessage,
     },
 };
 
@@ -29,7 +29,7 @@ fn messages() {
     let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
     assert_eq!(calls.len(), declared + 1, "list every call of this crate here");
     (calls.iter().fold(SchemaSnapshot::default(), |schema, add| add(schema)))
-        .with::<Vec<Feedback>>("answer to a frame")
+        .with::<Vec<FeedbackMessage>>("answer to a frame")
         .with::<ProcessLimits>("limits of a child process")
         .with_fact(&format!("a frame's header has {} bytes", size_of::<FrameHeader>()))
         .with_fact(&format!("a label has {} bytes", size_of::<BlockHeader>()))

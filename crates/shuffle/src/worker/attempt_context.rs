@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
-use gridshift_reduce::{Kernel, OutputArray, output_arrays};
+use gridshift_reduce::{BandedFinish, Exchange, OutputArray, output_arrays};
 use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope, SubPool};
 use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
@@ -32,7 +32,9 @@ pub(crate) struct AttemptContext {
     pub timer: Timer,
     pub attempt: Arc<Attempt>,
     pub batches: Batches,
-    pub kernel: Kernel,
+    pub exchange: Arc<dyn Exchange>,
+    /// Whether the exchange's receivers look at each block only once.
+    pub is_single_pass: bool,
     pub fields: Vec<OutputArray>,
     pub source: Arc<dyn Source>,
     pub dest: Destination,
@@ -80,23 +82,26 @@ impl AttemptContext {
         let short_job_bytes = worker.budgets.capacity.short_job_bytes();
         // A batch that is aggregated as it is read can give its memory back, so it need leave none
         // free.
-        let reading_free_bytes = if sizing.fold { 0 } else { short_job_bytes };
         let max_streams =
             tuning().shuffle.streams_per_permit * worker.budgets.capacity.cpu_permits();
+        let reading_free_bytes =
+            if sizing.batching.has_long_batches() { 0 } else { short_job_bytes };
+        let exchange = task.exchange(sizing.exchange);
         Ok(Self {
             budgets: worker.budgets.clone(),
             memory: AttemptMemory {
-                fetching: sub_pool(sizing.fetching_bytes).leaving_free(short_job_bytes),
-                reading: sub_pool(sizing.reading_bytes).leaving_free(reading_free_bytes),
+                fetching: sub_pool(sizing.reader.fetching_bytes).leaving_free(short_job_bytes),
+                reading: sub_pool(sizing.reader.reading_bytes).leaving_free(reading_free_bytes),
                 outbound: sub_pool(sizing.frame_reservation_bytes()),
                 inbound: sub_pool(sizing.frame_reservation_bytes()),
-                finishing: sub_pool(sizing.finishing_bytes).leaving_free(short_job_bytes),
+                finishing: sub_pool(sizing.owner.finishing_bytes).leaving_free(short_job_bytes),
             },
             _bookkeeping: worker.budgets.buffer_pool.buffer(minimum, 0),
-            streams_tiles: StreamMemory::suits(task),
+            streams_tiles: StreamMemory::suits(task, &*exchange),
             open_streams: Semaphore::new(max_streams as usize),
             batches: Batches::new(&attempt),
-            kernel: task.kernel(sizing.is_on_one_machine),
+            is_single_pass: exchange.costs(&task.sub_shuffle.tile(0)).is_single_pass,
+            exchange,
             fields: output_arrays(&task.reduce, &task.encoding),
             source: worker.sources.source(&task.source, task.absent_chunks)?,
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
@@ -141,7 +146,17 @@ impl AttemptContext {
 
     /// Turns `reservation` into a buffer that holds any frame of this attempt.
     pub fn frame_buffer(&self, reservation: Reservation) -> Buffer {
-        self.budgets.buffer_pool.buffer(reservation, self.sizing().frame_bytes as usize)
+        self.budgets.buffer_pool.buffer(reservation, self.sizing().frames.max_bytes as usize)
+    }
+
+    /// The exchange's way to finish a tile in bands, if this attempt streams its tiles.
+    pub fn bands(&self) -> Option<&dyn BandedFinish> {
+        self.exchange.bands().filter(|_| self.streams_tiles)
+    }
+
+    /// The size of one stored element of the input.
+    pub fn element_bytes(&self) -> u64 {
+        self.attempt.task.encoding.dtype.bytes() as u64
     }
 
     pub fn sizing(&self) -> &Sizing {

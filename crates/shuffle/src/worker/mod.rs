@@ -34,7 +34,7 @@ use crate::{
     leader::LeaderDriver,
     wire::{
         Leaving, PollLeader, Report,
-        link::{self, Body, Feedback, Receiver},
+        link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
 
@@ -271,8 +271,8 @@ impl Worker {
     }
 }
 
-impl Receiver for Worker {
-    async fn receive(&self, body: Body<'_>) -> io::Result<Vec<Feedback>> {
+impl FrameHandler for Worker {
+    async fn receive(&self, body: IncomingFrame<'_>) -> io::Result<Vec<FeedbackMessage>> {
         let attempt = AttemptId(body.header.attempt);
         let owner = self
             .attempts

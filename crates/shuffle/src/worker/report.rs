@@ -31,7 +31,7 @@ pub(crate) struct PendingReport {
     pub cannot_reach: BTreeSet<NodeId>,
     /// Whether the owner has lost a shard since its last inventory.
     pub needs_inventory: bool,
-    pub missed: Vec<u32>,
+    pub feedback_failed: Vec<u32>,
     /// The first error that stopped the member.
     pub error: Option<MemberError>,
     pub costs: Costs,

@@ -8,6 +8,7 @@ mod cluster;
 mod cpu;
 mod gang;
 mod memory;
+mod quantile;
 mod reduce;
 mod scheduler;
 mod shuffle;
@@ -27,8 +28,10 @@ sections! {
     gang: GangTuning,
     /// The shuffle's data path: batches, frames, send buffers and spill.
     shuffle: ShuffleTuning,
-    /// Partial aggregates and quantiles.
+    /// Partial aggregates.
     reduce: ReduceTuning,
+    /// Quantiles: when bounds pay, and how selection uses memory.
+    quantile: QuantileTuning,
     /// The command line: starting and stopping nodes, their logs, and fetching a trace.
     client: ClientTuning,
     /// How the coordinator orders jobs and chooses gangs.

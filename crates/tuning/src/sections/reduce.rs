@@ -2,7 +2,7 @@
 use crate::value::units::*;
 
 section! {
-    /// Partial aggregates and quantiles.
+    /// Partial aggregates.
     pub struct ReduceTuning {
         /// Readers that aggregate take batches long enough to send this many times less than they
         /// read, as long as every reader still gets one (journal 054).

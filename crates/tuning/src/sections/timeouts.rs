@@ -79,6 +79,9 @@ timeouts! {
     /// How often a member reports while taking inventory, which may wait for a slow disk
     /// (journal 021).
     inventory_keepalive_interval = one_over(8), SHORT;
+    /// The longest that a reader holds a short frame back. It must stay below the time after which
+    /// a leader gives up on a batch (journal 063).
+    max_send_linger = one_over(2), SHORT;
     /// How often a busy owner tells a reader that it still works on its frame. A guess.
     link_keepalive_interval = one_over(4), SHORT;
     /// How often a leader's state machine checks its timeouts. A guess.

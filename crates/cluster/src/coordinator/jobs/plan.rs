@@ -175,8 +175,10 @@ impl JobPlan {
             let demand =
                 GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
             let width = demand.desired_width(&task).min(nodes as u32);
-            let (source, gang) =
-                (self.source(&task), Gang { width, node, cutoffs: true, is_on_one_machine: false });
+            let (source, gang) = (
+                self.source(&task),
+                Gang { width, node, allows_feedback: true, is_on_one_machine: false },
+            );
             let sizing = Sizing::new(&task, source, gang);
             least_memory_bytes =
                 least_memory_bytes.max(Sizing::least_memory_bytes(&task, source, gang));

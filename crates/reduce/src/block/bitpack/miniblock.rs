@@ -1,31 +1,31 @@
-//! Up to 256 keys, in as many bits each as their spread needs.
+//! A miniblock: up to 256 keys, each in as many bits as their range needs.
 //!
 //! ```text
-//!   flat     0      │ key
-//!   dense    bits   │ shift │ least │ greatest │ base │ codes
-//!   raw      RAW    │ keys
-//!   sparse   SPARSE │ common key │ bitmap of the others │ the others, in one of the ways above
+//!   constant   0      │ key
+//!   dense      bits   │ shift │ least │ greatest │ base │ codes
+//!   raw        RAW    │ keys
+//!   sparse     SPARSE │ common key │ bitmap of the others │ the others, in one of the ways above
 //! ```
 //!
-//! What marks a missing or a dry cell lies far from the values around it, at one end or the other.
-//! So the least and the greatest key get the first and the last code, and only those between them
-//! are spanned: `base + (code - 1 << shift)`. The shift drops low bits that all of them share, as
-//! they do in data that was rounded or once packed.
+//! The value that marks a missing or a dry cell lies far from its neighbours, at one end or the
+//! other. So the least and the greatest key get the first and the last code, and the frame of
+//! reference spans only the keys between them: `base + (code - 1 << shift)`. The shift drops low
+//! bits that all of them share, as they do in data that was rounded or once packed.
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 
 use super::word::{Word, pack, packed_bytes, unpack};
 use crate::block::append;
 
-pub(super) const MINIBLOCK: usize = 256;
+pub(super) const MINIBLOCK_LEN: usize = 256;
 
-const FLAT: u8 = 0;
+const CONSTANT: u8 = 0;
 const RAW: u8 = u8::MAX - 1;
 const SPARSE: u8 = u8::MAX;
 
-type Bitmap = [u64; MINIBLOCK / 64];
+type Bitmap = [u64; MINIBLOCK_LEN / 64];
 
-/// How the keys of a dense miniblock become codes.
+/// The frame of reference of a dense miniblock: how its keys become codes.
 struct Scale<W> {
     bits: usize,
     shift: usize,
@@ -34,7 +34,8 @@ struct Scale<W> {
 }
 
 impl<W: Word> Scale<W> {
-    /// The tightest scale for `keys`, and how often each of its ends occurs. No bits if flat.
+    /// Returns the tightest scale for `keys`, and how often the least and the greatest occur. It
+    /// has 0 bits if all keys are equal.
     #[inline(always)]
     fn of(keys: &[W]) -> (Self, [usize; 2]) {
         let (none, all) = (W::zero(), W::max_value());
@@ -67,12 +68,12 @@ impl<W: Word> Scale<W> {
         (scale, [at_least, at_greatest].map(|count| count.to_usize().unwrap_or(0)))
     }
 
-    /// Writes the first `len` of `keys`, and spoils them.
+    /// Encodes the first `len` of `keys` by this scale, and overwrites them.
     #[inline(always)]
-    fn write(&self, keys: &mut [W; MINIBLOCK], len: usize, out: &mut &mut [u8]) -> Option<()> {
+    fn write(&self, keys: &mut [W; MINIBLOCK_LEN], len: usize, out: &mut &mut [u8]) -> Option<()> {
         let Scale { bits, shift, ends: [least, greatest], base } = *self;
         if bits == 0 {
-            return append(out, &[FLAT]).and(append(out, bytes_of(&least))).map(drop);
+            return append(out, &[CONSTANT]).and(append(out, bytes_of(&least))).map(drop);
         }
         if bits == W::BITS {
             return write_raw(&keys[..len], out);
@@ -90,17 +91,17 @@ impl<W: Word> Scale<W> {
     }
 }
 
-/// Writes the first `len` of `keys`, and spoils them. `None` if `out` is too short.
+/// Encodes the first `len` of `keys`, and overwrites them. `None` if `out` is too short.
 #[inline(always)]
 pub(super) fn write<W: Word>(
-    keys: &mut [W; MINIBLOCK],
+    keys: &mut [W; MINIBLOCK_LEN],
     len: usize,
     out: &mut &mut [u8],
 ) -> Option<()> {
     let (scale, counts) = Scale::of(&keys[..len]);
     let end = usize::from(counts[1] > counts[0]);
-    // Picking keys out one by one is slow, so it must save much.
-    if counts[end] < len / 4 || counts[end] * scale.bits < 2 * MINIBLOCK {
+    // The sparse form picks keys out one by one, which is slow, so it must save much.
+    if counts[end] < len / 4 || counts[end] * scale.bits < 2 * MINIBLOCK_LEN {
         return scale.write(keys, len, out);
     }
     let common = scale.ends[end];
@@ -116,7 +117,7 @@ pub(super) fn write<W: Word>(
     append(out, bytes_of(&bitmap))?;
     for_each_set(&bitmap, |rank, place| keys[rank] = keys[place]);
     let others = len - counts[end];
-    // Bytes are mostly those of bitmaps, which no scale shortens.
+    // Single bytes mostly belong to bitmaps, which no scale shortens.
     if W::BITS == 8 {
         return write_raw(&keys[..others], out);
     }
@@ -133,21 +134,21 @@ fn write_raw<W: Word>(keys: &[W], out: &mut &mut [u8]) -> Option<()> {
 pub(super) fn read<W: Word>(
     bytes: &mut &[u8],
     len: usize,
-    keys: &mut [W; MINIBLOCK],
+    keys: &mut [W; MINIBLOCK_LEN],
 ) -> Option<()> {
     let Some(rest) = bytes.strip_prefix(&[SPARSE]) else { return read_dense(bytes, len, keys) };
     *bytes = rest;
     let (common, bitmap): (W, Bitmap) = (take(bytes)?, take(bytes)?);
     read_dense(bytes, bitmap.iter().map(|word| word.count_ones() as usize).sum(), keys)?;
-    let others = std::mem::replace(keys, [common; MINIBLOCK]);
+    let others = std::mem::replace(keys, [common; MINIBLOCK_LEN]);
     for_each_set(&bitmap, |rank, place| keys[place] = others[rank]);
     Some(())
 }
 
 #[inline(always)]
-fn read_dense<W: Word>(bytes: &mut &[u8], len: usize, keys: &mut [W; MINIBLOCK]) -> Option<()> {
+fn read_dense<W: Word>(bytes: &mut &[u8], len: usize, keys: &mut [W; MINIBLOCK_LEN]) -> Option<()> {
     let bits = take::<u8>(bytes)?;
-    if bits == FLAT {
+    if bits == CONSTANT {
         keys.fill(take(bytes)?);
         return Some(());
     }
@@ -176,7 +177,7 @@ fn take<T: bytemuck::Pod>(bytes: &mut &[u8]) -> Option<T> {
     bytes.split_off(..size_of::<T>()).map(pod_read_unaligned)
 }
 
-/// Calls `visit` with the rank and the place of each bit that is set, in order.
+/// Calls `visit` with the rank and the position of each set bit, in order.
 #[inline(always)]
 fn for_each_set(bitmap: &Bitmap, mut visit: impl FnMut(usize, usize)) {
     let mut rank = 0;

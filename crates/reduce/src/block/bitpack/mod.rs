@@ -1,12 +1,12 @@
-//! Blocks in fewer bytes, for the wire, an owner's memory and its disk.
+//! Frame-of-reference bit-packing of blocks, for the network and for an owner's memory and disk.
 //!
 //! ```text
-//!   header │ miniblocks of section 1 │ ... │ miniblocks of section 5 ░│
+//!   preamble │ miniblocks of section 1 │ ... │ miniblocks of section 5 ░│
 //! ```
 //!
-//! Neighbouring values are mostly alike in their high bits, and never in their low ones. So nothing
-//! is searched for: each miniblock just leaves out the bits that it does not need. Any bits at all come
-//! back exactly.
+//! Neighbouring values mostly share their high bits, and never their low ones. So nothing is
+//! searched for: each miniblock just leaves out the bits that it does not need. It is lossless for
+//! any input (journal 028).
 
 #![allow(clippy::mut_mut, reason = "the output slice itself advances")]
 
@@ -16,25 +16,26 @@ mod word;
 use bytemuck::bytes_of;
 use gridshift_grid::Dtype;
 
-use self::{miniblock::MINIBLOCK, word::Word};
+use self::{miniblock::MINIBLOCK_LEN, word::Word};
 use crate::{
-    block::{HEADER_BYTES, Kind, Preamble, append},
+    BlockCodec, Error,
+    block::{BlockKind, PREAMBLE_BYTES, Preamble, append},
     simd::{InstructionSet, WRITE_AHEAD_BYTES, prefetch, vectorised},
     values::decode::ValueDecoder,
     values::key::unaligned,
 };
 
-/// Added to a block's kind.
-const SQUEEZED: u64 = 1 << 8;
-/// Squeezing must save one byte in this many.
-const LEAST_SAVING: usize = 16;
-/// A block is given up if so many of its values' first bytes save less. Sections of bytes are not
-/// tried so: they are mostly bitmaps, which say nothing of the values behind them.
+/// The flag in a preamble's `kind` that marks a bit-packed block.
+const BIT_PACKED: u64 = 1 << 8;
+/// Bit-packing is used only if it saves one byte in this many.
+const MIN_SAVING_DIVISOR: usize = 16;
+/// Packing is abandoned if this much of a section's start saves too little. Sections of single
+/// bytes are exempt: they are mostly bitmaps, which say nothing about the values after them.
 const TRIAL_BYTES: usize = 16 << 10;
-/// A shorter section is left as it is.
-const SHORTEST_BYTES: usize = 128;
+/// A section shorter than this is copied as it is.
+const MIN_SECTION_BYTES: usize = 128;
 
-/// The generic `$function` for words as wide as `$dtype`.
+/// Chooses the instance of the generic `$function` for words as wide as `$dtype`.
 macro_rules! with_word {
     ($dtype:expr, $function:ident) => {
         match $dtype.bytes() {
@@ -46,19 +47,38 @@ macro_rules! with_word {
     };
 }
 
-/// The length of `block` once it is expanded, if it is squeezed.
-pub fn decompressed_len(block: &[u8]) -> Option<usize> {
-    let header = Preamble::of(block).filter(|header| header.kind & SQUEEZED != 0)?;
-    Some(header.padded_lens().into_iter().fold(HEADER_BYTES, usize::saturating_add))
+/// The codec of the built-in exchanges, for blocks whose elements have this decoder's type.
+#[derive(Clone, Debug)]
+pub(crate) struct BitPacking(pub ValueDecoder);
+
+impl BlockCodec for BitPacking {
+    fn compress(&self, block: &[u8], out: &mut [u8]) -> Option<usize> {
+        encode(&self.0, block, out)
+    }
+
+    fn decompressed_len(&self, block: &[u8]) -> Option<usize> {
+        decompressed_len(block)
+    }
+
+    fn decompress(&self, block: &[u8], out: &mut [u8]) -> Result<usize, Error> {
+        decode(&self.0, block, out)
+            .ok_or(Error::Malformed("its bit-packed sections do not match its preamble"))
+    }
 }
 
-/// Writes `block` in fewer bytes and returns their number, unless that saves too little.
-pub(crate) fn squeeze(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
-    let (header, mut body) = (Preamble::of(block)?, &block[HEADER_BYTES..]);
-    let most_bytes = out.len().min(block.len() - block.len() / LEAST_SAVING) / 8 * 8;
-    let mut rest = &mut out[..most_bytes];
-    append(&mut rest, bytes_of(&Preamble { kind: header.kind | SQUEEZED, ..header }))?;
-    for (len, dtype) in sections(decoder, &header) {
+/// The length of `block` once it is decoded, if it is bit-packed.
+fn decompressed_len(block: &[u8]) -> Option<usize> {
+    let preamble = Preamble::of(block).filter(|preamble| preamble.kind & BIT_PACKED != 0)?;
+    Some(preamble.padded_lens().into_iter().fold(PREAMBLE_BYTES, usize::saturating_add))
+}
+
+/// Bit-packs `block` into `out`, and returns the new length. `None` if that saves too little.
+fn encode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
+    let (preamble, mut body) = (Preamble::of(block)?, &block[PREAMBLE_BYTES..]);
+    let max_bytes = out.len().min(block.len() - block.len() / MIN_SAVING_DIVISOR) / 8 * 8;
+    let mut rest = &mut out[..max_bytes];
+    append(&mut rest, bytes_of(&Preamble { kind: preamble.kind | BIT_PACKED, ..preamble }))?;
+    for (len, dtype) in sections(decoder, &preamble) {
         let section = body.split_off(..len)?;
         match dtype {
             Some(dtype) => with_word!(dtype, write)(decoder.isa, dtype, section, &mut rest),
@@ -67,16 +87,16 @@ pub(crate) fn squeeze(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> O
     }
     let padding = rest.len() % 8;
     rest[..padding].fill(0);
-    Some(most_bytes - rest.len() + padding)
+    Some(max_bytes - rest.len() + padding)
 }
 
-/// Undoes [`squeeze`], and returns the length.
-pub(crate) fn expand(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
-    let (len, header) = (decompressed_len(block)?, Preamble::of(block)?);
-    let header = Preamble { kind: header.kind & !SQUEEZED, ..header };
-    let (mut body, mut rest) = (&block[HEADER_BYTES..], out.get_mut(..len)?);
-    append(&mut rest, bytes_of(&header))?;
-    for (len, dtype) in sections(decoder, &header) {
+/// Undoes [`encode`], and returns the length. `None` if `block` is malformed.
+fn decode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
+    let (len, preamble) = (decompressed_len(block)?, Preamble::of(block)?);
+    let preamble = Preamble { kind: preamble.kind & !BIT_PACKED, ..preamble };
+    let (mut body, mut rest) = (&block[PREAMBLE_BYTES..], out.get_mut(..len)?);
+    append(&mut rest, bytes_of(&preamble))?;
+    for (len, dtype) in sections(decoder, &preamble) {
         let mut section = rest.split_off_mut(..len)?;
         match dtype {
             Some(dtype) => with_word!(dtype, read)(decoder.isa, dtype, &mut body, section),
@@ -88,12 +108,12 @@ pub(crate) fn expand(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Op
 
 /// The second section of a plain `block`, which lists its pieces. Nothing after it is unpacked.
 pub(crate) fn piece_entries(isa: InstructionSet, block: &[u8]) -> Option<Vec<u8>> {
-    let (header, mut section) = (Preamble::of(block)?, Vec::new());
-    let mut body = &block[HEADER_BYTES..];
-    for len in header.padded_lens().into_iter().take(2) {
-        if header.kind & SQUEEZED != 0 && len >= SHORTEST_BYTES {
-            // Every miniblock takes at least a byte, which limits what a header can claim.
-            section.resize(Some(len).filter(|len| len / MINIBLOCK <= body.len())?, 0);
+    let (preamble, mut section) = (Preamble::of(block)?, Vec::new());
+    let mut body = &block[PREAMBLE_BYTES..];
+    for len in preamble.padded_lens().into_iter().take(2) {
+        if preamble.kind & BIT_PACKED != 0 && len >= MIN_SECTION_BYTES {
+            // Every miniblock takes at least a byte, which limits what a preamble can claim.
+            section.resize(Some(len).filter(|len| len / MINIBLOCK_LEN <= body.len())?, 0);
             read::<u8>(isa, Dtype::U8, &mut body, &mut section)?;
         } else {
             section = body.split_off(..len)?.to_vec();
@@ -102,35 +122,36 @@ pub(crate) fn piece_entries(isa: InstructionSet, block: &[u8]) -> Option<Vec<u8>
     Some(section)
 }
 
-/// The length of each section, and the type that it is squeezed as, if it is.
+/// The length of each section, and the type that it is packed as, if it is packed.
 fn sections(
     decoder: &ValueDecoder,
-    header: &Preamble,
+    preamble: &Preamble,
 ) -> impl Iterator<Item = (usize, Option<Dtype>)> {
     let keys = if decoder.has_wide_keys() { Dtype::I64 } else { Dtype::I32 };
-    let dtypes = if header.kind == Kind::Partial as u64 {
+    let dtypes = if preamble.kind == BlockKind::Partial as u64 {
         [Dtype::U8, Dtype::U32, keys, Dtype::U8, Dtype::U8]
     } else {
         [Dtype::U8, Dtype::U8, Dtype::U64, Dtype::U8, decoder.dtype]
     };
-    let sections = header.padded_lens().into_iter().zip(dtypes);
-    sections.map(|(len, dtype)| (len, (len >= SHORTEST_BYTES).then_some(dtype)))
+    let sections = preamble.padded_lens().into_iter().zip(dtypes);
+    sections.map(|(len, dtype)| (len, (len >= MIN_SECTION_BYTES).then_some(dtype)))
 }
 
-/// From elements to unsigned keys that are close if the elements are, and back.
+/// Maps elements to unsigned keys that are close if the elements are, and back.
 #[derive(Clone, Copy)]
-struct Order<W> {
+struct KeyMapping<W> {
     flip: W,
-    /// A float's sign goes last, so that winds of both signs still share their high bits.
+    /// Whether the sign bit is moved to the end, so that floats of both signs, such as winds, still
+    /// share their high bits.
     rotates: bool,
 }
 
-impl<W: Word> Order<W> {
+impl<W: Word> KeyMapping<W> {
     #[inline(always)]
     fn of(dtype: Dtype) -> Self {
         let is_signed = matches!(dtype, Dtype::I8 | Dtype::I16 | Dtype::I32 | Dtype::I64);
         let flip = W::mask(is_signed) << (W::BITS - 1);
-        Order { flip, rotates: dtype.is_float() }
+        KeyMapping { flip, rotates: dtype.is_float() }
     }
 
     #[inline(always)]
@@ -151,15 +172,17 @@ fn write<W: Word>(
     out: &mut &mut [u8],
 ) -> Option<()> {
     vectorised!(isa, |_simd| {
-        let (order, room_bytes, mut keys) = (Order::of(dtype), out.len(), [W::zero(); MINIBLOCK]);
+        let (mapping, capacity, mut keys) =
+            (KeyMapping::of(dtype), out.len(), [W::zero(); MINIBLOCK_LEN]);
         for (index, elements) in section.chunks(size_of_val(&keys)).enumerate() {
-            let is_hopeless = room_bytes - out.len() > TRIAL_BYTES - TRIAL_BYTES / LEAST_SAVING;
-            if is_hopeless && index * size_of_val(&keys) == TRIAL_BYTES && size_of::<W>() > 1 {
+            let saves_too_little =
+                capacity - out.len() > TRIAL_BYTES - TRIAL_BYTES / MIN_SAVING_DIVISOR;
+            if saves_too_little && index * size_of_val(&keys) == TRIAL_BYTES && size_of::<W>() > 1 {
                 return None;
             }
             prefetch(out, WRITE_AHEAD_BYTES, elements.len() / 4 * 3);
             for (key, element) in keys.iter_mut().zip(unaligned(elements)) {
-                *key = order.key(element);
+                *key = mapping.key(element);
             }
             miniblock::write(&mut keys, elements.len() / size_of::<W>(), out)?;
         }
@@ -174,14 +197,14 @@ fn read<W: Word>(
     section: &mut [u8],
 ) -> Option<()> {
     vectorised!(isa, |_simd| {
-        let (order, mut keys) = (Order::of(dtype), [W::zero(); MINIBLOCK]);
+        let (mapping, mut keys) = (KeyMapping::of(dtype), [W::zero(); MINIBLOCK_LEN]);
         for elements in section.chunks_mut(size_of_val(&keys)) {
-            // Both reach into the next block, which mostly lies just behind this one.
+            // Both prefetches reach into the next block, which usually lies right after this one.
             prefetch(bytes, WRITE_AHEAD_BYTES, elements.len() / 4 * 3);
             prefetch(elements, WRITE_AHEAD_BYTES, elements.len());
             miniblock::read(bytes, elements.len() / size_of::<W>(), &mut keys)?;
             for (element, &key) in elements.chunks_exact_mut(size_of::<W>()).zip(&keys) {
-                element.copy_from_slice(bytes_of(&order.element(key)));
+                element.copy_from_slice(bytes_of(&mapping.element(key)));
             }
         }
         Some(())

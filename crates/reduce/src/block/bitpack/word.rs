@@ -1,7 +1,8 @@
-//! Unsigned words of any width, and packing their low bits.
+//! Packing the low bits of unsigned words of any width.
 //!
-//! Words lie in rows of one 256-bit vector, and each column is packed by itself. So all lanes
-//! shift alike, and a compiler makes vectors of plain loops.
+//! Words lie in rows of one 256-bit vector, and each column is packed by itself: the vertical layout
+//! of Lemire and Boytsov, *Decoding billions of integers per second through vectorization* (2015).
+//! All lanes then shift alike, so the compiler vectorises plain loops.
 
 use bytemuck::{Pod, bytes_of, cast_slice, cast_slice_mut, pod_read_unaligned};
 use num_traits::{PrimInt, WrappingAdd, WrappingSub};
@@ -13,13 +14,13 @@ pub(super) trait Word: Pod + PrimInt + WrappingAdd + WrappingSub {
     const BITS: usize = 8 * size_of::<Self>();
     const PER_ROW: usize = ROW_BYTES / size_of::<Self>();
 
-    /// The word whose lowest `bits` are set, of which there is at least one.
+    /// The word whose lowest `bits` are set. `bits` is at least 1.
     #[inline(always)]
     fn ones(bits: usize) -> Self {
         Self::max_value() >> (Self::BITS - bits)
     }
 
-    /// All ones or none.
+    /// All ones if `is_set`, and otherwise zero.
     #[inline(always)]
     fn mask(is_set: bool) -> Self {
         if is_set { Self::max_value() } else { Self::zero() }
@@ -36,7 +37,7 @@ macro_rules! words {
 
 words!(u8, u16, u32, u64);
 
-/// What so many `words` take at `bits` each.
+/// The packed length of so many `words` at `bits` each.
 pub(super) fn packed_bytes<W: Word>(words: usize, bits: usize) -> usize {
     (words.div_ceil(W::PER_ROW) * bits).div_ceil(W::BITS) * ROW_BYTES
 }
@@ -52,7 +53,7 @@ pub(super) fn pack<W: Word>(codes: &[W], bits: usize, out: &mut [u8]) {
         if filled >= W::BITS {
             filled -= W::BITS;
             out.next().expect("sized by packed_bytes").copy_from_slice(bytes_of(&pending));
-            // In two steps, since the shift may be the whole width.
+            // Shift in two steps, since the whole shift may equal the word's width.
             pending = zip::<W>(row, row, |code, _| code >> 1 >> (bits - filled - 1));
         }
     }

@@ -107,8 +107,8 @@ pub(super) struct Leader {
     is_repairing: bool,
     /// The receipt of each staged shard.
     receipts: BTreeMap<u32, Receipt>,
-    /// Shards whose cut-offs proved too high. They are sent every value next time.
-    missed: BTreeSet<u32>,
+    /// Shards whose feedback has failed. Their later ownerships use none.
+    feedback_failed: BTreeSet<u32>,
     /// The costs of every member, including lost ones, by the member's number.
     costs: BTreeMap<u64, Costs>,
     poison: PoisonTracker,
@@ -142,7 +142,7 @@ impl Leader {
             needs_inventory: false,
             is_repairing: epoch > 0,
             receipts: BTreeMap::new(),
-            missed: BTreeSet::new(),
+            feedback_failed: BTreeSet::new(),
             costs: BTreeMap::new(),
             poison,
             core_s: BTreeMap::new(),
@@ -196,7 +196,8 @@ impl Leader {
             routes_version == 0 && report.inventory.is_some() && self.owners().contains(&node);
         self.needs_inventory |=
             started_over || report.needs_inventory && routes_version == self.routes.version;
-        self.missed.extend(report.inventory.iter().flat_map(|inventory| &inventory.missed));
+        self.feedback_failed
+            .extend(report.inventory.iter().flat_map(|inventory| &inventory.feedback_failed));
         self.costs.insert(report.member, report.costs);
         self.core_s.insert(report.member, (report.threads, report.core_s));
         self.take_receipts(std::mem::take(&mut report.receipts));

@@ -119,14 +119,23 @@ impl Leader {
         Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
         let mut by_owner: BTreeMap<_, Vec<u32>> = BTreeMap::new();
         for (shard, owner) in assigned {
-            by_owner.entry((owner, !self.missed.contains(&shard))).or_default().push(shard);
+            by_owner
+                .entry((owner, !self.feedback_failed.contains(&shard)))
+                .or_default()
+                .push(shard);
         }
-        for (((candidate, backing), sieve), shards) in by_owner {
+        for (((candidate, backing), uses_feedback), shards) in by_owner {
             self.ownerships_made += 1;
             let number = self.term.wrapping_add(self.ownerships_made);
             let peer = peers[candidate];
             Event::OwnerAssigned { owner: peer.address.to_string(), shards: shards.len() }.emit();
-            self.ownerships.push(Ownership { number, owner: peer.clone(), backing, sieve, shards });
+            self.ownerships.push(Ownership {
+                number,
+                owner: peer.clone(),
+                backing,
+                uses_feedback,
+                shards,
+            });
         }
         let held_since = if owned.is_empty() { now } else { self.pass.held_since };
         self.pass = InputPass { held_since, ..InputPass::new(now, self.owners().len()) };

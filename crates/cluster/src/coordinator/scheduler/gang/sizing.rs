@@ -33,7 +33,7 @@ pub(crate) struct SizingRequest {
     /// How many sub-shuffles the job has left.
     uncommitted: u64,
     /// Whether readers may filter values by quantile bounds.
-    cutoffs: bool,
+    allows_feedback: bool,
     /// Every node that may join a gang.
     offers: Vec<Offer>,
     /// The nodes that have failed least often as this sub-shuffle's leaders.
@@ -48,7 +48,7 @@ impl SizingRequest {
             index,
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
-            cutoffs: job.record().submission.cutoffs,
+            allows_feedback: job.record().submission.cutoffs,
             offers,
             preferred,
         }
@@ -105,7 +105,8 @@ impl SizingRequest {
             // Also returns how many owners it takes to hold all tiles at once.
             let size = |width: u32| {
                 let width = width.min(nodes.len() as u32).max(1);
-                let gang = Gang { width, node, cutoffs: self.cutoffs, is_on_one_machine };
+                let gang =
+                    Gang { width, node, allows_feedback: self.allows_feedback, is_on_one_machine };
                 let sizing = Sizing::new(task, source, gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };

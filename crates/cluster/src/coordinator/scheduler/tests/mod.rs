@@ -325,7 +325,7 @@ async fn oversubscribed_machines_run_few_narrow_gangs_that_are_spread_over_all_o
         for RunningAttempt { gang, attempt, .. } in running {
             let machines: BTreeSet<_> = gang.iter().map(|node| node.0 / 8).collect();
             assert!(widths.contains(&gang.len()), "{} wide", gang.len());
-            assert!(machines.len() + 2 >= gang.len() && attempt.sizing.batching.most >= 6);
+            assert!(machines.len() + 2 >= gang.len() && attempt.sizing.batching.max_inputs >= 6);
             used.extend(machines);
         }
         assert!(used.len() == 124 && !used.contains(&0), "all but the coordinator's");

@@ -19,8 +19,8 @@ proptest! {
         let mut run = at_random(&case, rng);
         run.blocks.push(run.blocks.choose(rng).unwrap().clone());
         assert!(matches!(run.finish(), Err(Error::Overlap { .. })));
-        if run.kernel.merged_bound(&case.tile).is_some() {
-            assert!(matches!(run.merge(run.blocks.len()), Err(Error::Overlap { .. })));
+        if run.can_compact() {
+            assert!(matches!(run.compact(run.blocks.len()), Err(Error::Overlap { .. })));
         }
     }
 
@@ -43,7 +43,7 @@ proptest! {
         inputs.pop();
         inputs.extend(inputs.first().copied().filter(|_| rng.random()));
         let mut run = Run::new(&case);
-        inputs.chunks(3).for_each(|batch| run.pack(batch));
+        inputs.chunks(3).for_each(|batch| run.send(batch));
         run.move_to_random_machine(rng);
         assert!(matches!(run.finish(), Err(Error::Miscounted { .. })));
     }
@@ -61,15 +61,15 @@ proptest! {
             damage(run.blocks.choose_mut(rng).unwrap(), rng);
             // Damage to values alone cannot be seen here: checksums guard the wire and the spill.
             let _ = run.finish();
-            let _ = run.raise_cutoffs(100);
-            if run.kernel.merged_bound(&case.tile).is_some() {
-                let _ = run.merge(sound.len());
+            let _ = run.update_feedback(100);
+            if run.can_compact() {
+                let _ = run.compact(sound.len());
             }
         }
     }
 
     #[test]
-    fn a_cover_is_a_set([a, b] in [batches(), batches()]) {
+    fn a_batch_set_is_a_set([a, b] in [batches(), batches()]) {
         let mut cover: BatchSet = a.iter().copied().collect();
         let outcome = cover.merge(&b.iter().copied().collect());
         let overlap = a.intersection(&b).next().map(|&batch| Error::Overlap { batch });

@@ -1,50 +1,55 @@
-//! A table of the rows in a tile's blocks, each with a cursor that moves on slab by slab.
+//! A table of the rows in a tile's blocks, each with a cursor that advances slab by slab.
 //!
-//! Without it every slab parses every block and finds its place in every row, which takes longer
-//! than using the few keys that are there.
+//! Without it, every slab of cells would parse every block and seek in every row, which takes
+//! longer than using the few keys that are there (journal 037).
 //!
-//! Weather is wide, so in most hours a sieve lets no value of a tile through. Those *idle* rows stay
-//! out of the table: their bitmaps are counted in one sweep, and no slab visits them.
+//! Weather is correlated over large areas, so in most hours no value of a tile passes the filter.
+//! Such *idle* rows stay out of the table: their bitmaps are counted once, and no slab visits them.
 
 use super::{
     bits::BitCounts,
-    scan::{KeySink, Queued, Scan, prefetch_bits},
+    scan::{KeyScan, KeySink, QueuedSpan, prefetch_bits},
 };
 use crate::{
     Error,
-    block::{Block, Body, RUN},
+    block::{Block, BlockBody, RUN},
     layout::cells::{Cells, Direction},
     simd::{prefetch, vectorised},
     values::decode::ValueDecoder,
     values::key::SortKey,
 };
 
-/// A longer table would not stay in the cache.
-const MOST_ROWS: usize = 1 << 15;
+/// The most rows in a table. A longer one would not stay in the cache.
+const MAX_ROWS: usize = 1 << 15;
+/// How many rows ahead are prefetched.
 const ROWS_AHEAD: usize = 8;
+/// A row is searched for a valid value in steps of this size.
 const PROBE_BYTES: usize = 256;
 
-pub(super) struct Rows<'p> {
-    /// What is left of each. `sent` is from the slab before, and says how much to fetch ahead.
-    busy: Vec<Queued<'p>>,
-    /// The blocks that are not made of rows, or that found the table full.
+pub(super) struct RowTable<'p> {
+    /// The unread part of each row that has values. Its `sent` is the number that the previous slab
+    /// took, and says how much to prefetch.
+    busy: Vec<QueuedSpan<'p>>,
+    /// The blocks that are not made of rows, or that did not fit in the table. Every slab scans
+    /// them in full.
     others: Vec<&'p [u8]>,
-    /// For each cell, its valid values in idle rows, and those of them that lie above its ceiling.
+    /// For each cell, the number of its valid values in idle rows.
     idle_valid: Vec<u64>,
-    idle_over: Vec<u64>,
+    /// For each cell, the number of its values in idle rows that lie above its upper bound.
+    idle_above: Vec<u64>,
 }
 
 fn capacity(cells: &Cells) -> usize {
-    cells.all_rows().min(MOST_ROWS)
+    cells.all_rows().min(MAX_ROWS)
 }
 
 pub(super) fn memory_bytes(cells: &Cells) -> usize {
-    capacity(cells) * (size_of::<Queued>() + size_of::<&[u8]>())
+    capacity(cells) * (size_of::<QueuedSpan>() + size_of::<&[u8]>())
         + 2 * cells.count * BitCounts::CELL_BYTES
 }
 
-impl<'p> Rows<'p> {
-    /// `None` if there are too many blocks for a table.
+impl<'p> RowTable<'p> {
+    /// Returns `None` if there are too many blocks for a table.
     pub fn new(
         decoder: &ValueDecoder,
         cells: &Cells,
@@ -55,7 +60,7 @@ impl<'p> Rows<'p> {
         }
         let (busy, others) =
             (Vec::with_capacity(capacity(cells)), Vec::with_capacity(blocks.len()));
-        let mut table = Rows { busy, others, idle_valid: Vec::new(), idle_over: Vec::new() };
+        let mut table = RowTable { busy, others, idle_valid: Vec::new(), idle_above: Vec::new() };
         for block in blocks {
             let before = table.busy.len();
             if !table.add(decoder, cells, block)? {
@@ -67,25 +72,27 @@ impl<'p> Rows<'p> {
         Ok(Some(table))
     }
 
-    /// Finds the elements of each row, and takes the idle ones out.
+    /// Finds the elements of each row, and replaces the idle rows by their counts.
     fn count_idle(&mut self, decoder: &ValueDecoder, cells: &Cells) -> Result<(), Error> {
-        let [mut valid, mut over] = [cells.count; 2].map(BitCounts::new);
+        let [mut valid, mut above] = [cells.count; 2].map(BitCounts::new);
         let (width, mut kept) = (decoder.element_bytes(), 0);
         vectorised!(decoder.isa, |_simd| {
             for index in 0..self.busy.len() {
-                if let Some(Queued { marks: Some(marks), span, .. }) = self.busy.get(index + 2) {
-                    prefetch_bits(*marks, span.start..span.start + span.len.min(8 * RUN));
+                if let Some(QueuedSpan { bitmaps: Some(bitmaps), span, .. }) =
+                    self.busy.get(index + 2)
+                {
+                    prefetch_bits(*bitmaps, span.start..span.start + span.len.min(8 * RUN));
                 }
                 let row = &mut self.busy[index];
                 row.locate(width)?;
-                // A row that has values mostly begins with one.
+                // A row that has valid values usually begins with one, so this stops early.
                 let mut probes = row.elements[..row.sent * width].chunks(PROBE_BYTES);
-                if let Some(marks) = row.marks
+                if let Some(bitmaps) = row.bitmaps
                     && probes.all(|probe| decoder.count_valid(probe) == 0)
                 {
-                    valid.add(marks.kept, false, row.span);
-                    if !marks.over.is_empty() {
-                        over.add(marks.over, true, row.span);
+                    valid.add(bitmaps.kept, false, row.span);
+                    if !bitmaps.above.is_empty() {
+                        above.add(bitmaps.above, true, row.span);
                     }
                 } else {
                     row.sent = 0;
@@ -96,46 +103,49 @@ impl<'p> Rows<'p> {
             Ok(())
         })?;
         self.busy.truncate(kept);
-        (self.idle_valid, self.idle_over) = (valid.finish(), over.finish());
+        (self.idle_valid, self.idle_above) = (valid.finish(), above.finish());
         Ok(())
     }
 
-    /// Whether all of `block` is now in the table.
+    /// Adds the rows of `block`, and returns whether all of them fit.
     fn add(
         &mut self,
         decoder: &ValueDecoder,
         cells: &Cells,
         block: &'p [u8],
     ) -> Result<bool, Error> {
-        let (pieces, elements, marks) = match Block::parse(block, decoder.element_bytes())?.body {
-            Body::Plain { pieces, elements } => (pieces, elements, None),
-            Body::Filtered { pieces, marks, elements } => (pieces, elements, Some(marks)),
-            Body::Partial { .. } => return Ok(false),
+        let (pieces, elements, bitmaps) = match Block::parse(block, decoder.element_bytes())?.body {
+            BlockBody::Plain { pieces, elements } => (pieces, elements, None),
+            BlockBody::Filtered { pieces, bitmaps, elements } => (pieces, elements, Some(bitmaps)),
+            BlockBody::Partial { .. } => return Ok(false),
         };
         let mut fits = true;
         pieces.for_each_whole_span(cells, &(0..cells.count), |span| {
             fits &= span.direction == Direction::Across && self.busy.len() < self.busy.capacity();
             if fits {
-                self.busy.push(Queued { span, elements, sent: span.len, marks });
+                self.busy.push(QueuedSpan { span, elements, sent: span.len, bitmaps });
             }
         })?;
         Ok(fits)
     }
 
-    /// Gives `scan` its slab, which must be the one after the last.
+    /// Feeds `sink` the keys of the slab of `scan`, which must follow that of the previous call.
     pub fn advance<K: SortKey>(
         &mut self,
-        scan: &mut Scan<K>,
+        scan: &mut KeyScan<K>,
         sink: &mut impl KeySink<K>,
     ) -> Result<(), Error> {
         let (slab, width) = (scan.slab.clone(), scan.decoder.element_bytes());
-        let is_due = |row: &Queued| row.span.len > 0 && row.span.cell < slab.end;
+        let is_due = |row: &QueuedSpan| row.span.len > 0 && row.span.cell < slab.end;
         vectorised!(scan.decoder.isa, |simd| for index in 0..self.busy.len() {
             prefetch(&self.busy, index + 2 * ROWS_AHEAD, 2);
             if let Some(later) = self.busy.get(index + ROWS_AHEAD).filter(|later| is_due(later)) {
                 prefetch(later.elements, 0, later.sent * width + 64);
-                if let Some(marks) = later.marks {
-                    prefetch_bits(marks, later.span.start..later.span.start + slab.len().min(RUN));
+                if let Some(bitmaps) = later.bitmaps {
+                    prefetch_bits(
+                        bitmaps,
+                        later.span.start..later.span.start + slab.len().min(RUN),
+                    );
                 }
             }
             let row = &mut self.busy[index];
@@ -149,7 +159,7 @@ impl<'p> Rows<'p> {
         for (place, &valid) in self.idle_valid[slab.clone()].iter().enumerate() {
             sink.count_unseen(place, valid);
         }
-        scan.over.absorb(&self.idle_over[slab]);
+        scan.above.add_counts(&self.idle_above[slab]);
         scan.blocks(&self.others, sink)
     }
 }

@@ -1,4 +1,4 @@
-//! Rows in, columns out: the keys of each cell of a slab, next to each other.
+//! Transposing rows into columns, so that the keys of each cell lie next to each other.
 //!
 //! ```text
 //!    a strip of 16 cells        its columns
@@ -8,17 +8,19 @@
 //!      . n . p    the dots      d l p
 //! ```
 //!
-//! A dot is a key that is missing, or not above its cell's floor. The valid ones are counted.
-//! Filtered rows would be mostly dots, so their few keys go to their columns one by one.
+//! A dot is a key that is missing, or not above its cell's lower bound. The valid ones are counted.
+//! Filtered rows would be mostly dots, so their few keys are scattered to their columns one by one.
+//! Cells are processed a *slab* at a time: as many consecutive cells as fit in the cache.
 
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
+use gridshift_tuning::tuning;
 
 use super::{
     Selection, quickselect,
-    rows::{self, Rows},
-    scan::{KeySink, SCAN_BYTES, Scan},
+    rows::{self, RowTable},
+    scan::{KeyScan, KeySink, SCAN_BYTES},
 };
 use crate::{
     Error,
@@ -28,51 +30,46 @@ use crate::{
     values::key::SortKey,
 };
 
-/// Wider slabs push the columns out of the cache, and narrower ones read too little of each row.
-const CACHED_CELLS: usize = 192;
-/// Short columns fit in the cache in greater numbers.
-const CACHED_BYTES: usize = 1 << 20;
-
-/// Rows of 16 cells, gathered until there are enough to transpose.
+/// Rows of 16 cells, buffered until there are 16 of them to transpose.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-struct Strip<K> {
+struct TransposeBuffer<K> {
     rows: Lanes<Lanes<K>>,
     filled: usize,
 }
 
-/// What is known of a column beside its keys.
+/// A column's lower bound and counts.
 #[derive(Clone, Copy)]
-struct Head<K> {
-    floor: K,
+struct ColumnHead<K> {
+    lower: K,
     valid: u64,
-    /// How many more sieved rows reach this cell than the cell before it. Kept as differences, a
-    /// row costs two additions however many cells it has.
-    sieved_rows: i64,
+    /// The number of filtered rows that reach this cell, minus that of the cell before it. In this
+    /// difference array a row costs two additions, however many cells it has.
+    filtered_rows: i64,
 }
 
 /// The columns of one slab, each `stride` keys after the last.
 struct Columns<K> {
     isa: InstructionSet,
-    strips: Vec<Strip<K>>,
-    heads: Vec<Head<K>>,
+    strips: Vec<TransposeBuffer<K>>,
+    heads: Vec<ColumnHead<K>>,
     keys: Vec<K>,
     /// Where in `keys` each column ends.
     ends: Vec<usize>,
     stride: usize,
 }
 
-/// One cell's keys above its floor, in no order.
+/// One cell's keys above its lower bound, in no particular order.
 pub(super) struct Column<'a, K> {
     isa: InstructionSet,
     keys: &'a mut [K],
     scratch: &'a mut [K],
     pub len: usize,
-    /// All valid values, also those below the floor.
+    /// The number of the cell's valid values, including those that were filtered out.
     pub valid: u64,
-    ceiling: K,
-    /// Values that were not sent because they lie above a ceiling.
-    pub over: u64,
+    upper: K,
+    /// The number of values that were not sent because they lie above an upper bound.
+    pub above: u64,
 }
 
 impl<K: SortKey> Column<'_, K> {
@@ -80,56 +77,70 @@ impl<K: SortKey> Column<'_, K> {
         &self.keys[..self.len]
     }
 
-    /// Drops all other keys.
-    pub fn keys_above(&mut self, floor: K) -> &[K] {
-        (self.len, _) = vectorised!(self.isa, |simd| keep_above(simd, floor, self.keys, self.len));
+    /// Drops the keys that are not above `lower`, and returns the rest.
+    pub fn keys_above(&mut self, lower: K) -> &[K] {
+        (self.len, _) = vectorised!(self.isa, |simd| keep_above(simd, lower, self.keys, self.len));
         self.keys()
     }
 
-    /// The keys at two depths from the top, equal or adjacent, if they lie between the cut-offs.
-    pub fn at_depths(&mut self, [first, second]: [u64; 2]) -> Option<[K; 2]> {
-        let depths = [first.checked_sub(self.over)? as usize, (second - self.over) as usize];
-        (depths[1] < self.len)
-            .then(|| quickselect::at_depths(self.isa, self.keys, self.len, depths, self.scratch))
-            .filter(|[greater, _]| *greater <= self.ceiling)
+    /// Returns the keys at two equal or adjacent ranks, counted from the greatest key. `None` if
+    /// they lie outside the cell's bounds.
+    pub fn at_ranks_from_top(&mut self, [first, second]: [u64; 2]) -> Option<[K; 2]> {
+        let ranks_from_top =
+            [first.checked_sub(self.above)? as usize, (second - self.above) as usize];
+        (ranks_from_top[1] < self.len)
+            .then(|| {
+                quickselect::at_ranks_from_top(
+                    self.isa,
+                    self.keys,
+                    self.len,
+                    ranks_from_top,
+                    self.scratch,
+                )
+            })
+            .filter(|[greater, _]| *greater <= self.upper)
     }
 }
 
-/// The room for a column. It is an odd number of vectors, so that the ends of the columns do not
-/// compete for one set of the cache.
+/// The capacity of a column, in keys. It is an odd number of vectors, so that the ends of the
+/// columns do not all map to one cache set.
 fn stride(rows: usize) -> usize {
     ((rows.div_ceil(LANES) + 1) | 1) * LANES
 }
 
-/// A cell's column and its share of a strip; and at most 52 bytes for its head, end and counts.
+/// The memory for one cell: its column, its share of a strip, and at most 52 bytes for its head,
+/// end and counts.
 fn cell_bytes(rows: usize, key_bytes: usize) -> usize {
     (stride(rows) + LANES) * key_bytes + 52
 }
 
-/// The memory for a slab of `cells`, and the one column of scratch.
+/// The memory for a slab of `cells`, and for one more column as scratch space.
 pub(super) fn memory_bytes(cells: usize, rows: usize, key_bytes: usize) -> usize {
     SCAN_BYTES + (cells + 1) * cell_bytes(rows, key_bytes)
 }
 
-/// The cells of a slab: none, if even one does not fit.
+/// The number of cells in a slab, given `work_bytes` of memory. Zero if even one column does not
+/// fit.
 pub(super) fn slab_cells(
     rows: usize,
     key_bytes: usize,
     is_streamed: bool,
-    room_bytes: usize,
+    work_bytes: usize,
 ) -> usize {
     let cell_bytes = cell_bytes(rows, key_bytes);
-    let fitting = (room_bytes.saturating_sub(SCAN_BYTES) / cell_bytes).saturating_sub(1);
+    let fitting = (work_bytes.saturating_sub(SCAN_BYTES) / cell_bytes).saturating_sub(1);
     let cells = if is_streamed {
         fitting
     } else {
-        fitting.min(CACHED_CELLS.max(CACHED_BYTES / cell_bytes))
+        let tuning = &tuning().quantile;
+        fitting.min(tuning.slab_cells.max(tuning.slab_bytes / cell_bytes))
     };
     if cells > LANES { cells / LANES * LANES } else { cells }
 }
 
 impl Selection<'_> {
-    /// Shows `visit` the column of every cell, in order, with one pass for each `slab_cells`.
+    /// Calls `visit` with the column of every cell, in order. Each slab of `slab_cells` takes one
+    /// pass over the blocks.
     pub(super) fn for_each_column<K: SortKey>(
         &self,
         checked: &mut CheckedBlocks,
@@ -139,80 +150,78 @@ impl Selection<'_> {
         let (isa, rows) = (self.decoder.isa, self.cells.max_rows());
         let mut columns = Columns::new(isa, slab_cells.min(self.cells.count).max(1), stride(rows));
         let mut scratch = vec![K::zeroed(); columns.stride];
-        let mut table = self.table_beside::<K>(checked, columns.ends.len())?;
+        let mut table = self.row_table::<K>(checked, columns.ends.len())?;
         for slab in self.cells.slabs(columns.ends.len()) {
-            columns.clear(slab.clone().map(|cell| self.floor(cell)));
-            let mut scan = Scan::new(self.decoder, self.cells, slab.clone());
+            columns.clear(slab.clone().map(|cell| self.lower(cell)));
+            let mut scan = KeyScan::new(self.decoder, self.cells, slab.clone());
             match &mut table {
                 Some(table) => table.advance(&mut scan, &mut columns)?,
                 None => checked.pass(|blocks| scan.blocks(blocks, &mut columns))?,
             }
-            let over = scan.over.finish();
+            let above = scan.above.finish();
             columns.flush_all();
-            let mut sieved_rows = 0;
+            let mut filtered_rows = 0;
             for (place, (cell, keys)) in
                 slab.zip(columns.keys.chunks_mut(columns.stride)).enumerate()
             {
-                let Head { floor, mut valid, sieved_rows: more } = columns.heads[place];
+                let ColumnHead { lower, mut valid, filtered_rows: more } = columns.heads[place];
                 let mut len = columns.ends[place] - place * columns.stride;
-                sieved_rows += more;
-                valid += sieved_rows as u64;
+                filtered_rows += more;
+                valid += filtered_rows as u64;
                 if valid > rows as u64 || len as u64 > valid {
                     return Err(Error::Malformed("a cell has more values than rows"));
                 }
-                if sieved_rows > 0 {
+                if filtered_rows > 0 {
                     let missing;
-                    (len, missing) = vectorised!(isa, |simd| keep_above(simd, floor, keys, len));
+                    (len, missing) = vectorised!(isa, |simd| keep_above(simd, lower, keys, len));
                     valid -= missing;
                 }
-                let (ceiling, over) = (self.ceiling(cell), over[place]);
-                visit(
-                    cell,
-                    Column { isa, keys, scratch: &mut scratch, len, valid, ceiling, over },
-                )?;
+                let (upper, above) = (self.upper(cell), above[place]);
+                visit(cell, Column { isa, keys, scratch: &mut scratch, len, valid, upper, above })?;
             }
         }
         Ok(())
     }
 
-    /// A table of rows, if there are several slabs to repay it, and room for it beside one.
-    fn table_beside<'p, K: SortKey>(
+    /// Builds a [`RowTable`], if there are several slabs to use it and it fits in memory beside one
+    /// of them.
+    fn row_table<'p, K: SortKey>(
         &self,
         checked: &mut CheckedBlocks<'_, 'p>,
         slab_cells: usize,
-    ) -> Result<Option<Rows<'p>>, Error> {
+    ) -> Result<Option<RowTable<'p>>, Error> {
         let bytes = memory_bytes(slab_cells, self.cells.max_rows(), size_of::<K>())
             + rows::memory_bytes(self.cells);
         match checked.resident()? {
-            Some(blocks) if slab_cells < self.cells.count && bytes <= self.room_bytes => {
-                Rows::new(self.decoder, self.cells, blocks)
+            Some(blocks) if slab_cells < self.cells.count && bytes <= self.work_bytes => {
+                RowTable::new(self.decoder, self.cells, blocks)
             }
             _ => Ok(None),
         }
     }
 }
 
-/// Drops the keys that are missing or not above `floor`, as the keys of sieved rows were stored
-/// unchecked. Returns how many are left, and how many were missing.
+/// Drops the keys that are missing or not above `lower`, since the keys of filtered rows were
+/// stored unchecked. Returns how many are left, and how many were missing.
 #[inline(always)]
-fn keep_above<K: SortKey>(simd: impl Simd, floor: K, column: &mut [K], len: usize) -> (usize, u64) {
-    column[len..len + LANES].copy_from_slice(&[K::NO_FLOOR; LANES]);
+fn keep_above<K: SortKey>(simd: impl Simd, lower: K, column: &mut [K], len: usize) -> (usize, u64) {
+    column[len..len + LANES].copy_from_slice(&[K::NO_LOWER_BOUND; LANES]);
     let (mut kept, mut missing) = (0, 0);
     for start in (0..len).step_by(LANES) {
-        // The rows have pushed the columns out of the cache, and the next is about as long.
+        // Scanning the rows has evicted the columns from the cache, so prefetch the next column.
         prefetch(column, column.len() + start, 1);
         let keys = lanes_at(column, start);
-        let mask = simd.above(&keys, &[floor; LANES]);
+        let mask = simd.above(&keys, &[lower; LANES]);
         simd.compress(mask, &keys, cast_slice_mut(&mut column[kept..]));
         kept += mask.count_ones() as usize;
-        missing += u64::from(simd.above(&[K::NO_FLOOR; LANES], &keys).count_ones());
+        missing += u64::from(simd.above(&[K::NO_LOWER_BOUND; LANES], &keys).count_ones());
     }
     (kept, missing)
 }
 
 impl<K: SortKey> Columns<K> {
     fn new(isa: InstructionSet, cells: usize, stride: usize) -> Self {
-        let strip = Strip { rows: [[K::MISSING; LANES]; LANES], filled: 0 };
+        let strip = TransposeBuffer { rows: [[K::MISSING; LANES]; LANES], filled: 0 };
         let (strips, heads) = (vec![strip; cells.div_ceil(LANES)], Vec::with_capacity(cells));
         Columns {
             isa,
@@ -224,9 +233,13 @@ impl<K: SortKey> Columns<K> {
         }
     }
 
-    fn clear(&mut self, floors: impl Iterator<Item = K>) {
+    fn clear(&mut self, lower_bounds: impl Iterator<Item = K>) {
         self.heads.clear();
-        self.heads.extend(floors.map(|floor| Head { floor, valid: 0, sieved_rows: 0 }));
+        self.heads.extend(lower_bounds.map(|lower| ColumnHead {
+            lower,
+            valid: 0,
+            filtered_rows: 0,
+        }));
         self.ends.iter_mut().enumerate().for_each(|(cell, end)| *end = cell * self.stride);
     }
 
@@ -266,13 +279,13 @@ impl<K: SortKey> Columns<K> {
         let (rows, after) = aligned.as_chunks();
         let first = cell.div_ceil(LANES);
         if !before.is_empty() {
-            self.push_row(first - 1, &partly(cell % LANES, before));
+            self.push_row(first - 1, &partial_vector(cell % LANES, before));
         }
         for (index, row) in (first..).zip(rows) {
             self.push_row(index, row);
         }
         if !after.is_empty() {
-            self.push_row(first + rows.len(), &partly(0, after));
+            self.push_row(first + rows.len(), &partial_vector(0, after));
         }
     }
 
@@ -283,17 +296,18 @@ impl<K: SortKey> Columns<K> {
         for keys in vectors {
             head.append(simd, keys, &mut self.keys, &mut end);
         }
-        head.append(simd, &partly(0, rest), &mut self.keys, &mut end);
+        head.append(simd, &partial_vector(0, rest), &mut self.keys, &mut end);
         (self.heads[cell], self.ends[cell]) = (head, end);
     }
 }
 
-impl<K: SortKey> Head<K> {
-    /// Appends the keys that lie above the floor. Only a malformed block can overfill a column.
-    /// That spills into the next, but is found out by its length before anything is answered.
+impl<K: SortKey> ColumnHead<K> {
+    /// Appends the keys that lie above the lower bound. Only a malformed block can overfill a
+    /// column. It then overwrites the next one, which the check of its length finds before any
+    /// result is written.
     #[inline(always)]
     fn append(&mut self, simd: impl Simd, keys: &Lanes<K>, all: &mut [K], end: &mut usize) {
-        let kept = simd.above(keys, &[self.floor; LANES]);
+        let kept = simd.above(keys, &[self.lower; LANES]);
         prefetch_near(all, *end + 2 * LANES);
         if let Some(to) = all.get_mut(*end..*end + LANES) {
             simd.compress(kept, keys, cast_slice_mut(to));
@@ -303,9 +317,9 @@ impl<K: SortKey> Head<K> {
     }
 }
 
-/// A vector with `keys` from `lane` on, and the other lanes missing.
+/// Returns a vector that holds `keys` from `lane` on, and `MISSING` in its other lanes.
 #[inline(always)]
-fn partly<K: SortKey>(lane: usize, keys: &[K]) -> Lanes<K> {
+fn partial_vector<K: SortKey>(lane: usize, keys: &[K]) -> Lanes<K> {
     let mut lanes = [K::MISSING; LANES];
     lanes[lane..lane + keys.len()].copy_from_slice(keys);
     lanes
@@ -319,16 +333,16 @@ impl<K: SortKey> KeySink<K> for Columns<K> {
         });
     }
 
-    fn take_sieved(&mut self, cells: Range<usize>, places: &[u32], keys: &[K]) {
-        self.heads[cells.start].sieved_rows += 1;
+    fn take_filtered(&mut self, cells: Range<usize>, places: &[u32], keys: &[K]) {
+        self.heads[cells.start].filtered_rows += 1;
         if let Some(after) = self.heads.get_mut(cells.end) {
-            after.sieved_rows -= 1;
+            after.filtered_rows -= 1;
         }
         let (all, ends) = (&mut self.keys[..], &mut self.ends[cells]);
         for (&place, &key) in places.iter().zip(keys) {
             let end = ends[place as usize];
             ends[place as usize] = end + 1;
-            // Only just ahead: two lines for every column would overflow the first-level cache.
+            // Prefetch only a little ahead: two lines for every column would overflow the L1 cache.
             prefetch_near(all, end + 3);
             if let Some(to) = all.get_mut(end) {
                 *to = key;

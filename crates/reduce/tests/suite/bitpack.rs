@@ -1,4 +1,4 @@
-//! Squeezing gives back any bits, and saves what the values' spread allows.
+//! Bit-packing gives back any bits, and saves what the values' spread allows.
 
 use gridshift_grid::{Dtype, Encoding};
 use rand::prelude::*;
@@ -14,7 +14,7 @@ const CELLS: u64 = 5625;
 fn share(dtype: Dtype, cells: u64, mut bits: impl FnMut(u64) -> u64) -> f64 {
     let case = Case::table(Encoding::plain(dtype), &[], [1, cells, 1], |_, cell| bits(cell));
     let run = Run::plain(&case);
-    run.squeezed_len(&run.blocks[0]) as f64 / run.blocks[0].len() as f64
+    run.compressed_len(&run.blocks[0]) as f64 / run.blocks[0].len() as f64
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn every_width_shift_and_pair_of_ends_comes_back() {
             let odd = [0, u64::MAX, 1 << (width - 1), rng.random()];
             let (odd, odd_share) = (&odd[rng.random_range(0..4)..], rng.random::<f64>().powi(3));
             let left = share(dtype, cells, |cell| match rng.random_bool(odd_share) {
-                // Flat blocks first, so that even the widest blocks are in a block that is squeezed.
+                // Flat blocks first, so that even the widest blocks are in a block that is bit-packed.
                 _ if cell < 1024 => base,
                 true => *odd.choose(rng).unwrap(),
                 false => base ^ rng.random::<u64>().unbounded_shr(64 - bits).unbounded_shl(shift),

@@ -1,19 +1,19 @@
-//! Cut-offs save bytes on any data read in a random order, and never change an answer.
+//! Bounds save bytes on any data read in a random order, and never change an answer.
 
 use gridshift_grid::{Dtype, Encoding};
 use gridshift_reduce::{Error, InstructionSet, Reduction};
 use rand::prelude::*;
 
 use crate::{
-    audit::damage,
     case::{Case, bits_of},
+    coverage::damage,
     run::Run,
 };
 
-const HOURS: u64 = 8760;
+pub const HOURS: u64 = 8760;
 const CELLS: u64 = 37;
 
-fn year(
+pub fn year(
     encoding: &Encoding,
     q: f64,
     hours_per_input: u64,
@@ -25,26 +25,30 @@ fn year(
     Case::table(encoding.clone(), &ops, [HOURS, CELLS, hours_per_input], bits)
 }
 
-fn trend(hour: f64, noise: f64) -> f64 {
+pub fn trend(hour: f64, noise: f64) -> f64 {
     hour + 500.0 * noise
 }
 
-fn shuffled(case: &Case) -> Vec<usize> {
+pub fn shuffled(case: &Case) -> Vec<usize> {
     let mut order: Vec<usize> = (0..case.inputs.len()).collect();
     order.shuffle(&mut StdRng::seed_from_u64(4));
     order
 }
 
-fn sieved<'a>(case: &'a Case, order: &[usize], mut before_batch: impl FnMut(&mut Run)) -> Run<'a> {
+fn filtered<'a>(
+    case: &'a Case,
+    order: &[usize],
+    mut before_batch: impl FnMut(&mut Run),
+) -> Run<'a> {
     let mut run = Run::new(case);
-    let mut stages = run.kernel.cutoff_stages(&case.tile, order.len() as u64);
+    let mut stages = run.exchange().feedback_schedule(&case.tile, order.len() as u64);
     for batch in order.chunks(order.len().div_ceil(300)) {
         before_batch(&mut run);
-        run.pack(batch);
+        run.send(batch);
         let share = run.sent.elements as f64 / case.tile.region.elements() as f64;
         if stages.first().is_some_and(|&stage| share >= stage) {
             stages.remove(0);
-            run.raise_cutoffs(order.len() as u64).unwrap();
+            run.update_feedback(order.len() as u64).unwrap();
         }
     }
     run
@@ -53,16 +57,16 @@ fn sieved<'a>(case: &'a Case, order: &[usize], mut before_batch: impl FnMut(&mut
 /// Checks the answer, and returns the share of the input's bytes that were sent.
 fn share_sent(case: &Case) -> f64 {
     let rng = &mut StdRng::seed_from_u64(5);
-    let mut run = sieved(case, &shuffled(case), |run| run.move_to_random_machine(rng));
+    let mut run = filtered(case, &shuffled(case), |run| run.move_to_random_machine(rng));
     let expected = Run::plain(case).finish().unwrap();
     assert_eq!(run.sent.valid, expected.valid);
     for isa in InstructionSet::available() {
         run.move_to_random_machine(rng);
-        run.kernel = run.kernel.with_instruction_set(isa);
+        run.isa = isa;
         assert_eq!(run.finish().unwrap(), expected);
         run.blocks.shuffle(rng);
-        if run.kernel.merged_bound(&case.tile).is_some() {
-            run.merge(run.blocks.len() / 2).unwrap();
+        if run.can_compact() {
+            run.compact(run.blocks.len() / 2).unwrap();
             assert_eq!(run.finish().unwrap(), expected);
         }
     }
@@ -83,7 +87,7 @@ fn either_tail_of_any_type_sends_a_fraction() {
             let (mut case, width) = (year(&encoding, q, 1, trend), encoding.dtype.bytes() as f64);
             let share = share_sent(&case);
             assert!(share < 0.12 + 0.55 / width, "{share} of {encoding:?}");
-            // The extreme lies above any ceiling.
+            // The extreme lies above any upper bound.
             case.ops[1] = if q > 0.5 { Reduction::of("max") } else { Reduction::of("min") };
             let share = share_sent(&case);
             assert!(share < 0.2 + 0.45 / width, "{share} of {encoding:?} with its extreme");
@@ -94,7 +98,7 @@ fn either_tail_of_any_type_sends_a_fraction() {
 }
 
 #[test]
-fn a_median_is_cut_off_on_both_sides() {
+fn a_median_is_bounded_on_both_sides() {
     for dtype in [Dtype::F32, Dtype::F64, Dtype::I16] {
         let share = share_sent(&year(&Encoding::plain(dtype), 0.5, 1, trend));
         assert!(share < 0.3 + 0.6 / dtype.bytes() as f64, "{share} of {dtype:?}");
@@ -118,11 +122,11 @@ fn hours_of_which_nothing_valid_is_sent_still_count() {
             };
             let case =
                 Case::table(encoding.clone(), &[Reduction::quantile([q])], [1500, 300, 1], bits);
-            let mut run = sieved(&case, &shuffled(&case), |_| ());
+            let mut run = filtered(&case, &shuffled(&case), |_| ());
             let expected = Run::plain(&case).finish().unwrap();
-            assert!(run.cutoffs.is_some());
+            assert!(run.feedback.is_some());
             for isa in InstructionSet::available() {
-                run.kernel = run.kernel.with_instruction_set(isa);
+                run.isa = isa;
                 assert_eq!(run.finish().unwrap(), expected, "{q} of {encoding:?}");
             }
         }
@@ -130,20 +134,20 @@ fn hours_of_which_nothing_valid_is_sent_still_count() {
 }
 
 #[test]
-fn a_median_misses_below_its_floor_and_above_its_ceiling() {
+fn a_median_misses_below_its_lower_and_above_its_upper_bound() {
     for sign in [1.0, -1.0] {
         let case =
             year(&Encoding::plain(Dtype::F32), 0.5, 1, |hour, noise| sign * trend(hour, noise));
-        let mut run = sieved(&case, &(0..case.inputs.len()).collect::<Vec<_>>(), |_| ());
-        for room_bytes in [None, Some(0)] {
-            run.room_bytes = room_bytes;
+        let mut run = filtered(&case, &(0..case.inputs.len()).collect::<Vec<_>>(), |_| ());
+        for work_bytes in [None, Some(0)] {
+            run.work_bytes = work_bytes;
             assert_eq!(run.finish(), Err(Error::FeedbackFailed));
         }
     }
 }
 
 #[test]
-fn ties_and_missing_values_cost_little_more_than_no_cutoffs() {
+fn ties_and_missing_values_cost_little_more_than_no_bounds() {
     let rain = |_, noise| if noise < 0.95 { 0.0 } else { noise };
     let sea_ice = |_, noise| if noise < 0.99 { f64::NAN } else { noise };
     for value in [rain, sea_ice] {
@@ -155,7 +159,7 @@ fn ties_and_missing_values_cost_little_more_than_no_cutoffs() {
 fn chunks_of_many_hours_weaken_the_bound_and_do_not_break_it() {
     let share = |hours| share_sent(&year(&Encoding::plain(Dtype::F32), 0.9, hours, trend));
     assert!(share(1) < share(6) && share(6) < share(24) && share(24) < 0.75);
-    // Even months can be sieved: a tenth of the year cannot fill more than a third of four of them.
+    // Even months can be filtered: a tenth of the year cannot fill more than a third of four of them.
     assert!(share(24) < share(730) && share(730) < 0.75);
 }
 
@@ -165,12 +169,12 @@ fn requests_that_need_every_value_have_no_stages() {
     let p90 = Reduction::quantile([0.9]);
     for ops in [
         vec![],
-        vec![Reduction::quantile([0.1, 0.9])],
+        vec![Reduction::quantile([0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9])],
         vec![p90.clone(), Reduction::of("mean")],
         vec![p90, Reduction::of("min")],
     ] {
         case.ops = ops;
-        assert!(Run::new(&case).kernel.cutoff_stages(&case.tile, HOURS).is_empty());
+        assert!(Run::new(&case).exchange().feedback_schedule(&case.tile, HOURS).is_empty());
     }
 }
 
@@ -180,13 +184,13 @@ fn a_sample_that_is_not_random_misses_and_says_so() {
     let coldest_first: Vec<usize> = (0..case.inputs.len()).collect();
     let hottest_first = coldest_first.iter().rev().copied().collect();
     for order in [coldest_first, hottest_first] {
-        let mut run = sieved(&case, &order, |_| ());
-        for is_merged in [false, true] {
-            if is_merged {
-                run.merge(run.blocks.len()).unwrap();
+        let mut run = filtered(&case, &order, |_| ());
+        for is_compacted in [false, true] {
+            if is_compacted {
+                run.compact(run.blocks.len()).unwrap();
             }
-            for room_bytes in [None, Some(0)] {
-                run.room_bytes = room_bytes;
+            for work_bytes in [None, Some(0)] {
+                run.work_bytes = work_bytes;
                 assert_eq!(run.finish(), Err(Error::FeedbackFailed));
             }
         }
@@ -194,24 +198,24 @@ fn a_sample_that_is_not_random_misses_and_says_so() {
 }
 
 #[test]
-fn nothing_is_proved_against_older_cutoffs_than_were_used() {
+fn nothing_is_proved_against_older_bounds_than_were_used() {
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
     let mut first = None;
     let mut run =
-        sieved(&case, &shuffled(&case), |run| first = first.take().or(run.cutoffs.clone()));
+        filtered(&case, &shuffled(&case), |run| first = first.take().or(run.feedback.clone()));
     for stale in [first, None] {
-        run.cutoffs = stale;
+        run.feedback = stale;
         assert_eq!(run.finish(), Err(Error::FeedbackFailed));
     }
 }
 
 #[test]
-fn damaged_sieved_blocks_never_panic() {
+fn damaged_filtered_blocks_never_panic() {
     let rng = &mut StdRng::seed_from_u64(6);
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
-    let mut run = sieved(&case, &shuffled(&case), |_| ());
+    let mut run = filtered(&case, &shuffled(&case), |_| ());
     let sound = run.blocks.pop().unwrap();
-    run.merge(run.blocks.len()).unwrap();
+    run.compact(run.blocks.len()).unwrap();
     let mut refused = 0;
     for _ in 0..300 {
         run.blocks.push(sound.clone());

@@ -1,13 +1,13 @@
-//! Reading the bitmaps of sieved blocks, from any bit on.
+//! Reading the bitmaps of filtered blocks, from any bit offset.
 
 use crate::{block::ElementSpan, layout::cells::Direction, values::key::unaligned};
 
-/// For each cell, a count of the bits that bitmaps have for it.
+/// For each cell, the number of its bits that are set (or clear) in a series of bitmaps.
 pub(super) struct BitCounts {
-    /// Narrow counts fill a vector better. They are settled before they can overflow.
+    /// 32-bit counts fill a vector better. They are added to `totals` before they can overflow.
     recent: Vec<u32>,
     recent_rows: u32,
-    settled: Vec<u64>,
+    totals: Vec<u64>,
 }
 
 impl BitCounts {
@@ -15,7 +15,7 @@ impl BitCounts {
     const STEP: usize = 32;
 
     pub fn new(cells: usize) -> Self {
-        BitCounts { recent: vec![0; cells + Self::STEP], recent_rows: 0, settled: vec![0; cells] }
+        BitCounts { recent: vec![0; cells + Self::STEP], recent_rows: 0, totals: vec![0; cells] }
     }
 
     /// Counts the bits of `span` that equal `wanted`.
@@ -27,7 +27,7 @@ impl BitCounts {
             let flip = if wanted { 0 } else { (1 << len) - 1 };
             let bits = (bits_at(bitmap, start + done, len) ^ flip) as u32;
             match direction {
-                Direction::Along => self.settled[cell] += u64::from(bits.count_ones()),
+                Direction::Along => self.totals[cell] += u64::from(bits.count_ones()),
                 Direction::Across => {
                     let counts = &mut self.recent[cell + done..][..Self::STEP];
                     for (bit, count) in counts.iter_mut().enumerate() {
@@ -38,29 +38,29 @@ impl BitCounts {
         }
         self.recent_rows += 1;
         if self.recent_rows == u32::from(u16::MAX) {
-            self.settle();
+            self.flush();
         }
     }
 
-    /// Adds counts that were made elsewhere, from the first cell on.
-    pub fn absorb(&mut self, counts: &[u64]) {
-        self.settled.iter_mut().zip(counts).for_each(|(settled, count)| *settled += count);
+    /// Adds counts that were made elsewhere, starting at the first cell.
+    pub fn add_counts(&mut self, counts: &[u64]) {
+        self.totals.iter_mut().zip(counts).for_each(|(totals, count)| *totals += count);
     }
 
     pub fn finish(mut self) -> Vec<u64> {
-        self.settle();
-        self.settled
+        self.flush();
+        self.totals
     }
 
-    fn settle(&mut self) {
-        for (settled, recent) in self.settled.iter_mut().zip(&mut self.recent) {
-            *settled += u64::from(std::mem::take(recent));
+    fn flush(&mut self) {
+        for (totals, recent) in self.totals.iter_mut().zip(&mut self.recent) {
+            *totals += u64::from(std::mem::take(recent));
         }
         self.recent_rows = 0;
     }
 }
 
-/// The `len` bits from bit `start` on. At most 56.
+/// Returns `len` bits of `bitmap`, at most 56, starting at bit `start`.
 #[inline(always)]
 pub(super) fn bits_at(bitmap: &[u8], start: usize, len: usize) -> u64 {
     word_at(bitmap, start / 8) >> (start % 8) & ((1 << len) - 1)
@@ -71,7 +71,7 @@ pub(super) fn word_at(bytes: &[u8], start: usize) -> u64 {
     bytemuck::pod_read_unaligned(&bytes[start..start + 8])
 }
 
-/// How many of the first `bits` are set.
+/// Counts the set bits among the first `bits` of `bitmap`.
 #[inline(always)]
 pub(super) fn ones(bitmap: &[u8], bits: usize) -> usize {
     let mut count = (word_at(bitmap, bits / 64 * 8) & ((1 << (bits % 64)) - 1)).count_ones();

@@ -1,89 +1,91 @@
-//! One pass over a tile's blocks, of any kind, that turns the elements of a slab into keys.
+//! One pass over a tile's blocks, of any kind, that turns the elements of a slab of cells into keys.
 
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
 
-use super::{
-    bits::{BitCounts, bits_at, ones, word_at},
-    top_k,
-};
+use super::bits::{BitCounts, bits_at, ones, word_at};
 use crate::{
     Error,
-    block::{Block, Body, ElementSpan, FilterBitmaps, RANK_STEP, RUN},
+    block::{Block, BlockBody, ElementSpan, FilterBitmaps, RANK_STEP, RUN},
     layout::cells::{Cells, Direction},
+    quantile::top_k,
     simd::{LANES, Simd, prefetch, vectorised},
     values::decode::ValueDecoder,
     values::key::SortKey,
 };
 
-/// Spans are queued, so that their bytes can be asked for well before they are needed.
-const QUEUE: usize = 64;
+/// Spans wait in a queue of this length, so that their bytes can be prefetched.
+const QUEUE_LEN: usize = 64;
+/// How many spans or blocks ahead are prefetched.
 const SPANS_AHEAD: usize = 4;
 
-/// More than a scan allocates.
+/// An upper bound on the memory that a [`KeyScan`] allocates.
 pub(super) const SCAN_BYTES: usize = 32 << 10;
 
-/// Takes keys, `MISSING` among them. Cells count from the start of the slab.
+/// Receives the keys of a scan, including `MISSING` ones. Cells count from the start of the slab.
 pub(super) trait KeySink<K> {
+    /// Takes keys that go to consecutive cells from `cell` on, or all to `cell`.
     fn take(&mut self, cell: usize, direction: Direction, keys: &[K]);
-    /// Takes a row of which only the keys at `places` were sent. The others are valid.
-    fn take_sieved(&mut self, cells: Range<usize>, places: &[u32], keys: &[K]);
-    /// Counts valid values that a merge or a sieve has left out.
+    /// Takes a filtered row, of which only the keys at `places` were sent. All others are valid.
+    fn take_filtered(&mut self, cells: Range<usize>, places: &[u32], keys: &[K]);
+    /// Counts valid values that compaction or a filter has left out.
     fn count_unseen(&mut self, cell: usize, count: u64);
 }
 
-/// A span, and the block that it lies in.
-pub(super) struct Queued<'a> {
+/// A span of elements, with the parts of its block that are needed to read it.
+pub(super) struct QueuedSpan<'a> {
     pub span: ElementSpan,
     /// The block's elements. [`Self::locate`] drops those that come before the span.
     pub elements: &'a [u8],
     /// How many of the span's elements were sent.
     pub sent: usize,
-    pub marks: Option<FilterBitmaps<'a>>,
+    pub bitmaps: Option<FilterBitmaps<'a>>,
 }
 
 /// Turns the elements of one slab into keys.
 #[repr(C, align(64))]
-pub(super) struct Scan<'a, K> {
+pub(super) struct KeyScan<'a, K> {
     dense: [K; RUN],
     places: [u32; RUN + LANES],
-    /// For each cell, the values that lie above its ceiling.
-    pub over: BitCounts,
+    /// For each cell, the number of values that lie above its upper bound.
+    pub above: BitCounts,
     pub decoder: &'a ValueDecoder,
     cells: &'a Cells,
     pub slab: Range<usize>,
 }
 
-impl<'a, K: SortKey> Scan<'a, K> {
+impl<'a, K: SortKey> KeyScan<'a, K> {
     pub fn new(decoder: &'a ValueDecoder, cells: &'a Cells, slab: Range<usize>) -> Self {
         let (dense, places) = ([K::MISSING; RUN], [0; RUN + LANES]);
-        Scan { dense, places, over: BitCounts::new(slab.len()), decoder, cells, slab }
+        KeyScan { dense, places, above: BitCounts::new(slab.len()), decoder, cells, slab }
     }
 
     pub fn blocks(&mut self, blocks: &[&[u8]], sink: &mut impl KeySink<K>) -> Result<(), Error> {
         let (cells, slab) = (self.cells, self.slab.clone());
-        let mut queue = Vec::with_capacity(QUEUE);
+        let mut queue = Vec::with_capacity(QUEUE_LEN);
         let mut outcome = Ok(());
         for (index, block) in blocks.iter().enumerate() {
             blocks.get(index + SPANS_AHEAD).inspect(|next| prefetch(next, 0, 128));
-            let (pieces, elements, marks) =
+            let (pieces, elements, bitmaps) =
                 match Block::parse(block, self.decoder.element_bytes())?.body {
-                    Body::Plain { pieces, elements } => (pieces, elements, None),
-                    Body::Filtered { pieces, marks, elements } => (pieces, elements, Some(marks)),
-                    Body::Partial { tail_index, tail_keys, .. } => {
-                        replay_tails(tail_index, tail_keys, &slab, &mut self.dense, sink)?;
+                    BlockBody::Plain { pieces, elements } => (pieces, elements, None),
+                    BlockBody::Filtered { pieces, bitmaps, elements } => {
+                        (pieces, elements, Some(bitmaps))
+                    }
+                    BlockBody::Partial { top_k_index, top_k_keys, .. } => {
+                        replay_top_k(top_k_index, top_k_keys, &slab, &mut self.dense, sink)?;
                         continue;
                     }
                 };
             pieces.for_each_span(cells, &slab, |span| {
-                if let Some(marks) = marks {
+                if let Some(bitmaps) = bitmaps {
                     let step = span.start / RANK_STEP;
-                    prefetch(marks.ranks, 8 * step, 1);
-                    prefetch_bits(marks, step * RANK_STEP..span.start + span.len);
+                    prefetch(bitmaps.rank_directory, 8 * step, 1);
+                    prefetch_bits(bitmaps, step * RANK_STEP..span.start + span.len);
                 }
-                queue.push(Queued { span, elements, sent: span.len, marks });
-                if queue.len() == QUEUE {
+                queue.push(QueuedSpan { span, elements, sent: span.len, bitmaps });
+                if queue.len() == QUEUE_LEN {
                     outcome = outcome.clone().and(self.drain(&mut queue, sink));
                 }
             })?;
@@ -91,9 +93,13 @@ impl<'a, K: SortKey> Scan<'a, K> {
         outcome.and(self.drain(&mut queue, sink))
     }
 
-    fn drain(&mut self, queue: &mut Vec<Queued>, sink: &mut impl KeySink<K>) -> Result<(), Error> {
+    fn drain(
+        &mut self,
+        queue: &mut Vec<QueuedSpan>,
+        sink: &mut impl KeySink<K>,
+    ) -> Result<(), Error> {
         let width = self.decoder.element_bytes();
-        let fetch = |queued: &Queued| prefetch(queued.elements, 0, queued.sent * width);
+        let fetch = |queued: &QueuedSpan| prefetch(queued.elements, 0, queued.sent * width);
         let outcome = vectorised!(self.decoder.isa, |simd| {
             for queued in queue.iter_mut() {
                 queued.locate(width)?;
@@ -109,28 +115,29 @@ impl<'a, K: SortKey> Scan<'a, K> {
         outcome
     }
 
-    /// Takes `span`, whose elements are the first of `from`. Returns how many of them were sent.
+    /// Feeds `sink` the keys of `span`, whose elements are the first of `from`. Returns how many of
+    /// them were sent.
     #[inline(always)]
     pub fn span(
         &mut self,
         simd: impl Simd,
         span: ElementSpan,
-        from: &Queued,
+        from: &QueuedSpan,
         sink: &mut impl KeySink<K>,
     ) -> usize {
         let ElementSpan { start, len, cell, direction, .. } = span;
-        let sent = match (&from.marks, direction) {
+        let sent = match (&from.bitmaps, direction) {
             (None, _) => len,
             (Some(_), Direction::Along) => from.sent,
-            (Some(marks), _) => list_places(simd, marks.kept, start, len, &mut self.places),
+            (Some(bitmaps), _) => list_places(simd, bitmaps.kept, start, len, &mut self.places),
         };
-        if let Some(FilterBitmaps { over: bitmap @ [_, ..], .. }) = from.marks {
-            self.over.add(bitmap, true, span);
+        if let Some(FilterBitmaps { above: bitmap @ [_, ..], .. }) = from.bitmaps {
+            self.above.add(bitmap, true, span);
         }
         self.decoder.keys(from.elements, &mut self.dense[..sent.next_multiple_of(LANES)]);
         let keys = &self.dense[..sent];
         if sent < len && direction == Direction::Across {
-            sink.take_sieved(cell..cell + len, &self.places, keys);
+            sink.take_filtered(cell..cell + len, &self.places, keys);
         } else {
             sink.take(cell, direction, keys);
             sink.count_unseen(cell, (len - sent) as u64);
@@ -140,16 +147,16 @@ impl<'a, K: SortKey> Scan<'a, K> {
 }
 
 #[inline(always)]
-pub(super) fn prefetch_bits(marks: FilterBitmaps, bits: Range<usize>) {
-    for bitmap in [marks.kept, marks.over] {
+pub(super) fn prefetch_bits(bitmaps: FilterBitmaps, bits: Range<usize>) {
+    for bitmap in [bitmaps.kept, bitmaps.above] {
         if !bitmap.is_empty() {
             prefetch(bitmap, bits.start / 8, bits.len() / 8 + 8);
         }
     }
 }
 
-/// Gives `sink` the tails of a partial, for the cells of `slab`.
-fn replay_tails<K: SortKey>(
+/// Feeds `sink` the top-k keys of a compacted block, for the cells of `slab`.
+fn replay_top_k<K: SortKey>(
     index: &[u8],
     keys: &[u8],
     slab: &Range<usize>,
@@ -168,7 +175,7 @@ fn replay_tails<K: SortKey>(
     Ok(())
 }
 
-/// Lists which of the `len` bits from `start` on are set, and returns their number.
+/// Lists the offsets of the set bits among `len` bits from `start` on, and returns their number.
 #[inline(always)]
 fn list_places(
     simd: impl Simd,
@@ -198,20 +205,22 @@ fn list_places(
     listed
 }
 
-impl Queued<'_> {
-    /// Finds where the span's elements start and how many were sent, by the ranks if it is sieved.
+impl QueuedSpan<'_> {
+    /// Finds where the span's elements start, and how many were sent. In a filtered block that
+    /// takes a rank query on its bitmap.
     #[inline(always)]
     pub fn locate(&mut self, width: usize) -> Result<(), Error> {
-        const OVERDRAWN: Error = Error::Malformed("its bitmap names more elements than it holds");
+        const TOO_FEW_ELEMENTS: Error =
+            Error::Malformed("its bitmap names more elements than it holds");
         let ElementSpan { mut start, len, .. } = self.span;
-        if let Some(FilterBitmaps { ranks, kept: bitmap, .. }) = self.marks {
+        if let Some(FilterBitmaps { rank_directory, kept: bitmap, .. }) = self.bitmaps {
             let step = start / RANK_STEP;
             let counted = &bitmap[step * RANK_STEP / 8..];
             let before = ones(counted, start % RANK_STEP);
             self.sent = ones(counted, start % RANK_STEP + len) - before;
-            start = (word_at(ranks, 8 * step) as usize).saturating_add(before);
+            start = (word_at(rank_directory, 8 * step) as usize).saturating_add(before);
         }
-        self.elements = self.elements.get(start.saturating_mul(width)..).ok_or(OVERDRAWN)?;
-        if self.sent * width <= self.elements.len() { Ok(()) } else { Err(OVERDRAWN) }
+        self.elements = self.elements.get(start.saturating_mul(width)..).ok_or(TOO_FEW_ELEMENTS)?;
+        if self.sent * width <= self.elements.len() { Ok(()) } else { Err(TOO_FEW_ELEMENTS) }
     }
 }

@@ -1,0 +1,200 @@
+//! The exchange of reductions that have accumulators.
+
+use std::sync::Arc;
+
+use gridshift_grid::Tile;
+use gridshift_tuning::tuning;
+
+use super::{Aggregates, PartialAggregate};
+use crate::{
+    BatchSet, BlockCodec, BlockInputs, BlockReceiver, BlockSender, Blocks, Chunk, Error, Exchange,
+    PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
+    block::{
+        BATCH_WORD_BYTES, BlockBuilder, BlockKind, PREAMBLE_BYTES,
+        bitpack::BitPacking,
+        check::{CheckedBlocks, beside_check, with_check},
+        coverage::BoundsHistory,
+        max_compacted_bytes, max_partial_bytes,
+        writer::{max_values_bytes, write_plain},
+    },
+    exchange::{ForTile, outputs::Outputs},
+    layout::{cells::Cells, inputs::TileInputs},
+    output::ResultWriter,
+    values::decode::ValueDecoder,
+};
+
+/// Readers send partial aggregates, or else values that the owners aggregate.
+#[derive(Debug)]
+pub(crate) struct PartialAggregation {
+    aggregates: Aggregates,
+    decoder: ValueDecoder,
+    codec: BitPacking,
+    outputs: Outputs,
+    /// Whether readers aggregate. Owners take blocks of either kind.
+    pub at_readers: bool,
+}
+
+impl PartialAggregation {
+    pub fn new(
+        aggregates: Aggregates,
+        decoder: ValueDecoder,
+        outputs: Outputs,
+        at_readers: bool,
+    ) -> Self {
+        Self { aggregates, codec: BitPacking(decoder.clone()), decoder, outputs, at_readers }
+    }
+
+    /// The costs for a tile, if the batch set of a reader's partial aggregate has `batch_words`.
+    pub fn costs_of(&self, cells: &Cells, batch_words: u64) -> TileCosts {
+        let Self { aggregates, decoder, .. } = self;
+        let cell_bytes = aggregates.cell_bytes(decoder).encoded;
+        let memory_bytes = aggregates.memory_bytes(decoder, cells.count);
+        let work_bytes =
+            with_check(memory_bytes.min(tuning().quantile.min_work_bytes)..memory_bytes);
+        let partial = || PartialCosts {
+            memory_bytes: memory_bytes as u64,
+            block_bytes: max_partial_bytes(cells, cell_bytes, batch_words),
+            expected_block_bytes: (PREAMBLE_BYTES
+                + BATCH_WORD_BYTES
+                + cells.count * aggregates.usual_record_bytes(decoder))
+                as u64,
+        };
+        TileCosts {
+            values: (!self.at_readers).then(|| max_values_bytes(decoder, 0)),
+            partial: self.at_readers.then(partial),
+            compacted_bytes: Some(max_compacted_bytes(cells, cell_bytes)),
+            resident_work_bytes: work_bytes.clone(),
+            streamed_work_bytes: work_bytes,
+            ..TileCosts::default()
+        }
+    }
+
+    /// Writes a block of all of the round's values, for the owner to aggregate.
+    pub fn write_plain(&self, cells: &Cells, round: &BlockInputs, out: &mut [u8]) -> WrittenBlock {
+        // Pieces that are stacked share one entry, and so lose their positions.
+        let inputs =
+            if self.aggregates.use_positions() { TileInputs::unstacked } else { TileInputs::new };
+        write_plain(&self.decoder, &inputs(cells, round.chunks), round.number, out)
+    }
+
+    /// Empty accumulators for a reader.
+    pub fn partial(&self, cells: Cells) -> PartialAggregate {
+        PartialAggregate::new(&self.aggregates, self.decoder.clone(), cells)
+    }
+
+    /// Merges `blocks` into one partial aggregate, and returns its length.
+    pub fn compact(
+        &self,
+        cells: &Cells,
+        blocks: &[&[u8]],
+        work_bytes: u64,
+        out: &mut [u8],
+    ) -> Result<usize, Error> {
+        let Self { aggregates, decoder, .. } = self;
+        let mut checked =
+            CheckedBlocks::new(Blocks::Resident(blocks), cells, decoder.element_bytes(), None);
+        let (batches, coverage) = checked.totals()?;
+        let mut builder = BlockBuilder::new(out, batches.words()).ok_or(Error::CannotCompact)?;
+        // The two sections of top-k keys stay empty.
+        builder.skip_sections(2);
+        let mut len = 0;
+        aggregates.for_each_slab(
+            decoder,
+            cells,
+            &mut checked,
+            beside_check(work_bytes),
+            |slab| {
+                len += slab.encode(&mut builder.rest()[len..]).ok_or(Error::CannotCompact)?;
+                Ok(())
+            },
+        )?;
+        builder.close_section(len).ok_or(Error::CannotCompact)?;
+        Ok(builder.seal(BlockKind::Partial, coverage))
+    }
+
+    /// Writes the results and the counts, and returns the number of elements behind them.
+    pub fn finish(
+        &self,
+        cells: &Cells,
+        blocks: Blocks,
+        expected: &BatchSet,
+        work_bytes: u64,
+        writer: &mut ResultWriter,
+    ) -> Result<u64, Error> {
+        let Self { aggregates, decoder, .. } = self;
+        let expected = Some((expected, BoundsHistory::default()));
+        let mut checked = CheckedBlocks::new(blocks, cells, decoder.element_bytes(), expected);
+        aggregates.for_each_slab(
+            decoder,
+            cells,
+            &mut checked,
+            beside_check(work_bytes),
+            |slab| {
+                slab.finish(aggregates, cells, writer)?;
+                slab.counts().for_each(|(cell, count)| writer.set_count(cell, count));
+                Ok(())
+            },
+        )?;
+        Ok(checked.totals()?.1.elements)
+    }
+}
+
+impl Exchange for PartialAggregation {
+    fn name(&self) -> String {
+        "partial aggregation".into()
+    }
+
+    fn costs(&self, tile: &Tile) -> TileCosts {
+        self.costs_of(&Cells::new(tile), 1)
+    }
+
+    fn codec(&self) -> &dyn BlockCodec {
+        &self.codec
+    }
+
+    fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
+        if self.at_readers {
+            Box::new(self.partial(Cells::new(tile)))
+        } else {
+            ForTile::boxed(self, tile)
+        }
+    }
+
+    fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
+        ForTile::boxed(self, tile)
+    }
+}
+
+impl BlockSender for PartialAggregate {
+    fn add(&mut self, chunks: &[Chunk]) {
+        PartialAggregate::add(self, chunks);
+    }
+
+    fn write(&mut self, round: &BlockInputs, _: &mut [u8], out: &mut [u8]) -> WrittenBlock {
+        self.pack(&BatchSet::from_iter([round.number]), out)
+    }
+}
+
+impl BlockSender for ForTile<Arc<PartialAggregation>> {
+    fn write(&mut self, round: &BlockInputs, _: &mut [u8], out: &mut [u8]) -> WrittenBlock {
+        self.exchange.write_plain(&self.cells, round, out)
+    }
+}
+
+impl BlockReceiver for ForTile<&PartialAggregation> {
+    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
+        self.exchange.compact(&self.cells, blocks, work_bytes, out)
+    }
+
+    fn finish(
+        &self,
+        tile: Received,
+        expected: &BatchSet,
+        out: &mut [&mut [u8]],
+    ) -> Result<TileCounts, Error> {
+        let Self { exchange, cells } = self;
+        exchange.outputs.write(cells, out, |writer| {
+            exchange.finish(cells, tile.blocks, expected, tile.work_bytes, writer)
+        })
+    }
+}

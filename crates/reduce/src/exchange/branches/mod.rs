@@ -1,0 +1,134 @@
+//! One scan that feeds several branches: groups of quantiles, each with its own bounds, and partial
+//! aggregates (journal 064).
+//!
+//! ```text
+//!                 part 0         part 1      part 2      last part
+//!   first round   every value                                            no bounds yet
+//!   later round                  near p10    near p90
+//!   last round                   near p10    near p90    accumulators    of all the batch's rounds
+//! ```
+//!
+//! A block is a container with a part for each branch, in that branch's own format. Unfiltered
+//! values are the same for all branches, so they are sent once, as part 0. Each branch checks by
+//! itself that it has seen every element exactly once.
+
+mod container;
+mod receiver;
+mod sender;
+
+use std::{ops::Range, sync::Arc};
+
+use gridshift_grid::Tile;
+
+use self::{container::ContainerFormat, sender::BranchSender};
+use super::{ForTile, outputs::Outputs};
+use crate::{
+    BlockCodec, BlockReceiver, BlockSender, Exchange, ExchangeOptions, FeedbackCosts, LinearBytes,
+    MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts,
+    aggregate::PartialAggregation,
+    block::{BATCH_WORD_BYTES, bitpack::BitPacking},
+    layout::cells::Cells,
+    quantile::{OrderStatistics, schedule},
+};
+
+/// The index of the part that holds unfiltered values. Branch `n` has part `n + 1`.
+const SHARED_PART: usize = 0;
+/// The most words in the set of the numbers of one batch's blocks.
+const MAX_BATCH_WORDS: u64 = MAX_BLOCKS_PER_BATCH as u64 / 64 + 1;
+
+#[derive(Debug)]
+pub(super) struct Branches {
+    /// The first branches. There is at least one.
+    order_statistics: Vec<OrderStatistics>,
+    /// The last branch, if the request has reductions with accumulators.
+    aggregation: Option<PartialAggregation>,
+    format: ContainerFormat,
+    outputs: Outputs,
+    options: ExchangeOptions,
+}
+
+impl Branches {
+    pub fn new(
+        order_statistics: Vec<OrderStatistics>,
+        aggregation: Option<PartialAggregation>,
+        outputs: Outputs,
+        options: ExchangeOptions,
+    ) -> Self {
+        let parts = 1 + order_statistics.len() + usize::from(aggregation.is_some());
+        let format =
+            ContainerFormat { parts, codec: BitPacking(order_statistics[0].decoder.clone()) };
+        Self { order_statistics, aggregation, format, outputs, options }
+    }
+
+    /// The index of the aggregation's part.
+    fn aggregation_part(&self) -> usize {
+        1 + self.order_statistics.len()
+    }
+
+    /// The sum of the branches' feedback costs, given the largest block of `values` of any of them.
+    fn feedback_costs(&self, each: &[TileCosts], values: LinearBytes) -> Option<FeedbackCosts> {
+        let sum = each.iter().filter_map(|costs| costs.feedback).reduce(|a, b| FeedbackCosts {
+            state_bytes: a.state_bytes + b.state_bytes,
+            message_bytes: a.message_bytes + b.message_bytes,
+            scratch: LinearBytes::fixed(a.scratch.fixed_bytes.max(b.scratch.fixed_bytes)),
+            expected_share_sent: (a.expected_share_sent + b.expected_share_sent).min(1.0),
+        })?;
+        // Every branch but the first is filtered into scratch space, since it may not fit the block.
+        let scratch = match self.order_statistics.len() {
+            1 => sum.scratch,
+            _ => values.plus(sum.scratch.fixed_bytes),
+        };
+        Some(FeedbackCosts { scratch, ..sum })
+    }
+}
+
+impl Exchange for Branches {
+    fn name(&self) -> String {
+        let names = self.order_statistics.iter().map(Exchange::name);
+        names.chain(self.aggregation.iter().map(Exchange::name)).collect::<Vec<_>>().join(" + ")
+    }
+
+    fn costs(&self, tile: &Tile) -> TileCosts {
+        let (cells, table_bytes) = (Cells::new(tile), self.format.table_bytes() as u64);
+        let aggregation = self.aggregation.iter().map(|it| it.costs_of(&cells, MAX_BATCH_WORDS));
+        let each: Vec<_> =
+            self.order_statistics.iter().map(|it| it.costs_of(&cells)).chain(aggregation).collect();
+        // Filtered parts are sent only if together they are no longer than the unfiltered one.
+        let values = each.iter().filter_map(|costs| costs.values);
+        let values = values.max_by_key(|it| it.per_64_elements_bytes).unwrap_or_default();
+        // The sender also keeps the numbers of its blocks, in a tree whose nodes may be half empty.
+        let numbers_bytes = 2 * MAX_BATCH_WORDS * BATCH_WORD_BYTES as u64;
+        let partial = each.iter().find_map(|costs| costs.partial);
+        // Branches are worked on one after another.
+        let largest = |work: fn(&TileCosts) -> &Range<u64>| {
+            each.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))
+        };
+        let compacted: Option<u64> = each.iter().map(|costs| costs.compacted_bytes).sum();
+        TileCosts {
+            values: Some(values.plus(table_bytes)),
+            partial: partial
+                .map(|it| PartialCosts { memory_bytes: it.memory_bytes + numbers_bytes, ..it }),
+            feedback: self.feedback_costs(&each, values),
+            compacted_bytes: compacted.map(|bytes| bytes + table_bytes),
+            resident_work_bytes: largest(|costs| &costs.resident_work_bytes),
+            streamed_work_bytes: largest(|costs| &costs.streamed_work_bytes),
+            is_single_pass: false,
+        }
+    }
+
+    fn feedback_schedule(&self, tile: &Tile, draws: u64) -> Vec<f64> {
+        schedule::stages(&self.order_statistics, &Cells::new(tile), draws, self.options)
+    }
+
+    fn codec(&self) -> &dyn BlockCodec {
+        &self.format
+    }
+
+    fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
+        Box::new(BranchSender::new(self, Cells::new(tile)))
+    }
+
+    fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
+        ForTile::boxed(self, tile)
+    }
+}

@@ -1,0 +1,129 @@
+//! The owner's half of several branches. Each branch sees only its own parts of the blocks.
+
+use super::{Branches, SHARED_PART};
+use crate::{
+    BatchSet, BlockReceiver, BlockVisitor, Blocks, Error, Feedback, Received, TileCounts,
+    exchange::ForTile, quantile::OrderStatistics,
+};
+
+impl Branches {
+    /// What the branch with part `index` reads of `block`: its own part, or else the shared values.
+    fn part_of<'a>(&self, block: &'a [u8], index: usize) -> Result<Option<&'a [u8]>, Error> {
+        let parts = self.format.parse(block)?;
+        // Accumulators from a reader already include the shared values of their batch.
+        let ignores_shared = index == self.aggregation_part()
+            && self.aggregation.as_ref().is_some_and(|aggregation| aggregation.at_readers);
+        let shared = if ignores_shared { &[] } else { parts[SHARED_PART] };
+        Ok([parts[index], shared].into_iter().find(|part| !part.is_empty()))
+    }
+
+    fn parts_of<'a>(&self, blocks: &[&'a [u8]], index: usize) -> Result<Vec<&'a [u8]>, Error> {
+        let mut parts = Vec::with_capacity(blocks.len());
+        for block in blocks {
+            parts.extend(self.part_of(block, index)?);
+        }
+        Ok(parts)
+    }
+
+    /// Calls `work` with what the branch with part `index` reads of all `blocks`.
+    fn with_parts<T>(
+        &self,
+        blocks: &mut Blocks,
+        index: usize,
+        work: impl FnOnce(Blocks) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        match blocks {
+            Blocks::Resident(blocks) => work(Blocks::Resident(&self.parts_of(blocks, index)?)),
+            Blocks::Streamed(replay) => work(Blocks::Streamed(&mut |visit: BlockVisitor| {
+                replay(&mut |block| self.part_of(block, index)?.map_or(Ok(()), &mut *visit))
+            })),
+        }
+    }
+}
+
+/// A group of quantiles, the index of its part, and its last bounds.
+type QuantileBranch<'a> = (&'a OrderStatistics, usize, Option<&'a [u8]>);
+
+impl ForTile<&Branches> {
+    /// Pairs each group of quantiles with its share of `feedback`.
+    fn quantile_branches<'a>(
+        &'a self,
+        feedback: Option<&'a Feedback>,
+    ) -> impl Iterator<Item = QuantileBranch<'a>> {
+        let mut states = feedback.map(|feedback| &feedback.state[..]);
+        self.exchange.order_statistics.iter().zip(1..).map(move |(branch, index)| {
+            // A state that is too short yields empty bounds, which the branch rejects.
+            let len = branch.state_bytes(&self.cells);
+            (branch, index, states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default()))
+        })
+    }
+}
+
+impl BlockReceiver for ForTile<&Branches> {
+    fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
+        let Self { exchange, cells } = self;
+        let mut container = exchange.format.writer(out).ok_or(Error::CannotCompact)?;
+        for (branch, index, _) in self.quantile_branches(None) {
+            let parts = exchange.parts_of(blocks, index)?;
+            let len = branch.compact(cells, &parts, work_bytes, container.rest())?;
+            container.close_part(index, len);
+        }
+        if let Some(aggregation) = &exchange.aggregation {
+            let parts = exchange.parts_of(blocks, exchange.aggregation_part())?;
+            if !parts.is_empty() {
+                let len = aggregation.compact(cells, &parts, work_bytes, container.rest())?;
+                container.close_part(exchange.aggregation_part(), len);
+            }
+        }
+        Ok(container.len)
+    }
+
+    fn feedback(&self, mut sample: Received, draws: u64) -> Result<Feedback, Error> {
+        let Self { exchange, cells } = self;
+        let branches = || exchange.order_statistics.iter();
+        let mut state = Vec::with_capacity(branches().map(|it| it.state_bytes(cells)).sum());
+        let mut message = Vec::with_capacity(branches().map(|it| it.message_bytes(cells)).sum());
+        for (branch, index, previous) in self.quantile_branches(sample.feedback) {
+            // The branch's own feedback exists beside the others' until it is copied.
+            let own_bytes = (branch.state_bytes(cells) + branch.message_bytes(cells)) as u64;
+            let work_bytes = sample.work_bytes.saturating_sub(own_bytes);
+            let own = exchange.with_parts(&mut sample.blocks, index, |parts| {
+                branch.tighten(cells, parts, previous, work_bytes, draws)
+            })?;
+            state.extend(own.state);
+            message.extend_from_slice(&own.message);
+        }
+        Ok(Feedback { state, message: message.into() })
+    }
+
+    fn finish(
+        &self,
+        tile: Received,
+        expected: &BatchSet,
+        out: &mut [&mut [u8]],
+    ) -> Result<TileCounts, Error> {
+        let (Self { exchange, cells }, Received { mut blocks, feedback, work_bytes }) =
+            (self, tile);
+        exchange.outputs.write(cells, out, |writer| {
+            // Every branch writes the counts of valid values, and checks the number of elements.
+            let (mut elements, mut valid) = (0, Vec::new());
+            for (branch, index, bounds) in self.quantile_branches(feedback) {
+                elements = exchange.with_parts(&mut blocks, index, |parts| {
+                    branch.finish(cells, parts, (expected, bounds), work_bytes, writer)
+                })?;
+                valid.push(std::mem::take(&mut writer.valid));
+            }
+            if let Some(aggregation) = &exchange.aggregation {
+                elements =
+                    exchange.with_parts(&mut blocks, exchange.aggregation_part(), |parts| {
+                        aggregation.finish(cells, parts, expected, work_bytes, writer)
+                    })?;
+                valid.push(std::mem::take(&mut writer.valid));
+            }
+            // Readers report the first branch's count. If another branch disagrees, report its
+            // count, so that the tile is not committed. The cause may be an input that changed.
+            writer.valid = valid.iter().copied().find(|&it| it != valid[0]).unwrap_or(valid[0]);
+            Ok(elements)
+        })
+    }
+}

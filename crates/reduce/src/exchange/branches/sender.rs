@@ -1,0 +1,78 @@
+//! The reader's half of several branches.
+
+use std::sync::Arc;
+
+use super::{Branches, SHARED_PART, container::ContainerWriter};
+use crate::{
+    BatchSet, BlockInputs, BlockSender, WrittenBlock, aggregate::PartialAggregate,
+    block::writer::OUTPUT_FITS, layout::cells::Cells,
+};
+
+pub(super) struct BranchSender {
+    branches: Arc<Branches>,
+    cells: Cells,
+    /// If readers aggregate: the accumulators, and the numbers of the rounds that are in them.
+    partial: Option<(PartialAggregate, BatchSet)>,
+}
+
+impl BranchSender {
+    pub fn new(branches: Arc<Branches>, cells: Cells) -> Self {
+        let aggregation = branches.aggregation.as_ref().filter(|it| it.at_readers);
+        let partial = aggregation.map(|it| (it.partial(cells.clone()), BatchSet::default()));
+        Self { branches, cells, partial }
+    }
+
+    /// Writes a filtered part for each group of quantiles. `None` if there is no usable feedback,
+    /// or if the parts together are longer than the values, as when most of those are missing.
+    fn write_filtered(
+        &self,
+        round: &BlockInputs,
+        scratch: &mut [u8],
+        container: &mut ContainerWriter,
+    ) -> Option<WrittenBlock> {
+        let (cells, mut message) = (&self.cells, round.feedback?);
+        let (first, others) = self.branches.order_statistics.split_first()?;
+        let own = message.split_off(..first.message_bytes(cells))?;
+        let written = first.write_filtered(cells, round, own, scratch, container.rest())?;
+        container.close_part(1, written.len);
+        let max_len = written.elements as usize * first.decoder.element_bytes();
+        for (index, branch) in (2..).zip(others) {
+            let own = message.split_off(..branch.message_bytes(cells))?;
+            let (bounds, part) = scratch.split_at_mut_checked(branch.state_bytes(cells))?;
+            let len = branch.write_filtered(cells, round, own, bounds, part)?.len;
+            if container.len + len > max_len {
+                return None;
+            }
+            container.copy_part(index, &part[..len])?;
+        }
+        Some(written)
+    }
+}
+
+impl BlockSender for BranchSender {
+    fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
+        let Branches { format, order_statistics, aggregation, .. } = &*self.branches;
+        let mut container = format.writer(out).expect(OUTPUT_FITS);
+        let filtered = self.write_filtered(round, scratch, &mut container);
+        let written = if let Some(written) = filtered {
+            written
+        } else {
+            container = format.writer(out).expect(OUTPUT_FITS);
+            let written = match aggregation.as_ref().filter(|it| !it.at_readers) {
+                Some(aggregation) => aggregation.write_plain(&self.cells, round, container.rest()),
+                None => order_statistics[0].write_plain(&self.cells, round, container.rest()),
+            };
+            container.close_part(SHARED_PART, written.len);
+            written
+        };
+        if let Some((partial, numbers)) = &mut self.partial {
+            partial.add(round.chunks);
+            numbers.insert(round.number);
+            if round.is_last {
+                let len = partial.pack(numbers, container.rest()).len;
+                container.close_part(self.branches.aggregation_part(), len);
+            }
+        }
+        WrittenBlock { len: container.len, ..written }
+    }
+}

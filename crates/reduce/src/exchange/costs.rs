@@ -1,0 +1,81 @@
+//! All that the shuffle knows about an exchange when it sizes batches, frames and reservations.
+
+use std::ops::Range;
+
+/// The sizes of what an exchange sends, keeps and allocates for one tile. All are upper bounds,
+/// unless their names say `expected`. At least one of `values` and `partial` is given.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TileCosts {
+    /// The size of the block that each round of input chunks yields. `None` if senders write only
+    /// their partial results.
+    pub values: Option<LinearBytes>,
+    /// The partial result that a sender keeps from round to round, if it keeps one.
+    pub partial: Option<PartialCosts>,
+    /// The feedback that owners can give, if there is any.
+    pub feedback: Option<FeedbackCosts>,
+    /// The size of the one block that all of the tile's blocks can be compacted into, if they can.
+    pub compacted_bytes: Option<u64>,
+    /// From the least memory that a receiver needs to the most that it can use, if all blocks are
+    /// in memory.
+    pub resident_work_bytes: Range<u64>,
+    /// From the least memory that a receiver needs to the most that it can use, if blocks are
+    /// streamed to it.
+    pub streamed_work_bytes: Range<u64>,
+    /// Whether a receiver looks at each block only once, and so gains nothing from having all of
+    /// them in memory.
+    pub is_single_pass: bool,
+}
+
+/// A size that grows linearly with the pieces and the elements that go into a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinearBytes {
+    /// The bytes that even an empty block takes.
+    pub fixed_bytes: u64,
+    /// The bytes for each input chunk that overlaps the tile.
+    pub per_piece_bytes: u64,
+    /// The bytes for every 64 elements, which is also the bits for every 8.
+    pub per_64_elements_bytes: u64,
+}
+
+impl LinearBytes {
+    /// A size that does not depend on the inputs.
+    pub fn fixed(bytes: u64) -> Self {
+        Self { fixed_bytes: bytes, ..Self::default() }
+    }
+
+    /// The size for so many `elements`, in so many `pieces`.
+    pub fn bytes(self, elements: u64, pieces: u64) -> u64 {
+        let element_bytes = u128::from(elements) * u128::from(self.per_64_elements_bytes) / 64;
+        self.fixed_bytes + pieces * self.per_piece_bytes + element_bytes as u64
+    }
+
+    /// This size with `bytes` added.
+    #[must_use]
+    pub fn plus(self, bytes: u64) -> Self {
+        Self { fixed_bytes: self.fixed_bytes + bytes, ..self }
+    }
+}
+
+/// The sizes of a sender's partial result for one tile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartialCosts {
+    /// The memory that the sender holds until its batch ends.
+    pub memory_bytes: u64,
+    /// What the partial result adds to the sender's last block.
+    pub block_bytes: u64,
+    /// A guess at what it usually adds.
+    pub expected_block_bytes: u64,
+}
+
+/// The sizes of one tile's feedback. An exchange with feedback gets its inputs in a random order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FeedbackCosts {
+    /// The length of [`Feedback::state`](crate::Feedback::state).
+    pub state_bytes: u64,
+    /// The length of [`Feedback::message`](crate::Feedback::message).
+    pub message_bytes: u64,
+    /// The scratch space that a sender needs to use a message.
+    pub scratch: LinearBytes,
+    /// A guess at the share of the input's bytes that is still sent.
+    pub expected_share_sent: f64,
+}

@@ -1,0 +1,212 @@
+//! Exact selection among the keys of each cell of a tile.
+//!
+//! ```text
+//!                                ┌─► columns ─► quickselect ─┐     ┌─► results
+//!   blocks ─► scan, rows ─► keys ┤                           ├─────┼─► new bounds
+//!                                └─► radix ──────────────────┘     └─► top k (columns only)
+//! ```
+
+mod bits;
+mod columns;
+mod compact;
+mod quickselect;
+mod radix;
+mod rows;
+mod scan;
+
+use std::ops::Range;
+
+use gridshift_tuning::tuning;
+
+use super::{Quantiles, Statistic, bounds::Bounds, method::QuantilePosition, top_k};
+use crate::{
+    Error,
+    block::{BlockBuilder, check::CheckedBlocks},
+    layout::cells::Cells,
+    output::ResultWriter,
+    simd::LANES,
+    values::{
+        decode::ValueDecoder,
+        key::{SortKey, key_of},
+    },
+};
+
+/// The most that one cell takes in a compacted block. `None` unless the quantiles lie in a tail,
+/// and a cell's whole column fits in the least memory that selection asks for.
+pub(super) fn top_k_cell_bytes(
+    quantiles: &Quantiles,
+    decoder: &ValueDecoder,
+    cells: &Cells,
+) -> Option<usize> {
+    let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
+    let k = top_k::k_for(quantiles.band.bottom, rows);
+    let compacts = quantiles.are_in_a_tail && rows * key_bytes <= tuning().quantile.min_work_bytes;
+    compacts.then(|| size_of::<top_k::TopKEntry>() + k * key_bytes)
+}
+
+/// From the least memory that selection needs to the most that it can use.
+pub(super) fn work_bytes(
+    quantiles: &Quantiles,
+    decoder: &ValueDecoder,
+    cells: &Cells,
+    is_streamed: bool,
+) -> Range<usize> {
+    let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
+    let min_work_bytes = tuning().quantile.min_work_bytes;
+    let in_columns = |count: usize| columns::memory_bytes(count, rows, key_bytes);
+    let one_cell = if rows * key_bytes <= min_work_bytes {
+        in_columns(1)
+    } else {
+        radix::memory_bytes(1, quantiles.statistics.len().max(quantiles.band.sides()))
+    };
+    let least = one_cell.max(min_work_bytes.min(in_columns(cells.count)));
+    let widest = columns::slab_cells(rows, key_bytes, is_streamed, usize::MAX).min(cells.count);
+    let table = if is_streamed || widest == cells.count { 0 } else { rows::memory_bytes(cells) };
+    least..least.max(in_columns(widest.next_multiple_of(LANES).min(cells.count)) + table)
+}
+
+/// The rank queries that are put to every cell. Each asks for the keys at two equal or adjacent
+/// ranks, counted from the greatest key, which depend on the cell's number of valid values.
+pub(super) trait RankQueries<K> {
+    /// The number of queries for each cell.
+    fn count(&self) -> usize;
+    /// The ranks that `query` asks for, in a cell of `valid` values.
+    fn ranks_from_top(&mut self, query: usize, valid: u64) -> [u64; 2];
+    /// Is called for each cell in order. `keys_at` takes a query and its ranks, and returns their
+    /// keys, or `None` if they lie outside the cell's bounds.
+    fn answer(
+        &mut self,
+        cell: usize,
+        valid: u64,
+        keys_at: impl FnMut(usize, [u64; 2]) -> Option<[K; 2]>,
+    ) -> Result<(), Error>;
+}
+
+/// All that selection in one tile needs, apart from the blocks.
+pub(super) struct Selection<'a> {
+    pub quantiles: &'a Quantiles,
+    pub decoder: &'a ValueDecoder,
+    pub cells: &'a Cells,
+    /// The tile's last bounds, if it has any.
+    pub bounds: Option<Bounds<'a>>,
+    /// The most that may be allocated.
+    pub work_bytes: usize,
+}
+
+impl Selection<'_> {
+    /// Writes the quantiles and the counts.
+    pub fn finish(
+        &self,
+        checked: &mut CheckedBlocks,
+        writer: &mut ResultWriter,
+    ) -> Result<(), Error> {
+        let mut queries = ResultQueries { selection: self, writer };
+        if self.decoder.has_wide_keys() {
+            self.answer::<i64>(checked, &mut queries)
+        } else {
+            self.answer::<i32>(checked, &mut queries)
+        }
+    }
+
+    /// Writes the two top-k sections of a compacted block.
+    pub fn compact(
+        &self,
+        checked: &mut CheckedBlocks,
+        builder: &mut BlockBuilder,
+    ) -> Result<(), Error> {
+        top_k_cell_bytes(self.quantiles, self.decoder, self.cells).ok_or(Error::CannotCompact)?;
+        let k = top_k::k_for(self.quantiles.band.bottom, self.cells.max_rows()).max(1);
+        if self.decoder.has_wide_keys() {
+            self.write_top_k::<i64>(k, checked, builder)
+        } else {
+            self.write_top_k::<i32>(k, checked, builder)
+        }
+    }
+
+    /// The cell's lower bound. Keys up to and including it are counted and not kept.
+    pub fn lower<K: SortKey>(&self, cell: usize) -> K {
+        let lower = self.bounds.and_then(|bounds| key_of(bounds.lower_bounds, cell));
+        lower.unwrap_or(K::NO_LOWER_BOUND).max(K::NO_LOWER_BOUND)
+    }
+
+    /// The cell's upper bound. Keys above it may have been counted and not sent.
+    pub fn upper<K: SortKey>(&self, cell: usize) -> K {
+        self.bounds.and_then(|bounds| key_of(bounds.upper_bounds, cell)).unwrap_or(K::MAX)
+    }
+
+    /// Answers `queries` by quickselect in columns or by radix selection, whichever fits in memory
+    /// and takes less time.
+    pub fn answer<K: SortKey>(
+        &self,
+        checked: &mut CheckedBlocks,
+        queries: &mut impl RankQueries<K>,
+    ) -> Result<(), Error> {
+        let (rows, count) = (self.cells.max_rows(), self.cells.count);
+        let column_cells =
+            columns::slab_cells(rows, size_of::<K>(), checked.is_streamed(), self.work_bytes);
+        let radix_cells = radix::slab_cells(queries.count(), self.work_bytes);
+        let radix_cost =
+            count.div_ceil(radix_cells) * size_of::<K>() * tuning().quantile.radix_pass_cost;
+        if column_cells == 0 || checked.is_streamed() && radix_cost < count.div_ceil(column_cells) {
+            return self.answer_by_radix(checked, radix_cells, queries);
+        }
+        self.for_each_column(checked, column_cells, |cell, mut column| {
+            queries.answer(cell, column.valid, |_, ranks| column.at_ranks_from_top(ranks))
+        })
+    }
+}
+
+/// Adds a count that a block claims, and stays far from overflow whatever it is.
+fn add_untrusted(count: u64, claimed: u64) -> u64 {
+    count.saturating_add(claimed).min(u64::MAX / 2)
+}
+
+/// Queries each cell for its quantiles, and writes them.
+struct ResultQueries<'a, 'o, 'f> {
+    selection: &'a Selection<'a>,
+    writer: &'a mut ResultWriter<'o, 'f>,
+}
+
+impl ResultQueries<'_, '_, '_> {
+    /// Where a statistic lies among `valid` values, and its two ranks from the greatest key.
+    fn position(&self, statistic: &Statistic, valid: u64) -> (QuantilePosition, [u64; 2]) {
+        let position = match statistic.method {
+            Some(method) => QuantilePosition::of(method, statistic.level, valid),
+            None => QuantilePosition::of_median(valid),
+        };
+        let [low, high] = position.ranks;
+        let are_low = self.selection.quantiles.are_low;
+        (position, if are_low { [low, high] } else { [valid - 1 - high, valid - 1 - low] })
+    }
+}
+
+impl<K: SortKey> RankQueries<K> for ResultQueries<'_, '_, '_> {
+    fn count(&self) -> usize {
+        self.selection.quantiles.statistics.len()
+    }
+
+    fn ranks_from_top(&mut self, query: usize, valid: u64) -> [u64; 2] {
+        self.position(&self.selection.quantiles.statistics[query], valid).1
+    }
+
+    fn answer(
+        &mut self,
+        cell: usize,
+        valid: u64,
+        mut keys_at: impl FnMut(usize, [u64; 2]) -> Option<[K; 2]>,
+    ) -> Result<(), Error> {
+        let Selection { quantiles, decoder, .. } = self.selection;
+        for (query, statistic) in quantiles.statistics.iter().enumerate() {
+            let mut value = f64::NAN;
+            if valid > 0 {
+                let (position, ranks) = self.position(statistic, valid);
+                let keys = keys_at(query, ranks).ok_or(Error::FeedbackFailed)?;
+                let [a, b] = keys.map(|key| decoder.value_of(key));
+                value = position.value(if quantiles.are_low { [a, b] } else { [b, a] });
+            }
+            self.writer.set(statistic.array, statistic.layer, cell, value);
+        }
+        self.writer.set_count(cell, valid);
+        Ok(())
+    }
+}

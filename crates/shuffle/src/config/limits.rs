@@ -1,0 +1,91 @@
+//! The most that blocks, tiles and shards can take, from an exchange's costs.
+
+use gridshift_grid::Tile;
+use gridshift_plan::SubShuffle;
+use gridshift_reduce::{Exchange, TileCosts};
+use gridshift_tuning::tuning;
+use serde::{Deserialize, Serialize};
+
+use crate::owner::{PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes};
+
+/// Whether and when an owner compacts a tile's blocks into one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compaction {
+    /// Blocks are kept as they arrive.
+    #[default]
+    Never,
+    /// Blocks are compacted when they take several times their compacted size.
+    Normal,
+    /// Room is so short that blocks are compacted sooner, whatever memory that takes.
+    Eager,
+}
+
+impl Compaction {
+    /// The size of the block that a tile is compacted into, if it is compacted.
+    pub(crate) fn compacted_bytes(self, costs: &TileCosts) -> Option<u64> {
+        costs.compacted_bytes.filter(|_| self != Self::Never)
+    }
+}
+
+/// How many blocks a tile can get, and how much input can go into one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockLimits {
+    /// The most blocks that a tile gets.
+    pub max_blocks: u64,
+    /// The most blocks of a tile that carry a partial result: one for each batch.
+    pub max_partials: u64,
+    /// The most input chunks that go into one block.
+    pub max_pieces: u64,
+    /// The most elements that one input chunk has for one tile.
+    pub max_piece_elements: u64,
+}
+
+impl BlockLimits {
+    /// The most elements that go into one block of `tile`.
+    pub(super) fn block_elements(&self, tile: &Tile) -> u64 {
+        (self.max_pieces * self.max_piece_elements).min(tile.region.elements())
+    }
+
+    /// The length of the longest block of `tile`.
+    pub(super) fn block_bytes(&self, tile: &Tile, costs: &TileCosts) -> u64 {
+        let values = costs.values.unwrap_or_default();
+        values.bytes(self.block_elements(tile), self.max_pieces)
+            + costs.partial.map_or(0, |partial| partial.block_bytes)
+    }
+
+    /// The most that the blocks of `tile`, which overlaps `pieces` inputs, take at its owner.
+    pub(crate) fn tile_bytes(
+        &self,
+        tile: &Tile,
+        costs: &TileCosts,
+        pieces: u64,
+        compaction: Compaction,
+    ) -> u64 {
+        let values = costs.values.unwrap_or_default();
+        let uncompacted = values.bytes(tile.region.elements(), pieces)
+            + pieces.min(self.max_blocks) * (values.fixed_bytes + RECORD_OVERHEAD_BYTES)
+            + pieces.min(self.max_partials) * costs.partial.map_or(0, |it| it.block_bytes);
+        let Some(compacted_bytes) = compaction.compacted_bytes(costs) else { return uncompacted };
+        let multiple = match compaction {
+            Compaction::Eager => tuning().shuffle.eager_compaction_multiple,
+            _ => tuning().shuffle.compaction_multiple,
+        };
+        let next_block = self.block_bytes(tile, costs) + RECORD_OVERHEAD_BYTES;
+        uncompacted.min(multiple * (compacted_bytes + RECORD_OVERHEAD_BYTES) + next_block)
+    }
+
+    /// The most that all tiles of `shard` take in a spill file.
+    pub(super) fn shard_bytes(
+        &self,
+        sub_shuffle: &SubShuffle,
+        exchange: &dyn Exchange,
+        shard: u32,
+        compaction: Compaction,
+    ) -> u64 {
+        let tiles = sub_shuffle.shard(shard).tiles.into_iter().map(|(index, _)| {
+            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.input_box(index).elements());
+            spill_range_bytes(self.tile_bytes(&tile, &exchange.costs(&tile), pieces, compaction))
+        });
+        tiles.sum::<u64>().next_multiple_of(PAGE_BYTES)
+    }
+}

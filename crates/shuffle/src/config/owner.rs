@@ -1,0 +1,138 @@
+//! The memory that an owner needs, and whether it compacts its tiles.
+
+use gridshift_reduce::output_arrays;
+use gridshift_runtime::size_class;
+use gridshift_tuning::tuning;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Compaction,
+    sizer::{Flow, Sizer},
+};
+use crate::owner::{
+    PAGE_BYTES, RECORD_OVERHEAD_BYTES, ShardBuffers, StreamMemory, spill_range_bytes,
+};
+
+/// An owner's bookkeeping for one tile, without its block numbers, runs and feedback.
+const TILE_ENTRY_BYTES: u64 = 512;
+/// An owner's bookkeeping for one run of blocks.
+const RUN_ENTRY_BYTES: u64 = 48;
+/// A tile's sets of block numbers take this much for each block.
+const BLOCK_ENTRY_BYTES: u64 = 2;
+/// The sets of a tile with many blocks are dense, and take no more than this.
+const MAX_BLOCK_SET_BYTES: u64 = 8 << 10;
+/// A member's bookkeeping for one input chunk. Most is for the member that comes to lead: the
+/// chunk's version, and its text in the manifest.
+const INPUT_ENTRY_BYTES: u64 = 96;
+
+/// How an owner holds blocks, and the memory that it reserves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerSizing {
+    /// Whether and when a tile's blocks are compacted.
+    pub compaction: Compaction,
+    /// The length of the runs in which a tile's blocks are buffered and spilled.
+    pub run_bytes: u64,
+    /// The reservation for finishing one shard, compacting one tile or making its feedback.
+    pub finishing_bytes: u64,
+    /// The reservation for what an owner knows about its tiles, their feedback included.
+    pub bookkeeping_bytes: u64,
+}
+
+/// The sizes that follow for the largest tile from one choice of [`Compaction`].
+struct TileSizes {
+    compaction: Compaction,
+    /// The most that its blocks take.
+    tile_bytes: u64,
+    run_bytes: u64,
+    /// The buffer in which its blocks are read back one run at a time.
+    streaming_bytes: u64,
+    /// The buffer in which all its blocks are read back at once.
+    loading_bytes: u64,
+    /// The memory for compacting it. Zero if it is not compacted.
+    compacting_bytes: u64,
+}
+
+impl OwnerSizing {
+    /// Uses `compaction` if that saves enough room, and fits in a share of `memory_bytes`.
+    pub(super) fn new(
+        sizer: &Sizer,
+        flow: &Flow,
+        memory_bytes: u64,
+        compaction: Compaction,
+    ) -> Self {
+        let tuning = &tuning().shuffle;
+        let [kept, compacted] =
+            [Compaction::Never, compaction].map(|it| TileSizes::new(sizer, flow, memory_bytes, it));
+        let saves =
+            (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * tuning.max_compacted_share;
+        let fits = compaction == Compaction::Eager
+            || compacted.compacting_bytes <= memory_bytes / tuning.compaction_memory_divisor;
+        let tile = if saves && fits { compacted } else { kept };
+        Self {
+            compaction: tile.compaction,
+            run_bytes: tile.run_bytes,
+            finishing_bytes: finishing_bytes(sizer, flow, &tile, memory_bytes),
+            bookkeeping_bytes: bookkeeping_bytes(sizer, flow, &tile),
+        }
+    }
+}
+
+impl TileSizes {
+    fn new(sizer: &Sizer, flow: &Flow, memory_bytes: u64, compaction: Compaction) -> Self {
+        let (tuning, costs) = (&tuning().shuffle, &flow.candidate.costs);
+        let tile_bytes =
+            flow.blocks.tile_bytes(&sizer.largest_tile, costs, sizer.max_tile_inputs, compaction);
+        let run_bytes = (tile_bytes / tuning.runs_per_tile)
+            .min(memory_bytes / (tuning.run_memory_divisor * max_owned_tiles(sizer)));
+        let run_bytes: u64 = 1 << run_bytes.clamp(PAGE_BYTES, tuning.max_run_bytes).ilog2();
+        // A block that is too long for a run makes a run by itself.
+        let compacted_bytes = compaction.compacted_bytes(costs);
+        let longest_run_bytes = run_bytes
+            .max(flow.frames.max_bytes)
+            .max(compacted_bytes.unwrap_or(0) + RECORD_OVERHEAD_BYTES)
+            .next_multiple_of(PAGE_BYTES);
+        // Compressed blocks are read one run at a time, and decompressed next to it.
+        let staging_bytes = if flow.frames.may_compress { longest_run_bytes } else { 0 };
+        let loading_bytes = size_class(spill_range_bytes(tile_bytes) + staging_bytes);
+        Self {
+            compaction,
+            tile_bytes,
+            run_bytes,
+            streaming_bytes: longest_run_bytes + staging_bytes,
+            loading_bytes,
+            compacting_bytes: compacted_bytes.map_or(0, |bytes| {
+                loading_bytes + size_class(bytes) + costs.resident_work_bytes.start
+            }),
+        }
+    }
+}
+
+/// Twice an even share of the tiles, since an owner may inherit those of others.
+fn max_owned_tiles(sizer: &Sizer) -> u64 {
+    (2 * sizer.tiles.div_ceil(sizer.gang.width.into())).min(sizer.tiles)
+}
+
+fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u64) -> u64 {
+    let (task, costs, largest) = (sizer.task, &flow.candidate.costs, &sizer.largest_tile);
+    let optional_bytes = memory_bytes / tuning().shuffle.finishing_memory_divisor;
+    if StreamMemory::suits(task, &*flow.candidate.exchange) {
+        return StreamMemory::min(task, largest, tile.streaming_bytes)
+            .reservation_bytes(optional_bytes);
+    }
+    let (fields, shard_tiles) =
+        (output_arrays(&task.reduce, &task.encoding), task.sub_shuffle.shard(0).tiles.len());
+    let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
+    let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
+    let least_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
+    let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes);
+    (result_bytes + ample_bytes.max(least_bytes)).max(tile.compacting_bytes)
+}
+
+fn bookkeeping_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes) -> u64 {
+    let (blocks, feedback) = (flow.blocks.max_blocks, flow.candidate.costs.feedback);
+    let per_tile_bytes = TILE_ENTRY_BYTES
+        + (BLOCK_ENTRY_BYTES * blocks).min(MAX_BLOCK_SET_BYTES)
+        + RUN_ENTRY_BYTES * (tile.tile_bytes / tile.run_bytes).min(blocks)
+        + feedback.map_or(0, |it| it.state_bytes + it.message_bytes);
+    max_owned_tiles(sizer) * per_tile_bytes + INPUT_ENTRY_BYTES * sizer.inputs
+}

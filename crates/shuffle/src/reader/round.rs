@@ -1,0 +1,99 @@
+//! The input chunks that a batch has in memory.
+
+use gridshift_formats::ReadBuffers;
+use gridshift_grid::Input;
+use gridshift_reduce::Chunk;
+use gridshift_runtime::{Buffer, Reservation};
+use gridshift_timing::{Activity, during};
+
+use super::{inputs::BatchInputs, prefetch::FetchedRound};
+use crate::{receipts::version_hash, worker::AttemptContext};
+
+/// The decoded chunks of one round. The buffers are reused from round to round.
+pub(super) struct RoundBuffer {
+    /// The position of the round's first input among the batch's.
+    first: usize,
+    /// The round's inputs, each with the hash of its version.
+    inputs: Vec<(Input, u64)>,
+    /// Their elements. If chunks are fetched straight into place, this is the fetch's buffer, and
+    /// `None` between rounds.
+    elements: Option<Buffer>,
+    /// The source's scratch space.
+    scratch: Buffer,
+}
+
+impl RoundBuffer {
+    /// An empty buffer, which holds all that is left of `reservation`.
+    pub fn new(context: &AttemptContext, mut reservation: Reservation) -> Self {
+        let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
+        let elements = Some(buffer_pool.carve(&mut reservation, sizing.decoded_bytes));
+        let scratch = buffer_pool.buffer(reservation, sizing.read_memory.scratch_bytes as usize);
+        Self { first: 0, inputs: Vec::new(), elements, scratch }
+    }
+
+    /// Reads and decodes the round with this `index`, which has been `fetched` if the source needs
+    /// that.
+    pub fn read(
+        &mut self,
+        context: &AttemptContext,
+        batch: &BatchInputs,
+        index: usize,
+        fetched: Option<FetchedRound>,
+    ) -> gridshift_formats::Result<()> {
+        let sizing = &context.sizing().reader;
+        let (mut stored, fetched) = fetched.map(|it| (it.buffer, it.chunks)).unzip();
+        if sizing.decoded_bytes == 0 {
+            self.elements = stored.take();
+        }
+        let stored_stride = sizing.read_memory.fetch.and_then(|fetch| fetch.stored_stride_bytes);
+        let buffers = ReadBuffers {
+            into: self.elements.as_deref_mut().unwrap_or_default(),
+            stride: sizing.stride_bytes as usize,
+            wanted: Some(&batch.wanted),
+            fetched: fetched.as_deref().unwrap_or_default(),
+            stored: stored.as_deref_mut().unwrap_or_default(),
+            stored_stride: stored_stride.unwrap_or(0) as usize,
+            scratch: &mut self.scratch,
+        };
+        let inputs = batch.round(context, index);
+        // The source records the parts of this in which it waits for a file.
+        let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
+        let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
+        let mut pending = context.report_state.pending();
+        pending.costs.input_chunks += inputs.len() as u64;
+        pending.costs.bytes_read += elements * context.element_bytes();
+        drop(pending);
+
+        let numbers = batch.numbers_in(index).iter();
+        let hashes = numbers.zip(versions).map(|(&number, version)| version_hash(number, version));
+        self.inputs = inputs.into_iter().zip(hashes).collect();
+        self.first = batch.rounds[index].positions.start;
+        Ok(())
+    }
+
+    /// Frees the round's memory if it belongs to a fetch, since the next fetch may need it.
+    pub fn release(&mut self, context: &AttemptContext) {
+        self.inputs.clear();
+        self.elements.take_if(|_| context.sizing().reader.decoded_bytes == 0);
+    }
+
+    /// Those of the ascending positions in `pieces` that are in this round.
+    pub fn present<'a>(&self, pieces: &'a [u32]) -> &'a [u32] {
+        let before = |end: usize| pieces.partition_point(|&position| (position as usize) < end);
+        &pieces[before(self.first)..before(self.first + self.inputs.len())]
+    }
+
+    /// The chunks at the `present` positions, and the sum of the hashes of their versions.
+    pub fn chunks(&self, context: &AttemptContext, present: &[u32]) -> (Vec<Chunk<'_>>, u64) {
+        let (stride, mut hashes) = (context.sizing().reader.stride_bytes as usize, 0_u64);
+        let chunk = |&position: &u32| {
+            let index = position as usize - self.first;
+            let (input, hash) = &self.inputs[index];
+            hashes = hashes.wrapping_add(*hash);
+            let len = (input.region.elements() * context.element_bytes()) as usize;
+            let elements = self.elements.as_ref().expect("the round is in memory");
+            Chunk { region: &input.region, bytes: &elements[index * stride..][..len] }
+        };
+        (present.iter().map(chunk).collect(), hashes)
+    }
+}

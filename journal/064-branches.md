@@ -1,0 +1,3 @@
+# 064: One scan, several branches
+
+Being measured.
