@@ -69,14 +69,14 @@ impl Bucket {
 }
 
 #[derive(Clone)]
-struct SimStore {
+pub(super) struct SimStore {
     bucket: Arc<Bucket>,
     world: Arc<World>,
     pid: Pid,
 }
 
 impl SimStore {
-    async fn request<T: Send + 'static>(
+    pub(super) async fn request<T: Send + 'static>(
         &self,
         key: &Path,
         effect: impl FnOnce(&Self, &Path) -> Result<T> + Send + 'static,
@@ -113,7 +113,7 @@ impl SimStore {
         Ok(())
     }
 
-    fn fire_triggers(&self, key: &Path, len: usize) {
+    pub(super) fn fire_triggers(&self, key: &Path, len: usize) {
         let (folder, name) = key.as_ref().split_once('/').unwrap_or_default();
         let phase = match DestKey::of(name) {
             _ if folder == CLUSTER && name.starts_with("lease/") => FaultPhase::Leasing,
@@ -128,7 +128,7 @@ impl SimStore {
         self.world.triggers.fire(phase, self.pid);
     }
 
-    fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
+    pub(super) fn write(&self, key: &Path, bytes: Bytes, how: PutOptions) -> Result<PutResult> {
         let put = resolve_now(self.bucket.objects.put_opts(key, bytes.clone().into(), how))?;
         if key.as_ref().starts_with("cluster/lease/") {
             self.world.triggers.record_lease(self.pid, key.as_ref());
@@ -210,10 +210,10 @@ impl ObjectStore for SimStore {
 
     async fn put_multipart_opts(
         &self,
-        _: &Path,
+        key: &Path,
         _: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        unreachable!("no simulated file is that large")
+        Ok(Box::new(super::upload::SimUpload::begin(self, key).await?))
     }
 
     fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -6,3 +6,4 @@ pub(crate) mod locations;
 pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod source;
+mod upload;
