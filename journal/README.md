@@ -59,6 +59,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [054](054-a-fast-mean.md) A mean that is faster than a percentile
 - [055](055-rechunk-speed.md) A rechunk's time and memory
 - [056](056-streamed-tiles.md) Rechunk tiles that are larger than memory
+- [057](057-logical-plan.md) A request is a logical plan
 - [058](058-tuning.md) Tuning constants that a benchmark can override
 - [059](059-the-runtime-apart.md) The runtime apart from the shuffle, and what could not be removed
 - [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names

@@ -34,8 +34,8 @@ mod physical;
 mod request;
 mod sub_shuffle;
 
-pub use logical::{Branch, LogicalPlan, operator};
-pub use physical::{AxisRole, Explain, OutputGroup, PhysicalPlan, ResultPeriod, Stage};
+pub use logical::{LogicalPlan, operator};
+pub use physical::{AxisRole, Branch, Explain, OutputGroup, PhysicalPlan, ResultPeriod, Stage};
 pub use request::{
     AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, CountRules, Grouping, Layout,
     RequestFlags,

@@ -56,7 +56,7 @@ fn control_messages() {
         user: Some("ada".into()),
         sink: false,
         trace: false,
-        cutoffs: true,
+        allows_feedback: true,
         reuse: true,
     };
     let plan = JobPlan::new(&*catalog("4x6"), &request(), &OsStores).unwrap();

@@ -29,7 +29,8 @@ pub struct Submission {
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.
     pub sink: bool,
     /// Whether readers may filter values by quantile bounds. The result is the same either way.
-    pub cutoffs: bool,
+    #[serde(rename = "cutoffs")]
+    pub allows_feedback: bool,
     /// Whether the job may share sub-shuffles with other jobs. The result is the same either way.
     pub reuse: bool,
     /// Whether nodes keep the job's timeline, for [`crate::Client::trace`].

@@ -45,10 +45,10 @@ pub(crate) fn of_array<'a>(
     of_coordinate: impl Fn(&str) -> Option<&'a Attributes>,
 ) -> Attributes {
     let stage = array.variable;
-    if stage.reductions.is_empty() {
+    if stage.branch().is_rechunk() {
         return source.clone();
     }
-    let asked = stage.reductions.iter().find(|it| it.name() == array.field.suffix);
+    let asked = stage.branch().reductions.iter().find(|it| it.name() == array.field.suffix);
     let reduction = asked.cloned().unwrap_or_else(|| Reduction::of(OutputArray::COUNT.suffix));
     let axes = stage.dims.iter().zip(&stage.roles);
     let reduced: Vec<_> =

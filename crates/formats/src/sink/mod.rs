@@ -106,8 +106,9 @@ fn labels_and_limits(plan: &PhysicalPlan, max_key_bytes: u64) -> (Vec<String>, M
     };
     let mut labels = Vec::new();
     for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
-        let encoding = &plan.stages()[sub_shuffle.variable].encoding;
-        let arrays = output_arrays(&plan.stage_of(&sub_shuffle).reductions, encoding).len() as u64;
+        let encoding = &plan.stage_of(&sub_shuffle).encoding;
+        let arrays =
+            output_arrays(&plan.stage_of(&sub_shuffle).branch().reductions, encoding).len() as u64;
         let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
         limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
         limits.max_periods = limits.max_periods.max(periods);

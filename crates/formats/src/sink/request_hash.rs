@@ -12,8 +12,10 @@ pub fn request_hash(catalog: &dyn Catalog, plan: &PhysicalPlan, source: &Locatio
     // The fingerprint has no labels and no shapes, so what the plan has made of them is added.
     let variables: Vec<_> = (plan.stages().iter())
         .map(|it| {
-            let parts =
-                it.parts.iter().map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
+            let parts = it
+                .output_groups
+                .iter()
+                .map(|part| (&part.region, &part.chunks, &part.chunks_per_shard));
             (&it.name, &it.period_edges, it.geometry(), parts.collect::<Vec<_>>())
         })
         .collect();

@@ -35,7 +35,7 @@ const MAX_BRANCHES: usize = 32;
 const MAX_DIMS: usize = 64;
 
 /// One scan, and the branches that it feeds.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LoweredStage {
     /// What it reads.
     pub input: StageInput,
@@ -44,11 +44,11 @@ pub(crate) struct LoweredStage {
     /// Selections by index, in order. They are applied after those by label.
     pub isel: Vec<Isel>,
     /// What is computed from the selected elements. There is at least one.
-    pub branches: Vec<Branch>,
+    pub branches: Vec<LoweredBranch>,
 }
 
 /// What a stage reads.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum StageInput {
     /// The source, as this scan reads it. Of equal scans it is the first.
     Source(OperatorId),
@@ -57,9 +57,9 @@ pub(crate) enum StageInput {
 }
 
 /// One computation on a stage's scan: a shuffle into tiles, the reductions of each tile, and how
-/// the output is stored.
+/// the output is stored. It is as the plan spells it, before it is bound to a variable.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Branch {
+pub(crate) struct LoweredBranch {
     /// The tile length along the dimensions for which the plan gives one.
     pub chunks: BTreeMap<String, ChunkSize>,
     /// The reductions. If empty, the branch is a plain rechunk.
@@ -78,14 +78,14 @@ pub struct Branch {
     pub codec: Codec,
 }
 
-impl Branch {
+impl LoweredBranch {
     /// Whether it only moves the stored values into other chunks.
     pub fn is_rechunk(&self) -> bool {
         self.reduce.is_empty()
     }
 
-    /// The reductions, with its `method` and `ddof` given to those that take them.
-    pub(crate) fn reductions(&self) -> Result<Vec<Reduction>, InvalidRequest> {
+    /// The reductions, with the branch's `method` and `ddof` given to those that take them.
+    pub fn reductions(&self) -> Result<Vec<Reduction>, InvalidRequest> {
         let (method, ddof) = (self.method, self.count_rules.ddof);
         let options = [
             (method != QuantileMethod::default()).then(|| ("method", method.to_string())),
@@ -100,7 +100,7 @@ impl Branch {
     }
 
     /// The dimension that its grouping names, if it names one.
-    pub(crate) fn grouped_dim(&self) -> Option<&String> {
+    pub fn grouped_dim(&self) -> Option<&String> {
         self.grouping.as_ref()?.dim.as_ref()
     }
 
@@ -206,7 +206,7 @@ impl Lowering<'_> {
     fn pipeline_ending_at(
         &self,
         last: OperatorId,
-    ) -> Result<(LoweredStage, Branch), InvalidRequest> {
+    ) -> Result<(LoweredStage, LoweredBranch), InvalidRequest> {
         let (mut chain, mut id) = (Vec::new(), last);
         let input = loop {
             match (&self.plan.operators[id], self.branches.get(&id)) {
@@ -223,7 +223,7 @@ impl Lowering<'_> {
         };
         let mut stage =
             LoweredStage { input, sel: Vec::new(), isel: Vec::new(), branches: Vec::new() };
-        let mut branch = Branch::default();
+        let mut branch = LoweredBranch::default();
         for (id, operator) in chain.into_iter().rev() {
             match operator {
                 Operator::Select(select) => push_down(id, select, &mut stage)?,
@@ -269,7 +269,7 @@ fn push_down(
 fn add_aggregate(
     id: OperatorId,
     aggregate: &Aggregate,
-    branch: &mut Branch,
+    branch: &mut LoweredBranch,
 ) -> Result<(), InvalidRequest> {
     // No `..` here, so that a new field cannot be ignored by accident.
     let Aggregate { input: _, grouping, over, functions, method, ddof, min_count } = aggregate;
@@ -310,7 +310,7 @@ mod tests {
         let text = json!({"version": 1, "operators": operators}).to_string();
         let describe = |stage: &LoweredStage| {
             let names =
-                |it: &Branch| it.reduce.iter().map(Reduction::to_string).collect::<Vec<_>>();
+                |it: &LoweredBranch| it.reduce.iter().map(Reduction::to_string).collect::<Vec<_>>();
             let branches: Vec<_> = stage.branches.iter().map(|it| names(it).join("+")).collect();
             match stage.input {
                 StageInput::Source(_) => format!("source: {}", branches.join(", ")),

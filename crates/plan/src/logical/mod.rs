@@ -9,8 +9,7 @@ pub mod operator;
 
 use gridshift_grid::InvalidRequest;
 
-pub use self::lower::Branch;
-pub(crate) use self::lower::LoweredStage;
+pub(crate) use self::lower::{LoweredBranch, LoweredStage};
 use self::operator::{Aggregate, Operator, OperatorId, Rechunk, Scan, Select, Selector};
 use crate::ChunkSize;
 

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
 use gridshift_reduce::{Reduction, ReductionSpec};
 
-use crate::{Branch, ChunkSize, logical::LoweredStage, operator::Scan};
+use crate::{
+    ChunkSize,
+    logical::{LoweredBranch, LoweredStage},
+    operator::Scan,
+};
 
 /// The variables that `scan` reads, in order. Refuses a stage that does not suit them.
 pub(super) fn variables<'a>(
@@ -59,7 +63,11 @@ pub(super) fn variables<'a>(
 /// It is the dimension that the grouping names, or else the one whose labels are dates. Among
 /// several, such as a forecast's start and validity, one that is chunked by period wins, then one
 /// that is reduced, then one that is named `time`.
-pub(super) fn time_axis(dataset: &Dataset, branch: &Branch, variable: &Variable) -> Option<usize> {
+pub(super) fn time_axis(
+    dataset: &Dataset,
+    branch: &LoweredBranch,
+    variable: &Variable,
+) -> Option<usize> {
     if let Some(named) = branch.grouped_dim() {
         return variable.dims.iter().position(|dim| dim == named);
     }
@@ -85,7 +93,7 @@ fn named_dims(stage: &LoweredStage) -> impl Iterator<Item = &String> {
 
 /// Whether `variable` has all the dimensions that `stage` needs.
 fn has_needed_dims(dataset: &Dataset, stage: &LoweredStage, variable: &Variable) -> bool {
-    let lacks_time = |branch: &Branch| {
+    let lacks_time = |branch: &LoweredBranch| {
         let needs_time =
             branch.grouping.is_some() || !branch.is_rechunk() && branch.over.is_empty();
         needs_time && time_axis(dataset, branch, variable).is_none()
@@ -96,7 +104,7 @@ fn has_needed_dims(dataset: &Dataset, stage: &LoweredStage, variable: &Variable)
 }
 
 /// Refuses a branch that makes no sense for any source.
-fn check_branch(branch: &Branch) -> Result<(), InvalidRequest> {
+fn check_branch(branch: &LoweredBranch) -> Result<(), InvalidRequest> {
     branch.codec.check()?;
     if let Some(name) = repeated(branch.reduce.iter().map(Reduction::name)) {
         let advice = "give each reduction once, and several quantiles as quantile:0.1,0.9";

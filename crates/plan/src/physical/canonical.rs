@@ -17,8 +17,8 @@ impl PhysicalPlan {
 
     /// [`Self::canonical`] as command-line flags, for the `history` attribute of the result.
     pub fn canonical_flags(&self) -> RequestFlags {
-        let branch = self.stages[0].branch().clone();
-        let (mut sel, mut isel) = (self.sel.clone(), self.isel.clone());
+        let branch = self.lowered.branches[0].clone();
+        let (mut sel, mut isel) = (self.lowered.sel.clone(), self.lowered.isel.clone());
         // The sorts are stable, because the order of selections on one dimension matters.
         sel.sort_by(|a, b| a.dim.cmp(&b.dim));
         isel.sort_by(|a, b| a.dim.cmp(&b.dim));

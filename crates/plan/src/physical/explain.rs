@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use gridshift_grid::{AxisChunks, index::length};
+use gridshift_grid::{AxisChunks, Period, index::length};
+use gridshift_reduce::{Computation, ExchangeOptions};
 use serde::Serialize;
 
-use super::{AxisRole, PhysicalPlan, Stage};
-use crate::Branch;
+use super::{AxisRole, Branch, PhysicalPlan, Stage};
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
 ///
@@ -41,6 +41,8 @@ struct BranchSummary {
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 struct ShuffleSummary {
+    /// The exchange that runs if the budgets allow. With less memory, more is left to the owners.
+    exchange: String,
     /// The longest tile on each dimension.
     tile: Vec<u64>,
 }
@@ -87,17 +89,25 @@ impl Stage {
         let tiles = self.axes.iter().map(|it| it.tiling.tiles.longest().min(length(&it.selection)));
         let reduced = self.dims.iter().zip(&self.roles).filter(|it| *it.1 != AxisRole::Kept);
         let chunks: Vec<_> = self.axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
+        let grouped = self.axes.iter().zip(&self.roles).find(|it| *it.1 == AxisRole::Grouped);
+        let options = ExchangeOptions {
+            aggregates_at_readers: true,
+            uses_feedback: true,
+            is_on_one_machine: false,
+        };
+        let exchange =
+            Computation::new(&self.encoding, &branch.reductions).exchange(options).name();
         BranchSummary {
-            shuffle: ShuffleSummary { tile: tiles.collect() },
+            shuffle: ShuffleSummary { exchange, tile: tiles.collect() },
             aggregate: (!branch.is_rechunk()).then(|| AggregateSummary {
-                functions: branch.reduce.iter().map(ToString::to_string).collect(),
+                functions: branch.reductions.iter().map(ToString::to_string).collect(),
                 over: reduced.map(|(dim, _)| dim.clone()).collect(),
-                by: branch.grouping.as_ref().map(|grouping| grouping.period.name()),
+                by: grouped.and_then(|(axis, _)| axis.tiling.period).map(Period::name),
             }),
             write: WriteSummary {
                 shape: chunks.iter().map(AxisChunks::extent).collect(),
                 chunks: chunks.iter().map(AxisChunks::longest).collect(),
-                zarr_groups: self.parts.len(),
+                zarr_groups: self.output_groups.len(),
                 files: self.result_files(),
                 codec: branch.codec.to_string(),
             },
@@ -126,7 +136,7 @@ impl fmt::Display for Explain {
 
 impl fmt::Display for BranchSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "    Shuffle: tile={:?}", self.shuffle.tile)?;
+        writeln!(f, "    Shuffle: {}, tile={:?}", self.shuffle.exchange, self.shuffle.tile)?;
         if let Some(AggregateSummary { functions, over, by }) = &self.aggregate {
             let by = by.map(|period| format!(" by={period}")).unwrap_or_default();
             writeln!(f, "    Aggregate: {} over=[{}]{by}", functions.join(" "), over.join(", "))?;

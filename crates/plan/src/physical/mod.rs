@@ -6,9 +6,9 @@
 
 mod axis;
 mod bind;
+mod branch;
 mod canonical;
 mod explain;
-mod reductions;
 mod result_period;
 mod sharding;
 mod stage;
@@ -17,18 +17,19 @@ mod tiling;
 use std::{collections::BTreeSet, ops::Range};
 
 use gridshift_grid::{
-    Dataset, Input, InvalidRequest, Isel, Sel,
+    Dataset, Input, InvalidRequest,
     index::{length, total},
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    branch::Branch,
     explain::Explain,
     result_period::ResultPeriod,
     stage::{OutputGroup, Stage},
     tiling::AxisRole,
 };
-use crate::{LogicalPlan, SubShuffle, sub_shuffle::AxisSlice};
+use crate::{LogicalPlan, SubShuffle, logical::LoweredStage, sub_shuffle::AxisSlice};
 
 /// The most sub-shuffles in a job. Each has a label and a manifest, which are listed in memory.
 const MAX_SUB_SHUFFLES: u64 = 1 << 24;
@@ -42,10 +43,8 @@ const MAX_TOTAL_BYTES: u64 = 1 << 56;
 pub struct PhysicalPlan {
     /// The stages, one for each variable.
     stages: Vec<Stage>,
-    /// The selections by label, as the logical plan spelled them.
-    sel: Vec<Sel>,
-    /// The selections by index, as the logical plan spelled them.
-    isel: Vec<Isel>,
+    /// What the stages were bound from. The canonical form is made of it.
+    lowered: LoweredStage,
     /// The cached value of [`Self::bytes_read`], which every progress report needs and which takes
     /// a step for each slice.
     bytes_read: u64,
@@ -60,7 +59,7 @@ impl PhysicalPlan {
             .map(|(name, variable)| Stage::new(dataset, scan, &lowered, name, variable))
             .collect::<Result<_, _>>()?;
         let bytes_read = total(stages.iter().map(Stage::bytes_read));
-        let plan = Self { stages, sel: lowered.sel, isel: lowered.isel, bytes_read };
+        let plan = Self { stages, lowered, bytes_read };
         if plan.sub_shuffles() > MAX_SUB_SHUFFLES {
             let problem = format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
             return Err(InvalidRequest::option(
@@ -84,23 +83,23 @@ impl PhysicalPlan {
 
     /// The sub-shuffle with this `index`, which must be below [`Self::sub_shuffles`].
     pub fn sub_shuffle(&self, index: u64) -> SubShuffle {
-        let (mut variable, mut number) = (0, index);
-        while let Some(rest) = number.checked_sub(self.stages[variable].sub_shuffles()) {
-            (variable, number) = (variable + 1, rest);
+        let (mut stage_index, mut number) = (0, index);
+        while let Some(rest) = number.checked_sub(self.stages[stage_index].sub_shuffles()) {
+            (stage_index, number) = (stage_index + 1, rest);
         }
-        let stage = &self.stages[variable];
-        let (part, mut label, slices) = stage.sub_shuffle(number);
+        let stage = &self.stages[stage_index];
+        let (output_group, mut label, slices) = stage.sub_shuffle(number);
         if self.stages.len() > 1 || label.is_empty() {
             label = format!("{} {label}", stage.name).trim_end().into();
         }
         let period_axis = Some(stage.outer_axis())
             .filter(|&at| stage.axes[at].tiling.period.is_some() && slices[at].tiles.count() > 1);
-        SubShuffle { index, variable, part, label, slices, period_axis }
+        SubShuffle { index, stage: stage_index, output_group, label, slices, period_axis }
     }
 
     /// The stage that `sub_shuffle` is part of.
     pub fn stage_of(&self, sub_shuffle: &SubShuffle) -> &Stage {
-        &self.stages[sub_shuffle.variable]
+        &self.stages[sub_shuffle.stage]
     }
 
     /// The dates and the number of elements of each period in `sub_shuffle`. It has several periods

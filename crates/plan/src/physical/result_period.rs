@@ -27,7 +27,8 @@ impl PhysicalPlan {
         let per_slice = stage.sub_shuffles() / slices;
         (0..slices).flat_map(move |slice| {
             stage.steps(slice).map(move |(label, step)| {
-                let (group, step) = if stage.parts.len() > 1 { (slice, 0) } else { (0, step) };
+                let (group, step) =
+                    if stage.output_groups.len() > 1 { (slice, 0) } else { (0, step) };
                 let mut origin = vec![0; stage.dims.len()];
                 origin[stage.outer_axis()] = step;
                 let sub_shuffles = first + slice * per_slice..first + (slice + 1) * per_slice;

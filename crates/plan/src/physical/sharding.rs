@@ -41,7 +41,7 @@ const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
-    fields: &[OutputArray],
+    arrays: &[OutputArray],
     element_bytes: u64,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
@@ -49,12 +49,12 @@ pub(super) fn choose_shards(
         .iter()
         .zip(&chunks)
         .any(|(axis, cuts)| cuts.step().is_none() && !axis.tiling.has_group_per_tile);
-    let cell_bytes = fields.iter().map(OutputArray::cell_bytes).max();
+    let cell_bytes = arrays.iter().map(OutputArray::cell_bytes).max();
     let chunk_bytes = product(chunks.iter().map(AxisChunks::longest).chain(cell_bytes));
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
     let has_many_files = |shard: &ShardDimensions| {
-        shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / fields.len() as u64
+        shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / arrays.len() as u64
     };
     if is_rectilinear || !has_many_files(&shard) {
         return;

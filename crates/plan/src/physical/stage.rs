@@ -7,16 +7,21 @@ use gridshift_grid::{
     index::{length, product, ravel, total, unravel},
     list, select,
 };
-use gridshift_reduce::{MinCount, OutputArray, Reduction, output_arrays};
+use gridshift_reduce::{MinCount, OutputArray, output_arrays};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    MAX_TOTAL_BYTES,
+    Branch, MAX_TOTAL_BYTES,
     axis::AxisPlan,
-    bind, reductions, sharding,
+    bind, sharding,
     tiling::{self, AxisRequest, AxisRole, Tiling},
 };
-use crate::{AbsentChunks, Branch, logical::LoweredStage, operator::Scan, sub_shuffle::AxisSlice};
+use crate::{
+    AbsentChunks,
+    logical::{LoweredBranch, LoweredStage},
+    operator::Scan,
+    sub_shuffle::AxisSlice,
+};
 
 /// The factor by which reading may grow, over all axes, when input chunks are read twice to make
 /// sub-shuffles smaller (journal 002).
@@ -38,7 +43,7 @@ pub struct OutputGroup {
     pub chunks_per_shard: Vec<u64>,
     /// Whether tiles are coalesced: a shard is then one tile, which is split into chunks as it is
     /// written. Otherwise each chunk is a tile.
-    pub is_diced: bool,
+    pub is_coalesced: bool,
 }
 
 /// The scan of one variable and what is computed from it, cut into sub-shuffles.
@@ -56,15 +61,13 @@ pub struct Stage {
     pub absent_chunks: AbsentChunks,
     /// What is computed from the scan. The executor runs one branch, so there is exactly one.
     pub branches: Vec<Branch>,
-    /// The branch's reductions, with all their parameters and the labels that they need.
-    pub reductions: Vec<Reduction>,
     /// Whether each axis is kept, grouped or reduced away.
     pub roles: Vec<AxisRole>,
     /// If an axis is grouped, the start of each period and then the end of the last, in
     /// [`gridshift_grid::PERIOD_UNITS`]. Periods without times are included, as in xarray's `resample`.
     pub period_edges: Option<Vec<i64>>,
     /// The Zarr groups that the result lies in. There is at least one.
-    pub parts: Vec<OutputGroup>,
+    pub output_groups: Vec<OutputGroup>,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
     pub(super) axes: Vec<AxisPlan>,
@@ -89,26 +92,20 @@ impl Stage {
         let time = bind::time_axis(dataset, branch, variable);
         let times = time.and_then(|axis| dataset.times(&variable.dims[axis]));
         let roles = roles(branch, name, &variable.dims, time)?;
-        let mut requests = Vec::new();
-        for (axis, dim) in variable.dims.iter().enumerate() {
-            requests.push(AxisRequest {
+        let request = |(axis, dim): (usize, _)| {
+            let labels = dataset.labels.get(dim);
+            Ok(AxisRequest {
                 dim,
-                selection: select(
-                    &lowered.sel,
-                    &lowered.isel,
-                    dim,
-                    variable.shape[axis],
-                    dataset.labels.get(dim),
-                )?,
+                selection: select(&lowered.sel, &lowered.isel, dim, variable.shape[axis], labels)?,
                 role: roles[axis],
                 size: branch.chunks.get(dim).copied(),
                 times: times.filter(|_| time == Some(axis)),
                 stored_length: variable.chunks[axis].longest(),
-            });
-        }
-        let bind = |reduction| reductions::bind(reduction, dataset, &requests);
-        let reductions =
-            branch.reductions()?.into_iter().map(bind).collect::<Result<Vec<_>, _>>()?;
+            })
+        };
+        let dims = variable.dims.iter().map(String::as_str);
+        let requests: Vec<_> = dims.enumerate().map(request).collect::<Result<_, _>>()?;
+        let bound = Branch::bind(branch, dataset, &requests)?;
         let element_bytes = variable.encoding.dtype.bytes() as u64;
         let tilings = tiling::tile(&requests, branch, element_bytes)?;
 
@@ -116,29 +113,28 @@ impl Stage {
         order.sort_by_key(|axis| time != Some(*axis));
         let mut axes = cut_axes(&requests, &variable.chunks, &tilings, &order);
         let encoding = encoding_for(&variable.encoding, branch, &tilings);
-        let fields = output_arrays(&reductions, &encoding);
-        sharding::choose_shards(&mut axes, order[0], &fields, element_bytes);
+        let arrays = output_arrays(&bound.reductions, &encoding);
+        sharding::choose_shards(&mut axes, order[0], &arrays, element_bytes);
 
-        let mut plan = Self {
+        let mut stage = Self {
             name: name.into(),
             dims: variable.dims.clone(),
             selection: Region(axes.iter().map(|axis| axis.selection.clone()).collect()),
             encoding,
             absent_chunks: scan.absent_chunks,
-            branches: lowered.branches.clone(),
-            reductions,
+            branches: vec![bound],
             roles,
             period_edges: axes[order[0]].tiling.period_edges.take(),
-            parts: Vec::new(),
+            output_groups: Vec::new(),
             ascending: variable.dims.iter().map(|dim| dataset.ascends(dim)).collect(),
             axes,
             order,
             times: times.cloned(),
-            cell_bytes_by_array: fields.iter().map(OutputArray::cell_bytes).collect(),
+            cell_bytes_by_array: arrays.iter().map(OutputArray::cell_bytes).collect(),
         };
-        plan.check_size()?;
-        plan.parts = plan.split_into_output_groups();
-        Ok(plan)
+        stage.check_size()?;
+        stage.output_groups = stage.split_into_output_groups();
+        Ok(stage)
     }
 
     /// The stage's only branch.
@@ -183,11 +179,11 @@ impl Stage {
     /// stage.
     pub(super) fn sub_shuffle(&self, number: u64) -> (usize, String, Vec<AxisSlice>) {
         let point = unravel(number, self.order.iter().map(|axis| self.axes[*axis].slices()));
-        let part = if self.parts.len() > 1 { point[0] as usize } else { 0 };
+        let output_group = if self.output_groups.len() > 1 { point[0] as usize } else { 0 };
         let point = in_source_order(point, &self.order);
         let slices: Vec<_> =
             self.axes.iter().zip(point).map(|(axis, slice)| axis.slice(slice)).collect();
-        (part, self.label(&slices), slices)
+        (output_group, self.label(&slices), slices)
     }
 
     /// The number of the first sub-shuffle whose slice is, on every axis, the greatest by
@@ -234,7 +230,7 @@ impl Stage {
             shape: chunks.iter().map(AxisChunks::extent).collect(),
             chunks,
             chunks_per_shard: self.axes.iter().map(chunks_per_shard).collect(),
-            is_diced: self.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
+            is_coalesced: self.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
         };
         let (at, time) = (self.outer_axis(), &self.axes[self.outer_axis()]);
         let (true, Some(period), Some(times)) =
@@ -242,7 +238,7 @@ impl Stage {
         else {
             return vec![whole];
         };
-        let part = |slice| {
+        let output_group = |slice| {
             let indices = time.indices_of(slice);
             whole.group = times.period_label(period, indices.start);
             whole.shape[at] = length(&indices);
@@ -250,7 +246,7 @@ impl Stage {
             whole.region.0[at] = indices;
             whole.clone()
         };
-        (0..time.slices()).map(part).collect()
+        (0..time.slices()).map(output_group).collect()
     }
 
     /// Refuses a stage that is too large. After this check, no count within a sub-shuffle can
@@ -281,7 +277,7 @@ impl Stage {
 /// The source's encoding, but with `min` and `max` in `float64` if the result needs NaN for an
 /// empty cell. Masked 64-bit integers are times, which use `NaT`. Plain integers have no such value
 /// (journal 042).
-fn encoding_for(source: &Encoding, branch: &Branch, tilings: &[Tiling]) -> Encoding {
+fn encoding_for(source: &Encoding, branch: &LoweredBranch, tilings: &[Tiling]) -> Encoding {
     let mut groups = tilings.iter().filter_map(|tiling| tiling.groups.as_ref());
     let may_have_empty_cells = groups.any(|groups| groups.cuts.lengths().any(|len| len == 0))
         || matches!(branch.count_rules.min_count, MinCount::AtLeast(2..));
@@ -318,7 +314,7 @@ fn in_source_order<T>(mut items: Vec<T>, order: &[usize]) -> Vec<T> {
 
 /// The role of each of the `dims` of the variable `name`, whose time axis is `time`.
 fn roles(
-    branch: &Branch,
+    branch: &LoweredBranch,
     name: &str,
     dims: &[String],
     time: Option<usize>,

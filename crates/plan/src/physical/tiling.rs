@@ -12,7 +12,7 @@ use gridshift_grid::{
 use gridshift_reduce::Reduction;
 use serde::{Deserialize, Serialize};
 
-use crate::{Branch, ChunkSize, Layout, sub_shuffle::AxisGroups};
+use crate::{ChunkSize, Layout, logical::LoweredBranch, sub_shuffle::AxisGroups};
 
 /// The most tiles or periods on one axis. Planning takes time in proportion to their number.
 const MAX_TILES_PER_AXIS: u64 = 1 << 22;
@@ -64,7 +64,7 @@ pub(super) struct Tiling {
 /// The tiles of all axes of a variable whose elements take `element_bytes`.
 pub(super) fn tile(
     requests: &[AxisRequest],
-    branch: &Branch,
+    branch: &LoweredBranch,
     element_bytes: u64,
 ) -> Result<Vec<Tiling>, InvalidRequest> {
     let mut tilings: Vec<_> =
@@ -136,7 +136,7 @@ fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_byt
 }
 
 impl AxisRequest<'_> {
-    fn tile(&self, branch: &Branch) -> Result<Tiling, InvalidRequest> {
+    fn tile(&self, branch: &LoweredBranch) -> Result<Tiling, InvalidRequest> {
         let len = length(&self.selection);
         match (self.role, &branch.grouping, self.size) {
             (AxisRole::Grouped, Some(by), _) => self.grouped(by.period),
@@ -156,7 +156,7 @@ impl AxisRequest<'_> {
     }
 
     /// A tile for each period that holds any times.
-    fn in_periods(&self, period: Period, branch: &Branch) -> Result<Tiling, InvalidRequest> {
+    fn in_periods(&self, period: Period, branch: &LoweredBranch) -> Result<Tiling, InvalidRequest> {
         let (times, numbers) = self.periods(period)?;
         let periods = times.split(period, numbers, &self.selection);
         let unequal = AxisChunks::from_lengths(periods.lengths().filter(|len| *len > 0));

@@ -23,9 +23,9 @@ pub struct SubShuffle {
     /// The sub-shuffle's number in the plan.
     pub index: u64,
     /// The index of its stage in the plan.
-    pub variable: usize,
+    pub stage: usize,
     /// The index of its output group in its stage.
-    pub part: usize,
+    pub output_group: usize,
     /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,
     /// Its slice of each source axis.

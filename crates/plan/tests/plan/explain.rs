@@ -14,7 +14,7 @@ fn the_main_job_is_one_stage_with_one_branch() {
 Stage 0: sub_shuffles=2
   Scan: t2m float32 [time=341880:359424, lat=0:11250, lon=0:22500] input_chunks=17544
   Branch 0
-    Shuffle: tile=[8784, 75, 75]
+    Shuffle: order statistics, tile=[8784, 75, 75]
     Aggregate: quantile:0.9 over=[time] by=year
     Write: shape=[2, 11250, 22500] chunks=[1, 75, 75] zarr_groups=1 files=3784 codec=zstd:1
 ";
@@ -25,7 +25,7 @@ Stage 0: sub_shuffles=2
         "indices": [[341_880, 359_424], [0, 11250], [0, 22500]], "input_chunks": 17544,
     });
     let branch = json!({
-        "shuffle": {"tile": [8784, 75, 75]},
+        "shuffle": {"exchange": "order statistics", "tile": [8784, 75, 75]},
         "aggregate": {"functions": ["quantile:0.9"], "over": ["time"], "by": "year"},
         "write": {
             "shape": [2, 11250, 22500], "chunks": [1, 75, 75],
@@ -46,7 +46,7 @@ fn a_rechunk_of_two_variables_is_two_stages_without_an_aggregate() {
 Stage {index}: sub_shuffles=2
   Scan: {name} float32 [time=341880:359424, lat=0:100, lon=22450:22500] input_chunks=17544
   Branch 0
-    Shuffle: tile=[8784, 60, 50]
+    Shuffle: gather, tile=[8784, 60, 50]
     Write: shape=[17544, 100, 50] chunks=[8784, 60, 50] zarr_groups=2 files=4 codec=zstd:1
 "
         )
@@ -62,9 +62,16 @@ fn a_reduction_over_space_keeps_time() {
 Stage 0: sub_shuffles=2
   Scan: t2m float32 [time=0:48, lat=0:11250, lon=0:22500] input_chunks=48
   Branch 0
-    Shuffle: tile=[24, 11250, 22500]
+    Shuffle: partial aggregation, tile=[24, 11250, 22500]
     Aggregate: mean max over=[lat, lon]
     Write: shape=[48, 1, 1] chunks=[24, 1, 1] zarr_groups=1 files=6 codec=zstd:1
 ";
     assert_eq!(plan(&archive(1), flags).unwrap().explain().to_string(), expected);
+}
+
+#[test]
+fn a_mean_beside_a_quantile_has_an_exchange_of_its_own() {
+    let explain = plan(&archive(1), &format!("{MAIN_JOB} --reduce mean")).unwrap().explain();
+    let exchange = &json!(explain)[0]["branches"][0]["shuffle"]["exchange"];
+    assert_eq!(exchange, "order statistics + partial aggregation");
 }

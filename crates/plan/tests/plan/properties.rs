@@ -102,11 +102,14 @@ fn check_result_grid(plan: &PhysicalPlan) {
     let variable = &plan.stages()[0];
     let (mut written, mut files) = (BTreeSet::new(), BTreeSet::new());
     for sub in sub_shuffles(plan) {
-        let part = &variable.parts[sub.part];
+        let part = &variable.output_groups[sub.output_group];
         assert_eq!(part.region.intersect(&sub.region()), Some(sub.region()));
         for number in 0..sub.shards() {
             let shard = sub.shard(number);
-            assert!(files.insert((sub.part, shard.index.clone())), "a shard has two writers");
+            assert!(
+                files.insert((sub.output_group, shard.index.clone())),
+                "a shard has two writers"
+            );
             for (tile, place) in shard.tiles {
                 assert_eq!(sub.shard_of(tile), number);
                 let (tile, mut chunk) = (sub.tile(tile), Vec::new());
@@ -126,16 +129,16 @@ fn check_result_grid(plan: &PhysicalPlan) {
                         ),
                     }
                 }
-                assert!(written.insert((sub.part, chunk)));
+                assert!(written.insert((sub.output_group, chunk)));
             }
         }
     }
     let chunks = variable
-        .parts
+        .output_groups
         .iter()
         .map(|part| part.chunks.iter().map(AxisChunks::count).product::<u64>());
     assert_eq!(written.len() as u64, chunks.sum::<u64>());
-    let fields = output_arrays(&variable.reductions, &variable.encoding);
+    let fields = output_arrays(&variable.branch().reductions, &variable.encoding);
     assert_eq!(plan.result_files(), (files.len() * fields.len()) as u64);
 }
 
@@ -181,7 +184,7 @@ proptest! {
         let once: u64 = stored.values().sum();
         let is_uncut = components(tiles).iter().all(|members| members.len() == 1);
         prop_assert_eq!(is_uncut, plan.bytes_read() == once);
-        if plan.stages()[0].parts.len() == 1 {
+        if plan.stages()[0].output_groups.len() == 1 {
             prop_assert!(plan.bytes_read() * 100 <= once * 105);
         }
     }
@@ -205,8 +208,8 @@ proptest! {
     ) {
         let dataset = source(&[("time", 900, 1), ("y", rows + skip, stored), ("x", 55, 55)]);
         let plan = plan(&dataset, &format!("--isel y={skip}: --chunks time=all,y=1,x=1 {reduce}")).unwrap();
-        let part = &plan.stages()[0].parts[0];
-        prop_assert!(part.is_diced && part.chunks[1..].iter().all(|cuts| cuts.step() == Some(1)));
+        let part = &plan.stages()[0].output_groups[0];
+        prop_assert!(part.is_coalesced && part.chunks[1..].iter().all(|cuts| cuts.step() == Some(1)));
         let (mut files, mut elements) = (BTreeSet::new(), 0);
         for sub in sub_shuffles(&plan) {
             for shard in (0..sub.shards()).map(|shard| sub.shard(shard)) {
@@ -230,7 +233,8 @@ proptest! {
         let Some(axis) = variable.roles.iter().position(|role| *role == AxisRole::Grouped) else {
             return Ok(());
         };
-        let name = |index| dataset.times("time").unwrap().period_label(variable.branch().grouping.as_ref().unwrap().period, index);
+        let period = plan.canonical_flags().by.unwrap().period;
+        let name = |index| dataset.times("time").unwrap().period_label(period, index);
         for sub in sub_shuffles(&plan) {
             for tile in (0..sub.tiles()).map(|tile| sub.tile(tile)) {
                 let (mut start, all) = (tile.region.0[axis].start, &variable.selection.0[axis]);

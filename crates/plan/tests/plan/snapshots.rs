@@ -8,7 +8,7 @@ use crate::sources::{archive, labelled, plan, source, times};
 const MAIN_JOB: &str = "--chunks time=year,lat=75,lon=75 --by year --reduce quantile:0.9";
 
 fn summary(plan: &PhysicalPlan) -> String {
-    let (first, parts) = (plan.sub_shuffle(0), &plan.stages()[0].parts);
+    let (first, parts) = (plan.sub_shuffle(0), &plan.stages()[0].output_groups);
     let chunk: Vec<_> = parts[0].chunks.iter().map(AxisChunks::longest).collect();
     format!(
         "{} sub-shuffles read {}; `{}` has {} tiles of {:?} in {} shards; {} x {:?} in {chunk:?} x {:?}",
@@ -102,7 +102,7 @@ fn unequal_years_follow_the_layout() {
     let archive = archive(1);
     let parts = |options: &str| {
         let plan = plan(&archive, &format!("--chunks time=year {options}")).unwrap();
-        let parts = plan.stages()[0].parts.iter();
+        let parts = plan.stages()[0].output_groups.iter();
         let shown = parts.map(|part| {
             format!("{}{:?}", part.group, part.chunks[0].lengths().collect::<Vec<_>>())
         });

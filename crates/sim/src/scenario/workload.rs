@@ -142,7 +142,7 @@ impl Workload {
             user: Some(dest.to_owned()),
             sink: false,
             trace: false,
-            cutoffs: true,
+            allows_feedback: true,
             reuse: self.reuse,
         }
     }

@@ -51,8 +51,8 @@ pub struct RunCommand {
     #[arg(long)]
     sink: bool,
     /// For benchmarks: send every value of a quantile, and not only those that can matter
-    #[arg(long)]
-    no_cutoffs: bool,
+    #[arg(long = "no-cutoffs")]
+    no_feedback: bool,
     /// For benchmarks: compute all of it, and keep nothing for other jobs
     #[arg(long)]
     no_reuse: bool,
@@ -71,12 +71,13 @@ impl RunCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
         let stop = stop_requested(self.exit_with_stdin)?;
         let Self { source, dest, user, sink, .. } = self;
-        let (request, cutoffs) = (self.request.into_plan()?, !self.no_cutoffs);
+        let (request, allows_feedback) = (self.request.into_plan()?, !self.no_feedback);
         // Local nodes end with the job, and their cache with them.
         let reuse = !self.no_reuse && self.cluster.is_some();
         let trace_file = self.trace.as_deref().map(trace::create).transpose()?;
         let trace = trace_file.is_some();
-        let submission = Submission { source, dest, request, user, sink, cutoffs, reuse, trace };
+        let submission =
+            Submission { source, dest, request, user, sink, allows_feedback, reuse, trace };
         let Some(cluster) = self.cluster else {
             let nodes = self.nodes.map_or(1, usize::from);
             return run_locally(submission, nodes, &self.node, trace_file, &stop, output).await;

@@ -66,7 +66,7 @@ impl JobPlan {
         stores: &dyn StoreProvider,
     ) -> Result<Self, Error> {
         let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
-        let parts: usize = plan.stages().iter().map(|variable| variable.parts.len()).sum();
+        let parts: usize = plan.stages().iter().map(|variable| variable.output_groups.len()).sum();
         let memory_bytes = JOB_BYTES
             + DECODED_SIZE_FACTOR * encoded_bytes.expect("plans are plain data") as u64
             + OUTPUT_GROUP_BYTES * parts as u64
@@ -101,11 +101,11 @@ impl JobPlan {
         let stage = self.physical.stage_of(&sub_shuffle);
         let region = sub_shuffle.region();
         Task {
-            source: self.arrays[sub_shuffle.variable].0.clone().within(&region),
+            source: self.arrays[sub_shuffle.stage].0.clone().within(&region),
             absent_chunks: stage.absent_chunks,
             encoding: stage.encoding.clone(),
-            reduce: stage.reductions.iter().map(|it| it.within(&region)).collect(),
-            min_count: stage.branch().count_rules.min_count,
+            reduce: stage.branch().reductions.iter().map(|it| it.within(&region)).collect(),
+            min_count: stage.branch().min_count,
             encoder: ResultEncoder::new(&self.physical, &sub_shuffle),
             sub_shuffle,
         }
@@ -134,13 +134,13 @@ impl JobPlan {
 
     /// The names of the result's groups, in the `groups` layout.
     pub fn output_groups(&self) -> Vec<String> {
-        let groups = self.physical.stages().iter().flat_map(|stage| &stage.parts);
+        let groups = self.physical.stages().iter().flat_map(|stage| &stage.output_groups);
         let names: BTreeSet<_> = groups.map(|it| &it.group).filter(|it| !it.is_empty()).collect();
         names.into_iter().cloned().collect()
     }
 
     fn source(&self, task: &Task) -> &dyn Source {
-        &*self.arrays[task.sub_shuffle.variable].1
+        &*self.arrays[task.sub_shuffle.stage].1
     }
 
     /// Adds its time to the input chunk that `error` names. Nodes know chunks only by their keys.

@@ -31,7 +31,7 @@ pub(super) struct Thumbnail {
 pub(crate) fn map_axes(stage: &Stage) -> Option<[usize; 2]> {
     let is_space = |&axis: &usize| {
         stage.roles[axis] == AxisRole::Kept
-            && stage.parts[0].shape[axis] > 1
+            && stage.output_groups[0].shape[axis] > 1
             && Some(axis) != stage.time_axis()
     };
     (0..stage.dims.len()).filter(is_space).collect::<Vec<_>>().last_chunk().copied()
@@ -77,7 +77,7 @@ impl ThumbnailLayout {
     /// The layout for one `period` of the first array of `stage`, in the result at `dest`. `None` if
     /// the result is not a map, or its chunks are too large.
     pub fn new(stage: &Stage, period: &ResultPeriod, dest: &Location) -> Option<Self> {
-        let (axes, group) = (map_axes(stage)?, &stage.parts[period.group]);
+        let (axes, group) = (map_axes(stage)?, &stage.output_groups[period.group]);
         let array = ResultReader::first_array(stage, group, dest);
         let longest = array.chunks.iter().map(AxisChunks::longest);
         let chunk_bytes = longest.fold(array.element_bytes() as u64, u64::saturating_mul);

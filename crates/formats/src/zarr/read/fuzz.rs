@@ -144,7 +144,7 @@ async fn plan(input: &[u8]) -> Result<()> {
             ResultEncoder::new(&plan, &sub_shuffle);
         }
         for stage in plan.stages() {
-            ResultReader::first_array(stage, &stage.parts[0], &location);
+            ResultReader::first_array(stage, &stage.output_groups[0], &location);
         }
     }
     Ok(())

@@ -19,14 +19,14 @@ pub(crate) struct ResultArray<'a> {
 impl<'a> ResultArray<'a> {
     /// The arrays of `part`, in the order of [`output_arrays`].
     pub fn all(variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
-        let fields = output_arrays(&variable.reductions, &variable.encoding);
+        let fields = output_arrays(&variable.branch().reductions, &variable.encoding);
         fields.into_iter().map(|field| Self { variable, part, field }).collect()
     }
 
     /// The array's name: `t2m` if it is the only reduction of that variable, and otherwise like
     /// `t2m_mean`.
     pub fn name(&self) -> String {
-        match &self.variable.branch().reduce[..] {
+        match &self.variable.branch().reductions[..] {
             [] => self.variable.name.clone(),
             [op] if op.name() == self.field.suffix => self.variable.name.clone(),
             _ => format!("{}_{}", self.variable.name, self.field.suffix),

@@ -39,8 +39,8 @@ struct EncoderTarget {
 impl ZarrEncoder {
     /// The encoder for one of the plan's sub-shuffles.
     pub(super) fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
-        let variable = &plan.stages()[sub_shuffle.variable];
-        let arrays = ResultArray::all(variable, &variable.parts[sub_shuffle.part]);
+        let variable = &plan.stages()[sub_shuffle.stage];
+        let arrays = ResultArray::all(variable, &variable.output_groups[sub_shuffle.output_group]);
         let target = |array: &ResultArray| EncoderTarget {
             path: array.path(),
             dtype: array.field.dtype,
@@ -51,7 +51,7 @@ impl ZarrEncoder {
             codec: variable.branch().codec,
             targets: arrays.iter().map(target).collect(),
             axes: arrays[0].axes().collect(),
-            files: match arrays[0].part.is_diced {
+            files: match arrays[0].part.is_coalesced {
                 true => FileLayout::SubChunked(shape),
                 false if arrays[0].is_sharded() => FileLayout::OfTiles(shape),
                 false => FileLayout::Plain,

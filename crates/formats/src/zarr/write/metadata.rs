@@ -153,7 +153,7 @@ impl<'a> ResultGroup<'a> {
         self.plan
             .stages()
             .iter()
-            .flat_map(|stage| &stage.reductions)
+            .flat_map(|stage| &stage.branch().reductions)
             .find_map(Reduction::quantile_levels)
     }
 }
@@ -167,7 +167,7 @@ fn auxiliary_coordinates(catalog: &dyn Catalog) -> BTreeSet<&str> {
 fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, GroupStages<'_>> {
     let mut groups = BTreeMap::<_, GroupStages>::new();
     for variable in plan.stages() {
-        for part in &variable.parts {
+        for part in &variable.output_groups {
             groups.entry(part.group.as_str()).or_default().push((variable, part));
         }
     }
@@ -181,7 +181,12 @@ fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> DimRang
 
 fn root_attributes(mut attributes: Attributes, plan: &PhysicalPlan) -> Attributes {
     let split = plan.stages().iter().flat_map(|variable| {
-        let axes = variable.parts[0].region.0.iter().zip(&variable.selection.0).zip(&variable.dims);
+        let axes = variable.output_groups[0]
+            .region
+            .0
+            .iter()
+            .zip(&variable.selection.0)
+            .zip(&variable.dims);
         axes.filter(|((part, whole), _)| part != whole).map(|(_, dim)| dim.as_str())
     });
     let split = Vec::from_iter(split.collect::<BTreeSet<_>>());

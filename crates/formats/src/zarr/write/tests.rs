@@ -60,9 +60,9 @@ impl Written {
         let wire = postcard::to_stdvec(&ResultEncoder::new(&self.plan, &sub_shuffle)).unwrap();
         let encoder: ResultEncoder = postcard::from_bytes(&wire).unwrap();
         let variable = &self.plan.stages()[0];
-        let part = &variable.parts[sub_shuffle.part];
+        let part = &variable.output_groups[sub_shuffle.output_group];
         for (number, field) in
-            output_arrays(&variable.reductions, &variable.encoding).iter().enumerate()
+            output_arrays(&variable.branch().reductions, &variable.encoding).iter().enumerate()
         {
             for shard in (0..sub_shuffle.shards()).map(|shard| sub_shuffle.shard(shard)) {
                 let (mut file, mut lengths) = (Vec::new(), Vec::new());
@@ -125,7 +125,7 @@ async fn ragged_shards_read_back_in_every_codec() {
         let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
         let written =
             Written::new(&RequestFlags { by: by.map(Into::into), codec, ..request }).await;
-        assert!(!written.plan.stages()[0].parts[0].is_diced);
+        assert!(!written.plan.stages()[0].output_groups[0].is_coalesced);
         assert_eq!(written.metadata("t2m_mean")["codecs"][0]["name"], "sharding_indexed");
         written.assert_in_place("t2m_mean", &[3, 41, 53]);
         written.assert_in_place("t2m_quantile", &[3, 3, 41, 53]);
@@ -137,7 +137,7 @@ async fn ragged_shards_read_back_in_every_codec() {
 async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
     let diced = async |request: RequestFlags, chunk: &[u64]| {
         let written = Written::new(&request).await;
-        assert!(written.plan.stages()[0].parts[0].is_diced);
+        assert!(written.plan.stages()[0].output_groups[0].is_coalesced);
         let sharding = &written.metadata("t2m")["codecs"][0]["configuration"];
         assert_eq!(sharding["chunk_shape"], json!(chunk));
         written

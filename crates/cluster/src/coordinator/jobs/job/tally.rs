@@ -64,7 +64,7 @@ impl CommitTally {
         let sub_shuffle = plan.sub_shuffle(index);
         let periods = plan.periods(&sub_shuffle).into_iter().zip(valid_by_period);
         for ((period, planned), &valid) in periods {
-            *self.periods.entry((sub_shuffle.variable, period)).or_default() +=
+            *self.periods.entry((sub_shuffle.stage, period)).or_default() +=
                 Counts { planned, valid, ..Counts::default() };
         }
         self.counts += counts;

@@ -48,7 +48,7 @@ impl SizingRequest {
             index,
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
-            allows_feedback: job.record().submission.cutoffs,
+            allows_feedback: job.record().submission.allows_feedback,
             offers,
             preferred,
         }

@@ -197,7 +197,7 @@ async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> 
             user: None,
             sink: false,
             trace: false,
-            cutoffs: true,
+            allows_feedback: true,
             reuse: true,
         },
         request_hash: String::new(),
