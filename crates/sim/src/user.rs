@@ -7,10 +7,12 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    ChunkFault, Interruption, Promise, SimEvent, UserScript,
-    host::locations,
-    host::process::{SimCluster, SimProcess},
-    host::source::PANIC_MESSAGE,
+    ChunkFault, Interruption, MetadataChange, Promise, SimEvent, SourceFormat, UserScript,
+    host::{
+        locations,
+        process::{SimCluster, SimProcess},
+        source::PANIC_MESSAGE,
+    },
     world::log,
 };
 
@@ -78,7 +80,10 @@ impl User {
                     log::record(SimEvent::JobRefused { error: why.clone() });
                     self.check_failure(workload, &why);
                 }
-                Err(error) => tracing::info!(%error, "a job is not acknowledged"),
+                Err(error) => {
+                    tracing::info!(%error, "a job is not acknowledged");
+                    self.restore_source_if_named(&error.to_string());
+                }
             }
             sleep(Duration::from_secs(2)).await;
         }
@@ -125,6 +130,13 @@ impl User {
         self.sim.bucket.auditor.lock().ended.insert(status.id.0);
     }
 
+    /// Undoes a change to a Zarr source's metadata, if `error` is about one.
+    fn restore_source_if_named(&self, error: &str) {
+        if error.contains("changed") {
+            self.sim.bucket.restore_metadata();
+        }
+    }
+
     fn wipes(&self) -> bool {
         self.script.interruption.is_some_and(|interruption| interruption.wipe)
     }
@@ -135,6 +147,11 @@ impl User {
         let world = &self.sim.world;
         let workloads = &world.scenario.workloads;
         let chunk_fault = workloads[workload].chunk_fault;
+        let is_redefined = matches!(
+            workloads[workload].format,
+            SourceFormat::Zarr(Some(MetadataChange::Rescaled | MetadataChange::Relabelled))
+        );
+        self.restore_source_if_named(error);
         let has_poison = workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
         let mut excuses = world.excuses.lock()[workload].clone();
         let (submitted, now) = (*self.submitted.lock(), world.now());
@@ -142,6 +159,7 @@ impl User {
         let causes: [(&[&str], bool); _] = [
             (&["changed"], chunk_fault.is_some_and(|it| it != ChunkFault::Poison)),
             (&["node after node died", "after another was lost"], has_poison),
+            (&["changed"], is_redefined),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
             (&["was removed", "lost since"], self.wipes()),
             (&["be reached", "not reach", "after another was lost"], excuses.was_stranded),

@@ -19,9 +19,13 @@ use object_store::{
 use parking_lot::Mutex;
 
 use crate::{
-    FaultPhase, Scenario, SimEvent,
+    FaultPhase, MetadataChange, Promise, Scenario, SimEvent, SourceFormat,
     checks::auditor::{Auditor, DestKey},
-    host::locations::{BUCKET, CLUSTER},
+    host::{
+        locations::{BUCKET, CLUSTER},
+        source::InputData,
+        zarr::{self, SOURCE_PREFIX},
+    },
     world::{
         World,
         condition::{Condition, Pid, SIMULATOR},
@@ -32,6 +36,20 @@ use crate::{
 pub(crate) struct Bucket {
     objects: InMemory,
     pub auditor: Mutex<Auditor>,
+    /// The input of each workload. Those in [`SourceFormat::Zarr`] are stored here.
+    inputs: Vec<Arc<InputData>>,
+    metadata: Mutex<MetadataState>,
+}
+
+/// How far the [`MetadataChange`] of the Zarr sources has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MetadataState {
+    /// It has not happened yet.
+    AsPlanned,
+    /// The sources no longer mean what was planned, so nothing may be committed.
+    Redefined,
+    /// It was harmless, or it has been undone.
+    Settled,
 }
 
 fn resolve_now<T>(request: impl Future<Output = T>) -> T {
@@ -44,8 +62,60 @@ fn reset() -> Error {
 }
 
 impl Bucket {
-    pub fn new(scenario: &Scenario) -> Arc<Self> {
-        Arc::new(Self { objects: InMemory::new(), auditor: Mutex::new(Auditor::new(scenario)) })
+    /// Zarr sources are written first, so that their versions are the same in every run.
+    pub fn new(scenario: &Scenario, inputs: &[Arc<InputData>]) -> Arc<Self> {
+        let bucket = Self {
+            objects: InMemory::new(),
+            auditor: Mutex::new(Auditor::new(scenario)),
+            inputs: inputs.to_vec(),
+            metadata: Mutex::new(MetadataState::AsPlanned),
+        };
+        for (index, input, _) in bucket.zarr_inputs() {
+            bucket.put_source(index, zarr::metadata(&input.workload, None));
+            bucket.put_source(index, zarr::chunks(input));
+        }
+        Arc::new(bucket)
+    }
+
+    fn zarr_inputs(&self) -> impl Iterator<Item = (usize, &InputData, Option<MetadataChange>)> {
+        self.inputs.iter().enumerate().filter_map(|(index, input)| match input.workload.format {
+            SourceFormat::Zarr(change) => Some((index, &**input, change)),
+            SourceFormat::Synthetic => None,
+        })
+    }
+
+    fn put_source(&self, index: usize, objects: impl IntoIterator<Item = (String, Bytes)>) {
+        for (key, bytes) in objects {
+            let key = format!("{}/{key}", zarr::folder(index)).into();
+            resolve_now(self.objects.put(&key, bytes.into())).expect("memory has room");
+        }
+    }
+
+    /// Makes each Zarr source's [`MetadataChange`], unless that has been done.
+    fn change_metadata(&self) {
+        let mut state = self.metadata.lock();
+        if *state != MetadataState::AsPlanned {
+            return;
+        }
+        *state = MetadataState::Settled;
+        for (index, input, change) in self.zarr_inputs().filter(|it| it.2.is_some()) {
+            log::record(SimEvent::MetadataChanged);
+            self.put_source(index, zarr::metadata(&input.workload, change));
+            if change != Some(MetadataChange::Appended) {
+                *state = MetadataState::Redefined;
+            }
+        }
+    }
+
+    /// Undoes a change that redefined the Zarr sources, as their user would once told of it.
+    pub fn restore_metadata(&self) {
+        let mut state = self.metadata.lock();
+        if *state == MetadataState::Redefined {
+            *state = MetadataState::Settled;
+            for (index, input, _) in self.zarr_inputs() {
+                self.put_source(index, zarr::metadata(&input.workload, None));
+            }
+        }
     }
 
     /// Opens the store at `location` for the process `pid`.
@@ -133,6 +203,17 @@ impl SimStore {
         if key.as_ref().starts_with("cluster/lease/") {
             self.world.triggers.record_lease(self.pid, key.as_ref());
         }
+        match DestKey::of(key.as_ref().split_once('/').unwrap_or_default().1) {
+            DestKey::Intent => self.bucket.change_metadata(),
+            DestKey::Slot(_)
+                if !bytes.is_empty()
+                    && *self.bucket.metadata.lock() == MetadataState::Redefined =>
+            {
+                let detail = format!("{key} was committed from a source that has been redefined");
+                self.world.violate(Promise::ExactlyOnce, detail);
+            }
+            _ => {}
+        }
         let by_coordinator = self.world.triggers.is_coordinator(self.pid);
         self.audit(key, |auditor, dest, key| auditor.write(dest, key, bytes, by_coordinator));
         Ok(put)
@@ -176,6 +257,11 @@ impl ObjectStore for SimStore {
     }
 
     async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
+        if key.as_ref().starts_with(SOURCE_PREFIX) {
+            let is_chunk = key.as_ref().contains("/t2m/c/");
+            let phase = if is_chunk { FaultPhase::Reading } else { FaultPhase::Claiming };
+            self.world.triggers.fire(phase, self.pid);
+        }
         self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
     }
 

@@ -7,3 +7,4 @@ pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod source;
 mod upload;
+pub(crate) mod zarr;

@@ -55,7 +55,7 @@ pub(crate) struct SimCluster {
 impl SimCluster {
     pub fn new(scenario: &Scenario, data: Vec<Arc<InputData>>) -> Arc<Self> {
         let world = World::new(scenario.clone());
-        let (network, bucket) = (SimNetwork::new(world.clone()), Bucket::new(scenario));
+        let (network, bucket) = (SimNetwork::new(world.clone()), Bucket::new(scenario, &data));
         Arc::new(Self { world, network, bucket, data, processes: Mutex::default() })
     }
 
@@ -212,9 +212,11 @@ impl SourceOpener for SimProcess {
     fn source(
         &self,
         array: &SourceArray,
-        _: AbsentChunks,
+        absent: AbsentChunks,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        let workload = Synthetic::at(array.location())?.expect("sources are synthetic").seed;
+        let Some(Synthetic { seed: workload, .. }) = Synthetic::at(array.location())? else {
+            return array.open(self, absent);
+        };
         let data = self.sim.data[workload as usize].clone();
         let reader = self.clone();
         let crash = Box::new(move || {

@@ -11,11 +11,11 @@ use gridshift_storage::{FetchLimits, Version};
 use parking_lot::Mutex;
 
 use crate::{
-    ChunkFault, FaultPhase, InputStore, SimEvent, ValuePattern, Workload,
-    world::log,
+    ChunkFault, FaultPhase, InputStore, SimEvent, SourceFormat, ValuePattern, Workload,
     world::{
         World,
         condition::{Condition, Pid},
+        log,
     },
 };
 
@@ -48,7 +48,10 @@ impl InputData {
     /// A copy that never changes, with the faulty chunk as it was before or after it was rewritten.
     pub fn frozen(&self, is_rewritten: bool) -> Arc<Self> {
         let state = InputState { is_rewritten, is_poison: false, ..self.state.lock().clone() };
-        let workload = Workload { chunk_fault: None, ..self.workload.clone() };
+        let mut workload = Workload { chunk_fault: None, ..self.workload.clone() };
+        if let SourceFormat::Zarr(change) = &mut workload.format {
+            *change = None;
+        }
         Arc::new(Self { workload, state: Mutex::new(state) })
     }
 

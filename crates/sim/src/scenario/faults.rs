@@ -11,7 +11,7 @@ use crate::scenario::random::pick;
 pub enum FaultPhase {
     /// Writing the coordinator's lease.
     Leasing,
-    /// Claiming DEST for a job, or writing the result's metadata.
+    /// Claiming DEST for a job, writing the result's metadata, or reading a Zarr source's.
     Claiming,
     /// Writing anything else to CLUSTER, such as a job's record.
     Recording,

@@ -9,10 +9,11 @@ use std::time::Duration;
 use futures::executor::block_on;
 use gridshift_cluster::{Error, Estimate, NodeOptions, Submission, estimate};
 use gridshift_runtime::Capacity;
-use gridshift_storage::OsStores;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{Fault, Workload, scenario::random::pick};
+use crate::{
+    Fault, MetadataChange, SourceFormat, Workload, host::zarr::MetadataOnly, scenario::random::pick,
+};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -172,8 +173,29 @@ impl Scenario {
             ..NodeOptions::defaults(1)
         };
         let Submission { source, request, .. } = self.workloads[index].submission(index, "dest");
-        [1, self.nodes]
-            .map(|nodes| block_on(estimate(&OsStores, &source, &request, Some((nodes, &options)))))
+        [1, self.nodes].map(|nodes| {
+            block_on(estimate(
+                &MetadataOnly(&self.workloads[index]),
+                &source,
+                &request,
+                Some((nodes, &options)),
+            ))
+        })
+    }
+
+    /// Stores every input as Zarr in the bucket. All nodes get one size, with as much spare memory
+    /// as before. With a `change`, only the first user is kept, and is not interrupted.
+    #[must_use]
+    pub fn with_zarr_sources(mut self, change: Option<MetadataChange>) -> Self {
+        let spare_bytes = self.capacity.memory_bytes - self.least_memory_bytes(self.capacity);
+        for workload in &mut self.workloads {
+            (workload.format, workload.chunk_fault) = (SourceFormat::Zarr(change), None);
+        }
+        if change.is_some() {
+            self.users = vec![UserScript { interruption: None, ..self.users[0] }];
+        }
+        self.other_sizes.clear();
+        self.with_spare_memory(spare_bytes)
     }
 
     /// Gives each node `spare_bytes` more memory than the minimum that the engine asks for.

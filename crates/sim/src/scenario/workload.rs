@@ -8,7 +8,10 @@ use gridshift_plan::{ChunkRule, ChunkSize, Codec, RequestFlags};
 use gridshift_reduce::Reduction;
 use rand::{Rng, RngExt};
 
-use crate::{host::locations, scenario::random::pick};
+use crate::{
+    host::{locations, zarr},
+    scenario::random::pick,
+};
 
 /// One request on one source.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +34,29 @@ pub struct Workload {
     pub pattern: ValuePattern,
     /// What is wrong with the input chunk of the middle hour.
     pub chunk_fault: Option<ChunkFault>,
+    /// How the input is stored.
+    pub format: SourceFormat,
+}
+
+/// How a workload's input is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceFormat {
+    /// A `synth://` URL gives the metadata, and the simulation makes the chunks as they are read.
+    Synthetic,
+    /// A Zarr store in the bucket, with no [`ChunkFault`]. Its metadata may change, at the moment
+    /// when the first leader opens its slot.
+    Zarr(Option<MetadataChange>),
+}
+
+/// What happens to a Zarr source after a job has been planned from it. No data chunk is touched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MetadataChange {
+    /// Later hours are added, which must not disturb the job.
+    Appended,
+    /// The variable gets a `scale_factor`, until its user has been told.
+    Rescaled,
+    /// Every time label moves by an hour, until its user has been told.
+    Relabelled,
 }
 
 /// How an input's values are distributed over time.
@@ -76,6 +102,7 @@ impl Workload {
             reuse: false,
             pattern: ValuePattern::Noise,
             chunk_fault: None,
+            format: SourceFormat::Synthetic,
         }
     }
 
@@ -110,11 +137,15 @@ impl Workload {
             reuse: rng.random(),
             pattern: pick(rng, [Noise, Trend, Rain, Sparse, Adversarial]),
             chunk_fault: rng.random_ratio(1, 6).then(|| pick(rng, chunk_faults)),
+            format: SourceFormat::Synthetic,
         }
     }
 
-    /// The URL of the workload's source. Its seed is the workload's `index` in the scenario.
+    /// The URL of the workload's source. Its seed or its name has the workload's `index` in the scenario.
     pub(crate) fn source(&self, index: usize) -> String {
+        if self.format != SourceFormat::Synthetic {
+            return locations::location(&zarr::folder(index)).to_string();
+        }
         format!("synth://?seed={index}&grid={}x{}&years=2019", self.grid.0, self.grid.1)
     }
 
@@ -136,7 +167,7 @@ impl Workload {
         .to_plan()
         .expect("the flags are consistent");
         Submission {
-            source: self.source(index).parse().expect("a synthetic source"),
+            source: self.source(index).parse().expect("a plain URL"),
             dest: locations::location(dest),
             request,
             user: Some(dest.to_owned()),

@@ -30,6 +30,8 @@ pub enum SimEvent {
     },
     /// A node created a file on its scratch disk.
     SpillFileCreated,
+    /// A Zarr source's metadata or labels were overwritten.
+    MetadataChanged,
     /// A link corrupted the bytes that it carried.
     BitFlipped,
     /// A request to the store took effect, and its caller was told that it failed.

@@ -1,0 +1,105 @@
+//! Inputs that are stored as Zarr in the simulated bucket, so that the real catalog, the real chunk
+//! reader and the real check for a changed source all run under the simulation's faults.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use gridshift_storage::{Location, Result, StoreProvider};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use serde_json::{Value, json};
+
+use crate::{MetadataChange, Workload, host::source::InputData};
+
+/// The start of the name of every source's folder in the bucket.
+pub(crate) const SOURCE_PREFIX: &str = "source";
+
+/// How many hours [`MetadataChange::Appended`] adds.
+const APPENDED_HOURS: u64 = 24;
+
+/// The folder that holds the source of the workload with this `index`.
+pub(crate) fn folder(index: usize) -> String {
+    format!("{SOURCE_PREFIX}{index}.zarr")
+}
+
+/// Half of all workloads are compressed, since that takes another path through the reader.
+fn is_compressed(workload: &Workload) -> bool {
+    workload.hours.is_multiple_of(2)
+}
+
+/// The metadata and coordinates of the workload's source, by key, after `change` if there is one.
+pub(crate) fn metadata(
+    workload: &Workload,
+    change: Option<MetadataChange>,
+) -> Vec<(String, Bytes)> {
+    let ((rows, columns), max_hours) = (workload.grid, workload.hours + APPENDED_HOURS);
+    let hours = if change == Some(MetadataChange::Appended) { max_hours } else { workload.hours };
+    let mut t2m =
+        array("float32", &["time", "lat", "lon"], &[hours, rows, columns], &[1, rows, columns]);
+    if is_compressed(workload) {
+        let zstd = json!({ "name": "zstd", "configuration": { "level": 1, "checksum": false } });
+        t2m["codecs"] = json!([t2m["codecs"][0], zstd]);
+    }
+    if change == Some(MetadataChange::Rescaled) {
+        t2m["attributes"] = json!({ "scale_factor": 2.0 });
+    }
+    let mut time = array("int64", &["time"], &[hours], &[max_hours]);
+    time["attributes"] = json!({ "units": "hours since 2019-01-01" });
+    let first_hour = u64::from(change == Some(MetadataChange::Relabelled));
+    let time_chunk = (0..max_hours).map(|at| if at < hours { first_hour + at } else { 0 });
+
+    let group = json!({ "zarr_format": 3, "node_type": "group" });
+    let documents = [("zarr.json", group), ("t2m/zarr.json", t2m), ("time/zarr.json", time)];
+    let documents = documents.map(|(key, it)| (key.to_owned(), it.to_string().into()));
+    let labels = ("time/c/0".to_owned(), time_chunk.flat_map(u64::to_le_bytes).collect());
+    documents.into_iter().chain([labels]).collect()
+}
+
+/// The data chunks of the source, one for each hour, by key.
+pub(crate) fn chunks(data: &InputData) -> impl Iterator<Item = (String, Bytes)> {
+    (0..data.workload.hours).map(|hour| {
+        let mut chunk: Vec<u8> = data.hour(hour).flat_map(f32::to_le_bytes).collect();
+        if is_compressed(&data.workload) {
+            chunk = zstd::bulk::compress(&chunk, 1).expect("any bytes can be compressed");
+        }
+        (format!("t2m/c/{hour}/0/0"), chunk.into())
+    })
+}
+
+fn array(data_type: &str, dims: &[&str], shape: &[u64], chunk: &[u64]) -> Value {
+    json!({
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": shape,
+        "data_type": data_type,
+        "chunk_grid": { "name": "regular", "configuration": { "chunk_shape": chunk } },
+        "chunk_key_encoding": { "name": "default" },
+        "fill_value": 0,
+        "codecs": [{ "name": "bytes", "configuration": { "endian": "little" } }],
+        "dimension_names": dims,
+    })
+}
+
+/// Serves one workload's metadata at every location, so that it can be estimated outside a run.
+pub(crate) struct MetadataOnly<'a>(pub &'a Workload);
+
+#[async_trait]
+impl StoreProvider for MetadataOnly<'_> {
+    fn store(&self, _: &Location) -> Result<Arc<dyn ObjectStore>> {
+        let store = InMemory::new();
+        for (key, bytes) in metadata(self.0, None) {
+            let key = key.into();
+            store
+                .put(&key, bytes.into())
+                .now_or_never()
+                .and_then(std::result::Result::ok)
+                .expect("memory answers at once");
+        }
+        Ok(Arc::new(store))
+    }
+
+    async fn resolve_links(&self, location: &Location) -> Result<Location> {
+        Ok(location.clone())
+    }
+}
