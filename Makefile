@@ -70,7 +70,7 @@ FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shar
 	formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \
-	$(addprefix cluster/fuzz::,requests options control_messages manifests)
+	$(addprefix cluster/protocol::fuzz::,requests options control_messages manifests)
 fuzz: .tools/bin/cargo-bolero clang
 	for target in $(FUZZ_TARGETS); do \
 		name=$$(echo $$target | tr -s /: -); \

@@ -76,13 +76,13 @@ impl Cache {
     }
 
     /// Caches the file that will have this `number` in the manifest. A failure is ignored.
-    pub async fn keep_file(&self, key: CacheKey, number: usize, bytes: Bytes) {
+    pub async fn put_file(&self, key: CacheKey, number: usize, bytes: Bytes) {
         self.write(&path(key, number), bytes).await;
     }
 
     /// Writes the entry that makes the files under `key` usable, and returns the size of the whole
     /// result. `manifest` must be the leader's own, because one read from DEST could be forged.
-    pub async fn keep_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
+    pub async fn put_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
         let Manifest { job, counts, valid_by_period, versions, files, .. } = manifest;
         let files: Vec<_> = files.iter().map(|file| (file.len, file.checksum)).collect();
         let file_bytes: u64 = files.iter().map(|(len, _)| len).sum();
@@ -111,7 +111,7 @@ impl Cache {
     }
 
     /// Lists every key with the bytes under it, complete or not, most recently written first.
-    pub async fn stock(&self) -> Option<Vec<(CacheKey, u64)>> {
+    pub async fn list(&self) -> Option<Vec<(CacheKey, u64)>> {
         let (mut objects, mut entries) = (self.store.list(None), BTreeMap::new());
         while let Some(object) = ok_or_log(objects.try_next().await)? {
             let folder = object.location.parts().next()?;
@@ -135,13 +135,13 @@ impl Cache {
 
     /// Evicts the older half of the results, and pauses this process's writes to the cache. Needs
     /// no free space and no coordinator. Returns whether anything was freed.
-    pub async fn make_room(&self) -> bool {
+    pub async fn shrink(&self) -> bool {
         *self.found_full.lock() = Some(Instant::now());
-        let entries = self.stock().await.unwrap_or_default();
+        let entries = self.list().await.unwrap_or_default();
         for (key, _) in entries[entries.len() / 2..].iter().rev() {
             self.evict(*key).await;
         }
-        self.stock().await.is_some_and(|left| left.len() < entries.len())
+        self.list().await.is_some_and(|left| left.len() < entries.len())
     }
 
     fn is_paused(&self) -> bool {
@@ -159,7 +159,7 @@ impl Cache {
         let written = ok_or_log(written)?;
         if written.as_ref().is_err_and(is_full) && !self.is_paused() {
             tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
-            timeout(tuning().store.cache_write_timeout, self.make_room()).await.ok();
+            timeout(tuning().store.cache_write_timeout, self.shrink()).await.ok();
         }
         ok_or_log(written).map(drop)
     }

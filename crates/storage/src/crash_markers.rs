@@ -71,7 +71,7 @@ impl CrashMarkers {
     }
 
     /// Removes the markers of the jobs that have ended.
-    pub async fn tidy(&self, is_open: impl Fn(u64) -> bool) {
+    pub async fn remove_ended(&self, is_open: impl Fn(u64) -> bool) {
         for key in self.keys().await {
             let job = key.as_ref().split('.').next().map(|job| u64::from_str_radix(job, 16));
             if matches!(job, Some(Ok(job)) if !is_open(job)) {
@@ -111,9 +111,9 @@ mod tests {
         {
             assert!(markers.during(id, number, &inputs, pending::<()>()).now_or_never().is_none());
         }
-        markers.tidy(|job| job == 1).await;
+        markers.remove_ended(|job| job == 1).await;
         assert_eq!(markers.left_by((1, 1)).await, [(4, 1), (5, 2), (6, 1)].into());
-        markers.tidy(|job| job == 2).await;
+        markers.remove_ended(|job| job == 2).await;
         assert!(markers.left_by((1, 1)).await.is_empty());
     }
 }

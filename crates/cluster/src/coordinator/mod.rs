@@ -214,7 +214,7 @@ impl Coordinator {
         // Both listings are repeated periodically, so a slow one is not waited for.
         let closing = context.retry(|| records::closing_jobs(store));
         let closing = timeout(timeouts.peer(), closing).await.unwrap_or_default();
-        let cached = timeout(timeouts.optional_listing(), store.cache.stock()).await;
+        let cached = timeout(timeouts.optional_listing(), store.cache.list()).await;
 
         let (now, seed) = (Instant::now(), context.scope.host().random());
         let mut scheduler =
@@ -261,8 +261,8 @@ impl Coordinator {
             tracing::debug!(?result, "removed old files from CLUSTER");
             let is_open =
                 |job| scheduler.read(|it| it.jobs().get(JobId(job)).is_some()) != Some(false);
-            timeout(interval, store.crash_markers.tidy(is_open)).await.ok();
-            if let Ok(Some(cached)) = timeout(interval, store.cache.stock()).await {
+            timeout(interval, store.crash_markers.remove_ended(is_open)).await.ok();
+            if let Ok(Some(cached)) = timeout(interval, store.cache.list()).await {
                 scheduler.update(|it, _| it.on_cache_listed(cached));
             }
         }

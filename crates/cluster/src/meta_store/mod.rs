@@ -159,7 +159,7 @@ impl MetaStore {
             match self.objects.put_opts(&key.into(), payload.clone(), mode.clone().into()).await {
                 Ok(_) => return Ok(true),
                 Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
-                Err(error) if is_full(&error) && self.cache.make_room().await => {
+                Err(error) if is_full(&error) && self.cache.shrink().await => {
                     Event::ClusterFull {}.emit();
                 }
                 Err(error) => return Err(self.error(key, &error)),

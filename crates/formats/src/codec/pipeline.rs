@@ -111,7 +111,7 @@ impl CodecPipeline {
         self.decoders().map(|it| it.block_bytes(buffered_bytes)).max().unwrap_or(0)
     }
 
-    /// Whether undoing the step at `depth` gives the elements in the order in which they should lie.
+    /// Whether undoing the step at `depth` gives the elements in their final order.
     fn is_final(&self, depth: usize) -> bool {
         depth == 0 && self.stored_axes.is_none()
     }

@@ -342,7 +342,7 @@ impl LeaderDriver {
     ) -> Result<(Committed, Option<u64>), Outcome> {
         let caching = async {
             let Reuse::Keep(key) = self.attempt.reuse else { return None };
-            self.worker.cache.keep_entry(key, &manifest).await
+            self.worker.cache.put_entry(key, &manifest).await
         };
         let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), caching);
         Ok((committed?, kept_bytes))

@@ -176,7 +176,7 @@ async fn keep(context: &AttemptContext, shard: u32, files: &[ResultFile]) {
     if let Reuse::Keep(key) = context.attempt.reuse {
         let numbered = files.iter().zip(shard as usize * files.len()..);
         join_all(
-            numbered.map(|(file, n)| context.worker.cache.keep_file(key, n, file.bytes.clone())),
+            numbered.map(|(file, n)| context.worker.cache.put_file(key, n, file.bytes.clone())),
         )
         .await;
     }

@@ -18,7 +18,7 @@ use crate::{
 
 const REQUEST_HASH: u128 = 7;
 
-fn outline() -> ResultMetadata {
+fn metadata() -> ResultMetadata {
     let array = json!({ "zarr_format": 3, "node_type": "array", "shape": [2], "attributes": { "units": "K" } });
     let listed = json!({ "kind": "inline", "metadata": { "v": array } });
     let group = json!({ "zarr_format": 3, "node_type": "group", "consolidated_metadata": listed });
@@ -63,7 +63,7 @@ async fn seeds() -> Result<Vec<Vec<u8>>> {
     let store = Arc::new(InMemory::new());
     let (dest, mut seeds) = (Destination::new(store.clone(), location()), Vec::new());
     for job in [1, 2] {
-        let claim = dest.claim(REQUEST_HASH, &outline(), job, metadata_format()).await?;
+        let claim = dest.claim(REQUEST_HASH, &metadata(), job, metadata_format()).await?;
         seeds.push(pack_store(&*store).await);
         dest.open(claim, 1).await?;
         for publish in [false, true] {
@@ -91,7 +91,7 @@ fn with_true_checksum(bytes: &[u8]) -> Bytes {
 async fn verify_and_resume(input: &[u8]) -> Result<()> {
     let dest = Destination::new(Arc::new(unpack(input, with_true_checksum).await), location());
     drop(dest.verify(true, metadata_format()).await.map(|verdict| verdict.to_string()));
-    let claim = dest.claim(REQUEST_HASH, &outline(), 3, metadata_format()).await?;
+    let claim = dest.claim(REQUEST_HASH, &metadata(), 3, metadata_format()).await?;
     drop(dest.committed_sub_shuffles(claim).await);
     for sub_shuffle in 0..2 {
         drop(lead(&dest, claim, sub_shuffle, true).await);

@@ -97,8 +97,8 @@ impl SubChunkOffsets {
         let mut offsets = Self { corners: vec![Some(0)], rows, row_bytes: layer_bytes };
         let (mut stride, shape) = (layer_bytes, tile.region.shape());
         // After the last axis that is split, a chunk's elements are consecutive.
-        let diced = shard.0.iter().rposition(|&chunks| chunks > 1).map_or(0, |axis| axis + 1);
-        for (axis, &chunks) in shard.0[..diced].iter().enumerate() {
+        let split_axes = shard.0.iter().rposition(|&chunks| chunks > 1).map_or(0, |axis| axis + 1);
+        for (axis, &chunks) in shard.0[..split_axes].iter().enumerate() {
             let len = (tile.chunk_shape[axis] / chunks) as usize;
             let cells = tile.groups[axis].as_ref().map_or(shape[axis] as usize, Vec::len);
             stride /= tile.chunk_shape[axis] as usize;
@@ -107,7 +107,7 @@ impl SubChunkOffsets {
                 starts.map(move |at| corner.filter(|_| at < cells).map(|it| it + at * stride))
             };
             offsets.corners = offsets.corners.iter().flat_map(along).collect();
-            if axis + 1 < diced {
+            if axis + 1 < split_axes {
                 let steps = |&row: &usize| (0..len).map(move |at| row + at * stride);
                 offsets.rows = offsets.rows.iter().flat_map(steps).collect();
             }

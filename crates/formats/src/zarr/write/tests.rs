@@ -134,8 +134,8 @@ async fn ragged_shards_read_back_in_every_codec() {
 }
 
 #[tokio::test]
-async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
-    let diced = async |request: RequestFlags, chunk: &[u64]| {
+async fn sub_chunked_tiles_read_back_in_chunks_of_the_size_asked_for() {
+    let sub_chunked = async |request: RequestFlags, chunk: &[u64]| {
         let written = Written::new(&request).await;
         assert!(written.plan.stages()[0].output_groups[0].is_coalesced);
         let sharding = &written.metadata("t2m")["codecs"][0]["configuration"];
@@ -144,13 +144,16 @@ async fn diced_tiles_read_back_in_chunks_of_the_size_asked_for() {
     };
     for codec in ["none", "zstd", "gzip", "blosc"].map(|it| it.parse().unwrap()) {
         let request = request("time=2019..2020", "lat=2 lon=1", "quantile:0.1,0.5,0.9");
-        let written =
-            diced(RequestFlags { by: Some(Period::Year.into()), codec, ..request }, &[3, 1, 2, 1])
-                .await;
+        let written = sub_chunked(
+            RequestFlags { by: Some(Period::Year.into()), codec, ..request },
+            &[3, 1, 2, 1],
+        )
+        .await;
         written.assert_in_place("t2m", &[3, 2, 41, 53]);
         written.assert_in_place("t2m_count", &[2, 41, 53]);
     }
-    let series = diced(request("time=2019-01", "time=all lat=1 lon=1", ""), &[744, 1, 1]).await;
+    let series =
+        sub_chunked(request("time=2019-01", "time=all lat=1 lon=1", ""), &[744, 1, 1]).await;
     series.assert_in_place("t2m", &[744, 41, 53]);
 }
 

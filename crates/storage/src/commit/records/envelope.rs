@@ -18,7 +18,7 @@ struct RecordHeader {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RecordEnvelope<'a> {
+struct StoredRecord<'a> {
     format: u32,
     checksum: u64,
     #[serde(borrow)]
@@ -28,7 +28,7 @@ struct RecordEnvelope<'a> {
 pub(crate) fn encode(record: &impl Serialize) -> Bytes {
     let record = serde_json::value::to_raw_value(record).expect("records are plain data");
     let checksum = xxh3_64(record.get().as_bytes());
-    let envelope = RecordEnvelope { format: FORMAT, checksum, record: &record };
+    let envelope = StoredRecord { format: FORMAT, checksum, record: &record };
     serde_json::to_vec(&envelope).expect("records are plain data").into()
 }
 
@@ -46,7 +46,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
         return Err(format!("another version of Gridshift wrote it: {difference}"));
     }
     let problem = |error| format!("{:.MAX_PROBLEM_CHARS$}", serde_json::Error::to_string(&error));
-    let RecordEnvelope { checksum, record, .. } = serde_json::from_slice(bytes).map_err(problem)?;
+    let StoredRecord { checksum, record, .. } = serde_json::from_slice(bytes).map_err(problem)?;
     if checksum != xxh3_64(record.get().as_bytes()) {
         return Err("its checksum does not match".to_owned());
     }

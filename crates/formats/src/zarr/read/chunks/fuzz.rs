@@ -81,7 +81,7 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
     let level = json!({ "level": 1 });
     let shuffle = codec("numcodecs.shuffle", json!({ "elementsize": 4 }));
     let transpose = codec("transpose", json!({ "order": [2, 0, 1] }));
-    let layers = [
+    let steps = [
         codec("zstd", json!({ "level": 3, "checksum": false })),
         blosc_codec("lz4", "shuffle", 4, 0),
         codec("gzip", level.clone()),
@@ -91,10 +91,10 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
         codec("crc32c", json!({})),
     ];
     let mut chains = vec![written(json!([transpose, bytes("little")]))];
-    for layer in &layers {
-        chains.push(written(json!([bytes("little"), layer])));
-        chains.push(written(json!([bytes("little"), shuffle, layer])));
-        chains.push(written(json!([transpose, bytes("big"), layer, layers[0]])));
+    for step in &steps {
+        chains.push(written(json!([bytes("little"), step])));
+        chains.push(written(json!([bytes("little"), shuffle, step])));
+        chains.push(written(json!([transpose, bytes("big"), step, steps[0]])));
     }
     // zarrs cannot write the rest.
     let plain: Vec<u8> = bytemuck::cast_slice(&values()).into();

@@ -36,13 +36,13 @@ impl ZarrSource {
 }
 
 /// An `int32` array `v`, each element of which holds a number made from its place.
-struct Fixture {
+struct StoredArray {
     dir: TempDir,
     runtime: Runtime,
     array: Array<FilesystemStore>,
 }
 
-impl Fixture {
+impl StoredArray {
     fn v3(shape: &[u64], grid: &Value, codecs: &Value) -> Self {
         let metadata = json!({
             "zarr_format": 3, "node_type": "array", "shape": shape, "data_type": "int32",
@@ -191,10 +191,10 @@ fn codec_chains() -> Vec<Value> {
 #[test]
 fn every_codec_chain_reads_back_sharded_or_not() {
     for codecs in codec_chains() {
-        Fixture::small(&codecs).assert_reads_all();
-        Fixture::small(&sharded(&[1, 2, 3], &codecs, "end")).assert_reads_all();
+        StoredArray::small(&codecs).assert_reads_all();
+        StoredArray::small(&sharded(&[1, 2, 3], &codecs, "end")).assert_reads_all();
     }
-    Fixture::small(&sharded(&[2, 2, 2], &json!([bytes("big")]), "start")).assert_reads_all();
+    StoredArray::small(&sharded(&[2, 2, 2], &json!([bytes("big")]), "start")).assert_reads_all();
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn a_narrowed_chunk_keeps_all_that_is_wanted_whatever_its_codecs() {
     let wanted = [[1..2, 1..3, 2..8], [4..5, 5..6, 7..8], [1..3, 2..3, 0..9], [0..5, 0..7, 0..9]];
     for codecs in codec_chains() {
         for codecs in [sharded(&[2, 2, 3], &codecs, "end"), codecs] {
-            let fixture = Fixture::small(&codecs);
+            let fixture = StoredArray::small(&codecs);
             let (sources, inputs) = fixture.open(AbsentChunks::Error);
             for (source, wanted) in sources.iter().flat_map(|s| wanted.clone().map(|w| (s, w))) {
                 let wanted = Region(wanted.into());
@@ -222,7 +222,7 @@ fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
     let blosc = json!({ "cname": "zstd", "clevel": 5, "shuffle": "shuffle", "typesize": 4,
         "blocksize": 4096 });
     let codecs = json!([bytes("little"), extension("blosc", blosc)]);
-    let fixture = Fixture::v3(&[100, 256], &regular(&[100, 256]), &codecs);
+    let fixture = StoredArray::v3(&[100, 256], &regular(&[100, 256]), &codecs);
     fixture.write(|place| place);
     let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
     let mut values = vec![-1; 100 * 256];
@@ -245,7 +245,7 @@ fn only_the_blosc_blocks_that_hold_what_is_wanted_are_decoded() {
 /// This is what a cache of stored bytes relies on.
 #[test]
 fn fetched_bytes_are_decoded_without_going_back_to_the_file() {
-    let fixture = Fixture::small(&json!([bytes("little"), compressors()[0]]));
+    let fixture = StoredArray::small(&json!([bytes("little"), compressors()[0]]));
     let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
     let (inputs, [mut expected, mut found]) = (&inputs[..1], [[0; 384]; 2]);
     let versions = source.read_whole(inputs, &mut expected, 384).unwrap();
@@ -264,7 +264,7 @@ fn fetched_bytes_are_decoded_without_going_back_to_the_file() {
 
 #[test]
 fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
-    let fixture = Fixture::small(&json!([bytes("little")]));
+    let fixture = StoredArray::small(&json!([bytes("little")]));
     let (sources, inputs) = fixture.open(AbsentChunks::Error);
     fs::write(fixture.file("v/c/0/0/0"), [0; 380]).unwrap();
     for source in sources {
@@ -279,8 +279,8 @@ fn a_plain_chunk_narrows_to_rows_and_is_still_checked_for_its_size() {
 fn rectilinear_grids_read_back_sharded_or_not() {
     let edges = json!({ "kind": "inline", "chunk_shapes": [[2, [4, 2], 6], 4] });
     let (grid, codecs) = (extension("rectilinear", edges), json!([bytes("little")]));
-    Fixture::v3(&[16, 7], &grid, &codecs).assert_reads_all();
-    Fixture::v3(&[16, 7], &grid, &sharded(&[2, 2], &codecs, "end")).assert_reads_all();
+    StoredArray::v3(&[16, 7], &grid, &codecs).assert_reads_all();
+    StoredArray::v3(&[16, 7], &grid, &sharded(&[2, 2], &codecs, "end")).assert_reads_all();
 }
 
 #[test]
@@ -291,7 +291,7 @@ fn version_2_reads_back_in_either_order() {
             "compressor": { "id": "zlib", "level": 1 }, "fill_value": FILL,
             "filters": [{ "id": "shuffle", "elementsize": 4 }], "dimension_separator": separator,
         });
-        Fixture::new(metadata, ".zgroup", r#"{"zarr_format": 2}"#).assert_reads_all();
+        StoredArray::new(metadata, ".zgroup", r#"{"zarr_format": 2}"#).assert_reads_all();
     }
 }
 
@@ -299,7 +299,7 @@ fn version_2_reads_back_in_either_order() {
 fn absent_chunks_fail_or_are_filled() {
     let codecs = json!([bytes("big")]);
     for codecs in [sharded(&[1, 2, 3], &codecs, "end"), codecs] {
-        let fixture = Fixture::small(&codecs);
+        let fixture = StoredArray::small(&codecs);
         fs::remove_file(fixture.file("v/c/1/0/1")).unwrap();
         fixture.assert_fails(&["v/c/1/0/1", "--absent-chunks fill"]);
         let (sources, inputs) = fixture.open(AbsentChunks::Fill);
@@ -314,7 +314,7 @@ fn truncated_chunks_are_named() {
     for codecs in
         codec_chains().into_iter().chain([sharded(&[1, 2, 3], &json!([bytes("big")]), "end")])
     {
-        let fixture = Fixture::small(&codecs);
+        let fixture = StoredArray::small(&codecs);
         let stored = fs::read(fixture.file("v/c/0/1/0")).unwrap();
         for len in [stored.len() - 1, stored.len() / 2, 1] {
             fs::write(fixture.file("v/c/0/1/0"), &stored[..len]).unwrap();
@@ -325,7 +325,7 @@ fn truncated_chunks_are_named() {
 
 #[test]
 fn a_panic_in_a_read_is_an_error_that_names_the_chunk() {
-    let fixture = Fixture::small(&json!([bytes("little")]));
+    let fixture = StoredArray::small(&json!([bytes("little")]));
     fs::remove_file(fixture.file("v/c/1/0/1")).unwrap();
     let ([mut source, _], inputs) = fixture.open(AbsentChunks::Fill);
     // No metadata gives a fill value of no bytes, and filling with one panics.
@@ -341,7 +341,7 @@ fn a_panic_in_a_read_is_an_error_that_names_the_chunk() {
 
 #[test]
 fn a_flipped_bit_fails_the_checksum() {
-    let fixture = Fixture::small(&json!([bytes("little"), "crc32c"]));
+    let fixture = StoredArray::small(&json!([bytes("little"), "crc32c"]));
     let mut stored = fs::read(fixture.file("v/c/0/0/0")).unwrap();
     stored[9] ^= 1;
     fs::write(fixture.file("v/c/0/0/0"), stored).unwrap();
@@ -351,7 +351,7 @@ fn a_flipped_bit_fails_the_checksum() {
 #[test]
 fn a_rewritten_shard_is_never_read_through_its_old_index() {
     let codecs = sharded(&[1, 2, 3], &json!([bytes("little"), compressors()[0]]), "end");
-    let fixture = Fixture::small(&codecs);
+    let fixture = StoredArray::small(&codecs);
     let (sources, inputs) = fixture.open(AbsentChunks::Fill);
     let mut before = sources.each_ref().map(|source| fixture.assert_reads(source, &inputs));
     // The first rewrite leaves inner chunks out, and the second brings them back.
@@ -365,7 +365,7 @@ fn a_rewritten_shard_is_never_read_through_its_old_index() {
 
 #[test]
 fn a_file_that_changes_under_a_read_is_noticed() {
-    let fixture = Fixture::small(&json!([bytes("little")]));
+    let fixture = StoredArray::small(&json!([bytes("little")]));
     let ([source, _], _) = fixture.open(AbsentChunks::Error);
     let outcome = fixture.runtime.block_on(async {
         let body = source.objects.get("v/c/0/0/0", ByteSpan::Whole).await.unwrap().unwrap();
@@ -376,7 +376,7 @@ fn a_file_that_changes_under_a_read_is_noticed() {
 }
 
 /// Reads the first chunk from files, and checks what that took of Rust's heap.
-fn read_within_overhead(fixture: &Fixture) -> Result<Vec<Version>> {
+fn read_within_overhead(fixture: &StoredArray) -> Result<Vec<Version>> {
     let ([source, _], inputs) = fixture.open(AbsentChunks::Error);
     let chunk_bytes = source.resolver.layout.max_chunk_bytes;
     let (mut into, mut outcome) = (vec![0; chunk_bytes as usize], Ok(Vec::new()));
@@ -391,14 +391,14 @@ fn read_within_overhead(fixture: &Fixture) -> Result<Vec<Version>> {
 #[test]
 fn reads_stay_within_their_overhead() {
     for codecs in codec_chains() {
-        let fixture = Fixture::v3(&[4, 512, 512], &regular(&[4, 512, 512]), &codecs);
+        let fixture = StoredArray::v3(&[4, 512, 512], &regular(&[4, 512, 512]), &codecs);
         read_within_overhead(&fixture).unwrap();
     }
 }
 
 #[test]
 fn a_plain_chunk_needs_no_buffer() {
-    let ([source, _], _) = Fixture::small(&json!([bytes("big")])).open(AbsentChunks::Error);
+    let ([source, _], _) = StoredArray::small(&json!([bytes("big")])).open(AbsentChunks::Error);
     assert!(source.read_memory(1, 1 << 30).total_bytes(1) < 1 << 20);
 }
 
@@ -406,9 +406,9 @@ fn a_plain_chunk_needs_no_buffer() {
 fn decompression_bombs_are_defused() {
     for compressor in compressors() {
         let codecs = json!([bytes("little"), compressor]);
-        let bomb = Fixture::v3(&[1 << 22], &regular(&[1 << 22]), &codecs);
+        let bomb = StoredArray::v3(&[1 << 22], &regular(&[1 << 22]), &codecs);
         bomb.write(|_| 0);
-        let victim = Fixture::v3(&[1 << 16], &regular(&[1 << 16]), &codecs);
+        let victim = StoredArray::v3(&[1 << 16], &regular(&[1 << 16]), &codecs);
         assert!(fs::copy(bomb.file("v/c/0"), victim.file("v/c/0")).unwrap() < 1 << 18);
         let outcome = read_within_overhead(&victim);
         assert!(matches!(outcome, Err(Error::Source(SourceError::Corrupt { .. }))), "{outcome:?}");
@@ -417,7 +417,7 @@ fn decompression_bombs_are_defused() {
 
 #[test]
 fn filters_that_widen_one_after_another_are_no_bomb() {
-    let fixture = Fixture::v3(&[4], &regular(&[4]), &json!([bytes("little")]));
+    let fixture = StoredArray::v3(&[4], &regular(&[4]), &json!([bytes("little")]));
     let widen = json!({ "encode_dtype": "u1", "decode_dtype": "u8" });
     let mut metadata = json!(fixture.array.metadata());
     metadata["codecs"] = vec![extension("numcodecs.astype", widen); 8].into();
