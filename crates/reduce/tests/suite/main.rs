@@ -12,5 +12,6 @@ mod memory;
 mod numpy;
 mod oracle;
 mod proofs;
+mod registry;
 mod run;
 mod sums;

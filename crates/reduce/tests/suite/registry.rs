@@ -1,0 +1,131 @@
+//! The laws that every registered reduction must satisfy. A new reduction is checked without any edit.
+
+use gridshift_grid::{Dtype, Encoding, Labels, NumericLabels};
+use gridshift_reduce::{Error, REDUCTIONS, Reduction, ReductionSpec, ResultType};
+use proptest::prelude::{ProptestConfig, any, proptest};
+use rand::prelude::*;
+
+use crate::{
+    case::{Case, bits_of},
+    run::{Run, at_random},
+};
+
+/// A random tile and encoding for `spec` alone, with the example of each of its parameters.
+fn case_for(spec: &ReductionSpec, rng: &mut StdRng) -> Case {
+    let mut cases = std::iter::repeat_with(|| Case::random(rng));
+    let mut case = cases.find(|case| case.tile.groups.iter().any(Option::is_some)).unwrap();
+    let mut reduction = Reduction::example(spec);
+    if spec.uses_position {
+        let axis = keep_one_reduced_axis(&mut case, rng);
+        if spec.result == ResultType::Coordinate {
+            let indices = &case.tile.region.0[axis];
+            let values = (0..indices.end).map(|index| 0.5 * index as f64).collect();
+            let labels = Labels::Floats { values, single_precision: false };
+            reduction = reduction.with_labels(axis, NumericLabels::new(&labels, indices).unwrap());
+        }
+    }
+    // Each further input has the elements of the first, in another order.
+    for (_, bits) in &mut case.inputs {
+        let mut other = bits.clone();
+        for _ in 1..spec.inputs {
+            other.shuffle(rng);
+            bits.extend(&other);
+        }
+    }
+    Case { ops: vec![reduction], ..case }
+}
+
+fn keep_one_reduced_axis(case: &mut Case, rng: &mut StdRng) -> usize {
+    let tile = &mut case.tile;
+    let reduced: Vec<_> = (0..tile.groups.len()).filter(|&at| tile.groups[at].is_some()).collect();
+    let chosen = *reduced.choose(rng).unwrap();
+    for axis in reduced.into_iter().filter(|&axis| axis != chosen) {
+        (tile.groups[axis], tile.chunk_shape[axis]) = (None, tile.region.shape()[axis]);
+    }
+    chosen
+}
+
+/// All inputs in their order, as one batch.
+fn in_one_batch(case: &Case) -> Run<'_> {
+    let (mut run, all) = (Run::new(case), Vec::from_iter(0..case.inputs.len()));
+    if case.ops[0].spec().is_order_statistic() {
+        run.send(&all);
+    } else {
+        run.send_partial(&all);
+    }
+    run
+}
+
+/// Like [`at_random`], for reductions of several variables, which readers must aggregate.
+fn aggregated_at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
+    let (mut run, mut inputs) = (Run::new(case), Vec::from_iter(0..case.inputs.len()));
+    inputs.shuffle(rng);
+    for batch in inputs.chunks(rng.random_range(1..=8) * inputs.len().div_ceil(20)) {
+        run.move_to_random_machine(rng);
+        run.send_partial(batch);
+        run.blocks.shuffle(rng);
+        if rng.random_ratio(1, 3) {
+            run.compact(rng.random_range(1..=run.blocks.len())).unwrap();
+        }
+    }
+    run
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn any_order_and_grouping_gives_the_same_bits(seed in any::<u64>()) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for spec in REDUCTIONS {
+            let case = case_for(spec, rng);
+            let shuffled = if spec.inputs == 1 { at_random } else { aggregated_at_random };
+            let expected = in_one_batch(&case).finish().unwrap();
+            assert!(shuffled(&case, rng).finish().unwrap() == expected, "{}", spec.name);
+        }
+    }
+
+    #[test]
+    fn other_reductions_in_the_same_read_change_no_bit(seed in any::<u64>()) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        for spec in ReductionSpec::available().filter(|spec| spec.result != ResultType::Count) {
+            let mut case = case_for(spec, rng);
+            let alone = in_one_batch(&case).finish().unwrap();
+            let others = ["mean", "quantile:0.9", "quantile:0.1", "median"].sample(rng, 2);
+            case.ops.extend(others.map(|text| Reduction::of(text)));
+            let together = at_random(&case, rng).finish().unwrap();
+            assert!(together.fields[0] == alone.fields[0], "{:?}", case.ops);
+        }
+    }
+}
+
+/// The result and the count of one cell, whose two variables come in chunks of one element.
+fn of_pairs(reduction: &str, pairs: &[(f64, f64)]) -> (f64, u64) {
+    let mut case =
+        Case::cell(Encoding::plain(Dtype::F64), &[Reduction::of(reduction)], &vec![0; pairs.len()]);
+    for ((_, bits), (x, y)) in case.inputs.iter_mut().zip(pairs) {
+        *bits = vec![x.to_bits(), y.to_bits()];
+    }
+    let fields = in_one_batch(&case).finish().unwrap().fields;
+    (f64::from_bits(fields[0][0]), fields[1][0])
+}
+
+#[test]
+#[expect(clippy::float_cmp, reason = "the results are exact")]
+fn a_covariance_takes_two_inputs_and_a_parameter_and_skips_incomplete_pairs() {
+    // The means are so large that the formula would cancel to nothing in floats.
+    let (big, nan) = (1e15, f64::NAN);
+    let pairs =
+        [(big + 1.0, big + 6.0), (nan, 7.0), (big + 2.0, big + 3.0), (9.0, nan), (big + 3.0, big)];
+    assert_eq!(of_pairs("cov", &pairs), (-2.0, 3));
+    assert_eq!(of_pairs("cov:ddof=1", &pairs).0, -3.0);
+    assert!(of_pairs("cov:ddof=3", &pairs).0.is_nan());
+    assert_eq!(of_pairs("cov", &[(2f64.powi(600), 2f64.powi(-600)), (0.0, 0.0)]).0, 0.25);
+}
+
+#[test]
+fn the_values_of_one_variable_are_no_input_for_a_reduction_of_two() {
+    let one = bits_of(1.0, Dtype::F32);
+    let case = Case::cell(Encoding::plain(Dtype::F32), &[Reduction::of("cov")], &[one]);
+    assert!(matches!(Run::plain(&case).finish(), Err(Error::Malformed(_))));
+}
