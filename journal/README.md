@@ -63,4 +63,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [058](058-tuning.md) Tuning constants that a benchmark can override
 - [059](059-the-runtime-apart.md) The runtime apart from the shuffle, and what could not be removed
 - [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names
+- [061](061-the-reduction-registry.md) One registry of reductions
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation

@@ -57,7 +57,7 @@ class GridshiftBackend(BackendEntrypoint):
         location = absolute(filename_or_obj)
         _check(location, partial)
         return StoreBackendEntrypoint().open_dataset(
-            StoredResult(location, presence=partial),
+            StoredResult(location, presence=partial, decode_times=decode_times is not False),
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,

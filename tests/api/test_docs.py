@@ -56,7 +56,7 @@ def test_the_reference_has_every_command_and_option_and_no_other():
     options = set(re.findall(r"^(?:  -\w, | {6})(--[a-z-]+)", helps, re.M))
 
     assert "run" in commands
-    assert {command for command in commands if f"`{command} " not in REFERENCE} == set()
+    assert {command for command in commands if not re.search(f"`{command}[ `]", REFERENCE)} == set()
     assert set(re.findall(r"--[a-z][a-z-]+", REFERENCE)) == options
 
 

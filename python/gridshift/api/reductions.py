@@ -13,6 +13,7 @@ import numpy as np
 from gridshift.api.computation import Computation
 from gridshift.api.keywords import Keywords
 from gridshift.api.registry import ParameterSpec, ReductionSpec, reductions
+from gridshift.errors import RequestRefused
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
@@ -66,6 +67,11 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
         given = signature.bind(*args, **kwargs).arguments
         array: Reductions = given.pop("self")
         dim, keywords = given.pop("dim", None), given.pop("keywords", {})
+        if spec.gives_label and keywords.get("skipna") is False:
+            raise RequestRefused(
+                f"{spec.name} always skips missing values\n"
+                "  With skipna=False xarray would give the label of the first. Leave it out."
+            )
         # These two are also options of a whole request, and its `history` records them so.
         method = given.pop("method", None)
         keywords |= {"ddof": given.pop("ddof")} if "ddof" in given else {}

@@ -43,6 +43,8 @@ class ReductionSpec:
     name: str
     help: str
     parameters: Mapping[str, ParameterSpec]
+    gives_label: bool = False
+    """Whether its result is a label of the reduced dimension."""
 
     @property
     def required(self) -> ParameterSpec | None:
@@ -59,7 +61,8 @@ def reductions() -> Mapping[str, ReductionSpec]:
             it["name"]: ParameterSpec(it["name"], it["help"], it["kind"], it["default"])
             for it in declared["parameters"]
         }
-        return ReductionSpec(declared["name"], declared["help"], parameters)
+        gives_label = declared["result"] == "coordinate"
+        return ReductionSpec(declared["name"], declared["help"], parameters, gives_label)
 
     return {it["name"]: spec(it) for it in engine.call("reductions")["reductions"]}
 

@@ -22,25 +22,29 @@ from zarr.storage import FsspecStore, LocalStore, StorePath
 
 from gridshift.errors import IncompleteResult
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
+from gridshift.result.dates import CFTIME_FILL, CftimeDates
 
 _SPLIT = "split_into_groups"
 """The root's attribute that names the dimensions along which its groups join."""
+_DATE_KEYS = (CFTIME_FILL, "units", "calendar")
+"""The attributes that say how such dates are stored."""
 
 
 class StoredResult(AbstractDataStore):
     """Reads the consolidated metadata, and nothing else until it is asked.
 
     With `presence`, each variable that the job writes has a boolean `NAME_present` beside it.
+    With `decode_times`, the dates that xarray could not decode are decoded here.
     """
 
-    def __init__(self, location: str, presence: bool = False) -> None:
+    def __init__(self, location: str, presence: bool = False, decode_times: bool = True) -> None:
         opener = FsspecStore.from_url if "://" in location else LocalStore
         root = StorePath(opener(location, read_only=True))
         document = sync((root / "zarr.json").get(default_buffer_prototype()))
         if document is None:
             raise IncompleteResult(f"{location} holds no result yet")
         group = json.loads(document.to_bytes())
-        self._presence = presence
+        self._presence, self._decode_times = presence, decode_times
         self._attrs: dict[str, Any] = group["attributes"]
         self._split = self._attrs.pop(_SPLIT, "").split()
         self._arrays: dict[str, list[_Array]] = defaultdict(list)
@@ -60,12 +64,15 @@ class StoredResult(AbstractDataStore):
         }
         variables = {}
         for name, it in joined.items():
-            dims = it.parts[0].dims
-            values = it.lazily(_Array.values)
+            dims, attrs = it.parts[0].dims, it.parts[0].attrs()
+            is_decoded = self._decode_times and CFTIME_FILL in attrs
+            values = it.lazily(_Array.dates if is_decoded else _Array.values)
             chunks = {"preferred_chunks": it.chunk_lengths() if name in written else chunk_lengths}
             # Without their type in the encoding, xarray would load strings to make objects of them.
             encoding = {**chunks, "dtype": values.dtype}
-            variables[name] = xr.Variable(dims, values, it.parts[0].attrs(), encoding)
+            if is_decoded:
+                attrs = {key: value for key, value in attrs.items() if key not in _DATE_KEYS}
+            variables[name] = xr.Variable(dims, values, attrs, encoding)
             if self._presence and name in written:
                 present = it.lazily(_Array.presence)
                 variables[f"{name}_present"] = xr.Variable(dims, present, None, chunks)
@@ -133,6 +140,10 @@ class _Array:
 
     def values(self) -> Readable:
         return self._view(self.metadata["shape"], self.file_lengths())
+
+    def dates(self) -> Readable:
+        encoding = {key: value for key, value in self.attrs().items() if key in _DATE_KEYS}
+        return CftimeDates(self.values(), encoding.pop(CFTIME_FILL), encoding)
 
     def presence(self) -> Readable:
         prefix = f"{self.path.path}/"

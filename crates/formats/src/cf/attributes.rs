@@ -24,6 +24,10 @@ const ABOUT_STORED_VALUES: [&str; 10] = [
     "valid_range",
 ];
 
+/// Marks an array of cftime dates that may lack some, and holds the number that stands for none.
+/// `gridshift.open` reads that as NaN (journal 061).
+const CFTIME_FILL: &str = "cftime_fill_value";
+
 /// Attributes that name other arrays.
 const REFERENCES: [&str; 5] =
     ["ancillary_variables", "bounds", "climatology", "coordinates", "grid_mapping"];
@@ -68,7 +72,7 @@ pub(crate) fn of_array<'a>(
         ResultType::Coordinate => {
             let long_name = format!("{}: {}", reduced[0], description(reduction.name()));
             describe_other_quantity(&mut attributes, long_name);
-            describe_labels(&mut attributes, of_coordinate(reduced[0]), &array.field);
+            describe_labels(&mut attributes, of_coordinate(reduced[0]), &reduction);
         }
         ResultType::Count => describe_count(&mut attributes, description("number of valid values")),
     }
@@ -144,20 +148,25 @@ fn describe_other_quantity(attributes: &mut Attributes, long_name: String) {
     attributes.insert("long_name".into(), long_name.into());
 }
 
-/// Makes an `array` of labels decode as their `coordinate` does, with its fill value masked.
+/// Makes the labels that `reduction` gives decode as their `coordinate` does, and names the number
+/// that stands for no label.
 fn describe_labels(
     attributes: &mut Attributes,
     coordinate: Option<&Attributes>,
-    array: &OutputArray,
+    reduction: &Reduction,
 ) {
     if let Some(coordinate) = coordinate {
         let entry = |key: &str| Some((key.into(), coordinate.get(key)?.clone()));
         attributes.extend(["units", "calendar"].into_iter().filter_map(entry));
         keep_duration_type(attributes, coordinate);
     }
-    if !array.dtype.is_float() {
-        attributes.insert("_FillValue".into(), (array.fill as i64).into());
-    }
+    let fill_key = match reduction.labels() {
+        // Masked dates would reach cftime as NaN, which it decodes as the reference date.
+        Some(labels) if labels.needs_cftime() => CFTIME_FILL,
+        Some(labels) if !labels.dtype().is_float() => "_FillValue",
+        _ => return,
+    };
+    attributes.insert(fill_key.into(), i64::MIN.into());
 }
 
 fn describe_count(attributes: &mut Attributes, long_name: String) {

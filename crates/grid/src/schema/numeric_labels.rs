@@ -16,6 +16,7 @@ pub struct NumericLabels {
     /// The source index of the first label.
     first: u64,
     series: TimeValues,
+    needs_cftime: bool,
 }
 
 impl NumericLabels {
@@ -34,20 +35,26 @@ impl NumericLabels {
                 RawTimes::Ints(indices.clone().map(label).collect::<Option<_>>()?)
             }
         };
-        Some(NumericLabels { first: indices.start, series: TimeValues::new(raw) })
+        let needs_cftime = matches!(labels, Labels::Times(times) if !times.is_datetime64);
+        Some(NumericLabels { first: indices.start, series: TimeValues::new(raw), needs_cftime })
     }
 
     /// The labels at `indices`, which must be among these.
     #[must_use]
     pub fn within(&self, indices: &Range<u64>) -> Self {
         let raw = self.series.slice(&(indices.start - self.first..indices.end - self.first));
-        NumericLabels { first: indices.start, series: TimeValues::new(raw) }
+        NumericLabels { first: indices.start, series: TimeValues::new(raw), ..*self }
     }
 
     /// The label at a source index, if it is one of these.
     pub fn get(&self, index: u64) -> Option<NumericLabel> {
         let index = index.checked_sub(self.first).filter(|&index| index < self.series.count())?;
         Some(self.series.get(index))
+    }
+
+    /// Whether they are dates that xarray decodes with cftime, which has no missing date.
+    pub fn needs_cftime(&self) -> bool {
+        self.needs_cftime
     }
 
     /// `int64` or `float64`.

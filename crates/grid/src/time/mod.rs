@@ -50,7 +50,7 @@ pub struct Times {
     unit: CalendarNanos,
     /// Whether xarray would decode to `datetime64[ns]` by itself. It then truncates floats to
     /// nanoseconds; for other dates it calls cftime, which rounds them to microseconds.
-    is_datetime64: bool,
+    pub(crate) is_datetime64: bool,
 }
 
 impl Times {

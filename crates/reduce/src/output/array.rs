@@ -1,6 +1,6 @@
 //! The arrays that a request makes of one variable.
 
-use gridshift_grid::{Dtype, Encoding};
+use gridshift_grid::{Dtype, Encoding, NumericLabels};
 
 use crate::{Reduction, ResultType};
 
@@ -28,12 +28,16 @@ impl OutputArray {
             ResultType::Count => return Self::COUNT,
             ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
             ResultType::InputValue => encoding.extreme_type,
-            ResultType::Coordinate => reduction.labels().map_or(Dtype::I64, |it| it.dtype()),
+            ResultType::Coordinate => reduction.labels().map_or(Dtype::I64, NumericLabels::dtype),
         };
         let (dtype, fill) = match dtype {
             // The least integer is also NumPy's NaT.
             Dtype::I64 => (dtype, i64::MIN as u64),
             Dtype::U64 => (dtype, u64::MAX),
+            // cftime would decode NaN as the reference date. It refuses this number (journal 061).
+            _ if reduction.labels().is_some_and(NumericLabels::needs_cftime) => {
+                (Dtype::F64, (i64::MIN as f64).to_bits())
+            }
             _ => (Dtype::F64, f64::NAN.to_bits()),
         };
         let layers = reduction.quantile_levels().map_or(1, |levels| levels.len() as u64);

@@ -41,3 +41,13 @@ register! {
     min_max: MIN, MAX;
     variance: VAR, STD, COV;
 }
+
+/// The example of `docs/extending.md`. It is compiled so that it stays right, and not registered.
+#[cfg(test)]
+mod example;
+
+#[test]
+fn the_example_in_the_documentation_is_the_one_that_compiles() {
+    let page = include_str!("../../../../docs/extending.md");
+    assert!(page.contains(include_str!("example.rs")) && page.contains(example::COUNT_ABOVE.name));
+}

@@ -114,10 +114,11 @@ impl<'a> ResultArray<'a> {
             Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => json!(bits),
             _ => json!((bits << spare) as i64 >> spare),
         };
-        if dtype.is_float() {
-            return json!("NaN");
-        }
         let is_rechunk = self.variable.branch().is_rechunk();
+        if dtype.is_float() {
+            let number = Some(f64::from_bits(fill)).filter(|it| !is_rechunk && !it.is_nan());
+            return number.map_or(json!("NaN"), |number| json!(number));
+        }
         let masks = self.variable.encoding.missing.iter().filter(|_| is_rechunk);
         let declared_first = |mask: &Value| Some(mask) != attributes.get("_FillValue");
         masks.copied().map(integer).min_by_key(declared_first).unwrap_or_else(|| integer(fill))
