@@ -40,6 +40,7 @@ register! {
     count: COUNT;
     min_max: MIN, MAX;
     variance: VAR, STD, COV;
+    idxmax: IDXMAX, IDXMIN;
 }
 
 /// The example of `docs/extending.md`. It is compiled so that it stays right, and not registered.
