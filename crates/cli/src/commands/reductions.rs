@@ -9,11 +9,11 @@ use crate::output::{ExitState, Output};
 pub fn list(output: Output) -> ExitState {
     let mut lines = Vec::new();
     for spec in ReductionSpec::available() {
-        lines.push(format!("{:<20} {}", spec.usage(), spec.help));
+        lines.push(format!("{:<22} {}", spec.usage(), spec.help));
         for parameter in spec.parameters {
             let default =
                 parameter.default.map(|it| format!(" [default: {it}]")).unwrap_or_default();
-            lines.push(format!("{:<22} {} is {}{default}", "", parameter.name, parameter.help));
+            lines.push(format!("{:<24} {} is {}{default}", "", parameter.name, parameter.help));
         }
     }
     lines.push("\nA parameter with a default is given by name: --reduce std:ddof=1".into());

@@ -80,7 +80,7 @@ pub(crate) enum Scalar {
 }
 
 impl Scalar {
-    /// No result: NaN, NaT, or the fill value of an integer array.
+    /// No result: NaN, `NaT`, or the fill value of an integer array.
     pub const NONE: Self = Self::Float(f64::NAN);
 }
 

@@ -56,7 +56,7 @@ impl PartialAggregation {
             block_bytes: max_partial_bytes(cells, cell_bytes, batch_words),
             expected_block_bytes: (PREAMBLE_BYTES
                 + BATCH_WORD_BYTES
-                + cells.count * aggregates.usual_record_bytes(decoder))
+                + cells.count * aggregates.usual_encoded_bytes(decoder))
                 as u64,
         };
         TileCosts {

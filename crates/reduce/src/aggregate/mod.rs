@@ -8,6 +8,9 @@
 //! Where a reader's memory is too small for the state of all tiles, it sends the values, and the
 //! owner adds those to the same accumulators. No state is ever rounded, so the result is the same.
 
+// `&` and `|` on booleans keep the inner loops free of branches, so that they are vectorised.
+#![allow(clippy::needless_bitwise_bool)]
+
 mod accumulator;
 pub(crate) mod column;
 mod exchange;
@@ -71,7 +74,7 @@ impl Aggregates {
     }
 
     /// A guess at the encoded length of one cell, for deciding whether readers should aggregate.
-    pub fn usual_record_bytes(&self, decoder: &ValueDecoder) -> usize {
+    pub fn usual_encoded_bytes(&self, decoder: &ValueDecoder) -> usize {
         self.cell_bytes(decoder).usual_encoded
     }
 

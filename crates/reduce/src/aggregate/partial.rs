@@ -52,7 +52,7 @@ impl PartialAggregate {
         match presummer {
             Some(presummer) => add_presummed(&inputs, presummer, accumulators, &mut runs),
             None => {
-                inputs.for_each_run(decoder.element_bytes(), |run| runs.push(&run, accumulators))
+                inputs.for_each_run(decoder.element_bytes(), |run| runs.push(&run, accumulators));
             }
         }
         runs.flush(accumulators);

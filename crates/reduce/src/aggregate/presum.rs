@@ -1,7 +1,7 @@
 //! Summing up to 16 time steps of a cell in registers, straight from the input chunks.
 //!
 //! So few values seldom need rounding in `f64`, and that is cheap to prove. The accumulators then
-//! see one term in place of 16. If the proof fails, the values are added one by
+//! see one term in place of 16. If that check fails, the values are added one by
 //! one, with the same result (journal 054).
 
 use bytemuck::{Pod, pod_read_unaligned};
@@ -13,7 +13,8 @@ use crate::{
     values::decode::ValueDecoder,
 };
 
-/// The most values that are summed at once. Their sum is at most 4 bits longer than they are.
+/// The most values that are summed at once, one from each layer of a stack of planes.
+/// Their sum is at most 4 bits longer than they are.
 pub(super) const MAX_LAYERS: usize = 16;
 /// An `f64` holds the sum of 16 `f32` whose exponents differ by this much: 53 - 24 - 4.
 const MAX_EXPONENT_SPREAD: i32 = 25;

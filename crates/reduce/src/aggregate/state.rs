@@ -83,7 +83,9 @@ impl Accumulators {
         if buffers.len() > 1 {
             for index in 0..len {
                 if buffers.iter().any(|buffer| buffer.rounded[index].is_nan()) {
-                    buffers.iter_mut().for_each(|buffer| buffer.rounded[index] = f64::NAN);
+                    for buffer in &mut *buffers {
+                        buffer.rounded[index] = f64::NAN;
+                    }
                 }
             }
         }
@@ -112,7 +114,7 @@ impl Accumulators {
                 Err(Error::Malformed("it holds the values of one variable, and several are needed"))
             }
             BlockBody::Plain { pieces, elements } => {
-                let mut decoded = [DecodeBuffer::ZERO];
+                let mut buffers = [DecodeBuffer::ZERO];
                 pieces.for_each_span(cells, &self.range.clone(), |span| {
                     let stored = &elements[span.start * width..][..span.len * width];
                     let start = RunStart {
@@ -120,7 +122,7 @@ impl Accumulators {
                         direction: span.direction,
                         position: span.position,
                     };
-                    self.add_run(decoder, &[stored], start, &mut decoded);
+                    self.add_run(decoder, &[stored], start, &mut buffers);
                 })
             }
             BlockBody::Partial { records, .. } => self.merge(records),
@@ -191,7 +193,7 @@ impl Accumulators {
                     Scalar::Position(index) => {
                         match reduction.labels().and_then(|it| it.get(index)) {
                             Some(NumericLabel::Int(label)) => {
-                                output.set_integer(*array, cell, label.into())?
+                                output.set_integer(*array, cell, label.into())?;
                             }
                             Some(NumericLabel::Float(label)) => output.set(*array, 0, cell, label),
                             None => return Err(Error::Malformed("a position has no label")),

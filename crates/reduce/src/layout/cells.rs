@@ -1,8 +1,12 @@
 //! The geometry of one tile: which cell each of its elements belongs to.
 //!
+//! A *cell* is one value of the result, and its *rows* are the input elements that it reduces. A
+//! *piece* is the part of an input chunk that lies in the tile. A *group* is a stretch of a reduced
+//! axis that becomes one value, such as a year.
+//!
 //! Cells are numbered group by group, and inside a group in C order of the kept axes. Whatever the
-//! axes are, a piece then falls into *slices*, one for each group that it touches, and a slice is
-//! a plain table of rows and cells. So the kernels know two layouts, and nothing of dimensions.
+//! axes are, a piece then falls into one [`GroupSlice`] for each group that it touches, which is a
+//! plain table of rows and cells. So the inner loops need know only that table's [`Direction`].
 
 use std::ops::Range;
 
@@ -14,9 +18,10 @@ use crate::{
     simd::LANES,
 };
 
-/// A box that is not empty, counted from the tile's corner.
+/// A box inside a tile: a range on each axis, counted from the tile's corner.
 pub(crate) type TileBox = SmallVec<[Range<usize>; 5]>;
 
+/// One axis of a tile.
 #[derive(Clone, Debug)]
 struct CellAxis {
     /// The source index at which the tile starts.
@@ -26,16 +31,18 @@ struct CellAxis {
     ends: Option<SmallVec<[usize; 2]>>,
     /// What one step along the axis adds to the number of a cell.
     cell_stride: usize,
-    /// What it adds to a place in the result chunk.
+    /// What one step along the axis adds to an index in the result chunk.
     chunk_stride: usize,
 }
 
 impl CellAxis {
+    /// The length of the result along this axis: its groups if it is reduced, else its elements.
     fn cells(&self) -> usize {
         self.ends.as_ref().map_or(self.len, SmallVec::len)
     }
 
-    /// The place of the cell that holds `index`, and how far a slice that starts there may reach.
+    /// The coordinate of the cell that holds the element `index`, and where its group ends.
+    /// A kept axis counts as one group.
     fn locate(&self, index: usize) -> (usize, usize) {
         self.ends.as_ref().map_or((index, self.len), |ends| {
             let group = ends.partition_point(|&end| end <= index);
@@ -48,6 +55,7 @@ impl CellAxis {
 #[derive(Clone, Debug)]
 pub(crate) struct Cells {
     axes: SmallVec<[CellAxis; 4]>,
+    /// The number of cells.
     pub count: usize,
     /// Elements in the result chunk, with its padding.
     pub chunk_len: usize,
@@ -57,8 +65,11 @@ pub(crate) struct Cells {
 #[derive(Clone, Debug)]
 pub(crate) struct GroupSlice {
     pub extent: TileBox,
+    /// The cell of its first element.
     pub first_cell: usize,
+    /// How many cells it touches. Their numbers need not be consecutive.
     pub cells: usize,
+    /// How many elements it has for each of its cells.
     pub rows: usize,
     pub direction: Direction,
 }
@@ -107,10 +118,12 @@ impl Cells {
         cells
     }
 
+    /// The number of input elements in the tile.
     pub fn elements(&self) -> u64 {
         self.axes.iter().map(|axis| axis.len as u64).product()
     }
 
+    /// The box of the whole tile.
     pub fn whole(&self) -> TileBox {
         self.axes.iter().map(|axis| 0..axis.len).collect()
     }
@@ -127,6 +140,7 @@ impl Cells {
         groups.map(|ends| longest(ends).unwrap_or(0)).product()
     }
 
+    /// The number of elements that `cell` reduces, valid or not.
     pub fn rows_of(&self, cell: usize) -> usize {
         let len = |axis: &CellAxis| Some(group_len(axis.ends.as_ref()?, place(axis, cell)));
         self.axes.iter().filter_map(len).product()
@@ -167,7 +181,8 @@ impl Cells {
         })
     }
 
-    /// The inverse of [`corners`](Self::corners), for numbers that cannot be trusted.
+    /// The inverse of [`corners`](Self::corners). `None` if they are no box of this tile, as in
+    /// a damaged block.
     pub fn piece_between(&self, corners: [u64; 2]) -> Option<TileBox> {
         let [mut first, mut last] = corners.map(|corner| corner as usize);
         let mut piece = self.whole();
@@ -211,13 +226,15 @@ impl Cells {
                 is_innermost_reduced = axis.ends.is_some();
             }
         }
-        // The input's own order needs no transposing, but runs shorter than a vector cost more.
+        // Keep the input's own order, which needs no transposing, unless its runs would be shorter
+        // than a vector.
         let is_along = if rows.min(cells) >= LANES { is_innermost_reduced } else { rows > cells };
         let direction = if is_along { Direction::Along } else { Direction::Across };
         GroupSlice { extent, first_cell, cells, rows, direction }
     }
 
-    /// Whether a piece is one slice of rows, to which the rows of others can be added.
+    /// Whether a piece is one slice in row order, so that the rows of other chunks with the same
+    /// cells can be appended to it.
     pub fn is_stackable(&self, piece: &TileBox) -> bool {
         let slice = self.block_at(piece, piece);
         slice.direction == Direction::Across && slice.extent == *piece
@@ -236,7 +253,7 @@ impl Cells {
         })
     }
 
-    /// A slice's start in its input chunk, and the walk from the chunk to the slice's cells.
+    /// A slice's start in its input chunk, and an iterator from its elements there to its cells.
     pub fn walk_chunk(&self, slice: &GroupSlice, chunk: &Region) -> (usize, StridedIter) {
         let (mut start, mut stride) = (0, 1);
         let mut steps = SmallVec::<[Stride; 5]>::new();
@@ -251,12 +268,13 @@ impl Cells {
         (start, StridedIter::new(inner.chain(steps.iter().copied().filter(|step| !is_inner(step)))))
     }
 
-    /// The walk from one dense row of a slice to its cells.
+    /// An iterator from the elements of one contiguous row of a slice to their cells.
     pub fn walk_cells(&self, slice: &GroupSlice) -> StridedIter {
         self.walk_kept(&slice.extent, |axis| axis.cell_stride)
     }
 
-    /// A piece's start in the result chunk of a rechunk, and the walk from the dense piece to it.
+    /// A piece's start in the result chunk of a rechunk, and an iterator from a contiguous copy
+    /// of the piece to that chunk.
     pub fn walk_result(&self, piece: &TileBox) -> (usize, StridedIter) {
         let starts = self.axes.iter().zip(piece).map(|(axis, at)| at.start * axis.chunk_stride);
         (starts.sum(), self.walk_kept(piece, |axis| axis.chunk_stride))
@@ -272,7 +290,7 @@ impl Cells {
         }))
     }
 
-    /// All cells, in consecutive slabs of at most `width`.
+    /// Divides all cells into *slabs*: ranges of at most `width` that are processed together.
     pub fn slabs(&self, width: usize) -> impl Iterator<Item = Range<usize>> + use<> {
         let count = self.count;
         (0..count).step_by(width).map(move |first| first..count.min(first + width))

@@ -1,4 +1,4 @@
-//! What a batch of input chunks owes one tile, as runs of elements in the order of a block.
+//! The elements of input chunks that lie in one tile, as runs in the order in which a block has them.
 
 use gridshift_grid::Region;
 use smallvec::SmallVec;
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A tile's rows lie too far apart in a chunk for the processor's own prefetcher, so they are
-/// prefetched this many ahead.
+/// prefetched this many ahead (journal 004).
 const RUNS_AHEAD: usize = 8;
 
 /// A decoded input chunk: its stored type, in native order and C layout.
@@ -20,15 +20,19 @@ const RUNS_AHEAD: usize = 8;
 pub struct Chunk<'a> {
     /// The stored chunk, or the part of it that was read, in source indices.
     pub region: &'a Region,
-    /// One element for each index of `region`.
+    /// One element for each index of `region`. For a reduction of several variables, the elements of
+    /// each variable follow those of the one before.
     pub bytes: &'a [u8],
 }
 
 /// Elements of an input chunk that go to consecutive cells, or to one. At most [`RUN`].
 pub(crate) struct ElementRun<'a> {
+    /// The rest of the chunk, from the first element on.
     bytes: &'a [u8],
+    /// The distance between its elements, in elements.
     stride: usize,
     pub len: usize,
+    /// The cell of the first element.
     pub cell: usize,
     pub direction: Direction,
 }
@@ -50,18 +54,19 @@ impl<'a> ElementRun<'a> {
         ElementRun { bytes: &self.bytes[bytes..], ..*self }
     }
 
-    /// Fills `to` with the elements.
+    /// Copies the elements, of `width` bytes each, into `to`.
     #[inline]
     pub fn copy(&self, width: usize, to: &mut [u8]) {
         gather(self.bytes, self.stride, width, to);
     }
 }
 
-/// Runs at equal distances: as much as a kernel can take in one loop.
+/// A two-dimensional part of a chunk: runs at equal distances, which one loop can take.
 #[derive(Clone, Copy)]
 pub(crate) struct Plane<'a> {
     bytes: &'a [u8],
-    /// The same sheet of the next chunk. After the last, a guess: that of the next tile.
+    /// What to prefetch at the end: the same plane of the next chunk, or after the last chunk, the
+    /// plane that the next tile probably starts with.
     next: &'a [u8],
     width: usize,
     run: Stride,
@@ -83,7 +88,7 @@ impl<'a> Plane<'a> {
             for done in (0..run.len).step_by(RUN) {
                 let len = RUN.min(run.len - done);
                 if run.from == 1 && !later.is_empty() {
-                    // Kernels load whole vectors, and the last may reach into one more line.
+                    // Kernels load whole vectors, and the last may reach into one more cache line.
                     let start = (later_row * rows.from + done) * width;
                     prefetch(later, start, len.next_multiple_of(LANES) * width);
                 }
@@ -95,8 +100,8 @@ impl<'a> Plane<'a> {
     }
 }
 
-/// Planes that fill the same cells alike, such as successive hours, so that a kernel can take
-/// them in one pass over those cells. Consecutive elements belong to consecutive cells.
+/// Planes that map to the same cells, such as successive hours, so that one pass over those cells
+/// can take them all. Each is a *layer*. Consecutive elements belong to consecutive cells.
 pub(crate) struct PlaneStack<'a, 'b> {
     /// Each plane, from its first element on.
     pub bytes: &'b [&'a [u8]],
@@ -122,7 +127,7 @@ impl<'a> PlaneStack<'a, '_> {
         }
     }
 
-    /// One of those runs, in each layer.
+    /// The run that [`for_each_run`](Self::for_each_run) described so, in each layer.
     pub fn runs(
         &self,
         start: usize,
@@ -143,12 +148,13 @@ impl<'a> PlaneStack<'a, '_> {
 
 /// What [`TileInputs::for_each_stack`] visits.
 pub(crate) enum Stacked<'a, 'b> {
+    /// Planes of contiguous runs that go to consecutive cells.
     Stack(PlaneStack<'a, 'b>),
     /// A plane whose runs have gaps, or go to one cell.
     Single(Plane<'a>),
 }
 
-/// Chunks in a row that fill the same cells alike, such as the hours of a year. Their geometry is
+/// Consecutive chunks that map to the same cells, such as the hours of a year. Their geometry is
 /// worked out once, which matters for small tiles.
 struct ChunkStack<'a> {
     /// The piece of the first chunk.
@@ -156,7 +162,7 @@ struct ChunkStack<'a> {
     chunks: &'a [Chunk<'a>],
 }
 
-/// The chunks of a batch that overlap one tile.
+/// The input chunks that overlap one tile, with the geometry of their pieces.
 pub(crate) struct TileInputs<'a> {
     cells: &'a Cells,
     stacks: SmallVec<[ChunkStack<'a>; 1]>,
@@ -180,19 +186,21 @@ impl<'a> TileInputs<'a> {
         TileInputs { cells, stacks }
     }
 
-    /// The same, but with each chunk's piece listed by itself. Stacked pieces are shorter to
-    /// describe, but a block of them does not say at which positions its elements lie.
+    /// Like [`new`](Self::new), but with each chunk's piece listed by itself. Stacked pieces are
+    /// shorter to describe, but a block of them does not say at which positions its elements lie.
     pub fn unstacked(cells: &'a Cells, chunks: &'a [Chunk<'a>]) -> Self {
         let stacks = chunks.chunks(1).flat_map(|chunk| Self::new(cells, chunk).stacks).collect();
         TileInputs { cells, stacks }
     }
 
+    /// Records every piece in `coverage`, by which the owner checks that each came exactly once.
     pub fn add_to(&self, coverage: &mut Coverage) {
         for chunk in self.stacks.iter().flat_map(|stack| stack.chunks) {
             coverage.add_piece(self.cells.clip(chunk.region));
         }
     }
 
+    /// The entries of a block's list of pieces.
     pub fn entries(&self) -> impl Iterator<Item = PieceEntry> {
         let entry = |stack: &ChunkStack| PieceEntry {
             corners: self.cells.corners(&stack.piece),
@@ -201,10 +209,10 @@ impl<'a> TileInputs<'a> {
         self.stacks.iter().map(entry)
     }
 
-    /// `width` is the size of an element.
+    /// Visits all elements, run by run. `width` is the size of an element in bytes.
     #[inline]
     pub fn for_each_run(&self, width: usize, mut visit: impl FnMut(ElementRun)) {
-        self.for_each_plane(width, |sheet| sheet.for_each_run(&mut visit));
+        self.for_each_plane(width, |plane| plane.for_each_run(&mut visit));
     }
 
     /// Visits all elements, with up to `max_layers` planes at a time where they fill the same cells.
@@ -234,6 +242,7 @@ impl<'a> TileInputs<'a> {
         }
     }
 
+    /// Visits all elements, plane by plane. `width` is the size of an element in bytes.
     #[inline]
     pub fn for_each_plane(&self, width: usize, mut visit: impl FnMut(Plane<'a>)) {
         for ChunkStack { piece, chunks } in &self.stacks {

@@ -1,8 +1,10 @@
-//! A walk through a box that lies in two arrays at once, in runs that are as long as can be.
+//! Strided iteration over a box that lies in two arrays at once, like NumPy's `nditer` with an
+//! external loop: axes are coalesced, so that the runs are as long as they can be.
 
 use smallvec::SmallVec;
 
-/// One axis of a walk, with its stride in the array that is read and in the one that is written.
+/// One axis of the box, with its stride in elements in the array that is read (`from`) and in the
+/// one that is written (`to`).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Stride {
     pub len: usize,
@@ -10,8 +12,10 @@ pub(crate) struct Stride {
     pub to: usize,
 }
 
+/// The runs of a box.
 #[derive(Clone, Debug)]
 pub(crate) struct StridedIter {
+    /// The other axes, from the inside outwards.
     outer: SmallVec<[Stride; 5]>,
     /// The innermost axis.
     pub run: Stride,
@@ -35,12 +39,12 @@ impl StridedIter {
         walk
     }
 
-    /// The axis next to the innermost. The two make a *sheet*.
+    /// The axis next to the innermost. The two make a *plane*.
     pub fn rows(&self) -> Stride {
         self.outer.first().copied().unwrap_or(Stride { len: 1, from: 0, to: 0 })
     }
 
-    /// Calls `visit` with the start of each sheet in both arrays, in C order.
+    /// Calls `visit` with the start of each plane in both arrays, in C order.
     #[inline]
     pub fn for_each_plane(&self, from: usize, to: usize, mut visit: impl FnMut(usize, usize)) {
         descend(self.outer.get(1..).unwrap_or_default(), from, to, &mut visit);
@@ -53,6 +57,7 @@ impl StridedIter {
     }
 }
 
+/// Nested loops over `steps`, of which the last is the outermost.
 fn descend(steps: &[Stride], from: usize, to: usize, visit: &mut impl FnMut(usize, usize)) {
     match steps {
         [] => visit(from, to),

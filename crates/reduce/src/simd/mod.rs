@@ -1,4 +1,5 @@
-//! The three operations on 16 lanes that compilers do not find by themselves, chosen at run time.
+//! SIMD with run-time dispatch: compare to a mask, compress and transpose, on 16 lanes. Compilers do
+//! not find these three by themselves.
 //!
 //! All other vector code in this crate is plain loops inside [`vectorised!`].
 
@@ -11,14 +12,17 @@ use bytemuck::{Pod, bytes_of};
 
 use crate::values::key::SortKey;
 
+/// The elements in one vector, whatever the instruction set.
 pub(crate) const LANES: usize = 16;
 
 pub(crate) type Lanes<T> = [T; LANES];
 
-/// Writing to memory that is not in the cache holds up all later writes, so it is fetched first.
+/// How far ahead of a write its memory is prefetched. A store that misses the cache stalls all
+/// later stores.
 pub(crate) const WRITE_AHEAD_BYTES: usize = 2048;
 
-/// Proof that the processor has an instruction set. The provided methods define the operations.
+/// A token that exists only if the processor has an instruction set. The provided methods are the
+/// portable definitions of the operations.
 pub(crate) trait Simd: Copy {
     /// Runs `work`, compiled for this instruction set as far as it is inlined.
     #[inline]
@@ -32,7 +36,8 @@ pub(crate) trait Simd: Copy {
         (0..LANES).fold(0, |mask, lane| mask | u16::from(a[lane] > b[lane]) << lane)
     }
 
-    /// Writes the lanes of `mask` next to each other. All 16 places must exist, and may change.
+    /// Writes the lanes that `mask` selects next to each other. `out` must have room for all 16,
+    /// and what follows the selected ones is overwritten.
     #[inline(always)]
     fn compress<T: Pod>(self, mask: u16, lanes: &Lanes<T>, out: &mut [u8]) {
         let (out, mut len) = (&mut out[..size_of_val(lanes)], 0);
@@ -42,17 +47,20 @@ pub(crate) trait Simd: Copy {
         }
     }
 
+    /// Transposes a square of 16 by 16 keys.
     #[inline(always)]
     fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))
     }
 }
 
+/// No special instructions: it runs on every processor.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Portable;
 
 impl Simd for Portable {}
 
+/// The token of one instruction set.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Level {
     Portable(Portable),
@@ -68,7 +76,7 @@ pub(crate) enum Level {
 pub struct InstructionSet(pub(crate) Level);
 
 impl InstructionSet {
-    /// From the slowest to the fastest.
+    /// The instruction sets of this processor, from the slowest to the fastest.
     pub fn available() -> impl Iterator<Item = Self> {
         let levels = [
             Some(Level::Portable(Portable)),
@@ -85,7 +93,7 @@ impl InstructionSet {
     }
 }
 
-/// Compiles `$body` once for each instruction set, and runs it with `$simd` as the proof of `$isa`.
+/// Compiles `$body` once for each instruction set, and runs it with `$simd` as the token of `$isa`.
 macro_rules! vectorised {
     ($isa:expr, |$simd:ident| $body:expr) => {
         vectorised!($isa, $simd, $body, Portable all(), Avx2 target_arch = "x86_64", Avx512 target_arch = "x86_64")
@@ -102,13 +110,14 @@ macro_rules! vectorised {
 }
 pub(crate) use vectorised;
 
+/// The vector of `elements` from `start` on.
 #[inline(always)]
 pub(crate) fn lanes_at<T: Pod>(elements: &[T], start: usize) -> Lanes<T> {
     bytemuck::pod_read_unaligned(bytemuck::cast_slice(&elements[start..start + LANES]))
 }
 
-/// Asks for `len` elements from `start` on to be brought into the second-level cache, which can
-/// wait for more lines at once than the first. They need not exist.
+/// Prefetches `len` elements from `start` on into the L2 cache, which allows more outstanding
+/// misses than L1. They may lie beyond the end of `elements`.
 #[inline(always)]
 pub(crate) fn prefetch<T>(elements: &[T], start: usize, len: usize) {
     let mut line = elements.as_ptr().wrapping_add(start).cast::<i8>();
@@ -122,7 +131,7 @@ pub(crate) fn prefetch<T>(elements: &[T], start: usize, len: usize) {
     }
 }
 
-/// Asks for one element that is about to be used, and so belongs in the first-level cache.
+/// Prefetches one element that is about to be used into the L1 cache.
 #[inline(always)]
 pub(crate) fn prefetch_near<T>(elements: &[T], index: usize) {
     prefetch_line::<true>(elements.as_ptr().wrapping_add(index).cast());

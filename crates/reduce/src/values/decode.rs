@@ -1,7 +1,7 @@
-//! From stored bits to values and keys, masked and scaled as xarray does.
+//! From stored bits to values and sort keys, masked and scaled as xarray does.
 //!
 //! Scaling never changes the order of two elements, except that a negative scale reverses it. So
-//! selection works on keys of the *stored* elements, and only its few answers are scaled.
+//! quantiles are selected among keys of the *stored* elements, and only the results are scaled.
 
 use gridshift_grid::{Dtype, Encoding};
 use num_traits::AsPrimitive;
@@ -54,6 +54,7 @@ impl ValueRange {
     }
 }
 
+/// Applies the CF mask, scale and offset of one variable.
 #[derive(Clone, Debug)]
 pub(crate) struct ValueDecoder {
     pub isa: InstructionSet,
@@ -70,7 +71,7 @@ pub(crate) struct ValueDecoder {
 }
 
 impl ValueDecoder {
-    /// With `descending`, greater keys stand for smaller values.
+    /// A decoder for `encoding`. With `descending`, greater keys stand for smaller values.
     pub fn new(encoding: &Encoding, descending: bool) -> Self {
         let dtype = encoding.dtype.with_unsigned(encoding.unsigned);
         let mut missing = Vec::new();
@@ -129,6 +130,7 @@ impl ValueDecoder {
         }));
     }
 
+    /// The scaled value that a sort key stands for.
     pub fn value_of<K: SortKey>(&self, key: K) -> f64 {
         let mut value = [(key ^ self.flip()).element()];
         self.scale(&mut value);
@@ -155,8 +157,8 @@ impl ValueDecoder {
         self.dtype.is_wide_integer() && self.decoded.is_wide_integer()
     }
 
-    /// What the `rounded` [`values`](Self::values) lack of 64-bit integers: 0 where they are
-    /// masked. Other types have nothing.
+    /// For 64-bit integers, what [`values`](Self::values) lost by rounding each to `rounded`, and 0
+    /// where it is masked. For other types it is empty.
     pub fn residues<'a>(&self, stored: &[u8], rounded: &[f64], out: &'a mut [f64]) -> &'a [f64] {
         fn fill<T: Stored + AsPrimitive<i128>>(stored: &[u8], rounded: &[f64], out: &mut [f64]) {
             for ((residue, element), &rounded) in
@@ -174,12 +176,13 @@ impl ValueDecoder {
         out
     }
 
+    /// The number of elements in `stored` that are neither NaN nor masked.
     pub fn count_valid(&self, stored: &[u8]) -> u64 {
         if self.has_wide_keys() { self.count::<i64>(stored) } else { self.count::<i32>(stored) }
     }
 
     fn count<K: SortKey>(&self, stored: &[u8]) -> u64 {
-        // 32-bit counters fill a vector twice as well, and this many bytes cannot overflow one.
+        // A vector holds twice as many 32-bit counters, and a step this long cannot overflow one.
         const STEP_BYTES: usize = 1 << 16;
         let mut invalid = 0;
         with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
@@ -245,6 +248,7 @@ impl ValueDecoder {
         if self.flipped { !K::zeroed() } else { K::zeroed() }
     }
 
+    /// Multiplies by the scale and adds the offset, in the precision that xarray uses.
     #[inline(always)]
     fn scale(&self, values: &mut [f64]) {
         if !self.is_scaled() {
@@ -264,6 +268,7 @@ impl ValueDecoder {
     }
 }
 
+/// The stored element that has these `bits`, as a float.
 fn element_of(dtype: Dtype, bits: u64) -> f64 {
     let bytes = bits.to_le_bytes();
     with_type!(dtype, T => T::from_le_bytes(std::array::from_fn(|i| bytes[i])).as_())

@@ -1,4 +1,4 @@
-//! Keys: integers that sort as the values do, with -0.0 below 0.0.
+//! Sort keys: integers in the order of IEEE 754's `totalOrder`, so -0.0 is below 0.0.
 //!
 //! Types that `f32` holds exactly have 32-bit keys, and the others 64-bit keys. The two lowest
 //! keys would be NaNs, so they are free to mark what is not a value. *Flipping* all bits of the
@@ -25,6 +25,7 @@ macro_rules! stored {
 stored!(i32: i8, u8, i16, u16, half::f16, f32);
 stored!(i64: i32, u32, i64, u64, f64);
 
+/// An integer that sorts as an element does: `i32` or `i64`.
 pub(crate) trait SortKey:
     Pod + Ord + BitXor<Output = Self> + Not<Output = Self> + AsPrimitive<u64>
 {
@@ -36,7 +37,7 @@ pub(crate) trait SortKey:
 
     /// The key of a stored element, flipped by `flip` (all ones or none), or `MISSING` for a NaN.
     fn of<T: Stored>(element: T, flip: Self) -> Self;
-    /// The same for a vector of elements.
+    /// [`of`](Self::of) for a vector of elements.
     #[inline(always)]
     fn of_lanes<T: Stored, const N: usize>(elements: &[T; N], flip: Self) -> [Self; N] {
         let mut keys = [Self::MISSING; N];
@@ -105,7 +106,7 @@ pub(crate) fn unaligned<T: Pod>(bytes: &[u8]) -> impl ExactSizeIterator<Item = T
     bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned)
 }
 
-/// One of the keys in `bytes`, if there are that many.
+/// The key at `index` in `bytes`, if there is one.
 pub(crate) fn key_of<K: SortKey>(bytes: &[u8], index: usize) -> Option<K> {
     unaligned(bytes.get(index * size_of::<K>()..)?).next()
 }

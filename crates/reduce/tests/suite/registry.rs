@@ -47,7 +47,7 @@ fn keep_one_reduced_axis(case: &mut Case, rng: &mut StdRng) -> usize {
 
 /// All inputs in their order, as one batch.
 fn in_one_batch(case: &Case) -> Run<'_> {
-    let (mut run, all) = (Run::new(case), Vec::from_iter(0..case.inputs.len()));
+    let (mut run, all) = (Run::new(case), (0..case.inputs.len()).collect::<Vec<_>>());
     if case.ops[0].spec().is_order_statistic() {
         run.send(&all);
     } else {
@@ -58,7 +58,7 @@ fn in_one_batch(case: &Case) -> Run<'_> {
 
 /// Like [`at_random`], for reductions of several variables, which readers must aggregate.
 fn aggregated_at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
-    let (mut run, mut inputs) = (Run::new(case), Vec::from_iter(0..case.inputs.len()));
+    let (mut run, mut inputs) = (Run::new(case), (0..case.inputs.len()).collect::<Vec<_>>());
     inputs.shuffle(rng);
     for batch in inputs.chunks(rng.random_range(1..=8) * inputs.len().div_ceil(20)) {
         run.move_to_random_machine(rng);

@@ -34,12 +34,13 @@ impl ExactSum {
         ExactSum { is_negative, digits, exponent, infinities }
     }
 
+    /// The number `integer * 2^exponent`.
     pub fn from_integer(integer: &BigInt, exponent: i32) -> Self {
         let digits = integer.iter_u32_digits().collect();
         ExactSum { is_negative: integer.sign() == Sign::Minus, digits, exponent, infinities: 0 }
     }
 
-    /// The digits as an integer, if no infinity was added.
+    /// The signed digits as an integer, without the exponent. `None` if an infinity was added.
     pub fn integer(&self) -> Option<BigInt> {
         let sign = if self.is_negative { Sign::Minus } else { Sign::Plus };
         (self.infinities == 0).then(|| BigInt::from_slice(sign, &self.digits))

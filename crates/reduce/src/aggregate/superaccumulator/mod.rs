@@ -59,6 +59,7 @@ impl Superaccumulators {
         }
     }
 
+    /// The size of one sum.
     pub fn cell_bytes(&self) -> CellBytes {
         let (levels, digits) = (self.max_levels, self.overflow.range);
         CellBytes {
@@ -182,10 +183,13 @@ impl Superaccumulators {
             self.add_one(cell, units as f64 * f64::from_bits((exponent - 52) << 52));
         }
         if greatest != 0 {
-            terms.iter().for_each(|&term| self.add_one(cell, term));
+            for &term in &*terms {
+                self.add_one(cell, term);
+            }
         }
     }
 
+    /// Adds a term that is not NaN to one cell.
     fn add_one(&mut self, cell: usize, mut term: f64) {
         for level in 0..self.max_levels {
             let sum = &mut self.level_mut(level)[cell];
@@ -206,6 +210,7 @@ impl Superaccumulators {
         &mut self.levels[level]
     }
 
+    /// The exact sum of `cell`.
     pub fn total(&self, cell: usize) -> ExactSum {
         self.overflow.total(cell, self.levels.iter().map(|level| level[cell]))
     }
