@@ -64,4 +64,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [059](059-the-runtime-apart.md) The runtime apart from the shuffle, and what could not be removed
 - [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names
 - [061](061-the-reduction-registry.md) One registry of reductions
+- [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation

@@ -46,7 +46,7 @@ pub(crate) enum UnreadableRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-struct RecordEnvelope<'a> {
+struct VersionedEnvelope<'a> {
     #[serde(rename = "term", skip_deserializing, skip_serializing_if = "Option::is_none")]
     notice: Option<&'static str>,
     format: u32,
@@ -58,7 +58,7 @@ struct RecordEnvelope<'a> {
 
 pub(crate) fn encode<T: VersionedRecord>(record: &T) -> Vec<u8> {
     let record = serde_json::value::to_raw_value(record).expect("records are plain data");
-    let envelope = RecordEnvelope {
+    let envelope = VersionedEnvelope {
         notice: T::NOTICE_TO_UNVERSIONED,
         format: T::FORMAT,
         release: RELEASE.into(),
@@ -70,7 +70,7 @@ pub(crate) fn encode<T: VersionedRecord>(record: &T) -> Vec<u8> {
 
 pub(crate) fn decode<T: VersionedRecord>(bytes: &[u8]) -> Result<T, UnreadableRecord> {
     let damaged = |error: serde_json::Error| UnreadableRecord::Damaged(error.to_string());
-    let (format, release, record) = match serde_json::from_slice::<RecordEnvelope>(bytes) {
+    let (format, release, record) = match serde_json::from_slice::<VersionedEnvelope>(bytes) {
         Ok(it) if it.checksum == xxh3_64(it.record.get().as_bytes()) => {
             (it.format, it.release, it.record)
         }

@@ -17,8 +17,7 @@ section! {
         frequent_heartbeat_nodes: usize = 4, 0..=1000;
 
         // Election.
-        /// A lease expires after this many missed renewals if its holder's port is closed
-        /// (journal 026).
+        /// A lease expires after this many missed renewals if its holder's port is closed. A guess.
         missed_renewals_if_refused: u32 = 2, 2..=1000;
         /// A lease expires after this many missed renewals if its holder's machine is unreachable
         /// (journal 026).
@@ -27,7 +26,7 @@ section! {
         /// (journal 026).
         missed_renewals_if_silent: u32 = 6, 2..=1000;
         /// A lease that is damaged, or of another version, expires after this many missed renewals.
-        /// It is the longest wait, so that nodes which can read it take over first (journal 047).
+        /// It is the longest wait, so that nodes which can read it take over first. A guess.
         missed_renewals_if_unusable: u32 = 12, 2..=1000;
         /// How many old leases are kept, so that a slow candidate cannot create one again. A guess.
         kept_lease_terms: u64 = 8, 2..=1000;
@@ -44,7 +43,7 @@ section! {
         /// A guess.
         concurrent_submissions: usize = 8, 1..=64;
         /// How often the planner waits for memory before a job is turned away. A fault may use up
-        /// one wait, and must cost a user only time (journal 032).
+        /// one wait, and must cost a user only time. A guess.
         planner_memory_waits: u32 = 6, 1..=100;
         /// A new coordinator refuses no job for its size for this long, since nodes that started
         /// with it may not have reported yet (journal 045).
@@ -66,8 +65,8 @@ section! {
         min_client_backoff: Duration = millis(2), millis(1)..=secs(10);
         /// The longest pause before a client repeats a call. A guess.
         max_client_backoff: Duration = millis(200), millis(1)..=secs(10);
-        /// A client concludes that no node runs once the lease has not changed for this long
-        /// (journal 047).
+        /// A client concludes that no node runs once the lease has not changed for this long.
+        /// A guess.
         stale_lease_age: Duration = secs(5), secs(1)..=secs(600);
         /// How often a client reads the lease while it waits for that. A guess.
         lease_poll_interval: Duration = millis(100), millis(1)..=secs(10);

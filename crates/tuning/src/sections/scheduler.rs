@@ -5,7 +5,7 @@ section! {
     pub struct SchedulerTuning {
         // The queue.
         /// A job begins to move up the queue once others have been served this many times the work
-        /// of one of its sub-shuffles (journal 014).
+        /// of one of its sub-shuffles. A guess.
         ageing_delay_sub_shuffles: f64 = 16.0, 0.0..=1e6;
         /// How fast an ageing job moves up, in bytes of its remaining work for each byte that
         /// others are served. A guess.
@@ -40,7 +40,7 @@ section! {
         max_node_load: f64 = 1.999, 0.5..=100.0;
         /// A gang starts once this share of its nodes is free. A guess.
         min_gang_share: f64 = 0.75, 0.0..=1.0;
-        /// A busy node's space divided by this is kept for short jobs (journal 049).
+        /// A busy node's space divided by this is kept for short jobs. A guess.
         short_job_space_divisor: u64 = 3, 2..=1024;
         /// A job is short if it has at most this many sub-shuffles left, and none running. A guess.
         short_job_sub_shuffles: u64 = 4, 0..=1_000_000;

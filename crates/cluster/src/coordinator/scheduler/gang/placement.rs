@@ -83,7 +83,7 @@ impl Offer {
     }
 
     /// A job that `is_long` may not take the last of a busy node's space, which is kept for short
-    /// jobs (journal 049).
+    /// jobs.
     fn has_space(&self, sizing: &Sizing, width: usize, is_long: bool) -> bool {
         let parts = tuning().scheduler.short_job_space_divisor;
         let usable = |bytes: u64| if is_long { bytes / parts * (parts - 1) } else { bytes };
