@@ -151,7 +151,7 @@ impl Tokens {
         match latest {
             Some(latest) if latest.started_at > asked => return Ok(latest),
             Some(latest) => {
-                tokio::time::sleep_until(latest.started_at + MIN_LISTING_INTERVAL).await
+                tokio::time::sleep_until(latest.started_at + MIN_LISTING_INTERVAL).await;
             }
             None => {}
         }

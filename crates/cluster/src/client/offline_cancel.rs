@@ -89,7 +89,7 @@ async fn cancel(
 }
 
 /// `None` if the job's plan cannot be read.
-fn restore(stored: StoredJob, stores: &dyn StoreProvider) -> Option<Job> {
-    let plan = JobPlan::decode(&stored.plan, stores).ok()?;
-    Some(Job::new(Instant::now(), stored.age, stored.record, plan.into()))
+fn restore(job: StoredJob, stores: &dyn StoreProvider) -> Option<Job> {
+    let plan = JobPlan::decode(&job.plan, stores).ok()?;
+    Some(Job::new(Instant::now(), job.age, job.record, plan.into()))
 }

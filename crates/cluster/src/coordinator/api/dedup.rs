@@ -170,7 +170,7 @@ mod tests {
     async fn a_flood_of_long_refusals_displaces_only_its_own_responses() {
         let (table, ada) = (SubmissionDeduplicator::default(), Caller::User("ada".into()));
         let submit = |caller, id, response| {
-            table.finish(begin(&table, caller, id).unwrap().1.unwrap(), response)
+            table.finish(begin(&table, caller, id).unwrap().1.unwrap(), response);
         };
         submit(&Caller::Operator, 0, ClientResponse::Done);
         (1..100).for_each(|id| submit(&ada, id, ClientResponse::Refused("x".repeat(30_000))));

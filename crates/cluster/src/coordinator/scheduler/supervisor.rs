@@ -111,7 +111,7 @@ impl<'a> Supervisor<'a> {
                 self.retry(id, Self::replace_leader, AttemptFailure::Denied, &error);
             }
             Outcome::Stalled(error) => {
-                self.retry(id, Self::requeue, AttemptFailure::GaveUp, &error)
+                self.retry(id, Self::requeue, AttemptFailure::GaveUp, &error);
             }
             Outcome::Failed(error) => {
                 if let Some(job) = jobs.get_mut(job_id) {

@@ -85,8 +85,8 @@ impl ThumbnailLayout {
             return None;
         }
         let side = |source: usize| {
-            let axis = array.source_axes.iter().position(|&it| it == Some(source))?;
-            Some((axis, group.shape[source]))
+            let position = array.source_axes.iter().position(|&it| it == Some(source))?;
+            Some((position, group.shape[source]))
         };
         let origin = array.source_axes.iter().map(|it| it.map_or(0, |axis| period.origin[axis]));
         let mut layout = Self {
