@@ -57,6 +57,7 @@ is redefined is a violation. The existing scenarios still use the synthetic sour
 workloads are the same.
 
 200 random scenarios with Zarr sources kept every promise on their first run, so they found no bug.
+With the leader's check taken out, the test of a redefined source fails: the bucket sees the manifest.
 
 ## What did not change, and what did
 

@@ -13,7 +13,7 @@ fn redefined() -> EventPattern {
 }
 
 fn changing(change: MetadataChange) -> Scenario {
-    let workload = Workload { hours: 300, ..Workload::of(Some("mean".parse().unwrap())) };
+    let workload = Workload { hours: 300, ..Workload::of("mean".parse().ok()) };
     Scenario::fault_free(1, workload).with_zarr_sources(Some(change))
 }
 
