@@ -109,7 +109,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parts_obey_the_limits_of_s3() {
+    fn parts_respect_the_limits_of_s3() {
         for len in [1, 5 << 20, 50 << 30, 5 << 40] {
             assert!(
                 part_bytes(len) >= MIN_PART_BYTES && len.div_ceil(part_bytes(len)) <= MAX_PARTS

@@ -30,7 +30,7 @@ pub(crate) struct BucketTraffic {
     pub listings: Hedging,
 }
 
-/// How one caller's requests compete for a [`RequestWindow`], and what its node can afford.
+/// How one caller's requests compete for the request window, and what its node can afford.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchLimits {
     /// Requests with a lower number are sent first.

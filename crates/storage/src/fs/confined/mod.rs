@@ -4,7 +4,7 @@
 //! at any moment. `object_store` would follow it. This store behaves as a [`LocalFolder`] does, but
 //! fails on a link anywhere in a path, and leaves links out of its listings (journal 010).
 //!
-//! [`LocalFolder`]: super::Folder
+//! [`LocalFolder`]: super::LocalFolder
 
 #[cfg(test)]
 mod tests;
