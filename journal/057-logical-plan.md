@@ -35,6 +35,7 @@ submission, as before, and a saved plan runs on any archive. A second source wou
 branches and with dependencies. Equal scans are shared, and aggregates that differ only in their functions are
 fused. One function, `lower_for_execution`, then refuses what is more than one scan with one branch. So a
 physical `Stage` has exactly one branch, and no list of dependencies: the scheduler would not honour one.
+Within that branch, a mean and a percentile do get an exchange each, and `gridshift plan` names them.
 
 **The hash is of the canonical plan.** Variables and reduced dimensions are written out, dimensions are sorted,
 and `absent_chunks` is reset. Flags, Python, a saved file and a graph with split aggregates all resume each

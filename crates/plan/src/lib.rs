@@ -1,4 +1,4 @@
-//! The query planner: from a logical plan to stages, and from those to sub-shuffles. It does no I/O.
+//! The query planner: from a logical plan to stages, and on to sub-shuffles. It does no I/O.
 //!
 //! ```text
 //!   RequestFlags (command line) ─┐
@@ -6,7 +6,7 @@
 //!                                      │ lower: cut the graph into stages
 //!                                      │ bind:  look up variables and labels in the source's metadata
 //!                                      ▼
-//!                                    PhysicalPlan   a Stage for each variable: a scan and its Branch
+//!                                    PhysicalPlan   a Stage per variable: a scan and its Branch
 //!                                      ▼
 //!                                    SubShuffle     scheduled, committed and cached by itself
 //! ```

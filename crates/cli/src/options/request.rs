@@ -85,7 +85,8 @@ struct FlagArgs {
     /// opens, or one array on a rectilinear grid
     #[arg(long, value_name = "groups|rectilinear", default_value_t)]
     layout: Layout,
-    /// How the result is compressed: none, zstd, gzip or blosc, optionally with a level, as in zstd:3
+    /// How the result is compressed: none, zstd, gzip or blosc, optionally with a level, as in
+    /// zstd:3
     #[arg(long, default_value_t)]
     codec: Codec,
 }
@@ -94,7 +95,8 @@ struct FlagArgs {
 fn reduce_help() -> String {
     let usages: Vec<_> = ReductionSpec::available().map(ReductionSpec::usage).collect();
     format!(
-        "One of {}; repeatable, in one read. `gridshift reductions` explains them [default: a plain rechunk]",
+        "One of {}; repeatable, in one read. `gridshift reductions` explains them \
+         [default: a plain rechunk]",
         usages.join(", ")
     )
 }

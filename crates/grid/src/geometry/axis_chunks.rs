@@ -100,6 +100,7 @@ impl AxisChunks {
     }
 
     /// A non-empty range of `chunks`, as an axis of its own that starts at index 0.
+    #[must_use]
     pub fn window(&self, chunks: &Range<u64>) -> Self {
         let reach = self.stored_range(chunks);
         let from = self.runs.partition_point(|run| run.first <= chunks.start) - 1;

@@ -1,7 +1,9 @@
 //! The logical plan: what a request computes, as a graph of operators (journal 057).
 //!
-//! To add an operator, declare it in [`operator`], say in `lower` what it does to a stage, describe
-//! it in `docs/reference.md`, and raise [`LogicalPlan::VERSION`].
+//! To add an operator, declare it in [`operator`], say in `lower` what it does to a stage, and
+//! describe it in `docs/reference.md`. Raise the cluster's `PROTOCOL_VERSION`, since older nodes
+//! cannot parse it. A new field needs a default, and should not be serialised while it has that
+//! value: otherwise every canonical form changes, and no earlier job can be resumed.
 
 mod json;
 mod lower;
@@ -39,7 +41,9 @@ pub struct LogicalPlan {
 }
 
 impl LogicalPlan {
-    /// The version of the JSON format. A plan with another version is refused.
+    /// The version of the JSON format. A plan with another version is refused, so raise it only
+    /// when a saved plan would change its meaning. New operators and optional fields do not need
+    /// that.
     pub const VERSION: u32 = 1;
     /// The longest JSON text that is parsed. It has room for some 50,000 variable names.
     pub const MAX_JSON_BYTES: usize = 1 << 20;

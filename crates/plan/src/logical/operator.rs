@@ -109,7 +109,8 @@ pub struct Aggregate {
     /// The `method` of all its functions that take one: how quantiles interpolate.
     #[serde(default, with = "scalar")]
     pub method: QuantileMethod,
-    /// The `ddof` of all its functions that take one: a variance is divided by the count minus this.
+    /// The `ddof` of all its functions that take one: a variance is divided by the count minus
+    /// this.
     #[serde(default)]
     pub ddof: u64,
     /// A cell with fewer valid values than this is NaN.
@@ -123,7 +124,8 @@ pub struct Aggregate {
 pub struct FunctionCall {
     /// The reduction's name, such as `quantile`.
     pub name: String,
-    /// The reduction's own parameters by name, such as a quantile's `q`. Others have their defaults.
+    /// The reduction's parameters by name, such as a quantile's `q`. Those that are left out have
+    /// their defaults.
     #[serde(default)]
     pub parameters: BTreeMap<String, ParameterValue>,
     /// The variables that are its arguments. If empty, it is applied to each variable in turn,

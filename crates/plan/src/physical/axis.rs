@@ -38,7 +38,8 @@ impl AxisPlan {
         let mut bounds = vec![0];
         let mut slice_start = selection.start;
         for tile in 1..tiling.tiles.count() {
-            // An empty tile stays with the one before it, so that every slice has something to read.
+            // An empty tile stays with the one before it, so that every slice has something to
+            // read.
             let indices = tiling.tiles.range(tile);
             let boundary = selection.start + indices.start;
             let input = inputs.range(inputs.chunk_at(boundary));
@@ -80,7 +81,7 @@ impl AxisPlan {
     pub fn slice(&self, slice: u64) -> AxisSlice {
         let (tiles, inputs) = (self.tiles_of(slice), self.inputs_of(slice));
         let groups = self.tiling.groups.as_ref().map(|groups| AxisGroups {
-            cuts: groups.cuts.window(&groups.of_tiles(tiles.clone())),
+            extents: groups.extents.window(&groups.of_tiles(tiles.clone())),
             per_tile: groups.per_tile,
         });
         AxisSlice {

@@ -155,10 +155,10 @@ fn check_variable(
     if let Some(dim) = repeated(dims.iter().map(String::as_str)) {
         return broken(format!("has the dimension `{dim}` twice"));
     }
-    for ((dim, len), cuts) in dims.iter().zip(shape).zip(chunks) {
-        let all = 0..cuts.count();
+    for ((dim, len), grid) in dims.iter().zip(shape).zip(chunks) {
+        let all = 0..grid.count();
         let stored =
-            if all.is_empty() || cuts.shortest() == 0 { 0 } else { cuts.stored_range(&all).end };
+            if all.is_empty() || grid.shortest() == 0 { 0 } else { grid.stored_range(&all).end };
         if !(*len..=super::MAX_TOTAL_BYTES).contains(&stored) {
             return broken(format!("has chunks that do not fit the {len} elements of `{dim}`"));
         }

@@ -55,16 +55,16 @@ fn bind_reduction(
         return Ok(reduction);
     }
     let reduced: Vec<_> = (0..axes.len()).filter(|&at| axes[at].role != AxisRole::Kept).collect();
-    let [axis] = reduced[..] else {
+    let [only] = reduced[..] else {
         let dims = list(reduced.iter().map(|&at| axes[at].dim));
         return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
     };
     if spec.result != ResultType::Coordinate {
         return Ok(reduction);
     }
-    let AxisRequest { dim, selection, .. } = &axes[axis];
+    let AxisRequest { dim, selection, .. } = &axes[only];
     match dataset.labels.get(*dim).and_then(|labels| NumericLabels::new(labels, selection)) {
-        Some(labels) => Ok(reduction.with_labels(axis, labels)),
+        Some(labels) => Ok(reduction.with_labels(only, labels)),
         None => refuse(
             format!(
                 "it gives a label of `{dim}`, which has no coordinate of dates, floats or int64"

@@ -18,8 +18,8 @@ pub struct ResultPeriod {
 }
 
 impl PhysicalPlan {
-    /// The periods in the result of the stage with this `index`, in order. A rechunk has one for the
-    /// first time of each sub-shuffle, and a result without time has one in all.
+    /// The periods in the result of the stage with this `index`, in order. A rechunk has one for
+    /// the first time of each sub-shuffle, and a result without time has one in all.
     pub fn result_periods(&self, index: usize) -> impl Iterator<Item = ResultPeriod> {
         let first: u64 = self.stages[..index].iter().map(Stage::sub_shuffles).sum();
         let stage = &self.stages[index];
@@ -51,7 +51,7 @@ impl Stage {
         let groups = time.tiling.groups.as_ref();
         let steps = groups.map_or(start..start + 1, |groups| groups.of_tiles(time.tiles_of(slice)));
         steps.filter_map(move |step| {
-            let held = groups.map_or(step..step + 1, |groups| groups.cuts.range(step));
+            let held = groups.map_or(step..step + 1, |groups| groups.extents.range(step));
             let index = time.selection.start + held.min()?;
             let label = self.times.as_ref().map(|times| match (role, time.tiling.period) {
                 (AxisRole::Grouped, Some(period)) => times.period_label(period, index),

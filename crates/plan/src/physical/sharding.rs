@@ -48,7 +48,7 @@ pub(super) fn choose_shards(
     let is_rectilinear = axes
         .iter()
         .zip(&chunks)
-        .any(|(axis, cuts)| cuts.step().is_none() && !axis.tiling.has_group_per_tile);
+        .any(|(axis, grid)| grid.step().is_none() && !axis.tiling.has_group_per_tile);
     let cell_bytes = arrays.iter().map(OutputArray::cell_bytes).max();
     let chunk_bytes = product(chunks.iter().map(AxisChunks::longest).chain(cell_bytes));
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));

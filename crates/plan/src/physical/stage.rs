@@ -64,7 +64,8 @@ pub struct Stage {
     /// Whether each axis is kept, grouped or reduced away.
     pub roles: Vec<AxisRole>,
     /// If an axis is grouped, the start of each period and then the end of the last, in
-    /// [`gridshift_grid::PERIOD_UNITS`]. Periods without times are included, as in xarray's `resample`.
+    /// [`gridshift_grid::PERIOD_UNITS`]. Periods without times are included, as in xarray's
+    /// `resample`.
     pub period_edges: Option<Vec<i64>>,
     /// The Zarr groups that the result lies in. There is at least one.
     pub output_groups: Vec<OutputGroup>,
@@ -279,7 +280,7 @@ impl Stage {
 /// (journal 042).
 fn encoding_for(source: &Encoding, branch: &LoweredBranch, tilings: &[Tiling]) -> Encoding {
     let mut groups = tilings.iter().filter_map(|tiling| tiling.groups.as_ref());
-    let may_have_empty_cells = groups.any(|groups| groups.cuts.lengths().any(|len| len == 0))
+    let may_have_empty_cells = groups.any(|groups| groups.extents.lengths().any(|len| len == 0))
         || matches!(branch.count_rules.min_count, MinCount::AtLeast(2..));
     let needs_nan = may_have_empty_cells && source.missing.is_empty();
     let extreme_type = if needs_nan { Dtype::F64 } else { source.extreme_type };

@@ -149,9 +149,10 @@ impl AxisRequest<'_> {
                 };
                 Ok(Tiling::kept(AxisChunks::regular(len, step.min(len))))
             }
-            _ => {
-                Ok(Tiling::reduced(AxisGroups { cuts: AxisChunks::regular(len, len), per_tile: 1 }))
-            }
+            _ => Ok(Tiling::reduced(AxisGroups {
+                extents: AxisChunks::regular(len, len),
+                per_tile: 1,
+            })),
         }
     }
 
@@ -180,21 +181,21 @@ impl AxisRequest<'_> {
     /// A group for each period. Every tile holds as many groups, so that the result is regular.
     fn grouped(&self, by: Period) -> Result<Tiling, InvalidRequest> {
         let (times, numbers) = self.periods(by)?;
-        let cuts = times.split(by, numbers.clone(), &self.selection);
+        let extents = times.split(by, numbers.clone(), &self.selection);
         let per_tile = match self.size {
             None => 1,
-            Some(ChunkSize::All) => cuts.count(),
-            Some(ChunkSize::Length(step)) => max_whole_groups(&cuts, step),
+            Some(ChunkSize::All) => extents.count(),
+            Some(ChunkSize::Length(step)) => max_whole_groups(&extents, step),
             Some(ChunkSize::Period(outer)) => {
                 let outers = self.periods(outer)?.1;
                 outers.map(|number| times.periods_within(outer, number, by)).max().unwrap_or(1)
             }
         };
-        let per_tile = per_tile.clamp(1, cuts.count());
+        let per_tile = per_tile.clamp(1, extents.count());
         Ok(Tiling {
             period: Some(by),
             period_edges: Some(times.edges(by, &numbers)),
-            ..Tiling::reduced(AxisGroups { cuts, per_tile })
+            ..Tiling::reduced(AxisGroups { extents, per_tile })
         })
     }
 
@@ -252,9 +253,9 @@ impl Tiling {
     }
 
     fn reduced(groups: AxisGroups) -> Self {
-        let tiles = 0..groups.cuts.count().div_ceil(groups.per_tile);
-        let lengths =
-            tiles.map(|tile| length(&groups.cuts.stored_range(&groups.of_tiles(tile..tile + 1))));
+        let tiles = 0..groups.extents.count().div_ceil(groups.per_tile);
+        let lengths = tiles
+            .map(|tile| length(&groups.extents.stored_range(&groups.of_tiles(tile..tile + 1))));
         let tiles = AxisChunks::from_lengths(lengths);
         Self { groups: Some(groups), ..Self::kept(tiles) }
     }
@@ -275,7 +276,7 @@ impl Tiling {
     /// The result's chunks along this axis, as if all its Zarr groups were one array.
     pub fn result_chunks(&self) -> AxisChunks {
         let (extent, step) = match (&self.groups, self.chunks_per_tile) {
-            (Some(groups), _) => (groups.cuts.count(), groups.per_tile),
+            (Some(groups), _) => (groups.extents.count(), groups.per_tile),
             (None, 1) => return self.tiles.clone(),
             (None, _) => (self.tiles.extent(), self.tiles.longest()),
         };

@@ -13,7 +13,7 @@ pub(crate) struct AxisSlice {
     pub indices: Range<u64>,
     /// The input chunks, with indices counted from `input_origin`.
     pub inputs: AxisChunks,
-    /// The source index at which the first input chunk starts, perhaps before the slice does.
+    /// The source index at which the first input chunk starts. It may lie before the slice.
     pub input_origin: u64,
     /// The number of the first input chunk on the source's axis.
     pub first_input: u64,
@@ -21,6 +21,7 @@ pub(crate) struct AxisSlice {
     pub tiles: AxisChunks,
     /// The groups of a reduced axis. `None` if the axis is kept.
     pub groups: Option<AxisGroups>,
+    /// The length of a shard on this axis, in tiles.
     pub tiles_per_shard: u64,
     /// The number of the first shard on the result array's axis.
     pub first_shard: u64,
@@ -30,14 +31,16 @@ pub(crate) struct AxisSlice {
 /// result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AxisGroups {
-    pub cuts: AxisChunks,
+    /// The source elements of each group.
+    pub extents: AxisChunks,
+    /// The number of groups in a tile. The last tile may have fewer.
     pub per_tile: u64,
 }
 
 impl AxisGroups {
     /// The groups that some `tiles` hold.
     pub fn of_tiles(&self, tiles: Range<u64>) -> Range<u64> {
-        tiles.start * self.per_tile..(tiles.end * self.per_tile).min(self.cuts.count())
+        tiles.start * self.per_tile..(tiles.end * self.per_tile).min(self.extents.count())
     }
 }
 
@@ -54,12 +57,13 @@ impl AxisSlice {
         start + stored.start..(start + stored.end).min(*end)
     }
 
+    /// The length of each group in `tile`. `None` if the axis is kept.
     pub fn group_lengths(&self, tile: u64) -> Option<Vec<u64>> {
         let groups = self.groups.as_ref()?;
         Some(
             groups
                 .of_tiles(tile..tile + 1)
-                .map(|group| length(&groups.cuts.range(group)))
+                .map(|group| length(&groups.extents.range(group)))
                 .collect(),
         )
     }
@@ -77,6 +81,7 @@ impl AxisSlice {
         self.tiles.lengths().take_while(|len| *len < longest).count() as u64
     }
 
+    /// The length of the longest overlap of an input chunk with a tile.
     pub fn longest_piece(&self) -> u64 {
         let pieces = (0..self.tiles.count()).flat_map(|tile| {
             let wanted = self.tile(tile);
@@ -88,6 +93,7 @@ impl AxisSlice {
         pieces.max().unwrap_or(0)
     }
 
+    /// The input chunks that `tile` overlaps.
     pub fn inputs_of(&self, tile: u64) -> Range<u64> {
         let wanted = self.tile(tile);
         self.inputs.chunks_in(wanted.start - self.input_origin..wanted.end - self.input_origin)

@@ -28,7 +28,7 @@ pub struct SubShuffle {
     pub output_group: usize,
     /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,
-    /// Its slice of each source axis.
+    /// The slice of each source axis.
     pub(crate) slices: Vec<AxisSlice>,
     /// The time axis, if it has several tiles along it and they follow the calendar.
     pub(crate) period_axis: Option<usize>,
@@ -213,8 +213,8 @@ impl SubShuffle {
 /// For each place in a tile, the longest group that any tile has there.
 fn largest_groups(slice: &AxisSlice) -> Option<Vec<u64>> {
     let groups = slice.groups.as_ref()?;
-    let mut longest = vec![0; groups.per_tile.min(groups.cuts.count()) as usize];
-    for (group, len) in groups.cuts.lengths().enumerate() {
+    let mut longest = vec![0; groups.per_tile.min(groups.extents.count()) as usize];
+    for (group, len) in groups.extents.lengths().enumerate() {
         let place = &mut longest[group % groups.per_tile as usize];
         *place = len.max(*place);
     }

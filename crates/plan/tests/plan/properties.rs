@@ -203,7 +203,7 @@ proptest! {
     }
 
     #[test]
-    fn diced_tiles_are_whole_shards_that_cover_the_selection(
+    fn coalesced_tiles_are_whole_shards_that_cover_the_selection(
         rows in 60..130_u64, stored in 60..130_u64, skip in 0..30_u64, reduce in select(vec!["", "--reduce max"]),
     ) {
         let dataset = source(&[("time", 900, 1), ("y", rows + skip, stored), ("x", 55, 55)]);

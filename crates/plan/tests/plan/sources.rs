@@ -31,7 +31,7 @@ pub fn times(values: impl IntoIterator<Item = i64>, units: &str, calendar: &str)
     Labels::Times(Times::decode(raw, units, calendar).unwrap())
 }
 
-/// 45 years of 11250 x 22500, with so many `hours` of the whole globe in a chunk.
+/// 45 years of 11250 x 22500, in chunks of `hours` hours of the whole globe.
 pub fn archive(hours: u64) -> Dataset {
     let dataset = source(&[("time", HOURS, hours), ("lat", 11250, 11250), ("lon", 22500, 22500)]);
     labelled(dataset, "time", times(0..HOURS as i64, "hours since 1980-01-01", "standard"))
