@@ -9,6 +9,10 @@
 //! changes once for each round trip: it loses the excess, or grows by a few. By Little's law it
 //! settles at the store's delay times the request rate, plus the transfers allowed. "Slow down" cuts
 //! it by a factor, after which it grows by only one for each round trip (journal 053).
+//!
+//! A reply also begins late if it stands in a queue behind other nodes' replies, and more requests
+//! would only lengthen that queue. So, as in TCP Vegas, the window shrinks while the mean delay is
+//! several times the shortest one seen.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -37,6 +41,8 @@ struct WindowState {
     congested_since: Option<Instant>,
     /// When the window last lost its excess. `None` during slow start.
     last_trim: Option<Instant>,
+    /// The shortest time that a reply took to begin, and a moving average of those times.
+    delays: Option<(Duration, Duration)>,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
 }
@@ -62,7 +68,7 @@ impl BucketTraffic {
                     .is_none_or(|at| at.elapsed() > tuning().store.window_idle_timeout)
             {
                 state.size = if state.is_throttled() { state.size } else { 0.0 };
-                state.last_trim = None;
+                (state.last_trim, state.delays) = (None, None);
             }
             state.resize(0.0);
             state.arrivals += 1;
@@ -99,6 +105,7 @@ impl WindowState {
 
     /// How much the window changes for a reply that has just begun, `delay` after its request.
     fn change_for_reply(&mut self, delay: Duration) -> f64 {
+        let is_queued = self.record_delay(delay);
         let excess = self.transferring.saturating_sub(self.max_transfers());
         if excess > 0 {
             let congested_since = *self.congested_since.get_or_insert_with(Instant::now);
@@ -110,7 +117,7 @@ impl WindowState {
                 return -f64::from(excess);
             }
         }
-        if delay > tuning().store.max_store_latency {
+        if is_queued {
             -1.0
         } else if self.in_flight > self.size as u32 {
             // No request has been sent since the window shrank, so the next round trip starts later.
@@ -125,6 +132,16 @@ impl WindowState {
         } else {
             1.0
         }
+    }
+
+    /// Records that a reply began after `delay`. Returns whether replies are held up by a queue,
+    /// and not only by the store's distance.
+    fn record_delay(&mut self, delay: Duration) -> bool {
+        let store = &tuning().store;
+        let (min, mean) = self.delays.unwrap_or((delay, delay));
+        let (min, mean) = (min.min(delay), (15 * mean + delay.min(store.max_store_latency)) / 16);
+        self.delays = Some((min, mean));
+        delay > store.max_store_latency || mean > min.mul_f64(store.max_delay_factor)
     }
 
     fn is_throttled(&self) -> bool {
@@ -216,6 +233,20 @@ mod tests {
     async fn the_window_stays_small_when_the_link_is_the_limit() {
         let (_, window) = fetch(Duration::from_millis(2), Duration::from_millis(30)).await;
         assert!(window <= tuning().store.transfers_per_core + 2, "{window}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_stays_small_when_replies_wait_in_a_queue_before_they_begin() {
+        let (traffic, link) = (Arc::<BucketTraffic>::default(), tokio::sync::Mutex::new(()));
+        let request = |_| async {
+            let (mut permit, sent) = (traffic.admit(LIMITS).await, Instant::now());
+            let _link = link.lock().await;
+            sleep(Duration::from_millis(2)).await;
+            permit.reply_began(sent.elapsed());
+            traffic.window.size()
+        };
+        let sizes: Vec<u32> = stream::iter(0..1000).map(request).buffered(500).collect().await;
+        assert_eq!(sizes[500], tuning().store.transfers_per_core);
     }
 
     #[tokio::test(start_paused = true)]

@@ -73,6 +73,9 @@ section! {
         /// A response that takes longer to begin has been queued, so the request window shrinks. A
         /// guess.
         max_store_latency: Duration = millis(500), millis(1)..=secs(3600);
+        /// If responses take this many times as long to begin as the fastest did, they are in a
+        /// queue, so the request window shrinks (journal 053). The factor itself is a guess.
+        max_delay_factor: f64 = 4.0, 1.0..=1000000.0;
         /// The share of the request window that is left after a "slow down" response. A guess.
         throttle_window_factor: f64 = 0.7, 0.1..=1.0;
         /// For this long after a "slow down" response, the request window grows additively and may
