@@ -184,6 +184,9 @@ def test_submissions_that_the_command_line_would_not_make(shared):
         for place, submission in enumerate(submissions):
             assert not channel.submit(submission).startswith(w.ACCEPTED), place
             assert resident_bytes(pid, "VmHWM") < 512 << 20, place
+        # The control: with valid values, the same encoding is accepted.
+        valid = w.submission(shared.era, out, chunks=[("lat", 1)], reduce=[w.quantile(0.5)])
+        assert channel.submit(valid).startswith(w.ACCEPTED)
     assert_still_works(shared)
 
 

@@ -1,6 +1,7 @@
 """A client of a node's wire protocol, which can send messages that the binary never would."""
 
 import contextlib
+import json
 import re
 import secrets
 import socket
@@ -22,6 +23,7 @@ OK, OUT_OF_RANGE, UNIMPLEMENTED, UNAUTHENTICATED = 0, 11, 12, 16
 # The first byte of a message says what it is, and the second which client request.
 PROBE, SUBMIT, STATUS, SHUT_DOWN = b"\x00", b"\x0d\x00", b"\x0d\x03", b"\x0d\x04"
 PENDING, ACCEPTED = b"\x01\x00", b"\x01\x01"
+MEAN = {"name": "mean"}
 
 
 def connect(address: str) -> socket.socket:
@@ -117,18 +119,24 @@ def text(value) -> bytes:
     return number(len(encoded)) + encoded
 
 
-def items(values) -> bytes:
-    return number(len(values)) + b"".join(values)
+def quantile(*levels: float) -> dict:
+    return {"name": "quantile", "parameters": {"q": levels}}
 
 
-def quantile(*levels: float) -> bytes:
-    return b"\0" + items([struct.pack("<d", level) for level in levels])
+def logical_plan(chunks, reduce) -> str:
+    """A plan over all variables, as JSON, which is how a submission carries it."""
+    operators = [{"op": "scan"}]
+    if chunks:
+        operators.append({"op": "rechunk", "input": 0, "chunks": dict(chunks)})
+    if reduce:
+        operators.append({"op": "aggregate", "input": len(operators) - 1, "functions": reduce})
+    operators.append({"op": "write", "inputs": [len(operators) - 1]})
+    return json.dumps({"version": 1, "operators": operators})
 
 
-def submission(source, dest, *, job=None, chunks=(), reduce=(b"\x02",), user=None) -> bytes:
+def submission(source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None) -> bytes:
     """By default, asks for the mean of all variables. `chunks` are pairs of a name and a length."""
-    rules = items([text(dim) + b"\0" + number(length) for dim, length in chunks])
-    request = bytes(3) + rules + items(reduce) + bytes(9)
+    request = text(logical_plan(chunks, reduce))
     owner = b"\1" + text(user) if user else b"\0"
     places = text(job or secrets.token_hex(8)) + text(source) + text(dest)
     # Trailing zeros are ignored, so this outlasts a new option that is off by default.
