@@ -95,7 +95,7 @@ def test_python_can_use_names_and_labels_that_flags_cannot_spell(cluster, tmp_pa
         (lambda t2m: t2m.isel(lat=0.5), "Give integers"),
         (lambda t2m: t2m.chunk(lat="year"), "chunk lat=year"),
         (lambda t2m: t2m.mean("time", ddof=np.int64(1)), "ddof: there is no variance"),
-        (lambda t2m: t2m.quantile(float("nan"), "time"), "finite"),
+        (lambda t2m: t2m.quantile(float("nan"), "time"), "between 0 and 1"),
     ],
 )
 def test_errors_in_python_name_no_flag(build, words):
