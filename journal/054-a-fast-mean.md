@@ -41,6 +41,15 @@ A variance of the first input went from 6.2 + 2.0 to 5.3 + 1.8. Chunks read at o
 
 Beyond four, the system time rises by as much as the user time falls, probably for the first touch of the larger buffers.
 
+The reader's loops alone (`cargo bench -p gridshift-reduce`), in GB/s of input on one core of a very busy machine:
+
+| | Mean | `int16` | `float64` | 10 x 10 tiles | Time innermost | Variance | Maximum |
+|---|---|---|---|---|---|---|---|
+| Before | 3.9 | 1.7 | 6.2 | 1.3 | 1.5 | 1.8 | 7.1 |
+| After | 11.9 | 3.8 | 6.0 | 2.3 | 1.2 | 2.1 | 5.5, 6.6 |
+
+`float64`, and chunks with time as their innermost axis, are not summed in registers, and gained nothing.
+
 ## What was not done
 
 Readers still send every value when 69 bytes for each cell of a sub-shuffle exceed a third of a node's memory: above about 17 million cells at 4 GiB.

@@ -147,7 +147,8 @@ impl Values<'_> {
         (0..self.rounded.len() as u64).map(move |index| self.position + index * step)
     }
 
-    /// Applies `step` to each value and the state of its cell, in a vectorised loop.
+    /// Applies `step` to each value and the state of its cell, in a vectorised loop. Give it a
+    /// `move` closure: one that captures by reference was half as fast.
     #[inline(always)]
     pub fn fold_into<S: Copy>(&self, states: &mut [S], step: impl Fn(S, f64) -> S) {
         let states = &mut states[self.cell..];

@@ -45,8 +45,9 @@ impl Accumulator for CountAbove {
     fn update(&mut self, inputs: &[Values]) {
         // A missing value is NaN, which exceeds nothing.
         let threshold = self.threshold;
-        inputs[0]
-            .fold_into(&mut self.counts, |n, value| n.wrapping_add((value > threshold).into()));
+        inputs[0].fold_into(&mut self.counts, move |n, value| {
+            n.wrapping_add((value > threshold).into())
+        });
     }
 
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {

@@ -50,7 +50,7 @@ impl Accumulator for Extreme {
 
     fn update(&mut self, inputs: &[Values]) {
         let flip = self.flip;
-        inputs[0].fold_into(&mut self.greatest, |best, value| Ord::max(best, i64::of(value, flip)));
+        inputs[0].fold_into(&mut self.greatest, move |best, value| Ord::max(best, i64::of(value, flip)));
     }
 
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
