@@ -63,4 +63,4 @@ No result's bytes changed.
 - If every input chunk spans the whole tile, as in a rechunk from time series to maps, each band needs all blocks. The spill is
   then read once for each band, and bands are as long as memory allows.
 - A failed part starts the file again, up to four times. A killed owner leaves parts on S3 that only a lifecycle rule removes ([006](006-commit.md)).
-- The simulation's tiles are too small to be streamed, so only the tests on real nodes cover this.
+- No test streams a file of over 5 GiB, or streams for a token's holder from end to end. The confined store's upload has tests of its own.

@@ -71,7 +71,8 @@ pub enum Error {
     #[error(
         "no plan fits nodes with {} of memory and {} of scratch\n  \
          Give them --memory {}MiB, or ask for smaller tiles with --chunks. \
-         Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory.",
+         Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory. \
+         A rechunk to blosc or gzip:1 also needs twice the tile in memory; to zstd it does not.",
         ByteSize(node.memory_bytes),
         ByteSize(node.scratch_bytes),
         min_memory_bytes.max(&NodeOptions::MIN_MEMORY_BYTES) >> 20,
