@@ -43,6 +43,13 @@ Letting only a user's three *shortest* jobs compete was weighed and not built: t
 The model has never had the 3% rule, so the last three columns do not show what it gave. Without it, a request with a leap year
 waits behind equal ones without, until it ages. **The new order has been run in the model, and not timed on a cluster.**
 
+**First come, first served no longer backfills.** Since [054](054-a-fast-mean.md), a year of a large maximum takes most of a 512 MiB node, where two
+used to fit. The next job then got a gang in the space that was left, while the first waited for more. A fault test which expects that job to stay
+queued failed. With `--first-come-first-served`, no job now gets a gang while an earlier one waits for space. The fair queue still allows it.
+
+That test (`test_lost_coordinators_count_only_against_the_job_that_ran`) **still failed, later on, when this was written.** A batch of that maximum is now 1,098 chunks, and every
+kill falls inside the same one. So after eight kills the crash markers blame healthy input, before the retry budget runs out at thirteen.
+
 ## Nodes that share cores: kept
 
 Nodes with more threads than their machine has cores take turns ([020](020-a-thousand-nodes.md)). We took this for a nicety, and removed it (13ae053).

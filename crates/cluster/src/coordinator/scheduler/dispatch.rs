@@ -99,9 +99,11 @@ impl DispatchRound<'_> {
         for (position, id) in order.into_iter().enumerate() {
             self.prioritize_awaited(id, position);
             let pending = self.start_sub_shuffles(id, position);
-            // Space that comes free goes to the first job that lacks it, not to smaller ones.
+            // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
+            // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
+            let is_running = self.state.attempts.of_job(id).next().is_some();
             if pending == Some(PendingReason::Resources)
-                && self.state.attempts.of_job(id).next().is_none()
+                && !(is_running && self.state.jobs.allows_backfill())
             {
                 self.gang_searches_left = 0;
             }

@@ -61,6 +61,11 @@ impl JobTable {
         self.get_mut(id).filter(|job| !job.is_ending())
     }
 
+    /// Whether a job may get a gang while an earlier, running job waits for more space.
+    pub(super) fn allows_backfill(&self) -> bool {
+        self.queue.queueing() == Queueing::Fair
+    }
+
     pub(super) fn add(&mut self, job: Job) {
         self.queue.add(job.id());
         self.jobs.insert(job.id(), job);

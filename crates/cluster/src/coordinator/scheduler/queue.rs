@@ -55,6 +55,10 @@ impl FairQueue {
         Self { queueing, entries: BTreeMap::new(), served_bytes: 0.0, last_sequence: 0 }
     }
 
+    pub fn queueing(&self) -> Queueing {
+        self.queueing
+    }
+
     pub fn add(&mut self, job: JobId) {
         self.last_sequence += 1;
         self.entries.insert(job, QueueEntry { arrival: self.last_sequence, ageing: None });
