@@ -140,7 +140,9 @@ def test_any_input_chunks_and_a_tile_that_passes_the_edge(
     values[values == 0] = np.nan
     source, dest = tmp_path / "in", tmp_path / "out"
     archive = xr.Dataset({"t2m": (("z", "lat", "lon"), values)})
-    archive.to_zarr(source, consolidated=False, encoding={"t2m": {"chunks": stored, "compressors": None}})
+    archive.to_zarr(
+        source, consolidated=False, encoding={"t2m": {"chunks": stored, "compressors": None}}
+    )
     request = ("--var=t2m", "--chunks=z=all,lat=190,lon=290")
     nodes = small_nodes(budgeted, 2, s3)
 
