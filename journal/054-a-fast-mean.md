@@ -55,3 +55,10 @@ The reader's loops alone (`cargo bench -p gridshift-reduce`), in GB/s of input o
 Readers still send every value when 69 bytes for each cell of a sub-shuffle exceed a third of a node's memory: above about 17 million cells at 4 GiB.
 A p90 is then the faster. Reserving only the usual 16 bytes would move that limit fourfold, but a tile whose sums overflow would have to be read again,
 so the time and the bytes read would depend on the values. It was not built.
+
+## What it broke
+
+Smaller accumulators made long batches the usual case, and a fault test then failed: thirteen kills of a lone node all fell in one batch of
+1,098 chunks, whose crash markers blamed a healthy chunk. A marker for each round would not do, since the kills then fall in the same few
+rounds. So a sub-shuffle that is sized after two failures uses short batches if they fit, and sends its values. An attempt that already runs
+keeps its long batches, so six crashes of readers that all hold the same one still fail the job.

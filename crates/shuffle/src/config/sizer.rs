@@ -259,6 +259,7 @@ fn candidates(
     // Feedback alone comes first: its short batches balance better, and lose less with a node.
     [(false, true), (true, true), (true, false), (false, false)]
         .into_iter()
+        .filter(|&(aggregates_at_readers, _)| gang.allows_long_batches || !aggregates_at_readers)
         .filter_map(candidate)
         .collect()
 }

@@ -177,7 +177,13 @@ impl JobPlan {
             let width = demand.desired_width(&task).min(nodes as u32);
             let (source, gang) = (
                 self.source(&task),
-                Gang { width, node, allows_feedback: true, is_on_one_machine: false },
+                Gang {
+                    width,
+                    node,
+                    allows_feedback: true,
+                    allows_long_batches: true,
+                    is_on_one_machine: false,
+                },
             );
             let sizing = Sizing::new(&task, source, gang);
             least_memory_bytes =

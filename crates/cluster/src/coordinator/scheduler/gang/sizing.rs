@@ -34,6 +34,9 @@ pub(crate) struct SizingRequest {
     uncommitted: u64,
     /// Whether readers may filter values by quantile bounds.
     allows_feedback: bool,
+    /// Whether readers will write crash markers. A marker names a whole batch, so in a long one
+    /// unrelated crashes would add up, and blame healthy inputs (journal 054).
+    prefers_short_batches: bool,
     /// Every node that may join a gang.
     offers: Vec<Offer>,
     /// The nodes that have failed least often as this sub-shuffle's leaders.
@@ -49,6 +52,8 @@ impl SizingRequest {
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
+            prefers_short_batches: job.record().retries.spent(index)
+                >= tuning().gang.min_failures_for_markers,
             offers,
             preferred,
         }
@@ -68,10 +73,20 @@ impl SizingRequest {
     ) -> gridshift_formats::Result<SizedSubShuffle> {
         let task = self.plan.task_at(self.index);
         let source = open(&task)?;
-        let (mut desired_width, mut sizing) = self.size_for(&task, &*source, &self.preferred);
+        let size_for = |offers: &[Offer]| match self.size_for(
+            &task,
+            &*source,
+            offers,
+            !self.prefers_short_batches,
+        ) {
+            // Partial results need less scratch than all values do.
+            (_, None) if self.prefers_short_batches => self.size_for(&task, &*source, offers, true),
+            sized => sized,
+        };
+        let (mut desired_width, mut sizing) = size_for(&self.preferred);
         // A node that has failed before is better than none.
         if sizing.is_none() && self.preferred.len() < self.offers.len() {
-            (desired_width, sizing) = self.size_for(&task, &*source, &self.offers);
+            (desired_width, sizing) = size_for(&self.offers);
         }
         Ok(SizedSubShuffle { task, desired_width, sizing })
     }
@@ -83,6 +98,7 @@ impl SizingRequest {
         task: &Task,
         source: &dyn Source,
         offers: &[Offer],
+        allows_long_batches: bool,
     ) -> (u32, Option<Sizing>) {
         let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
         let (smallest, median) = (typical_node(&nodes, 0.0), typical_node(&nodes, 0.5));
@@ -105,8 +121,13 @@ impl SizingRequest {
             // Also returns how many owners it takes to hold all tiles at once.
             let size = |width: u32| {
                 let width = width.min(nodes.len() as u32).max(1);
-                let gang =
-                    Gang { width, node, allows_feedback: self.allows_feedback, is_on_one_machine };
+                let gang = Gang {
+                    width,
+                    node,
+                    allows_feedback: self.allows_feedback,
+                    allows_long_batches,
+                    is_on_one_machine,
+                };
                 let sizing = Sizing::new(task, source, gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
             };
