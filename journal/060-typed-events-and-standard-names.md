@@ -2,7 +2,7 @@
 
 ## Tests that matched log text
 
-The simulation found what had happened by searching the log for words, and five Python tests and a benchmark did the
+The simulation found what had happened by searching the log for words, and four Python tests and a benchmark did the
 same. Renaming about a hundred things was going to reword most of those lines. A test that waits for a line then fails,
 which is only a nuisance. But the simulation's false-alarm check *forbade* ten phrases, and would have gone on passing
 with nothing left to find. One scenario also matched `LeaderLost`, the debug form of a private enum.
@@ -139,7 +139,6 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Deadly` | `Poison` | tests, simulation |
 | `Deaf` | `DropIncoming` | tests, simulation |
 | `Deafen` | `DropIncoming` | tests, simulation |
-| `Debt` | `PendingBlock` | blocks, readers, owners |
 | `Decoder` | `CodecPipeline` | storage, formats |
 | `Decoder` | `ValueDecoder` | reductions |
 | `Description` | `ArrayDescription` | storage, formats |
@@ -194,6 +193,7 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Knock` | `CheckStoreAccess` | cluster |
 | `Label` | `BlockHeader` | blocks, readers, owners |
 | `Lack` | `MissingBatches` | runtime, leader |
+| `Leadership` | `LeaderStatus` | runtime, leader |
 | `Leave` | `SpanGuard` | tests, simulation |
 | `Ledger` | `CheckedBlocks` | blocks, readers, owners |
 | `Limits` | `ManifestLimits` | storage, formats |
@@ -204,15 +204,18 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Loss` | `ShardError` | blocks, readers, owners |
 | `Machine` | `OsHost` | cluster |
 | `Marks` | `FilterBitmaps` | blocks, readers, owners |
+| `Method` | `QuantileMethod` | reductions |
 | `Mute` | `DropOutgoing` | tests, simulation |
 | `Nameplate` | `NodeInfo` | cluster |
 | `Network` | `SimNetwork` | tests, simulation |
 | `NodeState` | `RecorderState` | tests, simulation |
 | `Notes` | `PendingReport` | runtime, leader |
+| `Number` | `StoredNumber` | storage, formats |
 | `Objects` | `DestObjects` | tests, simulation |
 | `Office` | `Admin` | tests, simulation |
 | `Orders` | `ReportResponse` | runtime, leader |
 | `Outbox` | `ReportState` | runtime, leader |
+| `Outcome` | `ExitState` | planning, clients |
 | `Outline` | `Metadata` | tests, simulation |
 | `Outline` | `ResultMetadata` | storage, formats |
 | `Outlook` | `ReadState` | runtime, leader |
@@ -258,6 +261,7 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Report` | `RunReport` | tests, simulation |
 | `Repute` | `ThroughputEstimate` | runtime, leader |
 | `Rereading` | `SourceCheck` | runtime, leader |
+| `Retries` | `Backoff` | storage, formats |
 | `Role` | `AxisRole` | planning, clients |
 | `Room` | `Reservation` | runtime, leader |
 | `Roster` | `Members` | runtime, leader |
@@ -270,7 +274,6 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Seat` | `MemberState` | runtime, leader |
 | `Settling` | `RecoveryWindow` | cluster |
 | `Sheet` | `Plane` | reductions |
-| `Sheet` | `ResultMap` | planning, clients |
 | `Shelf` | `CacheIndex` | cluster |
 | `Shipment` | `OutgoingFrame` | blocks, readers, owners |
 | `Sieved` | `Filtered` | blocks, readers, owners |
