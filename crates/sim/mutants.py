@@ -30,7 +30,11 @@ MUTANTS = {
         ),
     ],
     "tails-forget-what-was-only-counted": [
-        ("reduce/src/quantile/select/compact.rs", "fill(unsent, K::MAX);", "fill(unsent, K::NO_LOWER_BOUND);"),
+        (
+            "reduce/src/quantile/select/compact.rs",
+            "fill(unsent, K::MAX);",
+            "fill(unsent, K::NO_LOWER_BOUND);",
+        ),
     ],
     "no-seal": [
         ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),
