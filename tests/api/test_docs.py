@@ -15,6 +15,7 @@ from support import BINARY, ROOT, gridshift
 
 REFERENCE = (ROOT / "docs/reference.md").read_text()
 BLOCK = re.compile(r"^```(sh|python)\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.M | re.S)
+LINK = re.compile(r"\[([^]]*)\]\((?!https?:)([^)#]*)#?([^)]*)\)")
 END_OF_BLOCK = "-- end of block --"
 
 
@@ -48,6 +49,34 @@ def test_a_page_can_be_followed(tmp_path, page):
     for (_, _, shown), printed in zip(blocks, follow(blocks, tmp_path), strict=True):
         parts = (re.escape(part.strip()) for part in shown.split("..."))
         assert re.search(".*".join(parts), printed, re.S), f"{shown}\nis not in\n{printed}"
+
+
+def broken_links(page) -> list[str]:
+    """The page's links to a missing file or heading, or to code that lacks the linked name."""
+    broken = []
+    for text, path, anchor in LINK.findall(page.read_text()):
+        target = page.parent / path if path else page
+        name = re.fullmatch(r"`(?:\w+::)?([A-Za-z_]+)`", text)
+        if not target.exists():
+            is_found = False
+        elif anchor:
+            headings = re.findall(r"^#+ (.*)", target.read_text(), re.M)
+            is_found = anchor in [
+                re.sub(r"[^\w -]", "", it).lower().replace(" ", "-") for it in headings
+            ]
+        elif name and target.suffix == ".rs" and target.stem not in ("lib", "main"):
+            is_found = bool(re.search(rf"(struct|enum|trait|fn) {name[1]}\b", target.read_text()))
+        else:
+            is_found = True
+        if not is_found:
+            broken.append(f"{page.name}: [{text}]({path}#{anchor})")
+    return broken
+
+
+def test_every_link_leads_to_what_it_names():
+    pages = [ROOT / "README.md", *(ROOT / "docs").glob("*.md")]
+
+    assert [link for page in pages for link in broken_links(page)] == []
 
 
 def test_the_reference_has_every_command_and_option_and_no_other():

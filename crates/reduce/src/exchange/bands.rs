@@ -9,8 +9,43 @@ use crate::{BatchSet, Error, TileCounts};
 
 /// Finishes a tile of one output array in *bands*: consecutive ranges of its result chunk's bytes.
 ///
+/// # Notes for implementers
+///
 /// It suits an exchange whose blocks each touch a short range of the chunk. The bands together must
 /// equal what [`BlockReceiver::finish`](crate::BlockReceiver::finish) would write.
+///
+/// # Example
+///
+/// What the shuffle does with it, for a rechunk's tile of four bytes in two bands.
+///
+/// ```
+/// use std::sync::Arc;
+///
+/// use gridshift_grid::{Dtype, Encoding, Region, Tile};
+/// use gridshift_reduce::*;
+///
+/// let region = Region(vec![0..4]);
+/// let tile = Tile { region: region.clone(), groups: vec![None], chunk_shape: vec![4] };
+/// let encoding = Encoding::plain(Dtype::U8);
+/// let exchange = Computation::new(&encoding, &[]).exchange(ExchangeOptions::default());
+/// let chunks = [Chunk { region: &region, bytes: &[7, 0, 8, 9] }];
+/// let (mut scratch, mut out) = ([0_u64; 512], [0_u64; 512]);
+/// let (scratch, out) = (bytemuck::bytes_of_mut(&mut scratch), bytemuck::bytes_of_mut(&mut out));
+/// let written = exchange.clone().sender(&tile).write(&BlockInputs::whole_batch(0, &chunks), scratch, out);
+/// let block = &out[..written.len];
+///
+/// let bands = exchange.bands().expect("a rechunk can be finished in bands");
+/// let mut assembler = bands.assembler(&tile, Arc::new(BatchSet::from_iter([0])));
+/// assert_eq!(assembler.byte_range(&bands.element_range(block)?), 0..4);
+/// for (start_byte, expected) in [(0, [7, 0]), (2, [8, 9])] {
+///     let mut band = [0; 2];
+///     assembler.clear(&mut band);
+///     assembler.place(block, start_byte, &mut band)?;
+///     assert_eq!(band, expected);
+/// }
+/// assert_eq!(assembler.finish()?.elements, 4);
+/// # Ok::<(), Error>(())
+/// ```
 pub trait BandedFinish {
     /// The smallest range of a tile's elements, in C order, that holds all of `block`. The block
     /// may be compressed. This is called for every block that arrives, so keep it cheap.
@@ -21,6 +56,9 @@ pub trait BandedFinish {
 }
 
 /// Copies one tile's blocks into the bands of its chunk, and checks that each element came once.
+/// [`BandedFinish`] has an example.
+///
+/// # Notes for implementers
 ///
 /// The shuffle goes through the bands in order. For each, it calls [`clear`](Self::clear), and then
 /// [`place`](Self::place) with every block whose [`byte_range`](Self::byte_range) overlaps it.

@@ -156,6 +156,10 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
 
 /// The reader's half of an [`Exchange`], for one batch and one tile.
 ///
+/// [`Exchange`] has an example.
+///
+/// # Notes for implementers
+///
 /// A batch is read in one or more *rounds*, each of as many input chunks as fit in memory. The
 /// exchange's [`TileCosts`] decide the calls:
 ///
@@ -177,7 +181,17 @@ pub trait BlockSender: Send {
 }
 
 /// The owner's half of an [`Exchange`], for one tile. It has no state: the shuffle keeps the
-/// tile's blocks and its last [`Feedback`], and passes them in.
+/// tile's blocks and its last [`Feedback`], and passes them in. [`Exchange`] has an example.
+///
+/// # Notes for implementers
+///
+/// - Only [`finish`](Self::finish) is required. Implement [`compact`](Self::compact) if the
+///   exchange's costs have [`TileCosts::compacted_bytes`], and [`feedback`](Self::feedback) if its
+///   [`feedback_schedule`](Exchange::feedback_schedule) is not empty.
+/// - Blocks come in any order, and some may be the output of an earlier `compact`.
+/// - Count the elements from the blocks themselves. The shuffle compares that count with the
+///   readers' and the plan's, and commits nothing if they differ.
+/// - The methods run on a compute thread, and may take long. They must do no I/O.
 pub trait BlockReceiver {
     /// Writes one block that can replace all of `blocks`, and returns its length. `out` is as long
     /// as [`TileCosts::compacted_bytes`], and at most `work_bytes` may be allocated.
@@ -209,8 +223,46 @@ pub trait BlockReceiver {
 
 /// Lossless compression of an exchange's blocks. Senders and receivers see only decompressed ones.
 ///
-/// Compressed and uncompressed blocks are mixed, so each must show which it is. The provided
-/// methods compress nothing.
+/// # Notes for implementers
+///
+/// - Implement all three methods or none. The provided ones compress nothing.
+/// - Compressed and uncompressed blocks are mixed, so each must show which it is.
+/// - Blocks are untrusted. Return an [`Error`] if `out` is too short, and never panic.
+///
+/// # Example
+///
+/// A codec that shortens blocks of zeros, for an exchange whose blocks never begin with `ZEROS...`.
+///
+/// ```
+/// use gridshift_reduce::{BlockCodec, Error};
+///
+/// struct Zeros;
+///
+/// impl BlockCodec for Zeros {
+///     fn compress(&self, block: &[u8], out: &mut [u8]) -> Option<usize> {
+///         let pays = block.len() > 16 && block.iter().all(|&byte| byte == 0);
+///         let out = out.get_mut(..16).filter(|_| pays)?;
+///         out.copy_from_slice([*b"ZEROS...", (block.len() as u64).to_le_bytes()].as_flattened());
+///         Some(16)
+///     }
+///
+///     fn decompressed_len(&self, block: &[u8]) -> Option<usize> {
+///         u64::from_le_bytes(block.strip_prefix(b"ZEROS...")?.try_into().ok()?).try_into().ok()
+///     }
+///
+///     fn decompress(&self, block: &[u8], out: &mut [u8]) -> Result<usize, Error> {
+///         let len = self.decompressed_len(block).ok_or(Error::Malformed("it is not compressed"))?;
+///         out.get_mut(..len).ok_or(Error::Malformed("it is too long"))?.fill(0);
+///         Ok(len)
+///     }
+/// }
+///
+/// let (mut compressed, mut block) = ([0; 16], [1; 64]);
+/// assert_eq!(Zeros.compress(&[0; 64], &mut compressed), Some(16));
+/// assert_eq!(Zeros.decompress(&compressed, &mut block)?, 64);
+/// assert_eq!(block, [0; 64]);
+/// # Ok::<(), Error>(())
+/// ```
 pub trait BlockCodec {
     /// Compresses `block` into `out`, and returns the new length, which is a multiple of 8 and less
     /// than the old. `None` if that saves too little, or if `out` is too short.

@@ -20,7 +20,7 @@ const MAX_SPENT: u32 = 12;
 
 /// The error of a job whose budget ran out with the crash of a coordinator.
 pub(crate) const COORDINATORS_LOST: &str = "one coordinator after another was lost while this job \
-    ran, and it got nowhere\n  SubmissionTicket the nodes' logs and memory limits.";
+    ran, and it got nowhere\n  Check the nodes' logs and memory limits.";
 
 /// Why a sub-shuffle must be tried again.
 #[derive(Clone, Copy, Debug)]
