@@ -28,7 +28,7 @@ mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
-pub use registry::{ResultEncoder, SourceArray, metadata_format, open_catalog};
+pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{
     ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, FetchMemory,

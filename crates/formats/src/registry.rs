@@ -16,6 +16,10 @@ use crate::{
     zarr::{ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
 };
 
+/// The key with which a node tests whether it may read a source or a result. Most have an object
+/// there, which matters: without the right to list, S3 answers "access denied" for a missing one.
+pub const ACCESS_PROBE_KEY: &str = "zarr.json";
+
 /// Reads the metadata of the source at `location`, and the labels that `query` asks for.
 ///
 /// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess.

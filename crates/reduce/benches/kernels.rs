@@ -174,7 +174,7 @@ impl Job {
         let (tile, draws, mut buffer) = (self.tile(), inputs.len() as u64, huge_pages(20 << 20));
         let (receiver, work_bytes) =
             (exchange.receiver(&tile), exchange.costs(&tile).resident_work_bytes.end);
-        let (mut stages, mut scratch) =
+        let (mut schedule, mut scratch) =
             (exchange.feedback_schedule(&tile, draws), vec![0; 1 << 20]);
         let per_round = if self.is_time_last { 1 } else { self.batch_hours };
         let per_batch =
@@ -195,8 +195,8 @@ impl Job {
                 BlockInputs { feedback: message, ..BlockInputs::whole_batch(number, &chunks) };
             let len = timed(&mut reader_s, || sender.write(&round, &mut scratch, spare)).len;
             blocks.push(spare.split_off_mut(..len).unwrap());
-            if stages.first().is_some_and(|stage| blocks.len() as f64 >= stage * count as f64) {
-                stages.remove(0);
+            if schedule.first().is_some_and(|due| blocks.len() as f64 >= due * count as f64) {
+                schedule.remove(0);
                 let sample = Received {
                     blocks: Blocks::Resident(&blocks),
                     feedback: feedback.as_ref(),

@@ -46,7 +46,7 @@ fn cost(exchange: &Arc<dyn Exchange>, dtype: Dtype, values: &[u8]) -> [f64; 3] {
     let (mut packed, mut sent) = (block.clone(), None);
     let pack_s = least_seconds(|| sent = exchange.codec().compress(&block[..len], &mut packed));
     let unpack_s = least_seconds(|| {
-        drop(sent.map(|len| exchange.codec().decompress(&packed[..len], &mut block)))
+        drop(sent.map(|len| exchange.codec().decompress(&packed[..len], &mut block)));
     });
     [sent.unwrap_or(len) as f64, pack_s, unpack_s]
 }

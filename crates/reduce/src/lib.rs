@@ -13,7 +13,7 @@
 //!
 //! | Folder | What it has |
 //! |---|---|
-//! | `exchange` | The traits, the choice among their implementations, and several branches on one scan. |
+//! | `exchange` | The traits, the choice among their implementations, and the composite of several. |
 //! | `gather`, `aggregate`, `quantile` | Rechunking, partial aggregation and order statistics. |
 //! | `block` | Their block format, its bit-packing, and the exactly-once check. |
 //! | `layout`, `values`, `simd` | Where elements lie, how they are decoded, and vector instructions. |

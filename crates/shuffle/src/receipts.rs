@@ -194,7 +194,7 @@ mod tests {
     use super::*;
 
     /// Three hours of two by two cells, in two shards; and the receipts that they should have.
-    async fn sound() -> (SubShuffle, Vec<Receipt>, Vec<Version>) {
+    async fn intact() -> (SubShuffle, Vec<Receipt>, Vec<Version>) {
         let request = RequestFlags {
             isel: vec!["time=0:3".parse().unwrap()],
             chunks: vec!["time=all".parse().unwrap(), "lat=1".parse().unwrap()],
@@ -218,7 +218,7 @@ mod tests {
     }
 
     async fn seal_after(tamper: impl FnOnce(&mut Vec<Receipt>)) -> Result<Sealed, Unsealed> {
-        let (sub_shuffle, mut receipts, versions) = sound().await;
+        let (sub_shuffle, mut receipts, versions) = intact().await;
         tamper(&mut receipts);
         seal(&sub_shuffle, receipts, &versions)
     }

@@ -18,9 +18,6 @@ use tokio::time::timeout;
 
 use crate::{commit::records::envelope, fs::NoSync};
 
-/// How many markers a leader reads at once.
-const CONCURRENT_READS: usize = 32;
-
 /// The crash markers of one cluster.
 #[derive(Clone, Debug)]
 pub struct CrashMarkers(Arc<dyn ObjectStore>);
@@ -58,8 +55,9 @@ impl CrashMarkers {
         let (prefix, mut readers) = (prefix(id), BTreeMap::new());
         let counting = async {
             let keys = self.keys().await.filter(|key| key.as_ref().starts_with(&prefix));
-            let mut markers =
-                stream::iter(keys).map(|key| self.read(key)).buffered(CONCURRENT_READS);
+            let mut markers = stream::iter(keys)
+                .map(|key| self.read(key))
+                .buffered(tuning().store.concurrent_marker_reads);
             while let Some(inputs) = markers.next().await {
                 for input in inputs.into_iter().flatten() {
                     *readers.entry(input).or_default() += 1;

@@ -6,9 +6,9 @@ use std::{
     path::{Component, Path, PathBuf},
     str::FromStr,
     sync::Arc,
-    time::Duration,
 };
 
+use gridshift_tuning::tuning;
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -118,9 +118,12 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
         return Ok(Arc::clone(client));
     }
     let retry = RetryConfig {
-        backoff: BackoffConfig { max_backoff: Duration::from_secs(3), ..BackoffConfig::default() },
-        max_retries: 10,
-        retry_timeout: Duration::from_secs(15),
+        backoff: BackoffConfig {
+            max_backoff: tuning().store.s3_max_backoff,
+            ..BackoffConfig::default()
+        },
+        max_retries: tuning().store.s3_max_retries,
+        retry_timeout: tuning().store.s3_retry_timeout,
     };
     let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
         .with_bucket_name(name)

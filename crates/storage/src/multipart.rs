@@ -7,17 +7,16 @@ use std::{hash::Hasher, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
+use gridshift_tuning::tuning;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 
 use crate::commit::with_deadline;
 
-/// S3's limits on a multipart upload. Only the last part may be smaller.
+/// S3's minimum for each part of a multipart upload but the last.
 /// <https://docs.aws.amazon.com/AmazonS3/latest/userguide/qfacts.html>
 const MIN_PART_BYTES: u64 = 5 << 20;
-const MAX_PARTS: u64 = 10_000;
-
-/// The most parts of one file that are sent at once.
-const PARTS_IN_FLIGHT: usize = 4;
+/// The most parts that S3 allows in one upload.
+pub(crate) const MAX_PARTS: u64 = 10_000;
 
 /// The next step of a file that is written in parts. If the sequence stops before
 /// [`End`](Self::End), the file is discarded.
@@ -87,7 +86,7 @@ async fn send_all(
         tokio::select! {
             biased;
             Some(sent) = sending.next() => sent?,
-            part = parts.next(), if sending.len() < PARTS_IN_FLIGHT => match part {
+            part = parts.next(), if sending.len() < tuning().store.concurrent_upload_parts => match part {
                 Some(FilePart::Data(bytes)) => {
                     len += bytes.len() as u64;
                     sending.push(with_deadline(timeout, upload.put_part(bytes.into())));

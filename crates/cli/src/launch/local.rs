@@ -7,7 +7,6 @@ use std::{
     os::unix::{fs::PermissionsExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -93,7 +92,7 @@ impl PrivateCluster {
             if let Some(end) = ends.and_then(|ends| ends.into_iter().next()) {
                 return anyhow!("no nodes are left: {end}");
             }
-            sleep(Duration::from_millis(100)).await;
+            sleep(tuning().client.local_exit_poll_interval).await;
         }
     }
 
@@ -158,7 +157,7 @@ impl NodeProcesses {
         };
         let one_failed = async {
             loop {
-                sleep(Duration::from_millis(50)).await;
+                sleep(tuning().client.local_start_poll_interval).await;
                 if let Some(end) = self.0.iter_mut().find_map(NodeProcess::why_ended) {
                     return end;
                 }

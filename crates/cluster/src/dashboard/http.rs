@@ -1,10 +1,11 @@
 //! The HTTP routes. Each connection serves one small GET. The listener limits their number and
 //! lifetime.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use bytes::Bytes;
 use gridshift_runtime::Stream;
+use gridshift_tuning::tuning;
 use http::{HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::Full;
 use hyper::service::service_fn;
@@ -15,7 +16,6 @@ use super::{Dashboard, metrics, view::DashboardView};
 use crate::{Caller, JobId};
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Only the page's own files may run or load, so no user's text can become a script.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -43,7 +43,7 @@ pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>) {
     });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_TIMEOUT)
+        .header_read_timeout(tuning().cluster.http_header_timeout)
         .max_buf_size(MAX_REQUEST_BYTES)
         .keep_alive(false)
         .serve_connection(TokioIo::new(link), service);

@@ -5,6 +5,7 @@
 //! check at start-up cannot replace this, since each job names its own stores (journal 065).
 
 use futures::future::join_all;
+use gridshift_formats::ACCESS_PROBE_KEY;
 use gridshift_runtime::{Host, Peer, Rpc};
 use gridshift_storage::Location;
 use gridshift_tuning::{Timeouts, tuning};
@@ -18,7 +19,7 @@ use crate::protocol::CheckStoreAccess;
 
 /// Whether the store at `location` lets this node read. `None` if that cannot be told.
 pub(crate) async fn has_store_access(host: &dyn Host, location: &Location) -> Option<bool> {
-    match host.store(location).ok()?.head(&"zarr.json".into()).await {
+    match host.store(location).ok()?.head(&ACCESS_PROBE_KEY.into()).await {
         Ok(_) | Err(NotFound { .. }) => Some(true),
         Err(PermissionDenied { .. } | Unauthenticated { .. }) => Some(false),
         Err(_) => None,

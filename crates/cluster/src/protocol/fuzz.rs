@@ -67,10 +67,10 @@ fn control_messages() {
     );
     let status =
         ClientRequest::encode_response(&Some(ClientResponse::Job(JobStatus::default().into())));
-    let sound = [submit.unwrap(), status.into(), task];
+    let intact = [submit.unwrap(), status.into(), task];
     for_each_input!(|input: &[u8]| {
-        for sound in &sound {
-            hold(input, sound, MESSAGE_BYTES, |bytes| {
+        for intact in &intact {
+            hold(input, intact, MESSAGE_BYTES, |bytes| {
                 drop((ClientRequest::decode_request(bytes), Heartbeat::decode_request(bytes)));
                 postcard::from_bytes::<Option<ClientResponse>>(bytes).ok();
                 postcard::from_bytes::<Option<CoordinatorCommand>>(bytes).ok();
@@ -84,11 +84,11 @@ fn control_messages() {
 /// A request on the wire has passed none of the command line's checks.
 #[test]
 fn requests() {
-    let sound = postcard::to_stdvec(&request()).unwrap();
+    let intact = postcard::to_stdvec(&request()).unwrap();
     let [full_size, small] = ["11250x22500", "4x6"].map(catalog).map(AssertUnwindSafe);
     let node = Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 2 };
     for_each_input!(|input: &[u8]| {
-        hold(input, &sound, 16 * MIB, |bytes| {
+        hold(input, &intact, 16 * MIB, |bytes| {
             let Ok(request) = postcard::from_bytes::<LogicalPlan>(bytes) else { return };
             if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
                 && let Ok(plan) = JobPlan::new(&**small, &request, &OsStores)
@@ -105,10 +105,10 @@ fn requests() {
 
 #[test]
 fn options() {
-    let sound = ["time=2000-02-29T13..2001", "lat=-5:150", "quantile:0.1,0.9", "blosc:zstd:3"];
+    let intact = ["time=2000-02-29T13..2001", "lat=-5:150", "quantile:0.1,0.9", "blosc:zstd:3"];
     for_each_input!(|input: &[u8]| {
-        for sound in sound {
-            hold(input, sound.as_bytes(), 64 << 10, |bytes| {
+        for intact in intact {
+            hold(input, intact.as_bytes(), 64 << 10, |bytes| {
                 let text = String::from_utf8_lossy(bytes);
                 drop((text.parse::<Sel>(), text.parse::<Isel>(), text.parse::<ChunkRule>()));
                 drop((text.parse::<Reduction>(), text.parse::<Codec>()));
@@ -122,14 +122,14 @@ fn options() {
 fn manifests() {
     let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };
     let versions = gridshift_storage::VersionDigest::of(&[Version(4), Version::ABSENT]);
-    let sound = Manifest { files: vec![file], versions, ..Manifest::default() };
-    let record = serde_json::to_vec(&sound).unwrap();
+    let intact = Manifest { files: vec![file], versions, ..Manifest::default() };
+    let record = serde_json::to_vec(&intact).unwrap();
     let stored = |record: &[u8]| {
         let checksum = xxhash_rust::xxh3::xxh3_64(record);
         [format!(r#"{{"format":3,"checksum":{checksum},"record":"#).as_bytes(), record, b"}"]
             .concat()
     };
-    assert_eq!(Manifest::decode(&stored(&record)), Ok(sound));
+    assert_eq!(Manifest::decode(&stored(&record)), Ok(intact));
     for_each_input!(|input: &[u8]| {
         hold(input, &record, 4 << 10, |bytes| {
             Manifest::decode(bytes).ok();

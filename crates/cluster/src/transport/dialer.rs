@@ -19,7 +19,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::{AlpnProtocol, HANDSHAKE_TIMEOUT, grpc::Channel, socket::Socket, tls};
+use super::{AlpnProtocol, grpc::Channel, socket::Socket, tls};
 use crate::{
     Token,
     auth::{Credentials, Identity},
@@ -118,7 +118,7 @@ async fn dial(
     )?;
     socket.set_timeouts(protocol)?;
     let name = ServerName::try_from(Identity::NAME).map_err(io::Error::other)?;
-    match timeout(HANDSHAKE_TIMEOUT, connector.connect(name, socket)).await? {
+    match timeout(tuning().cluster.handshake_timeout, connector.connect(name, socket)).await? {
         Ok(mut link) => {
             link.get_mut().1.set_buffer_limit(Some(tuning().cluster.tls_write_bytes));
             Ok(Box::new(link))

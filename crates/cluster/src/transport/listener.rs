@@ -5,7 +5,6 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Duration,
 };
 
 use gridshift_tuning::tuning;
@@ -21,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
 use super::{
-    AlpnProtocol, HANDSHAKE_TIMEOUT, Service, address,
+    AlpnProtocol, Service, address,
     grpc::{self, AdmittedCall},
     limiter::{ConnectionLimiter, ConnectionSlot},
     socket::Socket,
@@ -34,7 +33,6 @@ pub(super) const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_USER_CONNECTIONS: usize = 512;
 const MAX_HTTP_CONNECTIONS: usize = 128;
-const MAX_HTTP_CONNECTION_LIFETIME: Duration = Duration::from_mins(1);
 /// How many calls of one user are read and answered at once. The others wait.
 const MAX_CONCURRENT_CALLS_PER_USER: usize = 64;
 /// The first byte of every TLS connection. That of an HTTP request is a capital letter.
@@ -150,7 +148,7 @@ impl Connection {
 
     async fn run(self: Arc<Self>, tcp: TcpStream, service: Arc<dyn Service>) {
         let handshake_expired = async {
-            sleep(HANDSHAKE_TIMEOUT).await;
+            sleep(tuning().cluster.handshake_timeout).await;
             if self.unauthenticated.lock().is_none() {
                 std::future::pending::<()>().await;
             }
@@ -173,7 +171,11 @@ impl Connection {
             b'A'..=b'Z' => {
                 let _slot = self.state.http.admit(self.peer, &self.disconnect);
                 self.unauthenticated.lock().take();
-                Ok(timeout(MAX_HTTP_CONNECTION_LIFETIME, service.serve_http(Box::new(tcp))).await?)
+                Ok(timeout(
+                    tuning().cluster.max_http_connection_lifetime,
+                    service.serve_http(Box::new(tcp)),
+                )
+                .await?)
             }
             _ => Err(io::Error::other("it speaks neither TLS nor HTTP")),
         }

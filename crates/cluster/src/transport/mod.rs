@@ -23,8 +23,6 @@ mod socket;
 mod tests;
 mod tls;
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_runtime::Stream;
@@ -33,9 +31,6 @@ pub(crate) use self::dialer::Dialer;
 pub(crate) use self::grpc::MAX_USER_MESSAGE_BYTES;
 pub use self::listener::Listener;
 use crate::{Caller, protocol::versions::PROTOCOL_VERSION};
-
-/// How long either side waits for the other to authenticate.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a [`Listener`] hands its connections to.
 ///

@@ -1,6 +1,6 @@
 //! The port, tried from outside over loopback.
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{io::ErrorKind, sync::Arc, time::Duration};
 
 use gridshift_runtime::Host;
 use gridshift_storage::Location;

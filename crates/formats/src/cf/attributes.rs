@@ -1,14 +1,14 @@
 //! The attributes of a result: which of the source's are kept, and which are added, such as
 //! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
-use gridshift_plan::{AxisRole, RequestFlags};
+use gridshift_plan::{AxisRole, RequestFlags, Stage};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
 
-use crate::{
-    Attributes,
-    zarr::write::{QUANTILE, array::ResultArray},
-};
+use crate::Attributes;
+
+/// The name of the dimension, or of the scalar coordinate, that holds the levels of quantiles.
+pub(crate) const QUANTILE: &str = "quantile";
 
 /// Attributes about the stored numbers, which are untrue of numbers derived from them.
 const ABOUT_STORED_VALUES: [&str; 10] = [
@@ -40,25 +40,25 @@ pub(crate) fn of_group(source: &Attributes, request: &RequestFlags) -> Attribute
     attributes
 }
 
-/// The attributes of `array`, given its variable's. `count` names the array of valid counts, and
-/// `of_coordinate` gives the attributes of a dimension's coordinate.
+/// The attributes of one `output` of `stage`, given its variable's. `count` names the array of valid
+/// counts, and `of_coordinate` gives the attributes of a dimension's coordinate.
 pub(crate) fn of_array<'a>(
     source: &Attributes,
-    array: &ResultArray,
+    stage: &Stage,
+    output: OutputArray,
     count: &str,
     of_coordinate: impl Fn(&str) -> Option<&'a Attributes>,
 ) -> Attributes {
-    let stage = array.variable;
     if stage.branch().is_rechunk() {
         return source.clone();
     }
-    let asked = stage.branch().reductions.iter().find(|it| it.name() == array.field.suffix);
+    let asked = stage.branch().reductions.iter().find(|it| it.name() == output.suffix);
     let reduction = asked.cloned().unwrap_or_else(|| Reduction::of(OutputArray::COUNT.suffix));
     let axes = stage.dims.iter().zip(&stage.roles);
     let reduced: Vec<_> =
         axes.filter(|(_, role)| **role != AxisRole::Kept).map(|it| it.0).collect();
     let mut attributes = derived(source);
-    if array.field != OutputArray::COUNT {
+    if output != OutputArray::COUNT {
         attributes.insert("ancillary_variables".into(), count.into());
     }
     let description = |what: &str| format!("{what} of {}", stage.name);

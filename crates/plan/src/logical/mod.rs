@@ -6,6 +6,7 @@
 //! value: otherwise every canonical form changes, and no earlier job can be resumed.
 
 mod json;
+mod json_scalar;
 mod lower;
 pub mod operator;
 

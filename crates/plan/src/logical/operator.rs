@@ -7,7 +7,7 @@ use gridshift_grid::InvalidRequest;
 use gridshift_reduce::{MinCount, ParameterValue, QuantileMethod, Reduction};
 use serde::{Deserialize, Serialize};
 
-use super::json::{scalar, scalar_map};
+use super::json_scalar::{scalar, scalar_map};
 use crate::{AbsentChunks, ChunkSize, Codec, Grouping, Layout};
 
 /// An operator's index in its plan.

@@ -31,7 +31,7 @@ use crate::{
 
 /// The number of elements for each entry of a filtered block's rank directory.
 pub(crate) const RANK_STEP: usize = 512;
-/// The max_len elements that a kernel handles at once: their keys stay in the first-level cache.
+/// The most elements that are handled at once: their keys stay in the first-level cache.
 pub(crate) const RUN: usize = 1024;
 
 pub(crate) const PREAMBLE_BYTES: usize = size_of::<Preamble>();
@@ -236,7 +236,7 @@ pub(crate) struct ElementSpan {
 }
 
 impl ElementSpan {
-    /// Removes and returns the first elements, at max_len `max_len` of them.
+    /// Removes and returns the first elements, at most `max_len` of them.
     #[inline(always)]
     pub fn split_off(&mut self, max_len: usize) -> ElementSpan {
         let first = ElementSpan { len: self.len.min(max_len), ..*self };
@@ -273,7 +273,7 @@ impl BlockPieces<'_> {
         if start == self.elements { Ok(()) } else { Err(BAD_PIECE) }
     }
 
-    /// Calls `visit` with all the elements that belong to the cells of `slab`, at max_len [`RUN`] at
+    /// Calls `visit` with all the elements that belong to the cells of `slab`, at most [`RUN`] at
     /// a time.
     pub fn for_each_span(
         self,

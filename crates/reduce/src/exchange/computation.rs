@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridshift_grid::Encoding;
 use serde::{Deserialize, Serialize};
 
-use super::{Exchange, branches::Branches, outputs::Outputs};
+use super::{Exchange, composite::CompositeExchange, outputs::Outputs};
 use crate::{
     InstructionSet, MinCount, Reduction,
     aggregate::{Aggregates, PartialAggregation, accumulator_of},
@@ -83,7 +83,7 @@ impl<'a> Computation<'a> {
         // Without feedback every value is sent anyway, so partial aggregates would only add to that.
         let aggregation = has_aggregates.then(|| aggregation(options.uses_feedback));
         let groups = groups.into_iter().map(order_statistics).collect();
-        Arc::new(Branches::new(groups, aggregation, outputs, options))
+        Arc::new(CompositeExchange::new(groups, aggregation, outputs, options))
     }
 
     /// Splits the reductions into groups of quantiles that share bounds, and those that have

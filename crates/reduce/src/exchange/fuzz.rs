@@ -20,8 +20,8 @@ fn compressed_blocks() {
     let groups = vec![Some(vec![1]), None];
     let tile = Tile { region: region.clone(), groups, chunk_shape: region.shape() };
     let plain = [Dtype::U8, Dtype::I16, Dtype::F32, Dtype::F64].map(|dtype| (dtype, &[][..]));
-    let branches = [(Dtype::F32, &[Reduction::of("median"), Reduction::of("mean")][..])];
-    let sound = plain.into_iter().chain(branches).map(|(dtype, reductions)| {
+    let composite = [(Dtype::F32, &[Reduction::of("median"), Reduction::of("mean")][..])];
+    let intact = plain.into_iter().chain(composite).map(|(dtype, reductions)| {
         // A sparse miniblock, a dense one and a constant one.
         let is_set = |at: u64| at < 512 && (at >= 256 || at.is_multiple_of(5));
         let element = |at: u64| (u64::from(is_set(at)) * (at % 61)).to_le_bytes();
@@ -36,11 +36,11 @@ fn compressed_blocks() {
         let len = exchange.codec().compress(&block[..len], &mut compressed).unwrap();
         (exchange, compressed[..len].to_vec())
     });
-    let sound: Vec<_> = sound.collect();
+    let intact: Vec<_> = intact.collect();
     for_each_input!(|input: &[u8]| {
         let Some((choice, input)) = input.split_first() else { return };
-        let (exchange, sound) = &sound[usize::from(*choice) % sound.len()];
-        hold(input, sound, 0, |bytes| {
+        let (exchange, intact) = &intact[usize::from(*choice) % intact.len()];
+        hold(input, intact, 0, |bytes| {
             if let Ok(len) = exchange.codec().decompress(bytes, &mut [0; 8192]) {
                 assert_eq!(exchange.codec().decompressed_len(bytes), Some(len));
             }
@@ -82,16 +82,16 @@ impl SoundTile {
             is_on_one_machine: false,
         };
         let exchange = Computation::new(&encoding, reductions).exchange(options);
-        let mut sound = Self { exchange, tile, chunk_lens, feedback: None, records: Vec::new() };
+        let mut intact = Self { exchange, tile, chunk_lens, feedback: None, records: Vec::new() };
 
-        let (first, second) = (sound.write(0), sound.write(1));
-        sound.feedback = sound.feedback(&[&first, &second]);
-        let compacted = sound.compact(&[&first]).unwrap_or(first);
-        for block in [sound.write(2), compacted, second] {
-            sound.records.extend((block.len() as u64).to_le_bytes().into_iter().chain(block));
+        let (first, second) = (intact.write(0), intact.write(1));
+        intact.feedback = intact.feedback(&[&first, &second]);
+        let compacted = intact.compact(&[&first]).unwrap_or(first);
+        for block in [intact.write(2), compacted, second] {
+            intact.records.extend((block.len() as u64).to_le_bytes().into_iter().chain(block));
         }
-        assert_eq!(sound.receive(&sound.records), Ok(HOURS * CELLS));
-        sound
+        assert_eq!(intact.receive(&intact.records), Ok(HOURS * CELLS));
+        intact
     }
 
     /// The block of one of three batches.
@@ -130,7 +130,8 @@ impl SoundTile {
         self.feedback(&blocks);
         let mut chunks: Vec<_> = self.chunk_lens.iter().map(|&len| vec![0; len]).collect();
         let mut chunks: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
-        let (receiver, expected) = (self.exchange.receiver(&self.tile), BatchSet::from_iter(0..3));
+        let (receiver, expected) =
+            (self.exchange.receiver(&self.tile), (0..3).collect::<BatchSet>());
         let mut replay = |visit: BlockVisitor<'_>| blocks_in(records).try_for_each(visit);
         receiver.finish(self.received(Blocks::Streamed(&mut replay)), &expected, &mut chunks).ok();
         let counts =
@@ -151,7 +152,7 @@ fn blocks() {
     let tiles = requests.map(SoundTile::new);
     for_each_input!(|input: &[u8]| {
         let Some((choice, input)) = input.split_first() else { return };
-        let sound = &tiles[usize::from(*choice) % tiles.len()];
-        hold(input, &sound.records, 2 * MIB, |records| drop(sound.receive(records)));
+        let intact = &tiles[usize::from(*choice) % tiles.len()];
+        hold(input, &intact.records, 2 * MIB, |records| drop(intact.receive(records)));
     });
 }

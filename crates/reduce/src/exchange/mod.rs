@@ -11,7 +11,7 @@
 //! [`Exchange`] is its [`TileCosts`] (journal 062).
 
 mod bands;
-mod branches;
+mod composite;
 mod computation;
 mod costs;
 #[cfg(test)]
@@ -37,7 +37,7 @@ pub const MAX_BLOCKS_PER_BATCH: u32 = 4096;
 /// chunks at its owner. Query engines call the operator that does this an *exchange*.
 ///
 /// [`Computation::exchange`] returns the built-in ones: gather (a rechunk), partial aggregation,
-/// order statistics, and several branches of the last two on one scan.
+/// order statistics, and a composite of the last two.
 ///
 /// # Notes for implementers
 ///

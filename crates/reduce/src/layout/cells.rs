@@ -1,7 +1,7 @@
 //! The geometry of one tile: which cell each of its elements belongs to.
 //!
 //! A *cell* is one value of the result, and its *rows* are the input elements that it reduces. A
-//! *piece* is the part of an input chunk that lies in the tile. A *group* is a stretch of a reduced
+//! *piece* is the part of an input chunk that lies in the tile. A *group* is a range of a reduced
 //! axis that becomes one value, such as a year.
 //!
 //! Cells are numbered group by group, and inside a group in C order of the kept axes. Whatever the

@@ -19,13 +19,9 @@
 //! The estimate only saves time. A result is accepted only if it lies between its cell's last
 //! bounds. That proves it: bounds only tighten, so every value between them was sent.
 
-use bytemuck::bytes_of;
 use gridshift_tuning::tuning;
 
-use super::select::{RankQueries, Selection};
-use crate::{
-    Error, block::check::CheckedBlocks, block::coverage::BoundsHistory, values::key::SortKey,
-};
+use crate::{Error, block::coverage::BoundsHistory};
 
 /// Each bound misses with a probability of at most `exp(-23)`, or 1e-10.
 const NEGATIVE_LOG_MISS_PROBABILITY: f64 = 23.0;
@@ -58,8 +54,8 @@ impl QuantileBand {
 #[derive(Clone, Copy)]
 pub(super) struct Bounds<'a> {
     pub history: BoundsHistory,
-    pub lower_bounds: &'a [u8],
-    pub upper_bounds: &'a [u8],
+    pub lower: &'a [u8],
+    pub upper: &'a [u8],
 }
 
 impl<'a> Bounds<'a> {
@@ -71,9 +67,9 @@ impl<'a> Bounds<'a> {
         if bytes.len() == Self::bytes(side_bytes, sides) {
             let (history, keys) = bytes.split_at(size_of::<BoundsHistory>());
             let history: BoundsHistory = bytemuck::pod_read_unaligned(history);
-            let (lower_bounds, upper_bounds) = keys.split_at(side_bytes);
+            let (lower, upper) = keys.split_at(side_bytes);
             if history != BoundsHistory::default() {
-                return Ok(Bounds { history, lower_bounds, upper_bounds });
+                return Ok(Bounds { history, lower, upper });
             }
         }
         Err(Error::Malformed("the bounds are not for this tile"))
@@ -99,92 +95,4 @@ pub(super) fn safe_share(share: f64, draws: f64, others: f64) -> f64 {
         }
     }
     safe
-}
-
-/// Queries each cell's sample for the keys at its safe ranks, which become its lower and upper
-/// bound.
-struct BoundQueries<'a> {
-    selection: &'a Selection<'a>,
-    draws_per_row: f64,
-    /// The number of draws that the largest cell has once the tile is complete.
-    all_draws: f64,
-    /// A direct-mapped cache from a count of valid values to the safe ranks. Neighbouring cells
-    /// mostly have equal counts.
-    rank_cache: [(u64, [u64; 2]); 64],
-    keys: &'a mut [u8],
-}
-
-impl<K: SortKey> RankQueries<K> for BoundQueries<'_> {
-    fn count(&self) -> usize {
-        self.selection.quantiles.band.sides()
-    }
-
-    fn ranks_from_top(&mut self, side: usize, valid: u64) -> [u64; 2] {
-        let (rank_cache, band) =
-            (&mut self.rank_cache[valid as usize % 64], self.selection.quantiles.band);
-        if rank_cache.0 != valid {
-            let draws = valid as f64 * self.draws_per_row;
-            let others = (self.all_draws - draws).max(1.0);
-            // Interpolation may need the two ranks beyond the quantile's share as well.
-            let safe =
-                |share: f64| (safe_share(share, draws, others) * valid as f64).ceil() as u64 + 2;
-            let upper = band.top.and_then(|top| valid.checked_sub(1 + safe(1.0 - top)));
-            *rank_cache = (valid, [safe(band.bottom), upper.unwrap_or(u64::MAX)]);
-        }
-        [rank_cache.1[side]; 2]
-    }
-
-    fn answer(
-        &mut self,
-        cell: usize,
-        valid: u64,
-        mut keys_at: impl FnMut(usize, [u64; 2]) -> Option<[K; 2]>,
-    ) -> Result<(), Error> {
-        for side in 0..RankQueries::<K>::count(self) {
-            // Only keys between the old bounds are found, so the new bounds are no looser. Values
-            // that equal a bound's key are still sent.
-            let found = keys_at(side, RankQueries::<K>::ranks_from_top(self, side, valid));
-            let bound = match side {
-                0 => found.map_or(self.selection.lower(cell), |[key, _]| key.predecessor()),
-                _ => found.map_or(self.selection.upper(cell), |[key, _]| key),
-            };
-            let start = (side * self.selection.cells.count + cell) * size_of::<K>();
-            self.keys[start..start + size_of::<K>()].copy_from_slice(bytes_of(&bound));
-        }
-        Ok(())
-    }
-}
-
-impl Selection<'_> {
-    /// Returns the bytes of tighter bounds, from the blocks so far. `draws` is the number of the
-    /// tile's input chunks along the reduced axes.
-    pub(super) fn tighten<K: SortKey>(
-        &self,
-        draws: u64,
-        checked: &mut CheckedBlocks,
-    ) -> Result<Vec<u8>, Error> {
-        let side_bytes = self.cells.count * size_of::<K>();
-        let mut bytes = vec![0; Bounds::bytes(side_bytes, self.quantiles.band.sides())];
-        let (preamble, keys) = bytes.split_at_mut(size_of::<BoundsHistory>());
-        let draws_per_row = (draws as f64 / self.cells.all_rows() as f64).min(1.0);
-        let all_draws = self.cells.max_rows() as f64 * draws_per_row;
-        let rank_cache = [(0, [u64::MAX; 2]); 64];
-        self.answer::<K>(
-            checked,
-            &mut BoundQueries { selection: self, draws_per_row, all_draws, rank_cache, keys },
-        )?;
-        let name = BoundsHistory::of(keys);
-        let history = match self.bounds {
-            None => name,
-            Some(previous) => previous.history.union(name).unwrap_or_else(|| {
-                // The history is full. Results cannot be proved against bounds that it does not
-                // record, so the old ones stay.
-                keys[..side_bytes].copy_from_slice(previous.lower_bounds);
-                keys[side_bytes..].copy_from_slice(previous.upper_bounds);
-                previous.history
-            }),
-        };
-        preamble.copy_from_slice(bytes_of(&history));
-        Ok(bytes)
-    }
 }

@@ -192,7 +192,7 @@ impl Exchange for OrderStatistics {
     }
 
     fn feedback_schedule(&self, tile: &Tile, draws: u64) -> Vec<f64> {
-        schedule::stages(std::slice::from_ref(self), &Cells::new(tile), draws, self.options)
+        schedule::sample_shares(std::slice::from_ref(self), &Cells::new(tile), draws, self.options)
     }
 
     fn codec(&self) -> &dyn BlockCodec {

@@ -63,7 +63,7 @@ pub(super) fn write_filtered(
     let (mut builder, mut coverage) = writer::begin(&inputs, round.number, out)?;
     coverage.bounds_history = bounds.history;
     let (directory_bytes, bitmap_bytes) = filter_section_bytes(coverage.elements as usize);
-    let above_bytes = if bounds.upper_bounds.is_empty() { 0 } else { bitmap_bytes };
+    let above_bytes = if bounds.upper.is_empty() { 0 } else { bitmap_bytes };
     let (rank_directory, rest) = builder.rest().split_at_mut_checked(directory_bytes)?;
     let (kept, rest) = rest.split_at_mut_checked(bitmap_bytes)?;
     let (above, elements) = rest.split_at_mut_checked(above_bytes)?;
@@ -88,17 +88,17 @@ fn filter<T: Stored>(
     let masked: SmallVec<[T::Key; 4]> = decoder.masked_keys().collect();
     let mut filter = BoundsFilter { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
     let mut spare = ([T::zeroed(); RUN], [T::Key::zeroed(); RUN], [T::Key::zeroed(); RUN]);
-    inputs.for_each_plane(size_of::<T>(), |sheet| {
-        vectorised!(decoder.isa, |simd| sheet.for_each_run(
+    inputs.for_each_plane(size_of::<T>(), |plane| {
+        vectorised!(decoder.isa, |simd| plane.for_each_run(
             #[inline(always)]
             |run| {
                 let elements = elements_of(&run, &mut spare.0);
-                let lower_bounds = bounds_of(&run, bounds.lower_bounds, &mut spare.1);
+                let lower_bounds = bounds_of(&run, bounds.lower, &mut spare.1);
                 let padded = PaddedRun { len: run.len, elements, lower_bounds, upper_bounds: &[] };
-                if bounds.upper_bounds.is_empty() {
+                if bounds.upper.is_empty() {
                     filter.filter_run::<T, false>(simd, &padded);
                 } else {
-                    let upper_bounds = bounds_of(&run, bounds.upper_bounds, &mut spare.2);
+                    let upper_bounds = bounds_of(&run, bounds.upper, &mut spare.2);
                     filter.filter_run::<T, true>(simd, &PaddedRun { upper_bounds, ..padded });
                 }
             },

@@ -44,7 +44,7 @@ fn flips<K: SortKey>() -> [K; 2] {
 /// Rounds `bounds` outwards to a byte each.
 pub(super) fn quantize<K: SortKey>(bounds: Bounds) -> Vec<u8> {
     let mut out = bytes_of(&bounds.history).to_vec();
-    for (side, flip) in [bounds.lower_bounds, bounds.upper_bounds].into_iter().zip(flips::<K>()) {
+    for (side, flip) in [bounds.lower, bounds.upper].into_iter().zip(flips::<K>()) {
         for group in side.chunks(GROUP_CELLS * size_of::<K>()) {
             let lower_bounds = || unaligned::<K>(group).map(|key| key ^ flip);
             let least = lower_bounds().min().expect("no chunk is empty");
@@ -63,7 +63,7 @@ pub(super) fn quantize<K: SortKey>(bounds: Bounds) -> Vec<u8> {
 }
 
 /// Fills `out` with bounds that are no tighter than those that were quantised. The length of
-/// `quantized` must be what [`bytes`] gives.
+/// `quantized` must be what [`bytes()`] gives.
 pub(super) fn dequantize<K: SortKey>(
     isa: InstructionSet,
     quantized: &[u8],
@@ -102,8 +102,8 @@ mod tests {
         let (lower_bounds, upper_bounds) = (cast_slice(lower_bounds), cast_slice(upper_bounds));
         let quantized = quantize::<K>(Bounds {
             history: BoundsHistory::of(lower_bounds),
-            lower_bounds,
-            upper_bounds,
+            lower: lower_bounds,
+            upper: upper_bounds,
         });
         assert_eq!(quantized.len(), bytes(lower_bounds.len() / size_of::<K>(), size_of::<K>(), 2));
         let mut out = vec![0xa5; Bounds::bytes(lower_bounds.len(), 2)];

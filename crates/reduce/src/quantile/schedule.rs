@@ -1,57 +1,59 @@
-//! When an owner makes bounds: a cost model of the bytes that each choice of stages sends.
+//! When an owner makes bounds: a cost model of the bytes that each schedule sends.
 //!
-//! A *stage* is a share of the tile after whose arrival the bounds are made or tightened. An early
-//! stage filters most of the tile, but loosely. A late one filters little of it, but tightly.
+//! A schedule lists *sample shares*: the shares of the tile after whose arrival the bounds are made
+//! or tightened. Bounds from a small sample filter most of the tile, but loosely. Those from a large
+//! one filter little of it, but tightly.
 
 use gridshift_tuning::tuning;
 
 use super::{OrderStatistics, bounds::safe_share};
 use crate::{ExchangeOptions, layout::cells::Cells};
 
-/// The stages to choose from. `BoundsHistory` has room for this many versions.
-const STAGES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
+/// The sample shares to choose from. `BoundsHistory` has room for this many versions.
+const SAMPLE_SHARES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
 
-/// The stages that send the fewest bytes for all `branches` together, or none if filtering does not
+/// The sample shares that send the fewest bytes for all `groups` of quantiles, or none if filtering does not
 /// pay. `draws` is the number of the tile's input chunks along the reduced axes.
-pub(crate) fn stages(
-    branches: &[OrderStatistics],
+pub(crate) fn sample_shares(
+    groups: &[OrderStatistics],
     cells: &Cells,
     draws: u64,
     options: ExchangeOptions,
 ) -> Vec<f64> {
     let (tuning, rows) = (&tuning().quantile, cells.all_rows() as f64);
     let cell_draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
-    let passing = STAGES
-        .map(|stage| branches.iter().map(|it| share_passing(it, stage, cell_draws)).sum::<f64>());
-    let sides: usize = branches.iter().map(|branch| branch.quantiles.band.sides()).sum();
-    let sample_cost = branches.len() as f64
+    let passing = SAMPLE_SHARES.map(|sample_share| {
+        groups.iter().map(|it| share_passing(it, sample_share, cell_draws)).sum::<f64>()
+    });
+    let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
+    let sample_cost = groups.len() as f64
         * if options.is_on_one_machine { tuning.local_sample_cost } else { tuning.sample_cost };
 
-    // A set of stages is a bit mask. Its cost is in shares of the tile's bytes.
-    let members = |set: usize| (0..STAGES.len()).filter(move |index| set >> index & 1 == 1);
+    // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
+    let members = |set: usize| (0..SAMPLE_SHARES.len()).filter(move |index| set >> index & 1 == 1);
     let cost = |&set: &usize| {
         let (mut cost, mut passed) = (1.0, 1.0);
         for index in members(set) {
-            let stage = STAGES[index];
-            let saved = (passed - passing[index]) * (1.0 - stage);
-            cost += sides as f64 * tuning.message_cost + stage * sample_cost - saved;
+            let sample_share = SAMPLE_SHARES[index];
+            let saved = (passed - passing[index]) * (1.0 - sample_share);
+            cost += sides as f64 * tuning.message_cost + sample_share * sample_cost - saved;
             passed = passing[index];
         }
         cost
     };
-    // Several branches must beat what they would send as separate requests, so any saving counts.
-    let max_cost = if branches.len() > 1 { 1.0 } else { tuning.max_worthwhile_share };
-    let best = (0..1 << STAGES.len()).min_by(|a, b| f64::total_cmp(&cost(a), &cost(b)));
+    // Several groups must beat what they would send as separate requests, so any saving counts.
+    let max_cost = if groups.len() > 1 { 1.0 } else { tuning.max_worthwhile_share };
+    let best = (0..1 << SAMPLE_SHARES.len()).min_by(|a, b| f64::total_cmp(&cost(a), &cost(b)));
     let best = best.filter(|set| options.uses_feedback && cost(set) <= max_cost);
-    members(best.unwrap_or(0)).map(|index| STAGES[index]).collect()
+    members(best.unwrap_or(0)).map(|index| SAMPLE_SHARES[index]).collect()
 }
 
-/// The share of the input's bytes that `branch` sends with bounds that were made at `stage`, for
+/// The share of the input's bytes that `group` sends with bounds that were made from a `sample_share`, for
 /// cells of so many `draws`.
-fn share_passing(branch: &OrderStatistics, stage: f64, draws: f64) -> f64 {
-    let band = branch.quantiles.band;
-    let safe = |share| safe_share(share, stage * draws, (1.0 - stage) * draws);
+fn share_passing(group: &OrderStatistics, sample_share: f64, draws: f64) -> f64 {
+    let band = group.quantiles.band;
+    let safe = |share| safe_share(share, sample_share * draws, (1.0 - sample_share) * draws);
     let kept = safe(band.bottom) - band.top.map_or(0.0, |top| 1.0 - safe(1.0 - top));
     // A bit for each element and side, with the rank directory, is about a seventh of a byte.
-    kept + band.sides() as f64 / (7.0 * branch.decoder.element_bytes() as f64)
+    kept + band.sides() as f64 / (7.0 * group.decoder.element_bytes() as f64)
 }

@@ -3,7 +3,7 @@
 use gridshift_grid::{Dtype, Encoding};
 use rand::prelude::*;
 
-use crate::{
+use crate::support::{
     case::{Case, bits_of},
     run::Run,
 };

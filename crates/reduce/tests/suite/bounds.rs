@@ -5,9 +5,11 @@ use gridshift_reduce::{Error, InstructionSet, Reduction};
 use rand::prelude::*;
 
 use crate::{
-    case::{Case, bits_of},
     coverage::damage,
-    run::Run,
+    support::{
+        case::{Case, bits_of},
+        run::Run,
+    },
 };
 
 pub const HOURS: u64 = 8760;
@@ -41,13 +43,13 @@ fn filtered<'a>(
     mut before_batch: impl FnMut(&mut Run),
 ) -> Run<'a> {
     let mut run = Run::new(case);
-    let mut stages = run.exchange().feedback_schedule(&case.tile, order.len() as u64);
+    let mut schedule = run.exchange().feedback_schedule(&case.tile, order.len() as u64);
     for batch in order.chunks(order.len().div_ceil(300)) {
         before_batch(&mut run);
         run.send(batch);
         let share = run.sent.elements as f64 / case.tile.region.elements() as f64;
-        if stages.first().is_some_and(|&stage| share >= stage) {
-            stages.remove(0);
+        if schedule.first().is_some_and(|&due| share >= due) {
+            schedule.remove(0);
             run.update_feedback(order.len() as u64).unwrap();
         }
     }
@@ -214,11 +216,11 @@ fn damaged_filtered_blocks_never_panic() {
     let rng = &mut StdRng::seed_from_u64(6);
     let case = year(&Encoding::plain(Dtype::F32), 0.9, 1, trend);
     let mut run = filtered(&case, &shuffled(&case), |_| ());
-    let sound = run.blocks.pop().unwrap();
+    let intact = run.blocks.pop().unwrap();
     run.compact(run.blocks.len()).unwrap();
     let mut refused = 0;
     for _ in 0..300 {
-        run.blocks.push(sound.clone());
+        run.blocks.push(intact.clone());
         damage(&mut run.blocks[1], rng);
         refused += u32::from(run.finish().is_err());
         run.blocks.pop();

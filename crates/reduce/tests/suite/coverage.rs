@@ -6,7 +6,7 @@ use gridshift_reduce::{BatchSet, Error};
 use proptest::prelude::{Strategy, any, prop, proptest};
 use rand::prelude::*;
 
-use crate::{
+use crate::support::{
     case::Case,
     run::{Run, at_random},
 };
@@ -53,17 +53,17 @@ proptest! {
         let rng = &mut StdRng::seed_from_u64(seed);
         let case = Case::random(rng);
         let mut run = at_random(&case, rng);
-        let sound = run.blocks.clone();
-        run.blocks[0].truncate(sound[0].len() - 8);
+        let intact = run.blocks.clone();
+        run.blocks[0].truncate(intact[0].len() - 8);
         assert!(matches!(run.finish(), Err(Error::Malformed(_))));
         for _ in 0..8 {
-            run.blocks.clone_from(&sound);
+            run.blocks.clone_from(&intact);
             damage(run.blocks.choose_mut(rng).unwrap(), rng);
             // Damage to values alone cannot be seen here: checksums guard the wire and the spill.
             let _ = run.finish();
             let _ = run.update_feedback(100);
             if run.can_compact() {
-                let _ = run.compact(sound.len());
+                let _ = run.compact(intact.len());
             }
         }
     }

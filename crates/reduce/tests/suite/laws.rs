@@ -5,7 +5,7 @@ use gridshift_reduce::Reduction;
 use proptest::prelude::{any, proptest};
 use rand::prelude::*;
 
-use crate::{
+use crate::support::{
     case::{Case, bits_of},
     oracle,
     run::{Run, at_random},

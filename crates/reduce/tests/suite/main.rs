@@ -4,14 +4,12 @@
 
 mod bitpack;
 mod bounds;
-mod branches;
-mod case;
+mod composite;
 mod coverage;
 mod laws;
 mod memory;
 mod numpy;
-mod oracle;
 mod proofs;
 mod registry;
-mod run;
 mod sums;
+mod support;

@@ -5,7 +5,7 @@ use gridshift_grid::{Dtype, Encoding};
 use gridshift_reduce::{Chunk, Reduction, output_arrays};
 use rand::prelude::*;
 
-use crate::{case::Case, run::Run};
+use crate::support::{case::Case, run::Run};
 
 /// Random bits span the whole range of exponents, which is the worst case for sums.
 fn worst_case(dtype: Dtype, op: &Reduction, shape: [u64; 3]) -> Case {

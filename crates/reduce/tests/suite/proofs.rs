@@ -4,7 +4,7 @@
 use gridshift_reduce::{Error, QuantileMethod, Reduction};
 use rand::prelude::*;
 
-use crate::{
+use crate::support::{
     case::{Case, element, encoding},
     oracle,
     run::Run,

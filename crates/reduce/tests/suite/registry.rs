@@ -5,7 +5,7 @@ use gridshift_reduce::{Error, REDUCTIONS, Reduction, ReductionSpec, ResultType};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
-use crate::{
+use crate::support::{
     case::{Case, bits_of},
     run::{Run, at_random},
 };

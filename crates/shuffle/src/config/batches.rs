@@ -137,7 +137,7 @@ pub(crate) struct Batches {
     /// The inputs, in the order of reading.
     order: Vec<u32>,
     /// The positions of each batch in `order`.
-    batches: Vec<Range<usize>>,
+    ranges: Vec<Range<usize>>,
     /// For each input, the number of the blocks that it goes into.
     block_of_input: Vec<u32>,
 }
@@ -153,11 +153,11 @@ impl Batches {
     }
 
     fn in_order(order: Vec<u32>, batching: Batching) -> Self {
-        let batches: Vec<_> = batching.batches_of(order.len() as u32).collect();
+        let ranges: Vec<_> = batching.batches_of(order.len() as u32).collect();
         let (blocks_per_batch, mut block_of_input) =
             (batching.blocks_per_batch(), vec![0; order.len()]);
-        let all = Self { batching, blocks_per_batch, order, batches, block_of_input: Vec::new() };
-        for batch in 0..all.batches.len() as u32 {
+        let all = Self { batching, blocks_per_batch, order, ranges, block_of_input: Vec::new() };
+        for batch in 0..all.ranges.len() as u32 {
             for Round { block, positions } in all.rounds(batch) {
                 for &input in &all.inputs(batch)[positions] {
                     block_of_input[input as usize] = block;
@@ -169,7 +169,7 @@ impl Batches {
 
     /// The inputs of `batch`, or none if there is no such batch.
     pub fn inputs(&self, batch: u32) -> &[u32] {
-        self.batches.get(batch as usize).map_or(&[], |positions| &self.order[positions.clone()])
+        self.ranges.get(batch as usize).map_or(&[], |positions| &self.order[positions.clone()])
     }
 
     /// The rounds of `batch`, in order.

@@ -156,7 +156,7 @@ pub(super) async fn stage(
     Ok(receipt)
 }
 
-/// Stages `files`. A ownership finishes each shard once, so its number makes their names unique.
+/// Stages `files`. An ownership finishes each shard once, so its number makes their names unique.
 async fn put(
     context: &AttemptContext,
     claim: Claim,

@@ -27,15 +27,15 @@ fn buffer(len: usize) -> gridshift_runtime::Buffer {
 
 #[test]
 fn frames() {
-    let mut sound = Frame::new(buffer(1024), FrameHeader::default());
+    let mut intact = Frame::new(buffer(1024), FrameHeader::default());
     for len in [5, 0, 64] {
-        sound.push(|_| BlockHeader { len, ..BlockHeader::default() });
+        intact.push(|_| BlockHeader { len, ..BlockHeader::default() });
     }
-    let sound = sound.bytes().to_vec();
+    let intact = intact.bytes().to_vec();
     let exchange =
         Computation::new(&Encoding::plain(Dtype::F32), &[]).exchange(ExchangeOptions::default());
     for_each_input!(|input: &[u8]| {
-        hold(input, &sound, 1024, |bytes| {
+        hold(input, &intact, 1024, |bytes| {
             // A checksum stops accidents. This is about what lies behind it.
             if bytes.len() >= 16 {
                 let sum = checksum(&bytes[8..]);
@@ -52,9 +52,10 @@ fn frames() {
 
 #[test]
 fn acknowledgements() {
-    let sound = encode_ack(&[FeedbackMessage { tile: 1, ownership: 2, bytes: vec![3; 20].into() }]);
+    let intact =
+        encode_ack(&[FeedbackMessage { tile: 1, ownership: 2, bytes: vec![3; 20].into() }]);
     for_each_input!(|input: &[u8]| {
-        hold(input, &sound[9..sound.len() - 8], MESSAGE_BYTES, |bytes| {
+        hold(input, &intact[9..intact.len() - 8], MESSAGE_BYTES, |bytes| {
             decode_ack(bytes).ok();
             decode_ack(&[bytes, &checksum(bytes).to_le_bytes()[..]].concat()).ok();
         });
@@ -103,10 +104,10 @@ fn control_messages() {
 fn spill() {
     let record =
         |len: u64| [&len.to_le_bytes()[..], &vec![7; len.next_multiple_of(8) as usize]].concat();
-    let sound = [5, 0, 64].map(record).concat();
+    let intact = [5, 0, 64].map(record).concat();
     for_each_input!(|input: &[u8]| {
-        hold(input, &sound, 0, |run| {
-            assert!(records(run).map(<[u8]>::len).sum::<usize>() <= run.len())
+        hold(input, &intact, 0, |run| {
+            assert!(records(run).map(<[u8]>::len).sum::<usize>() <= run.len());
         });
     });
 }

@@ -159,7 +159,7 @@ impl Member {
     /// Sends reports to `leader` and applies its responses, with exponential backoff on failure.
     async fn report_to(&self, leader: &Peer) -> Infallible {
         let (host, timeouts) = (self.scope.host(), self.worker.timeouts);
-        // Every call costs the leader time, so a member with no news reports seldom.
+        // Every call costs the leader time, so a member whose state has not changed reports seldom.
         let interval = timeouts.report_interval();
         let (mut session, mut backoff) = (LeaderSession::default(), timeouts.min_report_backoff());
         let mut got_response = true;

@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use futures::{TryFutureExt, try_join};
+use gridshift_tuning::tuning;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::{
     BOOKKEEPING, Destination, ManifestLimits, MetadataFormat, ProblemKind, ResultFile, Staged,
-    client::{MAX_IN_FLIGHT, each, listing::ListedChild},
+    client::{each, listing::ListedChild},
     records::{
         contents::{RecordedContents, ResultContents},
         envelope, layout,
@@ -107,7 +108,10 @@ impl Destination {
         }
         if let Some((root, rest)) = staged.split_last() {
             let folder = layout::metadata_staging(id);
-            each(rest, MAX_IN_FLIGHT, |file| self.move_into_place(&folder, file)).await?;
+            each(rest, tuning().store.concurrent_commit_requests, |file| {
+                self.move_into_place(&folder, file)
+            })
+            .await?;
             self.move_into_place(&folder, root).await?;
             if !self.client.is_file_system() {
                 let copied = staged.iter().map(|file| layout::staged(&folder, file));
@@ -274,7 +278,7 @@ impl Destination {
                 self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
             });
             let is_ours = |generation| read(generation).map_ok(|job| job.as_ref() == Some(ours));
-            let taken = each(&taken, MAX_IN_FLIGHT, is_ours).await?;
+            let taken = each(&taken, tuning().store.concurrent_commit_requests, is_ours).await?;
             first = taken.iter().position(|&is_ours| is_ours).unwrap_or(taken.len()) as u32;
         }
         for generation in first..end {
@@ -300,12 +304,13 @@ impl Destination {
         let objects: Vec<_> = marker.iter().chain(&metadata.objects).collect();
 
         let folder = &layout::metadata_staging(id);
-        let staged = each(&objects, MAX_IN_FLIGHT, |(key, bytes)| async move {
-            if resumed && self.client.len(&self.final_key(key)?).await?.is_some() {
-                return Ok(None);
-            }
-            self.stage_in(folder, job, ResultFile::new(key, bytes.clone())).await.map(Some)
-        });
+        let staged =
+            each(&objects, tuning().store.concurrent_commit_requests, |(key, bytes)| async move {
+                if resumed && self.client.len(&self.final_key(key)?).await?.is_some() {
+                    return Ok(None);
+                }
+                self.stage_in(folder, job, ResultFile::new(key, bytes.clone())).await.map(Some)
+            });
         Ok(staged.await?.into_iter().flatten().collect())
     }
 }

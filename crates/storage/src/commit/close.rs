@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{FutureExt, try_join};
+use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ManifestSummary,
-    client::{MAX_IN_FLIGHT, concurrency_share, each, listing::ListedChild},
+    client::{concurrency_share, each, listing::ListedChild},
     records::{
         layout::{self, SlotId},
         limits::MAX_GENERATIONS,
@@ -48,7 +49,10 @@ impl Destination {
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
 
         // One damaged sub-shuffle must not keep the others from being published.
-        let at_once = self.closing.fits(limits.max_manifest_bytes()).min(MAX_IN_FLIGHT);
+        let at_once = self
+            .closing
+            .fits(limits.max_manifest_bytes())
+            .min(tuning().store.concurrent_commit_requests);
         let concurrency = concurrency_share(slots.len().min(at_once));
         let first_damage = &Mutex::new(None);
         let finished = each(&slots, at_once, |slot| {
@@ -77,7 +81,10 @@ impl Destination {
         let FilledSlots { mut slots, surplus } =
             self.filled_slots(claim_record.id, &limits).await?;
         slots.extend(surplus);
-        let contents = each(&slots, MAX_IN_FLIGHT, |&slot| self.read_slot(slot, &limits)).await?;
+        let contents = each(&slots, tuning().store.concurrent_commit_requests, |&slot| {
+            self.read_slot(slot, &limits)
+        })
+        .await?;
         Ok(contents
             .into_iter()
             .filter_map(|content| Some(*content.committed()?.manifest))
@@ -87,11 +94,12 @@ impl Destination {
     /// The summaries of the manifests under `claim`. There are none if DEST has been deleted since.
     pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
         let (slots, limits) = (self.durable_slots(claim).await?, &claim.limits);
-        let summaries = each(&slots, MAX_IN_FLIGHT, |&slot| async move {
-            let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
-            let committed = self.read_slot(slot, limits).await?.committed();
-            Ok(committed.map(|committed| committed.manifest.summary()))
-        });
+        let summaries =
+            each(&slots, tuning().store.concurrent_commit_requests, |&slot| async move {
+                let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
+                let committed = self.read_slot(slot, limits).await?.committed();
+                Ok(committed.map(|committed| committed.manifest.summary()))
+            });
         Ok(summaries.await?.into_iter().flatten().collect())
     }
 
@@ -105,7 +113,7 @@ impl Destination {
     async fn durable_slots(&self, claim: Claim) -> Result<Vec<SlotId>> {
         let slots = self.filled_slots(claim.id, &claim.limits).await?.slots;
         let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
-        self.client.make_durable(&records, MAX_IN_FLIGHT).await?;
+        self.client.make_durable(&records, tuning().store.concurrent_commit_requests).await?;
         Ok(slots)
     }
 
@@ -148,7 +156,7 @@ impl Destination {
         // Each job cleans up when it ends, so only a forged DEST reaches this limit.
         let max_slots = 2 * sub_shuffles + u64::from(MAX_GENERATIONS);
         let slots = self.client.list(&folder, max_slots, open_slot).await?;
-        each(&slots, MAX_IN_FLIGHT, |slot| async {
+        each(&slots, tuning().store.concurrent_commit_requests, |slot| async {
             self.client.create_empty(&slot.record()).await
         })
         .await?;
@@ -161,7 +169,7 @@ impl Destination {
     /// How many slots are cleaned up at once. Each holds a page of names in memory, and in a user's
     /// DEST every page may be full.
     fn sweeps_at_once(&self) -> usize {
-        if self.location().is_confined() { 2 } else { MAX_IN_FLIGHT }
+        if self.location().is_confined() { 2 } else { tuning().store.concurrent_commit_requests }
     }
 
     /// Deletes a slot's staging, after checking that it holds an abort record. A listing is not

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::try_join;
+use gridshift_tuning::tuning;
 use object_store::path::Path;
 
 use super::{
     Committed, Destination, Staged,
-    client::{MAX_IN_FLIGHT, each, listing::ListedChild},
+    client::{each, listing::ListedChild},
     records::layout,
 };
 use crate::{Error, Result};
@@ -20,7 +21,7 @@ impl Destination {
     /// Makes sure that every file of the manifest is durably at its final key, and then deletes
     /// the slot's staging. Any number of callers may do so, at once or one after another.
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
-        self.publish_by(committed, 2 * MAX_IN_FLIGHT).await
+        self.publish_by(committed, 2 * tuning().store.concurrent_commit_requests).await
     }
 
     /// Like [`Self::publish`], with `concurrency` requests in flight.

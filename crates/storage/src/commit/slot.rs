@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
+use gridshift_tuning::tuning;
 use object_store::path::Path;
 
 use super::{
     Claim, Destination, Manifest, ManifestLimits, ResultFile, Staged,
-    client::{MAX_IN_FLIGHT, request_timeout},
+    client::request_timeout,
     records::layout::{self, SlotId},
 };
 use crate::{
@@ -221,8 +222,9 @@ impl Destination {
             Ok::<_, Error>((earlier, self.read_slot(earlier, limits).await?))
         };
         // Both streams end at the first manifest, so no more than one is ever kept.
-        let mut contents =
-            stream::iter(0..slot.generation).map(read).buffer_unordered(MAX_IN_FLIGHT);
+        let mut contents = stream::iter(0..slot.generation)
+            .map(read)
+            .buffer_unordered(tuning().store.concurrent_commit_requests);
         let mut unfilled = Vec::new();
         while let Some((earlier, content)) = contents.try_next().await? {
             match content {
@@ -232,7 +234,7 @@ impl Destination {
             }
         }
         let aborts = stream::iter(unfilled).map(|earlier| self.abort(earlier, limits));
-        let mut contents = aborts.buffer_unordered(MAX_IN_FLIGHT);
+        let mut contents = aborts.buffer_unordered(tuning().store.concurrent_commit_requests);
         while let Some(content) = contents.try_next().await? {
             if let SlotContent::Manifest(committed) = content {
                 return Ok(Some(committed));

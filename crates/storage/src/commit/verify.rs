@@ -2,11 +2,12 @@
 
 use std::fmt;
 
+use gridshift_tuning::tuning;
 use serde::Serialize;
 
 use super::{
     Counts, Destination, ManifestLimits, MetadataFormat, Staged,
-    client::{MAX_IN_FLIGHT, concurrency_share, each},
+    client::{concurrency_share, each},
     close::FilledSlots,
     records::{
         contents::ResultContents,
@@ -107,9 +108,10 @@ impl Destination {
                 .map(|slot| Problem { key: slot.record().to_string(), kind: ProblemKind::Damaged }),
         );
         let concurrency = concurrency_share(slots.len());
-        let checks =
-            each(&slots, MAX_IN_FLIGHT, |&slot| self.verify_slot(slot, &limits, deep, concurrency))
-                .await?;
+        let checks = each(&slots, tuning().store.concurrent_commit_requests, |&slot| {
+            self.verify_slot(slot, &limits, deep, concurrency)
+        })
+        .await?;
 
         let mut sub_shuffles: Vec<_> = (0..)
             .zip(labels)

@@ -19,10 +19,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{MAX_KEY_DEPTH, is_unfinished, walk::DirectoryWalk};
-
-/// The flags with which every path component is opened.
-pub(super) const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
+use super::{MAX_KEY_DEPTH, NO_LINKS, is_unfinished, walk::DirectoryWalk};
 
 /// A name that may or may not exist, in a folder that does.
 #[derive(Debug)]

@@ -12,16 +12,14 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
+use gridshift_tuning::tuning;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
     local::LocalFileSystem, path::Path, prefix::PrefixStore,
 };
 
-use super::{
-    DELETES_IN_FLIGHT, MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, is_unfinished,
-    store_error,
-};
+use super::{MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, is_unfinished, store_error};
 use crate::error::io_kind;
 
 /// [`NoSync`] writes leave a volume's bytes and inodes, divided by this, free (journal 047).
@@ -133,7 +131,9 @@ impl ObjectStore for LocalFolder {
         keys: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let folder = self.clone();
-        keys.map(move |key| folder.clone().delete_entry(key)).buffered(DELETES_IN_FLIGHT).boxed()
+        keys.map(move |key| folder.clone().delete_entry(key))
+            .buffered(tuning().store.concurrent_deletes)
+            .boxed()
     }
 
     async fn put_opts(

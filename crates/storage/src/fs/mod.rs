@@ -17,11 +17,12 @@ mod walk;
 use std::io;
 
 use object_store::{Error, path::Path};
+use rustix::fs::OFlags;
 
 pub(crate) use self::{confined::ConfinedFolder, handle::PathHandle, local::LocalFolder};
 
-/// How many files one bulk delete removes at once.
-const DELETES_IN_FLIGHT: usize = 16;
+/// The flags with which every path component is opened.
+const NO_LINKS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 /// The most folders in a key. A chunk's key has one for each dimension, and NumPy allows this many.
 const MAX_KEY_DEPTH: u32 = 64;

@@ -11,7 +11,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{MAX_KEY_DEPTH, handle::NO_LINKS, is_unfinished};
+use super::{MAX_KEY_DEPTH, NO_LINKS, is_unfinished};
 use crate::{commit::records::limits::MAX_KEY_BYTES, location::key_in};
 
 /// The most names that one step looks at.

@@ -30,5 +30,13 @@ section! {
         trace_drain_timeout: Duration = secs(5), millis(1)..=secs(3600);
         /// How often a node checks whether its log is due for rotation. A guess.
         log_check_interval: Duration = secs(5), millis(1)..=secs(3600);
+        /// How often a `run` checks whether all its private nodes have exited. A guess.
+        local_exit_poll_interval: Duration = millis(100), millis(1)..=secs(3600);
+        /// How often a starting local node is checked for having exited. A guess.
+        local_start_poll_interval: Duration = millis(50), millis(1)..=secs(3600);
+        /// The shortest pause between two queries to Slurm. A guess.
+        min_slurm_poll_interval: Duration = millis(250), millis(1)..=secs(3600);
+        /// The longest pause between two queries to Slurm. A guess.
+        max_slurm_poll_interval: Duration = secs(10), millis(1)..=secs(3600);
     }
 }

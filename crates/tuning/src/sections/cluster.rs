@@ -113,5 +113,14 @@ section! {
         thumbnail_cache_bytes: usize = 4 << 20, 0..=64 << 20;
         /// After reading a thumbnail, the node pauses this many times as long (journal 015).
         thumbnail_pause_factor: u32 = 4, 0..=1000;
+        /// How long either side of a connection waits for the other to authenticate. A guess.
+        handshake_timeout: Duration = secs(10), millis(1)..=secs(3600);
+        /// How long the status page waits for the headers of a request. A guess.
+        http_header_timeout: Duration = secs(5), millis(1)..=secs(3600);
+        /// A connection to the status page is closed after this long. A guess.
+        max_http_connection_lifetime: Duration = secs(60), millis(1)..=secs(3600);
+        /// No node votes against a coordinator until that has renewed its lease more often than
+        /// this. Before then it may still be busy with the nodes' handshakes. A guess.
+        renewals_before_voting: u64 = 2, 0..=100;
     }
 }

@@ -10,7 +10,7 @@ section! {
         /// Bounds are not used if they would still send more than this share of the bytes
         /// (journal 004).
         max_worthwhile_share: f64 = 0.7, 0.0..=1.0;
-        /// The cost of sending one stage's lower or upper bounds to all readers, as a share of the
+        /// The cost of sending lower or upper bounds to all readers once, as a share of the
         /// tile's bytes (journal 038).
         message_cost: f64 = 0.004, 0.0..=1.0;
         /// The cost of selecting bounds from a sample, as a share of the sample's bytes

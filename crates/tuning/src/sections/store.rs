@@ -75,7 +75,7 @@ section! {
         max_store_latency: Duration = millis(500), millis(1)..=secs(3600);
         /// If responses take this many times as long to begin as the fastest did, they are in a
         /// queue, so the request window shrinks (journal 053). The factor itself is a guess.
-        max_delay_factor: f64 = 4.0, 1.0..=1000000.0;
+        max_delay_factor: f64 = 4.0, 1.0..=1_000_000.0;
         /// The share of the request window that is left after a "slow down" response. A guess.
         throttle_window_factor: f64 = 0.7, 0.1..=1.0;
         /// For this long after a "slow down" response, the request window grows additively and may
@@ -98,5 +98,21 @@ section! {
         /// The largest object that S3 is asked to copy by itself, which is S3's own limit. A larger
         /// one is read and written again in parts (journal 056).
         max_server_copy_bytes: u64 = 5 * GIB, 8 * MIB..=5 * GIB;
+        /// How many requests one step of the commit protocol keeps in flight to DEST. A guess.
+        concurrent_commit_requests: usize = 64, 1..=1024;
+        /// How many parts of one multipart upload are sent at once. A guess.
+        concurrent_upload_parts: usize = 4, 1..=64;
+        /// How many files one bulk delete removes from a folder at once. A guess.
+        concurrent_deletes: usize = 16, 1..=1024;
+        /// How many crash markers a leader reads at once. A guess.
+        concurrent_marker_reads: usize = 32, 1..=1024;
+        /// How many coordinates the planner reads at once. Each is held in memory whole. A guess.
+        concurrent_coordinate_reads: usize = 4, 1..=64;
+        /// The longest pause between the S3 client's own retries of one request. A guess.
+        s3_max_backoff: Duration = secs(3), millis(1)..=secs(3600);
+        /// How often the S3 client retries one request by itself. A guess.
+        s3_max_retries: usize = 10, 0..=100;
+        /// How long the S3 client retries one request by itself. A guess.
+        s3_retry_timeout: Duration = secs(15), millis(1)..=secs(3600);
     }
 }

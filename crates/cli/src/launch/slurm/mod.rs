@@ -4,7 +4,7 @@ mod allocation;
 mod job;
 mod request;
 
-use std::{collections::BTreeSet, net::Ipv4Addr, path::Path, time::Duration};
+use std::{collections::BTreeSet, net::Ipv4Addr, path::Path};
 
 use anyhow::{Result, anyhow};
 use gridshift_cluster::ClusterStatus;
@@ -73,7 +73,12 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
     loop {
         // Back off, so as not to load a busy Slurm controller.
         let pause = began.elapsed() / 4;
-        sleep(pause.clamp(Duration::from_millis(250), Duration::from_secs(10))).await;
+        sleep(
+            pause
+                .max(tuning().client.min_slurm_poll_interval)
+                .min(tuning().client.max_slurm_poll_interval),
+        )
+        .await;
         let state = job.state().await;
         if let Some(error) = logs::fatal_error(log) {
             return anyhow!("a node did not start: {error}");

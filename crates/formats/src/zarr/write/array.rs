@@ -6,7 +6,7 @@ use gridshift_reduce::{OutputArray, output_arrays};
 use gridshift_storage::key_in;
 use serde_json::{Value, json};
 
-use super::QUANTILE;
+use crate::cf::attributes::QUANTILE;
 use crate::{Attributes, codec::compress};
 
 /// One field of one variable, in one group.

@@ -8,13 +8,16 @@ use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
 use gridshift_reduce::Reduction;
 
 use super::{
-    QUANTILE, SPLIT_ATTRIBUTE,
+    SPLIT_ATTRIBUTE,
     array::ResultArray,
     coordinates::{self, DimRanges, SelectedCoordinate, failed},
     hierarchy::Hierarchy,
     periods,
 };
-use crate::{Attributes, Catalog, Coordinate, Result, cf::attributes};
+use crate::{
+    Attributes, Catalog, Coordinate, Result,
+    cf::attributes::{self, QUANTILE},
+};
 
 /// The metadata and the coordinates of the result of `plan`, by key, with the root's document last.
 pub(super) async fn objects(
@@ -126,8 +129,13 @@ impl<'a> ResultGroup<'a> {
             for array in &arrays {
                 let of_coordinate =
                     |dim: &str| Some(&self.catalog.coordinates().get(dim)?.attributes);
-                let metadata =
-                    array.metadata(attributes::of_array(source, array, &count, of_coordinate));
+                let metadata = array.metadata(attributes::of_array(
+                    source,
+                    array.variable,
+                    array.field,
+                    &count,
+                    of_coordinate,
+                ));
                 hierarchy.add_array(self.name, &array.name(), metadata)?;
             }
         }

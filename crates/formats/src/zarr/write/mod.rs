@@ -33,9 +33,6 @@ use gridshift_plan::{PhysicalPlan, SubShuffle};
 use self::encoder::ZarrEncoder;
 use crate::{Catalog, Result, ResultEncoder, ResultSink, sink::json_bytes};
 
-/// The name of the coordinate that holds the Q of `quantile:Q`.
-pub(crate) const QUANTILE: &str = "quantile";
-
 /// The root's attribute that names the dimensions along which its groups are joined again.
 pub(crate) const SPLIT_ATTRIBUTE: &str = "split_into_groups";
 

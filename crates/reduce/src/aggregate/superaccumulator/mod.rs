@@ -7,7 +7,7 @@
 //! A cell's sum is a floating-point expansion (a few `f64` levels, added to with an error-free
 //! transformation) plus a wide fixed-point number for whatever the last level could not hold, as in
 //! Collange et al., <https://doi.org/10.1016/j.parco.2015.09.001>. Most `f32` data never gets past
-//! level 0, and most `f64` data never gets past level 1. A stage takes no memory until a term
+//! level 0, and most `f64` data never gets past level 1. A level takes no memory until a term
 //! reaches it (journal 054).
 
 mod exact_sum;
@@ -265,7 +265,7 @@ fn two_sum(sum: f64, term: f64) -> (f64, f64) {
     if error.abs() < f64::INFINITY { (rounded, error) } else { (sum, term) }
 }
 
-/// The bits of a mantissa that [`half`] rounds away from the high half.
+/// The bits of a mantissa that [`half()`] rounds away from the high half.
 const LOW_HALF_MASK: u64 = (1 << 27) - 1;
 
 /// One of two floats of at most 26 significant bits that add up to `value`.

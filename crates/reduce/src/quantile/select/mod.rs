@@ -13,6 +13,7 @@ mod quickselect;
 mod radix;
 mod rows;
 mod scan;
+mod tighten;
 
 use std::ops::Range;
 
@@ -125,13 +126,13 @@ impl Selection<'_> {
 
     /// The cell's lower bound. Keys up to and including it are counted and not kept.
     pub fn lower<K: SortKey>(&self, cell: usize) -> K {
-        let lower = self.bounds.and_then(|bounds| key_of(bounds.lower_bounds, cell));
+        let lower = self.bounds.and_then(|bounds| key_of(bounds.lower, cell));
         lower.unwrap_or(K::NO_LOWER_BOUND).max(K::NO_LOWER_BOUND)
     }
 
     /// The cell's upper bound. Keys above it may have been counted and not sent.
     pub fn upper<K: SortKey>(&self, cell: usize) -> K {
-        self.bounds.and_then(|bounds| key_of(bounds.upper_bounds, cell)).unwrap_or(K::MAX)
+        self.bounds.and_then(|bounds| key_of(bounds.upper, cell)).unwrap_or(K::MAX)
     }
 
     /// Answers `queries` by quickselect in columns or by radix selection, whichever fits in memory

@@ -16,9 +16,6 @@ use tokio::time::{Instant, timeout};
 use super::{RecordBudget, records::envelope};
 use crate::{Backoff, Error, Location, Result, fs::SyncBeforeRead, read::bulk_stat::bulk_stat};
 
-/// The most requests that one call keeps in flight.
-pub(crate) const MAX_IN_FLIGHT: usize = 64;
-
 /// S3 deletes this many objects in one request.
 pub(crate) const DELETE_BATCH: usize = 1000;
 
@@ -274,5 +271,6 @@ where
 
 /// How many requests each of `tasks` may keep in flight, when they run side by side.
 pub(crate) fn concurrency_share(tasks: usize) -> usize {
-    MAX_IN_FLIGHT / tasks.clamp(1, MAX_IN_FLIGHT)
+    tuning().store.concurrent_commit_requests
+        / tasks.clamp(1, tuning().store.concurrent_commit_requests)
 }

@@ -10,16 +10,13 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::{DestClient, found};
 use crate::Result;
+use crate::multipart::MAX_PARTS;
 
 /// A larger file is uploaded in parts. S3 takes up to 5 GiB at once, but a request must also end in
 /// time on a slow link.
 const MAX_PUT_BYTES: u64 = 32 << 20;
-/// The most parts that S3 allows in one upload.
-const MAX_PARTS: u64 = 10_000;
 /// The usual size of a part.
 pub(super) const PART_BYTES: u64 = 8 << 20;
-/// How many parts of one upload are sent at once.
-const PARTS_IN_FLIGHT: usize = 4;
 
 impl DestClient {
     pub fn needs_multipart_upload(&self, len: u64) -> bool {
@@ -33,13 +30,16 @@ impl DestClient {
     pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         let part = |at: Range<u64>| future::ok(bytes.slice(at.start as usize..at.end as usize));
-        self.retry("write", key, len, || self.upload(key, len, PARTS_IN_FLIGHT, part)).await
+        self.retry("write", key, len, || {
+            self.upload(key, len, tuning().store.concurrent_upload_parts, part)
+        })
+        .await
     }
 
     /// The client has no server-side copy in parts, so the bytes pass through this process.
     pub async fn copy_in_parts(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
         let part_bytes = part_len(len);
-        let in_flight = self.copying.fits(part_bytes).min(PARTS_IN_FLIGHT);
+        let in_flight = self.copying.fits(part_bytes).min(tuning().store.concurrent_upload_parts);
         let _memory = self.copying.reserve(in_flight as u64 * part_bytes).await;
         let copy = || async {
             let part = |range| self.store.get_range(from, range);

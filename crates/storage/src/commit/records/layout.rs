@@ -72,7 +72,7 @@ pub(crate) fn staged(folder: &Path, file: &Staged) -> Path {
     folder.clone().join(format!("{:016x}.{key:016x}.{:016x}", file.writer, file.checksum))
 }
 
-/// The name in a staging `folder` under which `writer` streams the file of the Zarr `key`. No
+/// The name in a staging `folder` under which `writer` streams the file for `key`. No
 /// manifest can refer to it.
 pub(crate) fn streamed(folder: &Path, writer: u64, key: &str) -> Path {
     folder.clone().join(format!("{writer:016x}.{:016x}.new", xxh3_64(key.as_bytes())))

@@ -17,6 +17,7 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use gridshift_tuning::tuning;
 use object_store::{
     Attributes, CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, GetResultPayload,
     ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
@@ -25,7 +26,7 @@ use object_store::{
 };
 
 use self::upload::ConfinedUpload;
-use super::{DELETES_IN_FLIGHT, PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
+use super::{PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
 
 /// How often a write is tried, because a cleanup may remove an empty folder between its creation
 /// and its use.
@@ -154,7 +155,9 @@ impl ObjectStore for ConfinedFolder {
         keys: BoxStream<'static, Result<Key>>,
     ) -> BoxStream<'static, Result<Key>> {
         let store = self.clone();
-        keys.map(move |key| store.clone().delete_entry(key)).buffered(DELETES_IN_FLIGHT).boxed()
+        keys.map(move |key| store.clone().delete_entry(key))
+            .buffered(tuning().store.concurrent_deletes)
+            .boxed()
     }
 
     fn list(&self, prefix: Option<&Key>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -8,7 +8,7 @@ use gridshift_reduce::{
 };
 use rand::prelude::*;
 
-use crate::case::Case;
+use crate::support::case::Case;
 
 #[derive(Debug, PartialEq)]
 pub struct Finished {
@@ -112,7 +112,9 @@ impl<'a> Run<'a> {
         let mut sender = self.exchange().sender(tile);
         let mut written_rounds = rounds;
         if costs.values.is_none() {
-            rounds.iter().for_each(|round| sender.add(&self.chunks(round)));
+            for round in rounds {
+                sender.add(&self.chunks(round));
+            }
             written_rounds = &[&[]];
         }
         // Numbers are consecutive within a batch, and sparse between batches.

@@ -1,4 +1,4 @@
-//! The block of several branches: a table of lengths, and then a block of each branch that has one.
+//! A composite block: a table of lengths, and then a block of each child that has one.
 //!
 //! ```text
 //!   decompressed length, or 0 │ length 0 │ length 1 │ ... │ part 0 │ part 1 │ ...

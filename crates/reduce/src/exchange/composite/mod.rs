@@ -1,5 +1,5 @@
-//! One scan that feeds several branches: groups of quantiles, each with its own bounds, and partial
-//! aggregates (journal 064).
+//! A composite exchange: one read of the input feeds several *child* exchanges. Those are groups of
+//! quantiles, each with its own bounds, and partial aggregates (journal 064).
 //!
 //! ```text
 //!                 part 0         part 1      part 2      last part
@@ -8,8 +8,8 @@
 //!   last round                   near p10    near p90    accumulators    of all the batch's rounds
 //! ```
 //!
-//! A block is a container with a part for each branch, in that branch's own format. Unfiltered
-//! values are the same for all branches, so they are sent once, as part 0. Each branch checks by
+//! A block is a container with a part for each child, in that child's own format. Unfiltered
+//! values are the same for all children, so they are sent once, as part 0. Each child checks by
 //! itself that it has seen every element exactly once.
 
 mod container;
@@ -20,7 +20,7 @@ use std::{ops::Range, sync::Arc};
 
 use gridshift_grid::Tile;
 
-use self::{container::ContainerFormat, sender::BranchSender};
+use self::{container::ContainerFormat, sender::CompositeSender};
 use super::{ForTile, outputs::Outputs};
 use crate::{
     BlockCodec, BlockReceiver, BlockSender, Exchange, ExchangeOptions, FeedbackCosts, LinearBytes,
@@ -31,23 +31,23 @@ use crate::{
     quantile::{OrderStatistics, schedule},
 };
 
-/// The index of the part that holds unfiltered values. Branch `n` has part `n + 1`.
+/// The index of the part that holds unfiltered values. Child `n` has part `n + 1`.
 const SHARED_PART: usize = 0;
 /// The most words in the set of the numbers of one batch's blocks.
 const MAX_BATCH_WORDS: u64 = MAX_BLOCKS_PER_BATCH as u64 / 64 + 1;
 
 #[derive(Debug)]
-pub(super) struct Branches {
-    /// The first branches. There is at least one.
+pub(super) struct CompositeExchange {
+    /// The first children. There is at least one.
     order_statistics: Vec<OrderStatistics>,
-    /// The last branch, if the request has reductions with accumulators.
+    /// The last child, if the request has reductions with accumulators.
     aggregation: Option<PartialAggregation>,
     format: ContainerFormat,
     outputs: Outputs,
     options: ExchangeOptions,
 }
 
-impl Branches {
+impl CompositeExchange {
     pub fn new(
         order_statistics: Vec<OrderStatistics>,
         aggregation: Option<PartialAggregation>,
@@ -65,7 +65,7 @@ impl Branches {
         1 + self.order_statistics.len()
     }
 
-    /// The sum of the branches' feedback costs, given the largest block of `values` of any of them.
+    /// The sum of the children's feedback costs, given the largest block of `values` of any of them.
     fn feedback_costs(&self, each: &[TileCosts], values: LinearBytes) -> Option<FeedbackCosts> {
         let sum = each.iter().filter_map(|costs| costs.feedback).reduce(|a, b| FeedbackCosts {
             state_bytes: a.state_bytes + b.state_bytes,
@@ -73,7 +73,7 @@ impl Branches {
             scratch: LinearBytes::fixed(a.scratch.fixed_bytes.max(b.scratch.fixed_bytes)),
             expected_share_sent: (a.expected_share_sent + b.expected_share_sent).min(1.0),
         })?;
-        // Every branch but the first is filtered into scratch space, since it may not fit the block.
+        // Every child but the first is filtered into scratch space, since it may not fit the block.
         let scratch = match self.order_statistics.len() {
             1 => sum.scratch,
             _ => values.plus(sum.scratch.fixed_bytes),
@@ -82,7 +82,7 @@ impl Branches {
     }
 }
 
-impl Exchange for Branches {
+impl Exchange for CompositeExchange {
     fn name(&self) -> String {
         let names = self.order_statistics.iter().map(Exchange::name);
         names.chain(self.aggregation.iter().map(Exchange::name)).collect::<Vec<_>>().join(" + ")
@@ -99,7 +99,7 @@ impl Exchange for Branches {
         // The sender also keeps the numbers of its blocks, in a tree whose nodes may be half empty.
         let numbers_bytes = 2 * MAX_BATCH_WORDS * BATCH_WORD_BYTES as u64;
         let partial = each.iter().find_map(|costs| costs.partial);
-        // Branches are worked on one after another.
+        // Children are worked on one after another.
         let largest = |work: fn(&TileCosts) -> &Range<u64>| {
             each.iter().map(work).fold(0..0, |a, b| a.start.max(b.start)..a.end.max(b.end))
         };
@@ -117,7 +117,7 @@ impl Exchange for Branches {
     }
 
     fn feedback_schedule(&self, tile: &Tile, draws: u64) -> Vec<f64> {
-        schedule::stages(&self.order_statistics, &Cells::new(tile), draws, self.options)
+        schedule::sample_shares(&self.order_statistics, &Cells::new(tile), draws, self.options)
     }
 
     fn codec(&self) -> &dyn BlockCodec {
@@ -125,7 +125,7 @@ impl Exchange for Branches {
     }
 
     fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
-        Box::new(BranchSender::new(self, Cells::new(tile)))
+        Box::new(CompositeSender::new(self, Cells::new(tile)))
     }
 
     fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {

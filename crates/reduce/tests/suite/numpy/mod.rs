@@ -4,7 +4,7 @@ use gridshift_grid::{Dtype, Encoding};
 use gridshift_reduce::Reduction;
 use serde::Deserialize;
 
-use crate::{case::Case, run::Run};
+use crate::support::{case::Case, run::Run};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]

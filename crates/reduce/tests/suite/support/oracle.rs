@@ -7,7 +7,7 @@ use gridshift_reduce::{QuantileMethod, Reduction, output_arrays};
 use num_bigint::BigInt;
 use num_traits::{Float, Signed};
 
-use crate::{
+use crate::support::{
     case::{Case, product},
     run::Finished,
 };

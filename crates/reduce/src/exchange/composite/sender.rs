@@ -1,25 +1,25 @@
-//! The reader's half of several branches.
+//! The reader's half of a composite exchange.
 
 use std::sync::Arc;
 
-use super::{Branches, SHARED_PART, container::ContainerWriter};
+use super::{CompositeExchange, SHARED_PART, container::ContainerWriter};
 use crate::{
     BatchSet, BlockInputs, BlockSender, WrittenBlock, aggregate::PartialAggregate,
     block::writer::OUTPUT_FITS, layout::cells::Cells,
 };
 
-pub(super) struct BranchSender {
-    branches: Arc<Branches>,
+pub(super) struct CompositeSender {
+    exchange: Arc<CompositeExchange>,
     cells: Cells,
     /// If readers aggregate: the accumulators, and the numbers of the rounds that are in them.
     partial: Option<(PartialAggregate, BatchSet)>,
 }
 
-impl BranchSender {
-    pub fn new(branches: Arc<Branches>, cells: Cells) -> Self {
-        let aggregation = branches.aggregation.as_ref().filter(|it| it.at_readers);
+impl CompositeSender {
+    pub fn new(exchange: Arc<CompositeExchange>, cells: Cells) -> Self {
+        let aggregation = exchange.aggregation.as_ref().filter(|it| it.at_readers);
         let partial = aggregation.map(|it| (it.partial(cells.clone()), BatchSet::default()));
-        Self { branches, cells, partial }
+        Self { exchange, cells, partial }
     }
 
     /// Writes a filtered part for each group of quantiles. `None` if there is no usable feedback,
@@ -31,15 +31,15 @@ impl BranchSender {
         container: &mut ContainerWriter,
     ) -> Option<WrittenBlock> {
         let (cells, mut message) = (&self.cells, round.feedback?);
-        let (first, others) = self.branches.order_statistics.split_first()?;
+        let (first, others) = self.exchange.order_statistics.split_first()?;
         let own = message.split_off(..first.message_bytes(cells))?;
         let written = first.write_filtered(cells, round, own, scratch, container.rest())?;
         container.close_part(1, written.len);
         let max_len = written.elements as usize * first.decoder.element_bytes();
-        for (index, branch) in (2..).zip(others) {
-            let own = message.split_off(..branch.message_bytes(cells))?;
-            let (bounds, part) = scratch.split_at_mut_checked(branch.state_bytes(cells))?;
-            let len = branch.write_filtered(cells, round, own, bounds, part)?.len;
+        for (index, child) in (2..).zip(others) {
+            let own = message.split_off(..child.message_bytes(cells))?;
+            let (bounds, part) = scratch.split_at_mut_checked(child.state_bytes(cells))?;
+            let len = child.write_filtered(cells, round, own, bounds, part)?.len;
             if container.len + len > max_len {
                 return None;
             }
@@ -49,9 +49,9 @@ impl BranchSender {
     }
 }
 
-impl BlockSender for BranchSender {
+impl BlockSender for CompositeSender {
     fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
-        let Branches { format, order_statistics, aggregation, .. } = &*self.branches;
+        let CompositeExchange { format, order_statistics, aggregation, .. } = &*self.exchange;
         let mut container = format.writer(out).expect(OUTPUT_FITS);
         let filtered = self.write_filtered(round, scratch, &mut container);
         let written = if let Some(written) = filtered {
@@ -70,7 +70,7 @@ impl BlockSender for BranchSender {
             numbers.insert(round.number);
             if round.is_last {
                 let len = partial.pack(numbers, container.rest()).len;
-                container.close_part(self.branches.aggregation_part(), len);
+                container.close_part(self.exchange.aggregation_part(), len);
             }
         }
         WrittenBlock { len: container.len, ..written }

@@ -1,4 +1,4 @@
-//! Several branches on one scan send no more than they would apart, and each proves its own result.
+//! The children of a composite exchange send no more than they would apart, and each proves its own result.
 
 use gridshift_grid::{Dtype, Encoding};
 use gridshift_reduce::{Error, Reduction};
@@ -6,10 +6,8 @@ use rand::prelude::*;
 
 use crate::{
     bounds::{HOURS, shuffled, trend, year},
-    case::Case,
     coverage::damage,
-    oracle,
-    run::Run,
+    support::{case::Case, oracle, run::Run},
 };
 
 fn case(reductions: &[&str], value: impl Fn(f64, f64) -> f64) -> Case {
@@ -22,14 +20,14 @@ fn case(reductions: &[&str], value: impl Fn(f64, f64) -> f64) -> Case {
 fn send<'a>(case: &'a Case, order: &[usize]) -> Run<'a> {
     let mut run = Run::new(case);
     run.options.aggregates_at_readers = true;
-    let mut stages = run.exchange().feedback_schedule(&case.tile, HOURS);
+    let mut schedule = run.exchange().feedback_schedule(&case.tile, HOURS);
     let rounds: Vec<_> = order.chunks(30).collect();
     let rounds_per_batch = if run.costs().partial.is_some() { rounds.len().div_ceil(4) } else { 1 };
     for batch in rounds.chunks(rounds_per_batch) {
         run.send_rounds(batch, |run| {
             let share = run.sent.elements as f64 / case.tile.region.elements() as f64;
-            if stages.first().is_some_and(|&stage| share >= stage) {
-                stages.remove(0);
+            if schedule.first().is_some_and(|&due| share >= due) {
+                schedule.remove(0);
                 run.update_feedback(HOURS).unwrap();
             }
         });
@@ -55,7 +53,7 @@ fn bytes_sent(case: &Case) -> usize {
 }
 
 #[test]
-fn branches_send_little_more_than_they_do_apart() {
+fn children_send_little_more_than_they_do_apart() {
     let requests: [(&[&str], &[&str]); 4] = [
         (&["quantile:0.9", "mean"], &["quantile:0.9", "mean"]),
         (&["quantile:0.9,0.1,0.5"], &["quantile:0.1", "quantile:0.5", "quantile:0.9"]),
@@ -70,14 +68,14 @@ fn branches_send_little_more_than_they_do_apart() {
 }
 
 #[test]
-fn values_that_every_branch_would_keep_are_sent_once() {
+fn values_that_every_child_would_keep_are_sent_once() {
     let mostly_missing = |_, noise| if noise < 0.9 { f64::NAN } else { noise };
     let case = case(&["quantile:0.1,0.5,0.9"], mostly_missing);
     assert!(bytes_sent(&case) as f64 <= 1.05 * 4.0 * case.tile.region.elements() as f64);
 }
 
 #[test]
-fn a_miss_in_any_one_branch_is_found() {
+fn a_miss_in_any_one_child_is_found() {
     // One end of the year is read first, so the bound of the quantile at that end is too tight.
     // That of the other is only too loose.
     for (level, is_cold_end) in [("0.02", true), ("0.98", false)] {
@@ -116,11 +114,11 @@ fn accumulators_that_count_other_values_than_the_quantiles_are_not_committed() {
 fn damaged_containers_never_panic() {
     let (rng, case) = (&mut StdRng::seed_from_u64(9), case(&["quantile:0.05,0.95", "mean"], trend));
     let mut run = send(&case, &shuffled(&case));
-    let sound = run.blocks.pop().unwrap();
+    let intact = run.blocks.pop().unwrap();
     run.compact(run.blocks.len()).unwrap();
     let mut refused = 0;
     for _ in 0..300 {
-        run.blocks.push(sound.clone());
+        run.blocks.push(intact.clone());
         damage(&mut run.blocks[1], rng);
         refused += u32::from(run.finish().is_err());
         run.blocks.pop();

@@ -1,13 +1,13 @@
-//! The owner's half of several branches. Each branch sees only its own parts of the blocks.
+//! The owner's half of a composite exchange. Each child sees only its own parts of the blocks.
 
-use super::{Branches, SHARED_PART};
+use super::{CompositeExchange, SHARED_PART};
 use crate::{
     BatchSet, BlockReceiver, BlockVisitor, Blocks, Error, Feedback, Received, TileCounts,
     exchange::ForTile, quantile::OrderStatistics,
 };
 
-impl Branches {
-    /// What the branch with part `index` reads of `block`: its own part, or else the shared values.
+impl CompositeExchange {
+    /// What the child with part `index` reads of `block`: its own part, or else the shared values.
     fn part_of<'a>(&self, block: &'a [u8], index: usize) -> Result<Option<&'a [u8]>, Error> {
         let parts = self.format.parse(block)?;
         // Accumulators from a reader already include the shared values of their batch.
@@ -25,7 +25,7 @@ impl Branches {
         Ok(parts)
     }
 
-    /// Calls `work` with what the branch with part `index` reads of all `blocks`.
+    /// Calls `work` with what the child with part `index` reads of all `blocks`.
     fn with_parts<T>(
         &self,
         blocks: &mut Blocks,
@@ -42,30 +42,30 @@ impl Branches {
 }
 
 /// A group of quantiles, the index of its part, and its last bounds.
-type QuantileBranch<'a> = (&'a OrderStatistics, usize, Option<&'a [u8]>);
+type QuantileChild<'a> = (&'a OrderStatistics, usize, Option<&'a [u8]>);
 
-impl ForTile<&Branches> {
+impl ForTile<&CompositeExchange> {
     /// Pairs each group of quantiles with its share of `feedback`.
-    fn quantile_branches<'a>(
+    fn quantile_children<'a>(
         &'a self,
         feedback: Option<&'a Feedback>,
-    ) -> impl Iterator<Item = QuantileBranch<'a>> {
+    ) -> impl Iterator<Item = QuantileChild<'a>> {
         let mut states = feedback.map(|feedback| &feedback.state[..]);
-        self.exchange.order_statistics.iter().zip(1..).map(move |(branch, index)| {
-            // A state that is too short yields empty bounds, which the branch rejects.
-            let len = branch.state_bytes(&self.cells);
-            (branch, index, states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default()))
+        self.exchange.order_statistics.iter().zip(1..).map(move |(child, index)| {
+            // A state that is too short yields empty bounds, which the child rejects.
+            let len = child.state_bytes(&self.cells);
+            (child, index, states.as_mut().map(|rest| rest.split_off(..len).unwrap_or_default()))
         })
     }
 }
 
-impl BlockReceiver for ForTile<&Branches> {
+impl BlockReceiver for ForTile<&CompositeExchange> {
     fn compact(&self, blocks: &[&[u8]], work_bytes: u64, out: &mut [u8]) -> Result<usize, Error> {
         let Self { exchange, cells } = self;
         let mut container = exchange.format.writer(out).ok_or(Error::CannotCompact)?;
-        for (branch, index, _) in self.quantile_branches(None) {
+        for (child, index, _) in self.quantile_children(None) {
             let parts = exchange.parts_of(blocks, index)?;
-            let len = branch.compact(cells, &parts, work_bytes, container.rest())?;
+            let len = child.compact(cells, &parts, work_bytes, container.rest())?;
             container.close_part(index, len);
         }
         if let Some(aggregation) = &exchange.aggregation {
@@ -80,15 +80,15 @@ impl BlockReceiver for ForTile<&Branches> {
 
     fn feedback(&self, mut sample: Received, draws: u64) -> Result<Feedback, Error> {
         let Self { exchange, cells } = self;
-        let branches = || exchange.order_statistics.iter();
-        let mut state = Vec::with_capacity(branches().map(|it| it.state_bytes(cells)).sum());
-        let mut message = Vec::with_capacity(branches().map(|it| it.message_bytes(cells)).sum());
-        for (branch, index, previous) in self.quantile_branches(sample.feedback) {
-            // The branch's own feedback exists beside the others' until it is copied.
-            let own_bytes = (branch.state_bytes(cells) + branch.message_bytes(cells)) as u64;
+        let children = || exchange.order_statistics.iter();
+        let mut state = Vec::with_capacity(children().map(|it| it.state_bytes(cells)).sum());
+        let mut message = Vec::with_capacity(children().map(|it| it.message_bytes(cells)).sum());
+        for (child, index, previous) in self.quantile_children(sample.feedback) {
+            // The child's own feedback exists beside the others' until it is copied.
+            let own_bytes = (child.state_bytes(cells) + child.message_bytes(cells)) as u64;
             let work_bytes = sample.work_bytes.saturating_sub(own_bytes);
             let own = exchange.with_parts(&mut sample.blocks, index, |parts| {
-                branch.tighten(cells, parts, previous, work_bytes, draws)
+                child.tighten(cells, parts, previous, work_bytes, draws)
             })?;
             state.extend(own.state);
             message.extend_from_slice(&own.message);
@@ -105,11 +105,11 @@ impl BlockReceiver for ForTile<&Branches> {
         let (Self { exchange, cells }, Received { mut blocks, feedback, work_bytes }) =
             (self, tile);
         exchange.outputs.write(cells, out, |writer| {
-            // Every branch writes the counts of valid values, and checks the number of elements.
+            // Every child writes the counts of valid values, and checks the number of elements.
             let (mut elements, mut valid) = (0, Vec::new());
-            for (branch, index, bounds) in self.quantile_branches(feedback) {
+            for (child, index, bounds) in self.quantile_children(feedback) {
                 elements = exchange.with_parts(&mut blocks, index, |parts| {
-                    branch.finish(cells, parts, (expected, bounds), work_bytes, writer)
+                    child.finish(cells, parts, (expected, bounds), work_bytes, writer)
                 })?;
                 valid.push(std::mem::take(&mut writer.valid));
             }
@@ -120,7 +120,7 @@ impl BlockReceiver for ForTile<&Branches> {
                     })?;
                 valid.push(std::mem::take(&mut writer.valid));
             }
-            // Readers report the first branch's count. If another branch disagrees, report its
+            // Readers report the first child's count. If another child disagrees, report its
             // count, so that the tile is not committed. The cause may be an input that changed.
             writer.valid = valid.iter().copied().find(|&it| it != valid[0]).unwrap_or(valid[0]);
             Ok(elements)

@@ -1,0 +1,71 @@
+//! Fields of operators that JSON spells as the command line does.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A value that is spelled as on the command line: a JSON number if it is a whole number, such as
+/// a chunk length, and otherwise a string, such as `"all"` or `"zstd:1"`.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "expected a string, or a whole number that is not negative")]
+enum JsonScalar {
+    Number(u64),
+    Text(String),
+}
+
+impl JsonScalar {
+    fn of(value: &impl fmt::Display) -> Self {
+        let text = value.to_string();
+        text.parse().map_or(Self::Text(text), Self::Number)
+    }
+
+    fn parse<T: std::str::FromStr<Err: fmt::Display>, E: serde::de::Error>(self) -> Result<T, E> {
+        match self {
+            Self::Number(number) => number.to_string().parse(),
+            Self::Text(text) => text.parse(),
+        }
+        .map_err(E::custom)
+    }
+}
+
+/// For `#[serde(with)]`: stores a field as a [`JsonScalar`].
+pub(super) mod scalar {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::JsonScalar;
+
+    pub fn serialize<S: Serializer>(value: &impl Display, to: S) -> Result<S::Ok, S::Error> {
+        JsonScalar::of(value).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        JsonScalar::deserialize(from)?.parse()
+    }
+}
+
+/// For `#[serde(with)]`: stores each value of a map as a [`JsonScalar`].
+pub(super) mod scalar_map {
+    use std::{collections::BTreeMap, fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::JsonScalar;
+
+    pub fn serialize<S: Serializer>(
+        map: &BTreeMap<String, impl Display>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        to.collect_map(map.iter().map(|(key, value)| (key, JsonScalar::of(value))))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+        from: D,
+    ) -> Result<BTreeMap<String, T>, D::Error> {
+        let scalars = BTreeMap::<String, JsonScalar>::deserialize(from)?;
+        scalars.into_iter().map(|(key, value)| Ok((key, value.parse()?))).collect()
+    }
+}
