@@ -96,6 +96,7 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | trails | crash markers | |
 | turn, rank | CPU permit, priority | |
 | wish | client request | |
+| stage, of quantile bounds | sample share | |
 | `Absence` | `ContactFailure` | cluster |
 | `Account` | `Coverage` | blocks, readers, owners |
 | `Action` | `LeaderAction` | runtime, leader |
@@ -117,6 +118,7 @@ Earlier entries use the old words. Words come first, and then names in the code.
 | `Booking` | `ResourceDemand` | cluster |
 | `Books` | `CoverageCheck` | blocks, readers, owners |
 | `Bounds` | `ProcessLimits` | runtime, leader |
+| `Branches`, and a branch of it | `CompositeExchange`, and a child | blocks, readers, owners |
 | `Child` | `ListedChild` | storage, formats |
 | `Children` | `ChildTracer` | tests, simulation |
 | `Chunking` | `ChunkLayout` | storage, formats |

@@ -127,7 +127,7 @@ impl Sizing {
     }
 
     /// The widest gang of such nodes whose frames are still worth their messages (journal 030).
-    pub fn most_owners(inputs: u64, chunk_bytes: u64, node: Capacity) -> u64 {
+    pub fn max_owners(inputs: u64, chunk_bytes: u64, node: Capacity) -> u64 {
         let tuning = &tuning().shuffle;
         let per_owner_bytes = tuning.min_input_per_owner_bytes;
         let batch_bytes = (node.usable_bytes() / tuning.wide_batch_memory_divisor).max(chunk_bytes);

@@ -123,9 +123,9 @@ fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u
         (output_arrays(&task.reduce, &task.encoding), task.sub_shuffle.shard(0).tiles.len());
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
-    let least_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
+    let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);
     let ample_bytes = (tile.loading_bytes + resident.end).min(optional_bytes);
-    (result_bytes + ample_bytes.max(least_bytes)).max(tile.compacting_bytes)
+    (result_bytes + ample_bytes.max(min_bytes)).max(tile.compacting_bytes)
 }
 
 fn bookkeeping_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes) -> u64 {

@@ -45,7 +45,7 @@ impl GangDemand {
         // Each further member takes work from the others, but costs every one of them messages.
         let max_useful = portions.min(portions.isqrt().max(wide)).min(inputs.max(shards));
         // With fewer than two shards each, some owners would have twice the work of others.
-        let efficient = Sizing::most_owners(inputs, chunk_bytes, self.node).min(shards / 2);
+        let efficient = Sizing::max_owners(inputs, chunk_bytes, self.node).min(shards / 2);
         let by_input = bytes.div_ceil(settings.member_input_bytes);
         let usual = efficient.max(narrow).min(wide).min(by_input).max(1);
 
