@@ -32,6 +32,19 @@ def test_a_fast_source_and_a_slow_network(
     assert_as_without_pressure(source, dest, job)
 
 
+def test_several_branches_on_one_scan(tmp_path, budgeted, assert_as_without_pressure):
+    source, dest = synthetic("2019..2019", "100x200"), tmp_path / "out"  # 701 MB
+    job = (*MEDIAN, "--reduce=quantile:0.95", "--reduce=mean")
+    nodes = budgeted(3, memory_mib=128, scratch_mib=512)
+
+    with nodes.enforced():
+        outcome = nodes.cluster.run(source, dest, *job)
+
+    assert outcome["bytes_spilled"] > 0
+    assert outcome["bytes_sent"] < 0.7 * outcome["bytes_read"]  # Readers filtered and aggregated.
+    assert_as_without_pressure(source, dest, job)
+
+
 def test_one_slow_disk(tmp_path, budgeted, assert_as_without_pressure):
     source, dest = synthetic("2019..2019", "100x200"), tmp_path / "out"  # 701 MB
     nodes = budgeted(2, memory_mib=64, scratch_mib=512)

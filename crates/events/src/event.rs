@@ -94,7 +94,9 @@ define_events! {
         members: usize,
         /// The number of batches that the input is read in.
         batches: u32,
-        /// Whether readers send partial aggregates in place of values.
+        /// The most blocks that one batch sends to one tile.
+        blocks_per_batch: u32,
+        /// Whether readers send partial aggregates.
         aggregates_partially: bool,
         /// Whether readers use the owners' feedback to send less.
         uses_feedback: bool,

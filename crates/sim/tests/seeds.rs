@@ -82,6 +82,26 @@ fn every_promise_is_kept_when_the_input_is_prefetched() {
 }
 
 #[test]
+fn every_promise_is_kept_by_requests_with_several_branches() {
+    let draw = |index: u64| {
+        let stores =
+            [InputStore::Files, InputStore::CompressedObjects, InputStore::UncompressedObjects];
+        let scenario = Scenario::draw(Scenario::FIRST_SEED_WITH_BRANCHES + 2 * index);
+        Scenario { input_store: stores[index as usize % 3], ..scenario }
+    };
+    let patterns = [
+        pattern!(Engine(LeaderStarted { blocks_per_batch: 2.., .. })),
+        pattern!(Engine(LeaderStarted { aggregates_partially: false, uses_feedback: true, .. })),
+        pattern!(Engine(LeaderStarted { aggregates_partially: false, uses_feedback: false, .. })),
+        pattern!(Engine(TileCompacted { .. })),
+        pattern!(Engine(TileOpened { fits_in_memory: false, .. })),
+        pattern!(Engine(ShardLost { cause: ShardLossCause::FeedbackFailed, .. })),
+        pattern!(Engine(JobEnded { error: Some(it), .. }) if it.contains("has changed since")),
+    ];
+    assert_passed_and_covered(&sweep(0..300, draw, &patterns));
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {
         let scenario = Scenario::draw(seed);

@@ -86,7 +86,7 @@ impl Batching {
     }
 
     /// The most blocks that one batch sends to one tile.
-    pub(super) fn blocks_per_batch(self) -> u32 {
+    pub(crate) fn blocks_per_batch(self) -> u32 {
         match self.rounds {
             Rounds::SendEach { .. } => self.rounds_of(self.max_inputs).count() as u32,
             _ => 1,

@@ -215,13 +215,14 @@ impl LeaderDriver {
     /// Creates the state machine, and starts the task that ticks it.
     async fn start_state_machine(self: &Arc<Self>) {
         let attempt = self.attempt.clone();
-        let Sizing { batches, exchange, owner, .. } = attempt.sizing;
+        let Sizing { batches, batching, exchange, owner, .. } = attempt.sizing;
         let (label, gang) = (&attempt.task.sub_shuffle.label, self.gang.borrow().len());
         Event::LeaderStarted {
             label: label.clone(),
             epoch: self.epoch.into(),
             members: gang,
             batches,
+            blocks_per_batch: batching.blocks_per_batch(),
             aggregates_partially: exchange.aggregates_at_readers,
             uses_feedback: exchange.uses_feedback,
             compacts_eagerly: owner.compaction == Compaction::Eager,

@@ -203,7 +203,12 @@ impl Batch {
         } else {
             written.len
         };
-        let version_hashes = tile.block_version_hashes(context, hashes, inputs.is_last);
+        let version_hashes = block_version_hashes(
+            context.sizing().batching.rounds,
+            &mut tile.version_hashes,
+            hashes,
+            inputs.is_last,
+        );
         let summary =
             ReadSummary { elements: written.elements, valid: written.valid, version_hashes };
         BlockHeader { ownership, tile: index, number: inputs.number, len: len as u64, summary }
@@ -219,27 +224,21 @@ impl TileSender {
         let new = || context.exchange.clone().sender(&context.sub_shuffle().tile(self.route.tile));
         &mut **self.sender.get_or_insert_with(new)
     }
+}
 
-    /// What a block reports of its inputs' versions, given the sum of the `hashes` of its own chunks.
-    ///
-    /// If every round sends a block, the owner may keep blocks from different readings of a batch,
-    /// while the partial result in the last block comes from one. So each block counts its own
-    /// chunks twice, and the last takes away all that went into the partial result. The blocks then
-    /// add up to the planned sum only if both saw the planned versions.
-    fn block_version_hashes(
-        &mut self,
-        context: &AttemptContext,
-        hashes: u64,
-        is_last: bool,
-    ) -> u64 {
-        self.version_hashes = self.version_hashes.wrapping_add(hashes);
-        match context.sizing().batching.rounds {
-            Rounds::One | Rounds::SendLast { .. } => self.version_hashes,
-            Rounds::SendEach { .. } if is_last => {
-                hashes.wrapping_mul(2).wrapping_sub(self.version_hashes)
-            }
-            Rounds::SendEach { .. } => hashes.wrapping_mul(2),
-        }
+/// What a block reports of its inputs' versions. `own` is the sum of the hashes of its own chunks,
+/// and is added to the `total` of the batch's chunks for its tile.
+///
+/// If every round sends a block, the owner may keep blocks from different readings of a batch, while
+/// the partial result in the last block comes from one. So each block counts its own chunks twice,
+/// and the last takes away all that went into the partial result. The blocks then add up to the
+/// planned sum only if both they and the partial result saw the planned versions.
+fn block_version_hashes(rounds: Rounds, total: &mut u64, own: u64, is_last: bool) -> u64 {
+    *total = total.wrapping_add(own);
+    match rounds {
+        Rounds::One | Rounds::SendLast { .. } => *total,
+        Rounds::SendEach { .. } if is_last => own.wrapping_mul(2).wrapping_sub(*total),
+        Rounds::SendEach { .. } => own.wrapping_mul(2),
     }
 }
 
@@ -254,4 +253,34 @@ fn compress(context: &AttemptContext, block: &[u8], out: &mut [u8]) -> usize {
         out[..block.len()].copy_from_slice(block);
         block.len()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use gridshift_storage::Version;
+
+    use super::*;
+    use crate::receipts::version_hash;
+
+    /// What the two blocks of a batch report, if its first input is in this `version`.
+    fn reading(version: u64) -> [u64; 2] {
+        let (rounds, mut total) = (Rounds::SendEach { min_inputs: 1, max_inputs: 1 }, 0);
+        [(0, version), (1, 1)].map(|(input, version)| {
+            block_version_hashes(
+                rounds,
+                &mut total,
+                version_hash(input, Version(version)),
+                input == 1,
+            )
+        })
+    }
+
+    #[test]
+    fn a_changed_input_is_found_in_whichever_reading_a_block_or_the_partial_result_came_from() {
+        let planned = version_hash(0, Version(1)).wrapping_add(version_hash(1, Version(1)));
+        for (first, last) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            let sum = reading(first)[0].wrapping_add(reading(last)[1]);
+            assert_eq!(sum == planned, (first, last) == (1, 1), "versions {first} and {last}");
+        }
+    }
 }

@@ -77,6 +77,8 @@ struct BufferedFrames {
     /// The number of batches that have begun and have rounds left.
     active_batches: u32,
     first_batch_began: Option<Instant>,
+    /// The number of rounds whose blocks have been written.
+    rounds: u32,
     /// Whether a frame has left by itself, so that the others must follow.
     must_flush: bool,
     has_timer: bool,
@@ -116,16 +118,20 @@ impl SendBuffer {
         None
     }
 
-    /// Decides whether to flush. Frames are large enough once they average `enough_bytes`.
+    /// Decides whether to flush after a round. Frames are large enough once they average
+    /// `enough_bytes`.
     pub fn decide(&self, enough_bytes: u64) -> FlushDecision {
         let mut state = self.state.lock();
         let lens = state.frames.values().flatten().map(|outgoing| outgoing.frame.block_bytes());
         let (count, bytes) = lens.fold((0, 0), |(count, bytes), len| (count + 1, bytes + len));
         // Feedback is made from the first blocks, and comes back with acknowledgements. So the
-        // timer is short at first.
+        // timer is short at first. While it is shorter than a usual round, waiting would gain nothing.
+        state.rounds += 1;
+        let share = tuning().shuffle.linger_share;
         let elapsed = state.first_batch_began.map_or(Duration::ZERO, |began| began.elapsed());
-        let linger = elapsed.mul_f64(tuning().shuffle.linger_share).min(self.max_linger);
-        let is_due = bytes >= count * enough_bytes || state.must_flush || linger.is_zero();
+        let linger = elapsed.mul_f64(share).min(self.max_linger);
+        let is_too_early = f64::from(state.rounds) * share <= 1.0;
+        let is_due = bytes >= count * enough_bytes || state.must_flush || is_too_early;
         if is_due || state.active_batches == 0 {
             FlushDecision::Flush(state.flush())
         } else if std::mem::replace(&mut state.has_timer, true) {
@@ -165,12 +171,17 @@ mod tests {
     const AMPLE_BYTES: u64 = 1 << 20;
     const MAX_LINGER: Duration = Duration::from_secs(2);
 
-    /// A buffer whose one batch began `age` ago, and never ends.
+    /// A buffer that has sent four rounds of a batch that began `age` ago, and never ends.
     async fn busy_buffer(age: Duration) -> (SendBuffer, Arc<ReportState>) {
         let buffer = SendBuffer::new(MAX_LINGER);
         buffer.begin_batch();
         tokio::time::advance(age).await;
-        (buffer, Arc::default())
+        let state = Arc::default();
+        for batch in 100..104 {
+            write(&buffer, &state, batch, (1, false));
+            assert!(matches!(buffer.decide(AMPLE_BYTES), Flush(_)), "the first rounds do not wait");
+        }
+        (buffer, state)
     }
 
     /// Adds an empty block of `batch` to the frame for `ownership`. Returns whether it must leave.
@@ -207,7 +218,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_timer_grows_to_its_limit_and_frees_frames_from_a_stuck_batch() {
-        for (age_ms, linger_ms) in [(10, 5), (1000, 500), (60_000, 2000)] {
+        for (age_ms, linger_ms) in [(20, 5), (1000, 250), (60_000, 2000)] {
             let (buffer, state) = busy_buffer(Duration::from_millis(age_ms)).await;
             write(&buffer, &state, 0, (1, false));
             let StartTimer { linger, generation } = buffer.decide(AMPLE_BYTES) else { panic!() };

@@ -5,7 +5,7 @@ use gridshift_reduce::Reduction;
 use gridshift_storage::Manifest;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Promise, Violation, checks::auditor::DestObjects, host::source::InputData};
+use crate::{Promise, Violation, Workload, checks::auditor::DestObjects, host::source::InputData};
 
 /// A workload's result from a fault-free run on one node.
 pub(crate) struct ReferenceResult {
@@ -54,12 +54,27 @@ impl ReferenceResult {
         Promise::ExactlyOnce
             .check(counted == valid, || format!("{counted} of {valid} are valid"))?;
 
-        let Some(op) = &workload.reduce else {
+        if workload.reduce.is_none() {
             let stored = self.array("t2m", workload.codec).into_iter().map(u32::from_le_bytes);
             let is_same = stored.eq(hours.iter().flatten().map(|value| value.to_bits()));
             return Promise::SameBytes.check(is_same, || "the rechunk changed a value".into());
+        }
+        workload.reductions().try_for_each(|op| self.check_reduction(workload, op, &hours))
+    }
+
+    /// Compares the result of `op` with a naive sort or sum of the input's `hours`.
+    fn check_reduction(
+        &self,
+        workload: &Workload,
+        op: &Reduction,
+        hours: &[Vec<f32>],
+    ) -> Result<(), Violation> {
+        let name = if workload.more_reductions.is_empty() {
+            "t2m".into()
+        } else {
+            format!("t2m_{}", op.name())
         };
-        let (mut expected, mut rest) = (Vec::new(), &hours[..]);
+        let (mut expected, mut rest) = (Vec::new(), hours);
         for length in workload.periods() {
             let period = rest.split_off(..length as usize).expect("periods add up to the hours");
             expected.extend((0..period[0].len()).map(|cell| {
@@ -68,7 +83,7 @@ impl ReferenceResult {
                 (reduce(op, &mut values).to_bits(), values.len() as u64)
             }));
         }
-        let [answers, counts] = ["t2m", "t2m_count"]
+        let [answers, counts] = [&name, "t2m_count"]
             .map(|name| self.array(name, workload.codec).into_iter().map(u64::from_le_bytes));
         let stored: Vec<_> = answers.zip(counts).collect();
         let ulps = u64::from(op.name() == "mean");

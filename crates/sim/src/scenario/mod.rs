@@ -86,6 +86,10 @@ pub struct Interruption {
 }
 
 impl Scenario {
+    /// Even seeds from this one on draw requests with several branches. Lower seeds keep the
+    /// scenarios that they had before there were such requests.
+    pub const FIRST_SEED_WITH_BRANCHES: u64 = 4000;
+
     /// A scenario without faults, in which one user runs `workload` on six nodes that must spill.
     pub fn fault_free(seed: u64, workload: Workload) -> Self {
         Self {
@@ -114,6 +118,11 @@ impl Scenario {
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let (mut workloads, user_count) = (Vec::new(), pick(rng, [1, 1, 1, 2, 3]));
         let users = (0..user_count).map(|_| draw_user(rng, &mut workloads)).collect();
+        if seed >= Self::FIRST_SEED_WITH_BRANCHES && seed.is_multiple_of(2) {
+            for workload in &mut workloads {
+                workload.add_branches(rng);
+            }
+        }
         let faults = pick(rng, [0, 1, 1, 2, 3, 4, 6, 9]);
         let mut scenario = Self {
             seed,

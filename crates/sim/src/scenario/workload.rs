@@ -24,6 +24,8 @@ pub struct Workload {
     pub tile: (u64, u64),
     /// The reduction, or `None` for a rechunk.
     pub reduce: Option<Reduction>,
+    /// Further reductions of the same request, which make it one scan with several branches.
+    pub more_reductions: Vec<Reduction>,
     /// The periods of a reduction. A rechunk's chunks are as long as the first of them.
     pub by: Option<Period>,
     /// The result's codec.
@@ -97,6 +99,7 @@ impl Workload {
             grid: (24, 36),
             tile: (6, 6),
             reduce,
+            more_reductions: Vec::new(),
             by: None,
             codec: Codec::None,
             reuse: false,
@@ -132,6 +135,7 @@ impl Workload {
                     None,
                 ],
             ),
+            more_reductions: Vec::new(),
             by,
             codec: pick(rng, [Codec::None, Codec::None, Codec::Zstd(1)]),
             reuse: rng.random(),
@@ -141,7 +145,30 @@ impl Workload {
         }
     }
 
-    /// The URL of the workload's source. Its seed or its name has the workload's `index` in the scenario.
+    /// Turns a reduction into a request with two or three branches, on enough hours that a
+    /// batch has several rounds.
+    pub(crate) fn add_branches(&mut self, rng: &mut impl Rng) {
+        let Some(first) = &self.reduce else { return };
+        let choices: [&[&str]; 3] = match first.name() {
+            "quantile" => [&["mean"], &["median"], &["median", "mean"]],
+            "median" => [&["mean"], &["quantile:0.98"], &["quantile:0.02", "mean"]],
+            _ => [&["quantile:0.9"], &["quantile:0.02"], &["median", "quantile:0.9"]],
+        };
+        let parse = |text: &&str| text.parse().expect("a reduction");
+        self.more_reductions = pick(rng, choices).iter().map(parse).collect();
+        if self.by == Some(Period::Day) {
+            (self.by, self.hours) = (None, 10 * self.hours);
+        }
+        self.hours *= 3;
+    }
+
+    /// All reductions of the request.
+    pub(crate) fn reductions(&self) -> impl Iterator<Item = &Reduction> {
+        self.reduce.iter().chain(&self.more_reductions)
+    }
+
+    /// The URL of the workload's source. Its seed or its name has the workload's `index` in the
+    /// scenario.
     pub(crate) fn source(&self, index: usize) -> String {
         if self.format != SourceFormat::Synthetic {
             return locations::location(&zarr::folder(index)).to_string();
@@ -159,7 +186,7 @@ impl Workload {
         let request = RequestFlags {
             isel: vec![Isel { dim: "time".into(), start: None, stop: Some(self.hours as i64) }],
             chunks,
-            reduce: self.reduce.iter().cloned().collect(),
+            reduce: self.reductions().cloned().collect(),
             by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),
             codec: self.codec,
             ..RequestFlags::default()

@@ -3,6 +3,7 @@
 //! Any change to the engine's timing changes what a seed does. So each bug is kept as a scenario,
 //! which asserts that its faults were injected and its condition occurred. All times are simulated.
 
+mod branches;
 mod busy_nodes;
 mod poison;
 mod restarts;

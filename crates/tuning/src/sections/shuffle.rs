@@ -41,7 +41,7 @@ section! {
         /// In a wide gang, a node's batches may take its memory divided by this (journal 030).
         wide_batch_memory_divisor: u64 = 4, 2..=1024;
         /// There are at least this many batches for each CPU permit, so that all readers end
-        /// together. Readers with partial results get at most this many (journal 022).
+        /// together. Readers with partial results get at most this many. A guess.
         batches_per_permit: u64 = 4, 1..=1024;
         /// Feedback is used only if each reader reads this many of a tile's inputs, since it costs
         /// as much as one or two of them. A guess.
@@ -52,6 +52,9 @@ section! {
         /// A reader stops using feedback that saves less than the input's bytes divided by this
         /// (journal 019).
         feedback_saving_divisor: u64 = 6, 1..=1000;
+        /// Once feedback has failed for this many shards, no new ownership of the attempt uses any.
+        /// One failure may be chance (journal 064).
+        max_feedback_failures: usize = 2, 1..=1_000_000;
         /// Feedback is not renewed once more than this share of a tile has arrived: that would take
         /// nearly as long as finishing it, and save little (journal 038).
         max_share_for_new_feedback: f64 = 0.5, 0.0..=1.0;
@@ -69,7 +72,7 @@ section! {
         flush_at_share_of_target: f64 = 0.5, 0.0..=1.0;
         /// A send buffer holds frames for at most this share of the time since its first batch
         /// began, so that the first samples and their feedback are not delayed (journal 063).
-        linger_share: f64 = 0.5, 0.0..=10.0;
+        linger_share: f64 = 0.25, 0.0..=10.0;
         /// A tile is compacted when its blocks take this many times the compacted size, so that a
         /// compaction frees twice what it keeps (journal 063).
         compaction_multiple: u64 = 3, 2..=100;

@@ -1,7 +1,7 @@
 //! A table of the rows in a tile's blocks, each with a cursor that advances slab by slab.
 //!
 //! Without it, every slab of cells would parse every block and seek in every row, which takes
-//! longer than using the few keys that are there (journal 037).
+//! longer than using the few keys that are there (journal 019).
 //!
 //! Weather is correlated over large areas, so in most hours no value of a tile passes the filter.
 //! Such *idle* rows stay out of the table: their bitmaps are counted once, and no slab visits them.

@@ -119,10 +119,7 @@ impl Leader {
         Event::ShardsAssigned { shards: assigned.len(), deferred: wanted - assigned.len() }.emit();
         let mut by_owner: BTreeMap<_, Vec<u32>> = BTreeMap::new();
         for (shard, owner) in assigned {
-            by_owner
-                .entry((owner, !self.feedback_failed.contains(&shard)))
-                .or_default()
-                .push(shard);
+            by_owner.entry((owner, self.allows_feedback(shard))).or_default().push(shard);
         }
         for (((candidate, backing), uses_feedback), shards) in by_owner {
             self.ownerships_made += 1;
@@ -139,6 +136,13 @@ impl Leader {
         }
         let held_since = if owned.is_empty() { now } else { self.pass.held_since };
         self.pass = InputPass { held_since, ..InputPass::new(now, self.owners().len()) };
+    }
+
+    /// Whether a new ownership of `shard` may use feedback. All tiles get their inputs in one order,
+    /// so repeated failures show that it is no fair sample, and each of them can cost a pass.
+    fn allows_feedback(&self, shard: u32) -> bool {
+        !self.feedback_failed.contains(&shard)
+            && self.feedback_failed.len() < tuning().shuffle.max_feedback_failures
     }
 
     /// Records the first receipt for each shard, whose ownership then ends.
