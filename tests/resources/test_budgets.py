@@ -136,6 +136,17 @@ def test_a_blosc_tile_larger_than_memory_names_the_budget_that_holds_it(tmp_path
         nodes.cluster.run(*run)
 
 
+def test_a_streamed_tile_runs_in_the_least_memory_that_its_plan_names(tmp_path, budgeted):
+    source = synthetic("2019..2019", "50x100")  # 175 MB
+    whole = ("--var=t2m", "--chunks=time=all,lat=all,lon=all")
+    plan = gridshift("plan", source, *whole, "--nodes=1", "--threads=2")
+    assert plan["least_memory_bytes"] < 128 * MIB
+    nodes = budgeted(1, memory_mib=plan["least_memory_bytes"] // MIB, scratch_mib=256)
+
+    with nodes.enforced():
+        nodes.cluster.run(source, tmp_path / "out", *whole)
+
+
 def test_a_tile_larger_than_memory(tmp_path, budgeted, assert_as_without_pressure):
     source, dest = synthetic("2019..2019", "100x100"), tmp_path / "out"  # 350 MB
     request = ("--var=t2m", "--chunks=lat=all,lon=all", "--by=year", "--reduce=median")

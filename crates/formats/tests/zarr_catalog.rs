@@ -4,6 +4,7 @@ use std::fs;
 
 use gridshift_formats::{Catalog, CatalogQuery, Result, open_catalog};
 use gridshift_grid::{Dtype, Labels};
+use gridshift_plan::RequestFlags;
 use gridshift_storage::OsStores;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -117,9 +118,13 @@ async fn a_faulty_array_fails_only_those_who_need_it() {
 async fn times_that_cannot_be_decoded_stop_only_requests_that_use_them() {
     let group = V2Group::new();
     group.array("time", ">i8", &["time"], json!({ "units": "days since the flood" }));
-    group.open("", &of("t2m")).await.unwrap();
-    let by_label = CatalogQuery { date_dims: ["time".into()].into(), ..of("t2m") };
-    assert!(group.error(&by_label).await.contains("the flood"));
+    let query = |sel: &[&str]| {
+        let sel = sel.iter().map(|it| it.parse().unwrap()).collect();
+        let flags = RequestFlags { vars: vec!["t2m".into()], sel, ..RequestFlags::default() };
+        CatalogQuery::from(&flags.to_plan().unwrap())
+    };
+    group.open("", &query(&[])).await.unwrap();
+    assert!(group.error(&query(&["time=2019"])).await.contains("the flood"));
 }
 
 #[tokio::test]

@@ -133,7 +133,7 @@ impl User {
     /// Undoes a change to a Zarr source's metadata, if `error` is about one.
     fn restore_source_if_named(&self, error: &str) {
         if error.contains("changed") {
-            self.sim.bucket.restore_metadata();
+            self.sim.bucket.restore_metadata(self.sim.world.now());
         }
     }
 
@@ -150,7 +150,7 @@ impl User {
         let is_redefined = matches!(
             workloads[workload].format,
             SourceFormat::Zarr(Some(MetadataChange::Rescaled | MetadataChange::Relabelled))
-        );
+        ) && self.sim.bucket.was_redefined_since(*self.submitted.lock());
         self.restore_source_if_named(error);
         let has_poison = workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
         let mut excuses = world.excuses.lock()[workload].clone();

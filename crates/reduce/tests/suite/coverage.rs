@@ -12,6 +12,8 @@ use crate::support::{
 };
 
 proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(350))]
+
     #[test]
     fn a_block_twice_is_an_overlap(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);

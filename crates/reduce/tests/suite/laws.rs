@@ -12,6 +12,8 @@ use crate::support::{
 };
 
 proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(350))]
+
     #[test]
     fn every_way_to_an_answer_gives_the_right_bits(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);

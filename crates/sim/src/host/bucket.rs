@@ -2,7 +2,7 @@
 //!
 //! A request that has left its process takes effect even if that process dies or stops waiting.
 
-use std::{fmt, io, sync::Arc};
+use std::{fmt, io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -48,8 +48,10 @@ enum MetadataState {
     AsPlanned,
     /// The sources no longer mean what was planned, so nothing may be committed.
     Redefined,
-    /// It was harmless, or it has been undone.
+    /// It was harmless.
     Settled,
+    /// It was undone at this time.
+    Restored(Duration),
 }
 
 fn resolve_now<T>(request: impl Future<Output = T>) -> T {
@@ -107,11 +109,20 @@ impl Bucket {
         }
     }
 
+    /// Whether the Zarr sources were redefined at any moment from `time` on.
+    pub fn was_redefined_since(&self, time: Duration) -> bool {
+        match *self.metadata.lock() {
+            MetadataState::Redefined => true,
+            MetadataState::Restored(at) => at >= time,
+            MetadataState::AsPlanned | MetadataState::Settled => false,
+        }
+    }
+
     /// Undoes a change that redefined the Zarr sources, as their user would once told of it.
-    pub fn restore_metadata(&self) {
+    pub fn restore_metadata(&self, now: Duration) {
         let mut state = self.metadata.lock();
         if *state == MetadataState::Redefined {
-            *state = MetadataState::Settled;
+            *state = MetadataState::Restored(now);
             for (index, input, _) in self.zarr_inputs() {
                 self.put_source(index, zarr::metadata(&input.workload, None));
             }

@@ -328,8 +328,7 @@ fn failed_disks_are_blamed_for_a_job_that_fails_and_for_one_that_is_refused() {
         const CAUSE: &str = "scratch disks have failed on 1 of 1 nodes";
         report.has(&job_error(CAUSE))
             && report.has(&refusal(CAUSE))
-            && !report.has(&job_error("--memory"))
-            && !report.has(&refusal("--memory"))
+            && !report.log.contains("--memory")
     });
 }
 
