@@ -1,0 +1,216 @@
+"""Starts a cluster and its store, submits requests as users do, and checks the answers."""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+import uuid
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import xarray as xr
+
+from shared_archive import store
+from shared_archive.archive import DEFAULT_GRID, QUANTILES, Archive, coordinates
+from shared_archive.traffic import Request
+from support import Cluster, binary, gridshift
+
+REQUEST_TIMEOUT_S = 3600
+
+
+@dataclass(frozen=True)
+class Variant:
+    """One way to start local nodes."""
+
+    # The share of the archive that all nodes' local caches hold together.
+    cache_share: float = 0
+    # GRIDSHIFT_TUNING
+    tuning: str = ""
+    is_baseline: bool = False
+
+
+CONTAINED_OFF, SHARED_OFF = "scheduler.serves_contained=false", "scheduler.shares_scans=false"
+VARIANTS = {
+    "cache": Variant(0.25),
+    "no-cache": Variant(),
+    "cache-no-shared-scans": Variant(0.25, SHARED_OFF),
+    # Shared scans deliver their results by containment, so they are off too.
+    "cache-only": Variant(0.25, f"{CONTAINED_OFF},{SHARED_OFF}"),
+    "contained-only": Variant(0, SHARED_OFF),
+    "all-off": Variant(0, f"{CONTAINED_OFF},{SHARED_OFF}"),
+    "baseline": Variant(is_baseline=True),
+}
+
+
+@dataclass
+class Response:
+    request: Request
+    dest: str
+    began: float
+    ended: float
+    status: dict
+
+    @property
+    def wait_s(self) -> float:
+        return self.ended - self.began
+
+
+class Session:
+    """A client of a running cluster, whose S3 endpoint is that of `store.py`."""
+
+    def __init__(self, archive: Archive, cluster: str, results: str):
+        self.archive, self.cluster, self.results = archive, cluster, results
+        self._numbers = itertools.count()
+        self.use_new_source()
+
+    def use_new_source(self):
+        """From now on, reads the archive under a name that nothing has been cached for."""
+        self.source_name = uuid.uuid4().hex[:12]
+
+    def store_counts(self) -> dict:
+        """What the store has served of the present source."""
+        url = f"{os.environ['AWS_ENDPOINT_URL']}/counts/{self.source_name}"
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as reply:
+            return json.load(reply)
+
+    def status(self) -> dict:
+        return gridshift("status", self.cluster)
+
+    def run(self, request: Request) -> Response:
+        dest = f"{self.results}/{self.source_name}-{next(self._numbers)}"
+        (rows, columns), (tiles, codec) = request.slices(self.archive.grid), request.layout
+        tile = self.archive.grid[0] // tiles
+        began = time.time()
+        status = gridshift(
+            *("run", f"s3://{store.BUCKET}/{self.source_name}", dest, f"--cluster={self.cluster}"),
+            *(f"--user={request.user}", f"--var={request.variable}", f"--codec={codec}"),
+            f"--sel=time={request.years[0]}..{request.years[-1]}",
+            *(f"--isel=lat={rows.start}:{rows.stop}", f"--isel=lon={columns.start}:{columns.stop}"),
+            *(f"--chunks=time=year,lat={tile},lon={tile}", "--by=year"),
+            *reduce_flags(request.statistics),
+            timeout_s=REQUEST_TIMEOUT_S,
+        )
+        return Response(request, dest, began, time.time(), status)
+
+    def time_cold_request(self) -> float:
+        """The median time of the main job on input that nobody has read, after one to warm up."""
+        waits_s = []
+        for _ in range(4):
+            response = self.run(Request())
+            self.check(response)
+            waits_s.append(response.wait_s)
+            self.use_new_source()
+        return statistics.median(waits_s[1:])
+
+    def check(self, response: Response):
+        """Requires every label, count and value to equal NumPy's, bit for bit."""
+        request, result = response.request, xr.open_zarr(response.dest, chunks=None).load()
+        region = request.slices(self.archive.grid)
+
+        def require(found, expected, what: str):
+            if not np.array_equal(found, expected, equal_nan=True):
+                raise AssertionError(f"wrong {what} in {response.dest}: {request}")
+
+        require(result["time"].dt.year, request.years, "years")
+        for (dim, labels), part in zip(coordinates(self.archive.grid).items(), region, strict=True):
+            require(result[dim], labels[part], dim)
+        years = [self.archive.expected(request.variable, year) for year in request.years]
+        for name in (*request.statistics, "count"):
+            found = select_statistic(result, request.variable, name)
+            require(found, [year[name][region] for year in years], name)
+
+
+def reduce_flags(names: tuple[str, ...]) -> list[str]:
+    levels = ",".join(str(QUANTILES[name]) for name in names if name in QUANTILES)
+    others = [f"--reduce={name}" for name in names if name not in QUANTILES]
+    return [f"--reduce=quantile:{levels}", *others] if levels else others
+
+
+def select_statistic(result: xr.Dataset, variable: str, name: str) -> xr.DataArray:
+    long_name = f"{variable}_{'quantile' if name in QUANTILES else name}"
+    array = result[long_name if long_name in result else variable]
+    return array.sel(quantile=QUANTILES[name]) if "quantile" in array.dims else array
+
+
+def add_options(parser: argparse.ArgumentParser, variants: list[str]):
+    """The options that `open_session` needs."""
+    add = parser.add_argument
+    add("archive", type=Path, help="a folder; the archive is written there if it is not yet")
+    add("--grid", default=DEFAULT_GRID, help="of a new archive, which by default takes 6 GB")
+    add("--json", type=Path, help="where to save the figures")
+    add = parser.add_argument_group("on local nodes").add_argument
+    add("--variants", nargs="+", choices=VARIANTS, default=variants)
+    add("--baseline", type=Path, help="the older binary that the variant `baseline` runs")
+    add("--nodes", type=int, default=16)
+    add("--read-s", type=float, default=store.DEFAULT_READ_S, help="the time to serve two years")
+    add("--work", help="where the nodes keep their files")
+    add = parser.add_argument_group("on a running cluster").add_argument
+    add("--cluster", help="its nodes and this script have AWS_ENDPOINT_URL set to store.py")
+    add("--results", help="a folder or s3:// URL that its nodes can write to")
+
+
+def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    options = parser.parse_args()
+    if bool(options.cluster) != bool(options.results):
+        parser.error("--cluster and --results go together")
+    if options.cluster:
+        options.variants = ["cluster"]
+    if "baseline" in options.variants and not options.baseline:
+        parser.error("the variant `baseline` needs --baseline")
+    Archive.open_or_write(options.archive, options.grid)
+    return options
+
+
+@contextlib.contextmanager
+def open_session(options: argparse.Namespace, variant_name: str):
+    """Yields a session on `--cluster`, or else on new local nodes with a store of their own."""
+    archive = Archive(options.archive)
+    if options.cluster:
+        yield Session(archive, options.cluster, options.results)
+        return
+    variant = VARIANTS[variant_name]
+    with contextlib.ExitStack() as stack:
+        stack.callback(setattr, binary, "BINARY", binary.BINARY)
+        binary.BINARY = options.baseline.resolve() if variant.is_baseline else binary.BINARY
+        home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work)))
+        stack.enter_context(local_store(archive, options.read_s))
+        cache_bytes = int(variant.cache_share * archive.total_bytes / options.nodes)
+        cache = [f"--local-cache={cache_bytes}"] if cache_bytes else []
+        cluster = stack.enter_context(local_cluster(home, options.nodes, variant.tuning, *cache))
+        yield Session(archive, str(cluster.location), f"{home}/results")
+
+
+@contextlib.contextmanager
+def local_store(archive: Archive, read_s: float):
+    """Runs `store.py`, and points the AWS variables of this process and its children at it."""
+    command = [sys.executable, store.__file__, archive.folder, f"--read-s={read_s}"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*command, "--exit-with-stdin"], **pipes) as server:
+        os.environ |= {
+            "AWS_ENDPOINT_URL": server.stdout.readline().strip(),
+            "AWS_ACCESS_KEY_ID": "unchecked",
+            "AWS_SECRET_ACCESS_KEY": "unchecked",
+            "AWS_REGION": "us-east-1",
+            "AWS_ALLOW_HTTP": "true",
+        }
+        yield
+
+
+@contextlib.contextmanager
+def local_cluster(home: Path, nodes: int, tuning: str, *node_options):
+    """One-thread nodes, each on its own loopback address, so that they count as machines apart."""
+    budgets = ("--threads=1", "--memory=1GiB", "--scratch-budget=4GiB", "--cache=32GiB")
+    with Cluster(home, env={"GRIDSHIFT_TUNING": tuning} if tuning else {}) as cluster:
+        for number in range(1, nodes + 1):
+            (scratch := cluster.scratch / str(number)).mkdir()
+            own = (f"--listen=127.0.1.{number}:0", f"--scratch={scratch}")
+            cluster.add(1, *budgets, *own, *node_options)
+        yield cluster
