@@ -117,6 +117,20 @@ def test_an_epoch_that_xarray_misreads_is_refused(cluster, tmp_path, dest, units
     assert units in cluster.run(source, dest, "--by=day", "--reduce=mean", status=2)["error"]
 
 
+@pytest.mark.parametrize("reduction", ["mean", "median", "max"])
+def test_dates_whose_absence_xarray_would_read_as_a_date_are_refused(cluster, tmp_path, reduction):
+    def onsets(calendar):
+        attrs = {"units": "days since 2000-01-01", "calendar": calendar}
+        days = xr.Dataset({"onset": (("time", "x"), [[3.0, np.nan]] * 2, attrs)})
+        return write(days, tmp_path / calendar, {})
+
+    request = (f"--reduce={reduction}", "--over=time")
+    refusal = cluster.run(onsets("noleap"), tmp_path / "refused", *request, status=2)
+    assert "`onset` holds dates in the noleap calendar" in refusal["error"]
+    cluster.run(onsets("standard"), tmp_path / "out", *request)
+    assert open_zarr(tmp_path / "out")["onset"].isnull().values.tolist() == [False, True]
+
+
 def test_resample_groups_the_dimension_that_it_names(cluster, tmp_path, dest):
     dates = pd.date_range("2019-12-30", periods=4)
     labels = {"time": dates, "valid_time": dates + pd.Timedelta(days=1)}

@@ -1,6 +1,7 @@
 //! The attributes of a result: which of the source's are kept, and which are added, such as
 //! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
+use gridshift_grid::{Dtype, InvalidRequest};
 use gridshift_plan::{AxisRole, RequestFlags, Stage};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
@@ -83,6 +84,30 @@ pub(crate) fn of_array<'a>(
     let words: Vec<_> = dims.chain([reduction.cell_method()]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
     attributes
+}
+
+/// Refuses an `output` that would hold dates as floats, in a calendar that xarray decodes with
+/// cftime. That decodes the NaN of a cell without values as the epoch, which is a plausible date.
+pub(crate) fn check_empty_dates_are_visible(
+    source: &Attributes,
+    stage: &Stage,
+    output: OutputArray,
+) -> Result<(), InvalidRequest> {
+    let text = |key: &str| source.get(key).and_then(Value::as_str);
+    let calendar = text("calendar").unwrap_or("standard").to_lowercase();
+    let needs_cftime = text("units").is_some_and(|units| units.contains(" since "))
+        && !["standard", "gregorian", "proleptic_gregorian"].contains(&calendar.as_str());
+    let asked = stage.branch().reductions.iter().find(|it| it.name() == output.suffix);
+    let keeps_units = asked
+        .is_some_and(|it| matches!(it.spec().result, ResultType::Float | ResultType::InputValue));
+    if !(needs_cftime && keeps_units && output.dtype == Dtype::F64) {
+        return Ok(());
+    }
+    let problem = format!(
+        "holds dates in the {calendar} calendar, in which xarray would read a missing {} as a date",
+        output.suffix
+    );
+    Err(InvalidRequest::variable(&stage.name, problem, "leave it out, or store it as a duration"))
 }
 
 /// The attributes that still apply to values computed from an array with `source`'s.

@@ -127,6 +127,7 @@ impl<'a> ResultGroup<'a> {
             let arrays = ResultArray::all(variable, part);
             let count = arrays.last().map(ResultArray::name).unwrap_or_default();
             for array in &arrays {
+                attributes::check_empty_dates_are_visible(source, array.variable, array.field)?;
                 let of_coordinate =
                     |dim: &str| Some(&self.catalog.coordinates().get(dim)?.attributes);
                 let metadata = array.metadata(attributes::of_array(
