@@ -104,6 +104,30 @@ define_events! {
         compacts_eagerly: bool,
     } => DEBUG, "leader_started", "this node leads a sub-shuffle";
 
+    /// The leader has checked the cached results that hold its sub-shuffle, and begins to copy.
+    CopyStarted {
+        /// The sub-shuffle's label, such as its year.
+        label: String,
+        /// Whether the results only contain the sub-shuffle, so that it is decoded and encoded again.
+        is_derived: bool,
+        /// The number of cached results.
+        results: usize,
+        /// The number of nodes that copy.
+        nodes: usize,
+    } => DEBUG, "copy_started", "a sub-shuffle is being copied from the cache";
+
+    /// A node has failed to copy some shards from the cache, so other nodes will.
+    CopyReassigned {
+        /// The id of the node that failed.
+        node: String,
+    } => DEBUG, "copy_reassigned", "a node's part of a copy was given to others";
+
+    /// A cached result was gone, damaged or stale, so it is not used again until it is rewritten.
+    CachedResultRejected {
+        /// The name of its folder in the cache.
+        key: String,
+    } => DEBUG, "cached_result_rejected", "a cached result cannot be used";
+
     /// The leader has found owners for shards that had none.
     ShardsAssigned {
         /// The number of shards that got an owner.

@@ -40,4 +40,4 @@ pub use request::{
     AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, CountRules, Grouping, Layout,
     RequestFlags,
 };
-pub use sub_shuffle::SubShuffle;
+pub use sub_shuffle::{CommonCells, SubShuffle};

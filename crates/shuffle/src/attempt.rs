@@ -58,6 +58,12 @@ impl Task {
         arrays.sum()
     }
 
+    /// The number of the task's result files.
+    pub fn result_files(&self) -> u64 {
+        let arrays = output_arrays(&self.reduce, &self.encoding).len() as u64;
+        u64::from(self.sub_shuffle.shards()) * arrays
+    }
+
     /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes. To
     /// a sample, each is one independent draw.
     pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
@@ -74,22 +80,33 @@ impl Task {
 }
 
 /// How an attempt uses the result cache, or an earlier job's result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reuse {
     /// The gang computes the result, and does not cache it.
     Never,
     /// The gang computes the result, and also writes it to the cache under this key.
     Keep(CacheKey),
-    /// The leader copies the result from the cache. There are no members, and the sizing is unused.
+    /// The gang copies the result from the cache. Its nodes are no members, and the sizing is unused.
     Copy(CacheKey),
     /// DEST is expected to have a manifest already, and the leader only checks and publishes it.
     Found,
+    /// Like `Copy`, from cached results that differ from this one, but together contain it.
+    Derive(Vec<CacheKey>),
 }
 
 impl Reuse {
-    /// Whether the leader does the whole attempt alone.
-    pub fn needs_no_gang(self) -> bool {
-        matches!(self, Self::Copy(_) | Self::Found)
+    /// Whether the attempt shuffles nothing, and so needs no readers and owners.
+    pub fn needs_no_gang(&self) -> bool {
+        matches!(self, Self::Copy(_) | Self::Derive(_) | Self::Found)
+    }
+
+    /// The cached results that the attempt reads.
+    pub fn cached_sources(&self) -> &[CacheKey] {
+        match self {
+            Self::Copy(key) => std::slice::from_ref(key),
+            Self::Derive(keys) => keys,
+            _ => &[],
+        }
     }
 }
 

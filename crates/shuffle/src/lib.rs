@@ -36,6 +36,7 @@
 //! | `reader`, `owner` | The two ends of the data path. |
 //! | `wire` | Frames, links and control messages. |
 //! | `leader` | Assigns shards and batches, recovers from losses, and commits. |
+//! | `cached` | Makes a sub-shuffle's files from the result cache. |
 //! | `receipts` | The exactly-once check before a commit. |
 //! | `health` | Detection of stragglers and poison inputs. |
 //!
@@ -43,6 +44,7 @@
 //! [`gridshift_formats::SourceOpener`], so the simulation runs this same code.
 
 mod attempt;
+mod cached;
 mod config;
 mod health;
 mod leader;
@@ -53,6 +55,7 @@ mod wire;
 mod worker;
 
 pub use attempt::{Assignment, Attempt, Reuse, Task};
+pub use cached::ResultDescription;
 pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,

@@ -65,6 +65,7 @@ impl User {
     async fn submit(&self, workload: usize) -> JobId {
         let submission =
             self.sim.world.scenario.workloads[workload].submission(workload, &self.dest);
+        self.sim.bucket.auditor.lock().submitted.insert(self.dest.clone(), workload);
         loop {
             *self.submitted.lock() = self.sim.world.now();
             match self.client.submit(submission.clone()).await {

@@ -4,6 +4,8 @@
 //! ```text
 //!   cache/KEY/0, 1, 2 …   the result's files, written by their owners as they stage them
 //!   cache/KEY/entry       their checksums and the inputs' versions, written by the leader
+//!   cache/KEY/description what the result holds, for requests that it contains (journal 067)
+//!   cache/KEY/versions    each input's version, if such a request may need only some of them
 //! ```
 //!
 //! Nothing here is synced, retried or trusted. An entry is checked against its own checksum and the
@@ -23,8 +25,11 @@ use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Counts, Manifest, VersionDigest, commit::records::envelope, fs::NoSync, is_full};
+use crate::{
+    Counts, Manifest, Version, VersionDigest, commit::records::envelope, fs::NoSync, is_full,
+};
 
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
@@ -42,8 +47,10 @@ impl fmt::Display for CacheKey {
 /// The description of one cached result: its manifest, without what ties that to one DEST.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CacheEntry {
-    key: CacheKey,
-    versions: VersionDigest,
+    /// The key that the entry was written under.
+    pub key: CacheKey,
+    /// The versions of the inputs that the result was computed from.
+    pub versions: VersionDigest,
     /// The job that computed the result.
     pub job: u64,
     /// The result's element counts.
@@ -52,13 +59,6 @@ pub struct CacheEntry {
     pub valid_by_period: Vec<u64>,
     /// The length and the checksum of each file, in the manifest's order.
     pub files: Vec<(u64, u64)>,
-}
-
-impl CacheEntry {
-    /// Whether the result was computed from inputs with exactly these versions.
-    pub fn is_from(&self, versions: VersionDigest) -> bool {
-        self.versions == versions
-    }
 }
 
 /// The result cache of one cluster. On a file system, only the nodes' own account can enter it.
@@ -103,6 +103,32 @@ impl Cache {
     pub async fn entry(&self, key: CacheKey) -> Option<CacheEntry> {
         let bytes = self.read(&path(key, "entry"), MAX_ENTRY_BYTES).await?;
         envelope::decode(&bytes).ok().filter(|entry: &CacheEntry| entry.key == key)
+    }
+
+    /// Stores the `description` of the result under `key`, with a checksum. A failure is ignored.
+    pub async fn put_description(&self, key: CacheKey, mut description: Vec<u8>) {
+        description.extend(description_checksum(key, &description));
+        self.write(&path(key, "description"), description.into()).await;
+    }
+
+    /// The description under `key`, unless it is absent, damaged or longer than `max_bytes`.
+    pub async fn description(&self, key: CacheKey, max_bytes: u64) -> Option<Bytes> {
+        let stored = self.read(&path(key, "description"), max_bytes + 8).await?;
+        let (description, checksum) = stored.split_last_chunk()?;
+        (*checksum == description_checksum(key, description)).then(|| stored.slice_ref(description))
+    }
+
+    /// Stores the `versions` of all inputs of the result under `key`. A failure is ignored.
+    pub async fn put_versions(&self, key: CacheKey, versions: &[Version]) {
+        let bytes = versions.iter().flat_map(|version| version.0.to_le_bytes());
+        self.write(&path(key, "versions"), bytes.collect()).await;
+    }
+
+    /// The versions of the result's so many `inputs`. The caller must verify them by the entry.
+    pub async fn versions(&self, key: CacheKey, inputs: usize) -> Option<Vec<Version>> {
+        let stored = self.read(&path(key, "versions"), 8 * inputs as u64).await?;
+        let versions = stored.as_chunks().0.iter().map(|it| Version(u64::from_le_bytes(*it)));
+        (versions.len() == inputs).then(|| versions.collect())
     }
 
     /// Reads one of the entry's files. The caller must verify its checksum.
@@ -178,6 +204,11 @@ impl Cache {
 
 fn path(key: CacheKey, name: impl fmt::Display) -> Path {
     format!("{key}/{name}").into()
+}
+
+/// It depends on the key, so that a description in another result's folder counts as damaged.
+fn description_checksum(key: CacheKey, description: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(description, key.0 as u64).to_le_bytes()
 }
 
 fn transfer_time(bytes: u64) -> Duration {

@@ -32,11 +32,13 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream};
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
-use gridshift_storage::panics;
-use gridshift_tuning::Timeouts;
+use gridshift_shuffle::ResultDescription;
+use gridshift_storage::{CacheKey, panics};
+use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::api::ClusterSnapshot;
@@ -56,6 +58,9 @@ use crate::{
     meta_store::MetaStore,
     protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
 };
+
+/// How many descriptions of cached results are read at once.
+const MAX_DESCRIPTIONS_IN_FLIGHT: usize = 32;
 
 /// What a node gives to each coordinator that it starts.
 #[derive(Clone)]
@@ -216,10 +221,15 @@ impl Coordinator {
         let closing = timeout(timeouts.peer(), closing).await.unwrap_or_default();
         let cached = timeout(timeouts.optional_listing(), store.cache.list()).await;
 
+        let cached = cached.ok().flatten().unwrap_or_default();
+        let newest = cached.iter().map(|&(key, _)| key).collect();
+        let descriptions = self.read_descriptions(newest, timeouts.optional_listing()).await;
+
         let (now, seed) = (Instant::now(), context.scope.host().random());
         let mut scheduler =
             Scheduler::new(now, lease.holder.id, lease.term, timeouts, sharing, seed);
-        scheduler.on_cache_listed(cached.ok().flatten().unwrap_or_default());
+        scheduler.on_cache_listed(cached);
+        scheduler.on_descriptions_read(descriptions);
         scheduler.take_over(now, jobs, lease.nodes, lease.largest_nodes);
         for id in closing {
             // The finalizer will replace this reason with the one in `closing/`.
@@ -231,6 +241,25 @@ impl Coordinator {
             context.scheduler.update(Scheduler::on_tick);
             sleep(timeouts.coordinator_tick()).await;
         }
+    }
+
+    /// Reads the descriptions of the first of these cached results: as many as `time` allows, and as
+    /// the index has memory for.
+    async fn read_descriptions(
+        &self,
+        keys: Vec<CacheKey>,
+        time: Duration,
+    ) -> Vec<(CacheKey, Option<ResultDescription>)> {
+        let cache = &self.context.store.cache;
+        let read = |key| async move { (key, ResultDescription::load(cache, key).await) };
+        let all = stream::iter(keys).map(read).buffered(MAX_DESCRIPTIONS_IN_FLIGHT);
+        let mut left_bytes = Some(tuning().scheduler.description_index_bytes);
+        let fitting = all.take_while(move |(_, description)| {
+            let bytes = description.as_ref().map_or(0, ResultDescription::memory_bytes);
+            left_bytes = left_bytes.and_then(|left| left.checked_sub(bytes));
+            std::future::ready(left_bytes.is_some())
+        });
+        fitting.take_until(sleep(time)).collect().await
     }
 
     /// Ends the open jobs that a client has cancelled without a coordinator.
@@ -265,6 +294,9 @@ impl Coordinator {
             if let Ok(Some(cached)) = timeout(interval, store.cache.list()).await {
                 scheduler.update(|it, _| it.on_cache_listed(cached));
             }
+            let unread = scheduler.read(Scheduler::unread_descriptions).unwrap_or_default();
+            let descriptions = self.read_descriptions(unread, interval).await;
+            scheduler.update(|it, _| it.on_descriptions_read(descriptions));
         }
     }
 }

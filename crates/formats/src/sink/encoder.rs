@@ -1,5 +1,7 @@
 //! The interface through which an owner turns finished tiles into files.
 
+use std::io;
+
 use gridshift_grid::{Shard, Tile};
 
 use crate::{ChunkCompressor, Result};
@@ -14,7 +16,7 @@ use crate::{ChunkCompressor, Result};
 /// - Methods block, and must compute only on the calling thread.
 /// - The owner reserves memory by the bounds given here, before it encodes anything.
 /// - The same chunk must give the same bytes on every machine, whatever `out` held before.
-/// - The methods with defaults only save memory, or serve formats that have an index.
+/// - The methods with defaults only save memory or work, or serve formats that have an index.
 ///
 /// # Example
 ///
@@ -88,6 +90,30 @@ pub trait TileEncoder: Send + Sync {
     /// [`can_stream`](Self::can_stream). It allocates at most [`overhead_bytes`](Self::overhead_bytes).
     fn compressor(&self, _chunk_bytes: u64) -> Result<ChunkCompressor> {
         unreachable!("this encoder cannot stream")
+    }
+
+    /// Whether it can [`decode`](Self::decode). If so, a cached result serves the requests that it
+    /// contains, and not only those that are identical.
+    fn can_decode(&self) -> bool {
+        false
+    }
+
+    /// The inverse of [`encode`](Self::encode). It fills `chunk` with one field of `tile`, from the
+    /// `file` of the shard in which the tile has this `place`. The padding may be left unwritten.
+    fn decode(
+        &self,
+        _field: usize,
+        _tile: &Tile,
+        _place: &[u64],
+        _file: &[u8],
+        _chunk: &mut [u8],
+    ) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// The most that decoding a chunk of `chunk_bytes` allocates.
+    fn decoding_bytes(&self, _chunk_bytes: u64) -> u64 {
+        0
     }
 
     /// The index that ends `shard`'s file, given the `lengths` of its tiles' encoded chunks.

@@ -1,6 +1,7 @@
 //! The unit that is run, committed and resumed by itself.
 
 mod axis_slice;
+mod cells;
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::axis_slice::{AxisGroups, AxisSlice};
+pub use self::cells::CommonCells;
 
 /// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
 /// it a partial rechunk. It is complete without its plan, and small enough to send to every node.
@@ -111,6 +113,11 @@ impl SubShuffle {
     /// The number of shards.
     pub fn shards(&self) -> u32 {
         self.volume(AxisSlice::shards) as u32
+    }
+
+    /// The most tiles in one shard.
+    pub fn max_tiles_per_shard(&self) -> u32 {
+        self.volume(|slice| length(&slice.tiles_in(0))) as u32
     }
 
     /// The shard with this number.

@@ -1,84 +1,143 @@
-//! Staging a sub-shuffle's files from the result cache, in place of computing them (journal 013).
+//! Staging a sub-shuffle's files from the result cache, in place of computing them (journals 013 and
+//! 067).
+//!
+//! The leader checks the cache's entries, and then all nodes of the gang take batches of shards from
+//! one work queue. A node that fails is given no more, and its batches go back in the queue.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_reduce::output_arrays;
-use gridshift_runtime::{Priority, Scope};
-use gridshift_storage::{
-    CacheKey, Claim, Costs, Destination, Manifest, ResultFile, Staged, Version, VersionDigest,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
 };
-use gridshift_tuning::tuning;
+
+use futures::future::{join_all, try_join_all};
+use gridshift_events::Event;
+use gridshift_runtime::{Peer, Rpc};
+use gridshift_storage::{Claim, Costs, Counts, Destination, Manifest, Version, VersionDigest};
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::Outcome;
-use crate::{Attempt, owner::StagingWrites, worker::WorkerContext};
+use crate::{
+    cached::{CachedEntries, CopiedShards, ShardCopier},
+    wire::CopyShards,
+};
 
-/// A leader's copy of a cached result. It needs no gang and no CPU permit.
+/// How many batches a node works on at once, so that it is not idle while one of them ends.
+const BATCHES_PER_NODE: usize = 2;
+
+/// A leader's copy from the cache.
 pub(super) struct CacheRestore<'a> {
-    pub worker: &'a WorkerContext,
-    pub scope: &'a Scope,
-    pub attempt: &'a Attempt,
+    pub copier: ShardCopier,
+    pub gang: &'a watch::Sender<Vec<Peer>>,
     pub dest: &'a Destination,
     pub claim: Claim,
-    pub priority: &'a Priority,
+}
+
+/// The batches of shards that nobody works on, and those that are staged.
+struct CopyQueue {
+    waiting: Mutex<VecDeque<Range<u32>>>,
+    /// By their first shards.
+    staged: Mutex<BTreeMap<u32, CopiedShards>>,
+}
+
+impl CopyQueue {
+    fn take(&self) -> Option<Range<u32>> {
+        self.waiting.lock().pop_front()
+    }
 }
 
 impl CacheRestore<'_> {
-    /// Stages all files, if the cache has them for exactly these `input_versions`.
+    /// Stages all files, if the cache has their values for exactly these `input_versions`.
     pub async fn stage(
         &self,
-        key: CacheKey,
         input_versions: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
     ) -> Result<Manifest, Outcome> {
-        let (task, write_id) = (&self.attempt.task, self.scope.host().random());
-        let (cache, memory) = (&self.worker.cache, &self.worker.budgets.memory);
-        let fields = output_arrays(&task.reduce, &task.encoding).len();
-        let (entry, versions) = futures::join!(cache.entry(key), input_versions);
-        let versions = VersionDigest::of(&versions?);
-        let entry = entry.filter(|entry| {
-            entry.is_from(versions)
-                && entry.files.len() == task.sub_shuffle.shards() as usize * fields
-                && entry.files.iter().all(|&(len, _)| len <= memory.capacity())
-        });
-        let entry = &entry.ok_or(Outcome::CacheMiss)?;
+        let ShardCopier { worker, scope, attempt, priority } = &self.copier;
+        let (entries, versions) =
+            futures::join!(CachedEntries::load(worker, attempt), input_versions);
+        let (versions, entries) = (versions?, entries?);
+        entries.check_versions(worker, priority, &attempt.task, &versions).await?;
 
-        let (claim, index) = (self.claim, task.sub_shuffle.index);
-        let writes = &StagingWrites::begin(self.scope, self.dest, claim, index);
-        let copy = |number: usize| async move {
-            let (len, checksum) = entry.files[number];
-            let reservation = self.worker.budgets.memory_queue.reserve(len, self.priority).await;
-            // The store allocates the bytes. An empty buffer holds their reservation, so that the
-            // buffer pool counts it and evicts as much free memory.
-            let reservation = self.worker.budgets.buffer_pool.buffer(reservation, 0);
-            let bytes = cache.file(entry, number).await.ok_or(Outcome::CacheMiss)?;
-            let shard = task.sub_shuffle.shard((number / fields) as u32);
-            let key = task.encoder.key(number % fields, &shard);
-            let sum = || (ResultFile::new(key, bytes), reservation);
-            let (file, reservation) = if len <= tuning().gang.max_inline_checksum_bytes {
-                sum()
-            } else {
-                self.scope.blocking(sum).await
-            };
-            if file.checksum != checksum {
-                return Err(Outcome::CacheMiss);
+        let CopiedShards { files, valid_by_period } = self.stage_all(&entries).await?;
+        let sub_shuffle = &attempt.task.sub_shuffle;
+        let (counts, valid_by_period) = match &entries {
+            CachedEntries::Same(entry) => (entry.counts, entry.valid_by_period.clone()),
+            // Each element is in one cell, and the seal of that cell's result counted it once.
+            CachedEntries::Containing(_) => {
+                let (all, valid) = (sub_shuffle.elements(), valid_by_period.iter().sum());
+                (Counts { planned: all, read: all, received: all, valid }, valid_by_period)
             }
-            let stage = |dest: Destination| async move {
-                let _reservation = reservation;
-                dest.stage(claim, index, write_id, file).await
-            };
-            Ok(writes.add(stage).await?)
         };
-        let copies =
-            stream::iter(0..entry.files.len()).map(copy).buffered(tuning().gang.max_restored_files);
-        let files: Vec<Staged> = copies.try_collect().await?;
         Ok(Manifest {
-            sub_shuffle: task.sub_shuffle.index,
-            label: task.sub_shuffle.label.clone(),
-            job: entry.job,
-            write_id,
-            counts: entry.counts,
-            valid_by_period: entry.valid_by_period.clone(),
+            sub_shuffle: sub_shuffle.index,
+            label: sub_shuffle.label.clone(),
+            job: entries.job(),
+            write_id: scope.host().random(),
+            counts,
+            valid_by_period,
             costs: Costs { bytes_written: files.iter().map(|f| f.len).sum(), ..Costs::default() },
-            versions,
+            versions: VersionDigest::of(&versions),
             files,
         })
+    }
+
+    async fn stage_all(&self, entries: &CachedEntries) -> Result<CopiedShards, Outcome> {
+        let ShardCopier { worker, attempt, .. } = &self.copier;
+        let waiting = Mutex::new(self.copier.batches().collect());
+        let queue = &CopyQueue { waiting, staged: Mutex::default() };
+        let (gang, digests) = (self.gang.borrow().clone(), &entries.digests());
+        Event::CopyStarted {
+            label: attempt.task.sub_shuffle.label.clone(),
+            is_derived: matches!(entries, CachedEntries::Containing(_)),
+            results: digests.len(),
+            nodes: gang.len(),
+        }
+        .emit();
+
+        let here = || try_join_all((0..BATCHES_PER_NODE).map(|_| self.work_here(entries, queue)));
+        let others = gang.iter().filter(|peer| peer.id != worker.me.id);
+        let others = (0..BATCHES_PER_NODE).flat_map(|_| others.clone());
+        let elsewhere =
+            join_all(others.map(|peer| self.work_on(peer, digests, queue)).collect::<Vec<_>>());
+        futures::try_join!(here(), async { Ok(elsewhere.await) })?;
+        // Other nodes may have given batches back after this one had found the queue empty.
+        here().await?;
+
+        let mut all = CopiedShards::default();
+        std::mem::take(&mut *queue.staged.lock()).into_values().for_each(|it| all.append(it));
+        Ok(all)
+    }
+
+    /// Stages batches on this node until none is waiting.
+    async fn work_here(&self, entries: &CachedEntries, queue: &CopyQueue) -> Result<(), Outcome> {
+        while let Some(shards) = queue.take() {
+            let copied = self.copier.stage(entries, self.dest, self.claim, shards.clone()).await?;
+            queue.staged.lock().insert(shards.start, copied);
+        }
+        Ok(())
+    }
+
+    /// Has `peer` stage batches until none is waiting, or it fails or leaves the gang. Its failure
+    /// may be its own, so only the leader's failure ends the copy.
+    async fn work_on(&self, peer: &Peer, digests: &[VersionDigest], queue: &CopyQueue) {
+        let ShardCopier { worker, scope, attempt, .. } = &self.copier;
+        let mut gang = self.gang.subscribe();
+        while let Some(shards) = queue.take() {
+            let (first, digests) = (shards.start, digests.to_vec());
+            let request = CopyShards { attempt: attempt.id, shards, digests };
+            let call = request.call(scope.host(), &peer.address, worker.timeouts.copy_batch());
+            let copied = tokio::select! {
+                biased;
+                _ = gang.wait_for(|gang| gang.iter().all(|it| it.id != peer.id)) => None,
+                response = call => {
+                    response.inspect_err(|error| worker.note_failure(peer.id, error)).ok().flatten()
+                }
+            };
+            let Some(copied) = copied else {
+                Event::CopyReassigned { node: peer.id.to_string() }.emit();
+                return queue.waiting.lock().push_back(request.shards);
+            };
+            queue.staged.lock().insert(first, copied);
+        }
     }
 }

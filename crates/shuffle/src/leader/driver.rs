@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     Assignment, Attempt, Compaction, Reuse, Sizing, Wait,
+    cached::{self, ShardCopier},
     config::Batches,
     health::{PoisonTracker, poison_error},
     owner::StagingWrites,
@@ -162,7 +163,7 @@ impl LeaderDriver {
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
-            let manifest = self.compute(&inputs, &mut actions).await?;
+            let (manifest, _) = self.compute(&inputs, &mut actions).await?;
             return Ok(Outcome::of(&manifest, None));
         };
         let mut committing = timer.waiting(Activity::Committing);
@@ -171,7 +172,7 @@ impl LeaderDriver {
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };
         let slot = StagingWrites::begin(&self.scope, &dest, claim, index).add(open).await?;
-        let (committed, kept_bytes) = match (slot, attempt.reuse) {
+        let (committed, kept_bytes) = match (slot, &attempt.reuse) {
             // An earlier leader of this same job wrote the manifest, and has checked the inputs.
             (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
             (Slot::Committed(committed), _) => {
@@ -181,19 +182,19 @@ impl LeaderDriver {
                 (committed, None)
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
-            (Slot::Open, Reuse::Copy(key)) => {
-                let Self { worker, scope, priority, .. } = &**self;
-                let restore = CacheRestore { worker, scope, attempt, dest: &dest, claim, priority };
-                let manifest = restore.stage(key, inputs.versions()).await?;
+            (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
+                let (copier, gang) = (self.copier(), &self.gang);
+                let restore = CacheRestore { copier, gang, dest: &dest, claim };
+                let manifest = restore.stage(inputs.versions()).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_source().await?;
                 (dest.commit(claim, manifest).await?, None)
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
                 drop(committing);
-                let manifest = self.compute(&inputs, &mut actions).await?;
+                let (manifest, versions) = self.compute(&inputs, &mut actions).await?;
                 committing = timer.waiting(Activity::Committing);
-                self.commit(&dest, claim, manifest).await?
+                self.commit(&dest, claim, manifest, &versions).await?
             }
         };
         dest.publish(&committed).await?;
@@ -201,15 +202,25 @@ impl LeaderDriver {
         Ok(Outcome::of(committed.manifest(), kept_bytes))
     }
 
-    /// Leads the gang through the shuffle, and seals its receipts.
+    fn copier(&self) -> ShardCopier {
+        let (worker, scope) = (self.worker.clone(), self.scope.clone());
+        ShardCopier {
+            worker,
+            scope,
+            attempt: self.attempt.clone(),
+            priority: self.priority.clone(),
+        }
+    }
+
+    /// Leads the gang through the shuffle, and seals its receipts. Also returns the inputs' versions.
     async fn compute(
         self: &Arc<Self>,
         inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
-    ) -> Result<Manifest, Outcome> {
+    ) -> Result<(Manifest, Vec<Version>), Outcome> {
         self.start_state_machine().await;
         let (receipts, versions) = self.shuffle(inputs, actions).await?;
-        self.seal(receipts, versions).await
+        Ok((self.seal(receipts, versions.clone()).await?, versions))
     }
 
     /// Creates the state machine, and starts the task that ticks it.
@@ -340,10 +351,11 @@ impl LeaderDriver {
         dest: &Destination,
         claim: Claim,
         manifest: Manifest,
+        versions: &[Version],
     ) -> Result<(Committed, Option<u64>), Outcome> {
         let caching = async {
             let Reuse::Keep(key) = self.attempt.reuse else { return None };
-            self.worker.cache.put_entry(key, &manifest).await
+            cached::keep(&self.worker.cache, key, &self.attempt.task, &manifest, versions).await
         };
         let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), caching);
         Ok((committed?, kept_bytes))

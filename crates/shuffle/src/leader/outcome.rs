@@ -1,7 +1,7 @@
 //! What a leader tells the coordinator.
 
 use gridshift_runtime::NodeId;
-use gridshift_storage::{Costs, Counts, Manifest};
+use gridshift_storage::{CacheKey, Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,10 @@ pub enum Outcome {
         /// What the result takes in the cache, if this leader put it there.
         kept_bytes: Option<u64>,
     },
-    /// A cache miss: the result to be reused is gone, or its inputs have changed.
+    /// What was to be reused is not there: a manifest in DEST, or cached results that contain this one.
     CacheMiss,
+    /// This cached result is gone or damaged, or its inputs have changed.
+    BadCacheEntry(CacheKey),
     /// This leader cannot go on. Another may, and the gang keeps all that it holds.
     Resigned(String),
     /// The store denies this leader access. Another leader may have it.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use gridshift_formats::ResultEncoder;
-use gridshift_grid::Tile;
+use gridshift_grid::{Shard, Tile};
 use gridshift_reduce::OutputArray;
-use gridshift_runtime::{Buffer, Reservation, size_class};
+use gridshift_runtime::{Buffer, BufferPool, Reservation, size_class};
 use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
 
@@ -39,11 +39,13 @@ fn chunk_start(encoder: &ResultEncoder, chunk_bytes: u64, tiles: usize) -> u64 {
     encoder.headroom_bytes(chunk_bytes).unwrap_or(file_bytes.next_multiple_of(64))
 }
 
-fn encoding_bytes(encoder: &ResultEncoder, fields: &[OutputArray], tile: &Tile) -> u64 {
-    fields.iter().map(|field| encoder.overhead_bytes(chunk_bytes(field, tile))).max().unwrap_or(0)
-}
-
 impl ShardBuffers {
+    /// The part of [`Self::bytes`] that is given back once the files are made.
+    pub fn encoding_bytes(encoder: &ResultEncoder, fields: &[OutputArray], tile: &Tile) -> u64 {
+        let overheads = fields.iter().map(|field| encoder.overhead_bytes(chunk_bytes(field, tile)));
+        overheads.max().unwrap_or(0)
+    }
+
     /// The room for a shard of so many `tiles`, whose chunks are all shaped like `tile`'s.
     pub fn bytes(
         encoder: &ResultEncoder,
@@ -53,17 +55,19 @@ impl ShardBuffers {
     ) -> u64 {
         let chunks = fields.iter().map(|field| chunk_bytes(field, tile));
         let files = chunks.map(|bytes| size_class(chunk_start(encoder, bytes, tiles) + bytes));
-        files.sum::<u64>() + encoding_bytes(encoder, fields, tile)
+        files.sum::<u64>() + Self::encoding_bytes(encoder, fields, tile)
     }
 
-    fn carve(
-        context: &AttemptContext,
+    /// Takes [`Self::bytes`] from `reservation`.
+    pub fn carve(
+        encoder: &ResultEncoder,
+        fields: &[OutputArray],
+        buffer_pool: &Arc<BufferPool>,
         reservation: &mut Reservation,
         tile: &Tile,
         tiles: usize,
     ) -> Self {
-        let (encoder, buffer_pool) = (&context.attempt.task.encoder, &context.budgets.buffer_pool);
-        let files = context.fields.iter().map(|field| {
+        let files = fields.iter().map(|field| {
             let bytes = chunk_bytes(field, tile);
             let start = chunk_start(encoder, bytes, tiles);
             FileBuffer {
@@ -76,16 +80,21 @@ impl ShardBuffers {
         Self {
             files: files.collect(),
             _encoding: buffer_pool
-                .buffer(reservation.split(encoding_bytes(encoder, &context.fields, tile)), 0),
+                .buffer(reservation.split(Self::encoding_bytes(encoder, fields, tile)), 0),
         }
     }
 
-    fn chunks(&mut self) -> Vec<&mut [u8]> {
+    /// Where the next tile's chunk of each field must be written.
+    pub fn chunks(&mut self) -> Vec<&mut [u8]> {
         self.files.iter_mut().map(|file| &mut file.buffer[file.chunk_start..]).collect()
     }
 
     /// Appends the chunks to their files.
-    fn encode(&mut self, encoder: &ResultEncoder, tile: &Tile) -> Result<(), ShardError> {
+    pub fn encode(
+        &mut self,
+        encoder: &ResultEncoder,
+        tile: &Tile,
+    ) -> gridshift_formats::Result<()> {
         for (field, file) in self.files.iter_mut().enumerate() {
             let len = if file.in_place {
                 encoder.encode_in_place(field, &mut file.buffer, file.chunk_start)
@@ -99,12 +108,13 @@ impl ShardBuffers {
         Ok(())
     }
 
-    fn into_files(self, encoder: &ResultEncoder, shard: &OwnedShard) -> Vec<ResultFile> {
+    /// Ends each file with its index.
+    pub fn into_files(self, encoder: &ResultEncoder, shard: &Shard) -> Vec<ResultFile> {
         let files = self.files.into_iter().enumerate().map(|(field, mut file)| {
-            let (end, index) = (file.end(), encoder.shard_index(&shard.shard, &file.lengths));
+            let (end, index) = (file.end(), encoder.shard_index(shard, &file.lengths));
             file.buffer[end..][..index.len()].copy_from_slice(&index);
             let bytes = Bytes::from_owner(file.buffer).slice(..end + index.len());
-            ResultFile::new(encoder.key(field, &shard.shard), bytes)
+            ResultFile::new(encoder.key(field, shard), bytes)
         });
         files.collect()
     }
@@ -196,7 +206,14 @@ fn finish(
 ) -> Result<(Receipt, Vec<ResultFile>), ShardError> {
     let encoder = &context.attempt.task.encoder;
     let first = context.sub_shuffle().tile(shard.shard.tiles[0].0);
-    let mut buffers = ShardBuffers::carve(context, &mut reservation, &first, shard.tiles.len());
+    let mut buffers = ShardBuffers::carve(
+        encoder,
+        &context.fields,
+        &context.budgets.buffer_pool,
+        &mut reservation,
+        &first,
+        shard.tiles.len(),
+    );
     let workspaces = reservation.into_pool();
     let mut receipt = Receipt { shard: shard.index, ..Receipt::default() };
     for tile in &shard.tiles {
@@ -208,5 +225,5 @@ fn finish(
         receipt.add_tile(tile.summary, finished);
         buffers.encode(encoder, tile.tile())?;
     }
-    Ok((receipt, buffers.into_files(encoder, shard)))
+    Ok((receipt, buffers.into_files(encoder, &shard.shard)))
 }

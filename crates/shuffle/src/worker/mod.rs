@@ -16,13 +16,16 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_formats::SourceOpener;
-use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Rpc, Sandbox, Scope, Stream};
+use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
 use gridshift_storage::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
 use gridshift_tuning::{TUNING_VARIABLE, Timeouts, tuning};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::timeout,
+};
 use tokio_util::sync::DropGuard;
 
 use self::member::Member;
@@ -31,9 +34,10 @@ pub(crate) use self::{
 };
 use crate::{
     Assignment, Attempt, LeaderStatus,
+    cached::{CopiedShards, ShardCopier},
     leader::LeaderDriver,
     wire::{
-        Leaving, PollLeader, Report,
+        CopyShards, Leaving, PollLeader, Report,
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
@@ -43,6 +47,8 @@ pub struct Worker {
     context: Arc<WorkerContext>,
     scope: Scope,
     attempts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
+    /// Signalled whenever the node has been given its assignments.
+    assigned: Notify,
 }
 
 /// This node's roles in one attempt. Dropping a role's guard cancels its tasks.
@@ -52,6 +58,8 @@ struct AttemptHandle {
     member: Option<(Arc<Member>, DropGuard)>,
     /// `None` unless this node leads the attempt.
     leader: Option<(Arc<LeaderDriver>, DropGuard)>,
+    /// The priority of the shards that this node copies from the cache for the leader.
+    priority: Priority,
     /// The panic boundary around both roles.
     scope: (Scope, DropGuard),
     /// Set once a panic has ended the roles, or if they cannot start. It fails the job.
@@ -109,7 +117,7 @@ impl Worker {
                 shared.recorder.trim();
             }
         });
-        Self { context, scope, attempts: Mutex::default() }
+        Self { context, scope, attempts: Mutex::default(), assigned: Notify::new() }
     }
 
     /// Signalled when [`Self::status`] has changed in a way that the coordinator should learn at
@@ -130,6 +138,7 @@ impl Worker {
                     .or_insert_with(|| self.start_attempt(attempt, assignment));
             }
             let Some(handle) = attempts.get_mut(&assignment.attempt) else { continue };
+            handle.priority.set(assignment.priority);
             if let Some((member, _)) = &handle.member {
                 member.reassign(assignment);
             }
@@ -151,6 +160,7 @@ impl Worker {
                 None => {}
             }
         }
+        self.assigned.notify_waiters();
     }
 
     /// Cancels all work before a clean exit. Within `deadline`, tells the leaders so and removes
@@ -186,7 +196,15 @@ impl Worker {
             let (scope, guard) = scope.0.child();
             (Member::start(self.context.clone(), scope, attempt.clone(), assignment), guard)
         });
-        AttemptHandle { attempt: attempt.clone(), member, leader: None, scope, fatal_error }
+        let priority = Priority::new(attempt.job, assignment.priority);
+        AttemptHandle {
+            attempt: attempt.clone(),
+            member,
+            leader: None,
+            priority,
+            scope,
+            fatal_error,
+        }
     }
 
     /// The error for an `attempt` that was sized under other tuning than this node's.
@@ -249,7 +267,34 @@ impl Worker {
         }
     }
 
-    /// Handles a member's call to its leader. `None` if `request` is for another method.
+    /// Stages shards from the cache for the leader of an attempt, inside that attempt's scope.
+    async fn copy_shards(&self, request: CopyShards) -> Option<CopiedShards> {
+        // The leader may have heard of the attempt before this node has.
+        let assigned = async {
+            loop {
+                let changed = self.assigned.notified();
+                if let Some(handle) = self.attempts.lock().get(&request.attempt) {
+                    return handle.fatal_error.get().is_none().then(|| ShardCopier {
+                        worker: self.context.clone(),
+                        scope: handle.scope.0.clone(),
+                        attempt: handle.attempt.clone(),
+                        priority: handle.priority.clone(),
+                    });
+                }
+                changed.await;
+            }
+        };
+        let copier = timeout(self.context.timeouts.rpc(), assigned).await.ok()??;
+        // The work stops if the leader stops waiting for it.
+        let ((scope, _guard), (done, copied)) = (copier.scope.child(), oneshot::channel());
+        scope.spawn(async move {
+            done.send(copier.stage_for_leader(&request.digests, request.shards).await).ok();
+        });
+        let copied = copied.await.ok()?;
+        copied.inspect_err(|why| tracing::debug!(?why, "shards were not copied")).ok()
+    }
+
+    /// Handles a call between the nodes of a gang. `None` if `request` is for another method.
     pub async fn handle_rpc(&self, request: &[u8]) -> Option<Bytes> {
         let leader = |attempt| Some(self.attempts.lock().get(&attempt)?.leader.as_ref()?.0.clone());
         if let Some(report) = Report::decode_request(request) {
@@ -260,6 +305,9 @@ impl Worker {
         if let Some(Leaving { attempt, node }) = Leaving::decode_request(request) {
             leader(attempt).inspect(|leader| leader.on_leaving(node));
             return Some(Leaving::encode_response(&()));
+        }
+        if let Some(request) = CopyShards::decode_request(request) {
+            return Some(CopyShards::encode_response(&self.copy_shards(request).await));
         }
         let PollLeader { attempt, node } = PollLeader::decode_request(request)?;
         Some(PollLeader::encode_response(&async { leader(attempt)?.long_poll(node).await }.await))

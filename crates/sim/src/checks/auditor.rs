@@ -110,6 +110,8 @@ struct AuditedDest {
 
 pub(crate) struct Auditor {
     sources: Vec<String>,
+    /// The index of the workload that was last submitted to each DEST.
+    pub submitted: BTreeMap<String, usize>,
     dests: BTreeMap<String, AuditedDest>,
     /// Jobs whose users have been told that they ended.
     pub ended: BTreeSet<u64>,
@@ -123,7 +125,7 @@ impl Auditor {
     pub fn new(scenario: &Scenario) -> Self {
         let sources = scenario.workloads.iter().enumerate().map(|(at, w)| w.source(at)).collect();
         let (dests, ended, manifests, successes) = Default::default();
-        Self { sources, dests, ended, manifests, successes }
+        Self { sources, submitted: BTreeMap::new(), dests, ended, manifests, successes }
     }
 
     pub fn write(
@@ -133,12 +135,15 @@ impl Auditor {
         bytes: Bytes,
         by_coordinator: bool,
     ) -> Result<(), Violation> {
+        let submitted = self.submitted.get(dest).copied();
         let dest = self.dests.entry(dest.to_owned()).or_default();
         match DestKey::of(key) {
             DestKey::Claim => {
                 let claim = record(&bytes);
                 let (id, text) = (claim["id"].as_u64(), claim.to_string());
-                let workload = self.sources.iter().position(|source| text.contains(source));
+                // Several workloads may read one source, so the last that was submitted goes first.
+                let mut workloads = submitted.into_iter().chain(0..self.sources.len());
+                let workload = workloads.find(|&at| text.contains(&self.sources[at]));
                 dest.claim = id.map(|id| format!("{BOOKKEEPING}/{id:016x}/")).zip(workload);
             }
             DestKey::Slot(slot) if !bytes.is_empty() && dest.is_claimed_for(&slot) => {

@@ -48,7 +48,11 @@ impl ReferenceResult {
     /// Compares this result's values with those from a naive sort or sum of the input.
     pub fn check_values(&self, data: &InputData) -> Result<(), Violation> {
         let workload = &data.workload;
-        let hours: Vec<Vec<f32>> = (0..workload.hours).map(|h| data.hour(h).collect()).collect();
+        let (rows, columns) =
+            (workload.rows.clone().unwrap_or(0..workload.grid.0), workload.grid.1);
+        let cells = (rows.start * columns) as usize..(rows.end * columns) as usize;
+        let selected = |hour| data.hour(hour).take(cells.end).skip(cells.start).collect();
+        let hours: Vec<Vec<f32>> = (0..workload.hours).map(selected).collect();
         let valid = hours.iter().flatten().filter(|value| !value.is_nan()).count() as u64;
         let counted: u64 = self.manifests.iter().map(|manifest| manifest.counts.valid).sum();
         Promise::ExactlyOnce

@@ -242,6 +242,20 @@ impl SimStore {
         }
     }
 
+    /// Deletes the object at `key`, or flips one of its bits.
+    fn damage(&self, key: &Path) {
+        let objects = &self.bucket.objects;
+        let Ok(object) = resolve_now(objects.get(key)) else { return };
+        let mut bytes = resolve_now(object.bytes()).expect("memory answers").to_vec();
+        if bytes.is_empty() || self.world.one_in(2) {
+            resolve_now(objects.delete(key)).ok();
+        } else {
+            let at = self.world.draw(0..bytes.len());
+            bytes[at] ^= 1;
+            resolve_now(objects.put(key, bytes.into())).expect("memory has room");
+        }
+    }
+
     fn remove(&self, key: &Path) -> Result<Path> {
         self.audit(key, Auditor::delete);
         resolve_now(self.bucket.objects.delete(key)).map(|()| key.clone())
@@ -272,6 +286,14 @@ impl ObjectStore for SimStore {
             let is_chunk = key.as_ref().contains("/t2m/c/");
             let phase = if is_chunk { FaultPhase::Reading } else { FaultPhase::Claiming };
             self.world.triggers.fire(phase, self.pid);
+        }
+        if key.as_ref().starts_with("cluster/cache/") {
+            if key.filename().is_some_and(|name| name.parse::<u64>().is_ok()) {
+                self.world.triggers.fire(FaultPhase::Copying, self.pid);
+            }
+            if self.world.has(Condition::DamagedCache(self.pid)) && self.world.one_in(4) {
+                self.damage(key);
+            }
         }
         self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
     }

@@ -19,6 +19,8 @@ pub enum FaultPhase {
     Opening,
     /// Reading input chunks.
     Reading,
+    /// Reading a file of a cached result.
+    Copying,
     /// Writing to the scratch disk.
     Spilling,
     /// Writing a staged file of the result.
@@ -106,10 +108,12 @@ pub enum FaultKind {
     FillDisk,
     /// Every operation on the nodes' scratch disks fails.
     FailDisk,
+    /// Some objects of the result cache are damaged or deleted just before the nodes read them.
+    DamageCache,
 }
 
 impl FaultKind {
-    /// Every kind of fault.
+    /// Every kind of fault that random scenarios draw. They seldom read the cache, so none damages it.
     pub const ALL: [Self; 21] = [
         Self::Kill,
         Self::Destroy,

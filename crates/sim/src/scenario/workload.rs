@@ -1,6 +1,6 @@
 //! A request and its input: a few megabytes, in chunks so small that they behave like terabytes.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use gridshift_cluster::Submission;
 use gridshift_grid::{Isel, Period};
@@ -20,6 +20,11 @@ pub struct Workload {
     pub hours: u64,
     /// The rows and columns of the input.
     pub grid: (u64, u64),
+    /// The index of another workload, whose source this one reads in place of its own. The two must
+    /// have the same grid, pattern, chunk fault and format.
+    pub input_of: Option<usize>,
+    /// The rows that are selected, if not all.
+    pub rows: Option<Range<u64>>,
     /// Rows and columns of a tile.
     pub tile: (u64, u64),
     /// The reduction, or `None` for a rechunk.
@@ -97,6 +102,8 @@ impl Workload {
         Self {
             hours: 2000,
             grid: (24, 36),
+            input_of: None,
+            rows: None,
             tile: (6, 6),
             reduce,
             more_reductions: Vec::new(),
@@ -123,6 +130,8 @@ impl Workload {
         Self {
             hours: rng.random_range(if by == Some(Period::Day) { 20..200 } else { 600..2400 }),
             grid: (rng.random_range(12..=24), rng.random_range(24..=40)),
+            input_of: None,
+            rows: None,
             tile: (rng.random_range(4..=12), rng.random_range(7..=16)),
             reduce: pick(
                 rng,
@@ -170,6 +179,7 @@ impl Workload {
     /// The URL of the workload's source. Its seed or its name has the workload's `index` in the
     /// scenario.
     pub(crate) fn source(&self, index: usize) -> String {
+        let index = self.input_of.unwrap_or(index);
         if self.format != SourceFormat::Synthetic {
             return locations::location(&zarr::folder(index)).to_string();
         }
@@ -183,8 +193,15 @@ impl Workload {
         if self.reduce.is_none() {
             chunks.push(rule("time", self.periods()[0]));
         }
+        let mut isel =
+            vec![Isel { dim: "time".into(), start: None, stop: Some(self.hours as i64) }];
+        isel.extend(self.rows.as_ref().map(|rows| Isel {
+            dim: "lat".into(),
+            start: Some(rows.start as i64),
+            stop: Some(rows.end as i64),
+        }));
         let request = RequestFlags {
-            isel: vec![Isel { dim: "time".into(), start: None, stop: Some(self.hours as i64) }],
+            isel,
             chunks,
             reduce: self.reductions().cloned().collect(),
             by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),

@@ -34,4 +34,6 @@ pub(crate) enum Condition {
     CorruptDisk(Pid),
     FullDisk(Pid),
     FailedDisk(Pid),
+    /// What the process reads from the result cache may have been damaged or deleted.
+    DamagedCache(Pid),
 }

@@ -105,6 +105,7 @@ impl Fault {
             FaultKind::DestGone => vec![C::DestGone],
             FaultKind::CorruptDisk => vec![C::CorruptDisk(pid)],
             FaultKind::FillDisk => vec![C::FullDisk(pid)],
+            FaultKind::DamageCache => vec![C::DamagedCache(pid)],
             FaultKind::FailDisk => vec![C::FailedDisk(pid)],
         }
     }

@@ -50,8 +50,18 @@ section! {
         /// Readers write crash markers once a sub-shuffle has spent this much of its retry budget,
         /// or one batch has seen this many crashes. Each costs two requests (journal 034).
         min_failures_for_markers: u32 = 2, 0..=100;
-        /// How many files a leader copies from the cache at once, as memory allows. A guess.
-        max_restored_files: usize = 128, 1..=10_000;
+        /// A copy from the cache is given to its nodes in batches of at most this many files. A node
+        /// works on two batches at once, as memory allows. A guess.
+        copy_batch_files: usize = 64, 1..=10_000;
+        /// Such a batch has at most this size before compression, unless one shard is larger. A
+        /// guess.
+        copy_batch_bytes: u64 = 32 * MIB, 1..=GIB;
+        /// Shards that are derived from other cached results are made in groups of this decoded
+        /// size, which read each cached file once. A guess.
+        derive_group_bytes: u64 = 8 * MIB, 1..=GIB;
+        /// The groups of one batch take at most the memory pool's size divided by this, unless one
+        /// shard needs more. A guess.
+        derive_memory_divisor: u64 = 8, 1..=1024;
         /// A cached file up to this size is checksummed on the async thread, since the compute
         /// threads may all be busy. A guess.
         max_inline_checksum_bytes: u64 = 256 * KIB, 0..=16 * MIB;

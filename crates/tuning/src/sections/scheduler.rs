@@ -65,6 +65,19 @@ section! {
         /// How many further copies each node may make for jobs that would otherwise wait for the
         /// copies of a job behind them (journal 049).
         extra_copies_per_node: usize = 4, 0..=1000;
+        /// The most nodes that one sub-shuffle is copied by. Each gets at least two batches. A guess.
+        max_copy_nodes: usize = 64, 1..=1000;
+        /// Whether cached results serve the requests that they contain, and not only identical
+        /// ones (journal 067).
+        serves_contained: bool = true, false..=true;
+        /// The coordinator's memory for the descriptions of cached results. A usual one takes
+        /// 3 KiB. A guess.
+        description_index_bytes: u64 = 8 * MIB, 0..=GIB;
+        /// How many cached results that overlap a sub-shuffle are tried, newest first. A guess.
+        max_cover_candidates: usize = 256, 1..=10_000;
+        /// A sub-shuffle waits for a running one that will contain it, if that reads at most this
+        /// many times as many input chunks. A guess.
+        max_awaited_input_factor: u64 = 4, 0..=1_000_000;
         /// The most results that the cache holds, which bounds the memory of its index. A guess.
         max_cached_results: u64 = 10_000, 1..=1_000_000;
         /// One result may take the cache's size divided by this. A guess.

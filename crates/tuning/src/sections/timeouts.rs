@@ -90,6 +90,8 @@ timeouts! {
     straggler_window = one_over(3), ANY;
     /// How long a reader that could not reach an owner is given no batches. A guess.
     unreachable_owner_backoff = times(8), ANY;
+    /// How long a leader waits for another node to copy a batch of shards from the cache.
+    copy_batch = times(4), ANY;
 
     // A node and its coordinator.
     /// How often a node sends a heartbeat. Large clusters add to it (journal 020).

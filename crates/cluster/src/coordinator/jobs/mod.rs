@@ -22,8 +22,8 @@ pub(crate) use self::{
     directory::JobDirectory,
     finalize::{Finalizer, OutputObserver},
     job::{
-        CacheCandidate, CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
-        PendingReason,
+        CacheCandidate, CacheKeyRequest, CacheKeys, CommittedOutput, CoverSearch, EndReason,
+        FenceResult, Job, PendingReason,
     },
     plan::JobPlan,
     planner::{PlanRequest, PlannedJob, Planner},

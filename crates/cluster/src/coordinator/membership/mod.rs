@@ -80,6 +80,12 @@ impl Membership {
         self.nodes.values().map(|node| &node.info.peer)
     }
 
+    /// The live nodes whose memory pools have at least `min_bytes`, in the order of their ids.
+    pub fn with_memory(&self, min_bytes: u64) -> impl Iterator<Item = NodeId> {
+        let nodes = self.nodes.iter();
+        nodes.filter(move |(_, it)| it.status.capacity.usable_bytes() >= min_bytes).map(|it| *it.0)
+    }
+
     /// `None` unless the node is live.
     pub fn peer(&self, id: NodeId) -> Option<&Peer> {
         Some(&self.nodes.get(&id)?.info.peer)

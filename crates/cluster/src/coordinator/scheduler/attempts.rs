@@ -43,7 +43,7 @@ impl RunningAttempt {
         self.attempt.task.sub_shuffle.index
     }
 
-    /// Whether its leader only copies a cached result, or confirms one that is in DEST already.
+    /// Whether it only copies from the cache, or confirms one that is in DEST already.
     pub fn is_copy(&self) -> bool {
         self.attempt.reuse.needs_no_gang()
     }
@@ -107,7 +107,7 @@ impl AttemptTable {
     /// Whether this result is being written to the cache, or read from it.
     pub fn uses(&self, key: CacheKey) -> bool {
         self.producers.contains_key(&key)
-            || self.iter().any(|running| running.attempt.reuse == Reuse::Copy(key))
+            || self.iter().any(|running| running.attempt.reuse.cached_sources().contains(&key))
     }
 
     /// The best leader among `candidates`: if possible neither the `coordinator` nor another

@@ -3,11 +3,13 @@
 //! Space is reserved before a result is written. The index is only a hint: leaders check what they
 //! find, so a wrong entry costs one failed copy or one needless shuffle (journal 013).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use gridshift_shuffle::{ResultDescription, Task};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::tuning;
 
+use super::description_index::DescriptionIndex;
 use crate::coordinator::jobs::CacheCandidate;
 
 struct CachedResult {
@@ -16,6 +18,8 @@ struct CachedResult {
     last_use: i64,
     /// False while it is being written, and after a copy of it has failed.
     is_valid: bool,
+    /// True of a result that only a listing has shown, until its description has been read.
+    is_unread: bool,
 }
 
 /// The results that are believed to be in the cache, kept within a size limit.
@@ -28,6 +32,7 @@ pub(super) struct CacheIndex {
     by_last_use: BTreeMap<i64, CacheKey>,
     /// Removed from the index, and still to be deleted from the store.
     evicted: Vec<CacheKey>,
+    descriptions: DescriptionIndex,
 }
 
 impl CacheIndex {
@@ -75,7 +80,8 @@ impl CacheIndex {
     /// Marks a result as just used.
     pub fn touch(&mut self, key: CacheKey) {
         if let Some(result) = self.remove(key) {
-            self.insert_as_newest(key, result.bytes, result.is_valid);
+            self.insert(key, CachedResult { last_use: self.next_use(), ..result });
+            self.descriptions.touch(key);
         }
     }
 
@@ -95,13 +101,45 @@ impl CacheIndex {
                 self.evicted.push(key);
             } else {
                 let last_use = self.by_last_use.first_key_value().map_or(0, |(at, _)| at - 1);
-                self.insert(key, CachedResult { bytes, last_use, is_valid: true });
+                self.insert(key, CachedResult { bytes, last_use, is_valid: true, is_unread: true });
+            }
+        }
+    }
+
+    /// What the results hold. It also has some that are being written, or are not valid.
+    pub fn descriptions(&self) -> &DescriptionIndex {
+        &self.descriptions
+    }
+
+    /// Notes that the result under `key` is that of `task`.
+    pub fn describe(&mut self, key: CacheKey, task: &Task) {
+        if let Some(description) = ResultDescription::of(task) {
+            self.descriptions.insert(key, Arc::new(description));
+        }
+    }
+
+    /// The listed results whose descriptions are worth reading from the store, newest first.
+    pub fn unread_descriptions(&self) -> Vec<CacheKey> {
+        let newest = self.by_last_use.values().rev().take_while(|_| self.descriptions.has_room());
+        newest.filter(|key| self.results[key].is_unread).copied().collect()
+    }
+
+    /// Takes in descriptions from the store, newest first. A result may have none.
+    pub fn on_descriptions_read(&mut self, read: Vec<(CacheKey, Option<ResultDescription>)>) {
+        for (key, description) in read.into_iter().rev() {
+            let Some(result) = self.results.get_mut(&key) else { continue };
+            result.is_unread = false;
+            if let Some(description) = description {
+                self.descriptions.insert(key, Arc::new(description));
             }
         }
     }
 
     /// The results that must now be deleted from the store.
     pub fn take_evicted(&mut self) -> Vec<CacheKey> {
+        for &key in &self.evicted {
+            self.descriptions.remove(key);
+        }
         std::mem::take(&mut self.evicted)
     }
 
@@ -111,8 +149,12 @@ impl CacheIndex {
     }
 
     fn insert_as_newest(&mut self, key: CacheKey, bytes: u64, is_valid: bool) {
-        let last_use = self.by_last_use.last_key_value().map_or(0, |(at, _)| at + 1);
-        self.insert(key, CachedResult { bytes, last_use, is_valid });
+        let last_use = self.next_use();
+        self.insert(key, CachedResult { bytes, last_use, is_valid, is_unread: false });
+    }
+
+    fn next_use(&self) -> i64 {
+        self.by_last_use.last_key_value().map_or(0, |(at, _)| at + 1)
     }
 
     fn insert(&mut self, key: CacheKey, result: CachedResult) {

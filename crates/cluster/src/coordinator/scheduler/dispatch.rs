@@ -4,11 +4,13 @@
 //!   a job's next sub-shuffle ─┬─ has a manifest ───────► confirm it, whatever else is waiting
 //!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
 //!                             ├─ is in the cache ──────► copy it, whatever else is waiting
+//!                             ├─ cached results contain it, or a running one will ─► likewise
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
+use gridshift_shuffle::{Attempt, ResultDescription, Reuse, Sizing, Task};
+use gridshift_storage::CacheKey;
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;
 
@@ -19,7 +21,9 @@ use super::{
 };
 use crate::{
     Error, JobId,
-    coordinator::jobs::{CacheCandidate, CacheKeyRequest, EndReason, Job, PendingReason},
+    coordinator::jobs::{
+        CacheCandidate, CacheKeyRequest, CoverSearch, EndReason, Job, PendingReason,
+    },
 };
 
 /// Starts attempts. It keeps the work that it has handed to compute threads.
@@ -160,7 +164,7 @@ impl DispatchRound<'_> {
 
     fn start(&mut self, next: NextSubShuffle) -> Result<(), PendingReason> {
         if self.job(next).has_listed_manifest(next.index) {
-            return self.start_copy(next, Reuse::Found);
+            return self.start_copy(next, Reuse::Found, 0);
         }
         let candidate = self.cache_candidate(next)?;
         if let Some(CacheCandidate { key, .. }) = candidate {
@@ -170,16 +174,72 @@ impl DispatchRound<'_> {
                 return Ok(());
             }
             if self.state.cache.contains(key) {
-                self.start_copy(next, Reuse::Copy(key))?;
-                self.state.cache.touch(key);
-                return Ok(());
+                return self.start_copy(next, Reuse::Copy(key), 0);
             }
+        }
+        if let Some(started) = self.start_contained(next) {
+            return started;
         }
         self.start_shuffle(next, candidate).inspect_err(|&reason| {
             if reason != PendingReason::NoNodeFits {
                 self.gang_searches_left = self.gang_searches_left.saturating_sub(1);
             }
         })
+    }
+
+    /// Derives the sub-shuffle from cached results that contain it, or waits for those of them that
+    /// are still running. `None` if it must be computed (journal 067).
+    fn start_contained(&mut self, next: NextSubShuffle) -> Option<Result<(), PendingReason>> {
+        let wanted = self.job(next).description(next.index)?.clone();
+        let keys = self.find_cover(next, &wanted)?;
+        let ClusterState { members, attempts, cache, .. } = &*self.state;
+        let sources: Option<Vec<_>> = keys.iter().map(|&it| cache.descriptions().get(it)).collect();
+        let min_bytes = wanted.min_derive_bytes(&sources?);
+        members.with_memory(min_bytes).next()?;
+        if let Some((key, producer)) =
+            keys.iter().find_map(|&it| Some((it, attempts.producer(it)?)))
+        {
+            self.job_mut(next).await_other_job(next.index, key);
+            self.prioritize(producer, next.position);
+            return Some(Ok(()));
+        }
+        Some(self.start_copy(next, Reuse::Derive(keys), min_bytes))
+    }
+
+    /// Results that together contain `wanted`: cached ones if possible, or else also running ones
+    /// that are worth waiting for. It searches again only if the last answer may be out of date.
+    fn find_cover(
+        &mut self,
+        next: NextSubShuffle,
+        wanted: &ResultDescription,
+    ) -> Option<Vec<CacheKey>> {
+        let ClusterState { attempts, cache, jobs, .. } = self.state;
+        let (descriptions, last) =
+            (cache.descriptions(), jobs.get_mut(next.job)?.cover_search_mut());
+        let found = match last.take().filter(|last| last.index == next.index) {
+            Some(CoverSearch { found: Some(keys), .. })
+                if keys
+                    .iter()
+                    .all(|&key| cache.contains(key) && descriptions.get(key).is_some()) =>
+            {
+                Some(keys)
+            }
+            Some(CoverSearch { found: None, next_sequence, .. })
+                if descriptions.overlapping(wanted, next_sequence).next().is_none() =>
+            {
+                None
+            }
+            _ => descriptions.cover(wanted, |key, _| cache.contains(key)).or_else(|| {
+                let factor = tuning().scheduler.max_awaited_input_factor;
+                descriptions.cover(wanted, |key, running| {
+                    cache.contains(key)
+                        || attempts.producer(key).is_some()
+                            && u64::from(running.inputs()) <= factor * u64::from(wanted.inputs())
+                })
+            }),
+        };
+        let next_sequence = descriptions.next_sequence();
+        last.insert(CoverSearch { index: next.index, next_sequence, found }).found.clone()
     }
 
     /// The sub-shuffle's cache key, if its result may be cached. If that is not known yet, asks a
@@ -201,8 +261,14 @@ impl DispatchRound<'_> {
         Err(PendingReason::Priority)
     }
 
-    /// Starts an attempt that needs only a leader, on the node with the fewest of those.
-    fn start_copy(&mut self, next: NextSubShuffle, reuse: Reuse) -> Result<(), PendingReason> {
+    /// Starts an attempt that shuffles nothing, on the nodes with the fewest of those. Each has a
+    /// memory pool of at least `min_bytes`.
+    fn start_copy(
+        &mut self,
+        next: NextSubShuffle,
+        reuse: Reuse,
+        min_bytes: u64,
+    ) -> Result<(), PendingReason> {
         let (ClusterState { members, attempts, .. }, settings) =
             (&*self.state, &tuning().scheduler);
         let is_below = |per_node: usize| self.copies < per_node * members.len();
@@ -216,12 +282,16 @@ impl DispatchRound<'_> {
             return Err(PendingReason::Priority);
         }
         let copies_on = |node| attempts.on_node(node).filter(|it| it.is_copy()).count();
-        let nodes = members.peers().map(|peer| peer.id);
-        let node = nodes.min_by_key(|&node| (copies_on(node), attempts.last_placement(node)));
-        let node = node.ok_or(PendingReason::Priority)?;
-        self.copies += 1;
+        let mut nodes: Vec<_> = members.with_memory(min_bytes).collect();
+        if nodes.is_empty() {
+            return Err(PendingReason::Priority);
+        }
         let task = self.job(next).plan().task_at(next.index);
-        self.launch(next, task, Sizing::default(), reuse, &[node], 1);
+        nodes.sort_by_cached_key(|&node| (copies_on(node), attempts.last_placement(node)));
+        nodes.truncate(if reuse == Reuse::Found { 1 } else { copy_width(&task) });
+        self.copies += 1;
+        reuse.cached_sources().iter().for_each(|&key| self.state.cache.touch(key));
+        self.launch(next, task, Sizing::default(), reuse, &nodes, 1);
         Ok(())
     }
 
@@ -307,6 +377,9 @@ impl DispatchRound<'_> {
         gang: &[NodeId],
         desired_width: u32,
     ) {
+        if let Reuse::Keep(key) = reuse {
+            self.state.cache.describe(key, &task);
+        }
         self.dispatcher.last_attempt_id = self.dispatcher.last_attempt_id.wrapping_add(1);
         let (id, record) = (AttemptId(self.dispatcher.last_attempt_id), self.job(next).record());
         let attempt = Attempt {
@@ -336,6 +409,15 @@ impl DispatchRound<'_> {
     fn job_mut(&mut self, next: NextSubShuffle) -> &mut Job {
         self.state.jobs.get_mut(next.job).expect("no job is removed during a round")
     }
+}
+
+/// How many nodes copy the result of `task` from the cache: one for every two batches of shards.
+fn copy_width(task: &Task) -> usize {
+    let settings = &tuning().gang;
+    let batches = (task.most_result_bytes() / settings.copy_batch_bytes)
+        .max(task.result_files() / settings.copy_batch_files as u64)
+        .min(task.sub_shuffle.shards().into());
+    (batches as usize / 2).clamp(1, tuning().scheduler.max_copy_nodes)
 }
 
 /// The `offers` of the nodes that have failed least often as leaders of sub-shuffle `index`. A node

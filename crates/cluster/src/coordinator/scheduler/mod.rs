@@ -16,6 +16,7 @@
 
 mod attempts;
 mod cache_index;
+mod description_index;
 mod dispatch;
 mod failover;
 mod gang;
@@ -30,7 +31,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
-use gridshift_shuffle::{Assignment, AttemptStatus};
+use gridshift_shuffle::{Assignment, AttemptStatus, ResultDescription};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
@@ -221,6 +222,16 @@ impl Scheduler {
     pub fn on_cache_listed(&mut self, results: Vec<(CacheKey, u64)>) {
         let ClusterState { cache, attempts, .. } = &mut self.state;
         cache.add_listed(results, |key| attempts.uses(key));
+    }
+
+    /// The listed results whose descriptions should be read from the cache, newest first.
+    pub fn unread_descriptions(&self) -> Vec<CacheKey> {
+        self.state.cache.unread_descriptions()
+    }
+
+    /// Some of the [unread descriptions](Self::unread_descriptions) have been read.
+    pub fn on_descriptions_read(&mut self, read: Vec<(CacheKey, Option<ResultDescription>)>) {
+        self.state.cache.on_descriptions_read(read);
     }
 
     /// A compute thread has sized the next sub-shuffle of the job `id`, or has failed to.

@@ -80,11 +80,13 @@ impl<'a> Supervisor<'a> {
     fn on_outcome(&mut self, id: AttemptId, outcome: Outcome) {
         let ClusterState { attempts, jobs, cache, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
-        let (job_id, index, reuse) = (running.job(), running.index(), running.attempt.reuse);
+        let (job_id, index, reuse) =
+            (running.job(), running.index(), running.attempt.reuse.clone());
         match outcome {
             Outcome::Committed { job: writer, counts, valid_by_period, costs, kept_bytes } => {
                 if let (Reuse::Keep(key), Some(bytes)) = (reuse, kept_bytes) {
                     cache.on_written(key, bytes);
+                    cache.describe(key, &running.attempt.task);
                 }
                 let was_computed = attempts.remove(id).is_some_and(|it| it.progress.done > 0.0);
                 let Some(job) = jobs.get_mut(job_id) else { return };
@@ -97,11 +99,15 @@ impl<'a> Supervisor<'a> {
                 }
             }
             Outcome::CacheMiss => {
-                if let Reuse::Copy(key) = reuse {
-                    cache.invalidate(key);
-                } else if let Some(job) = jobs.get_mut(job_id) {
+                reuse.cached_sources().iter().for_each(|&key| cache.invalidate(key));
+                if let Some(job) = jobs.get_mut(job_id) {
                     job.on_manifest_missing(index);
                 }
+                self.requeue(id);
+            }
+            Outcome::BadCacheEntry(key) => {
+                Event::CachedResultRejected { key: key.to_string() }.emit();
+                cache.invalidate(key);
                 self.requeue(id);
             }
             Outcome::Resigned(error) => {

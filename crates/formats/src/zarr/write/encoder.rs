@@ -1,10 +1,12 @@
 //! Encoding finished tiles as Zarr chunks and shards.
 
+use std::io;
+
 use gridshift_grid::{Dtype, Shard, Tile};
 use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
 use serde::{Deserialize, Serialize};
 
-use super::{array::ResultArray, shard::ShardShape};
+use super::{array::ResultArray, decode::ChunkDecompressor, shard::ShardShape};
 use crate::{ChunkCompressor, Error, Result, TileEncoder, codec::compress};
 
 /// The [`TileEncoder`] that writes the chunks or shards of Zarr v3 arrays.
@@ -109,6 +111,37 @@ impl TileEncoder for ZarrEncoder {
 
     fn compressor(&self, chunk_bytes: u64) -> Result<ChunkCompressor> {
         ChunkCompressor::new(self.codec, chunk_bytes, self.targets[0].path.clone())
+    }
+
+    fn can_decode(&self) -> bool {
+        true
+    }
+
+    fn decode(
+        &self,
+        field: usize,
+        tile: &Tile,
+        place: &[u64],
+        file: &[u8],
+        chunk: &mut [u8],
+    ) -> io::Result<()> {
+        let stored = match &self.files {
+            FileLayout::Plain => file,
+            FileLayout::OfTiles(shape) => shape.chunk_at(place, file)?,
+            FileLayout::SubChunked(shape) => {
+                let dtype = self.targets[field].dtype;
+                return shape.decode_sub_chunks((self.codec, dtype), tile, file, chunk);
+            }
+        };
+        ChunkDecompressor::new(self.codec, chunk.len()).decompress(stored, chunk)
+    }
+
+    fn decoding_bytes(&self, chunk_bytes: u64) -> u64 {
+        let tables_bytes = match &self.files {
+            FileLayout::SubChunked(shape) => shape.sub_chunking_bytes(Codec::None, chunk_bytes),
+            _ => 0,
+        };
+        tables_bytes + ChunkDecompressor::heap_bytes(self.codec, chunk_bytes)
     }
 
     fn key(&self, field: usize, shard: &Shard) -> String {

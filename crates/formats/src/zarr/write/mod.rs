@@ -14,6 +14,7 @@
 
 pub(crate) mod array;
 pub(crate) mod coordinates;
+mod decode;
 pub(crate) mod document;
 pub(crate) mod encoder;
 #[cfg(test)]

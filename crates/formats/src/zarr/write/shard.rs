@@ -1,4 +1,5 @@
-//! Writing Zarr shards: from several tiles, or by splitting one tile into sub-chunks.
+//! Writing Zarr shards, from several tiles or by splitting one tile into sub-chunks, and taking
+//! them apart again.
 //!
 //! The format is in
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/index.html>.
@@ -9,6 +10,7 @@ use gridshift_grid::{Dtype, Shard, Tile};
 use gridshift_plan::Codec;
 use serde::{Deserialize, Serialize};
 
+use super::decode::ChunkDecompressor;
 use crate::codec::compress;
 
 /// The size of an index entry: an offset and a length.
@@ -34,10 +36,50 @@ impl ShardShape {
         assert_eq!(lengths.len(), shard.tiles.len(), "one length for each tile");
         let mut index = ShardIndexWriter::new(self);
         for ((_, place), &length) in shard.tiles.iter().zip(lengths) {
-            let entry = place.iter().zip(&self.0).fold(0, |flat, (at, n)| flat * n + at);
-            index.append(entry as usize, length);
+            index.append(self.entry_of(place), length);
         }
         index.into_bytes()
+    }
+
+    /// The number in the index of the chunk at `place`.
+    fn entry_of(&self, place: &[u64]) -> usize {
+        place.iter().zip(&self.0).fold(0, |flat, (at, n)| flat * n + at) as usize
+    }
+
+    /// The encoded chunk at `place` in the `file` of a shard.
+    pub fn chunk_at<'a>(&self, place: &[u64], file: &'a [u8]) -> io::Result<&'a [u8]> {
+        self.chunk(self.entry_of(place), file)
+    }
+
+    fn chunk<'a>(&self, entry: usize, file: &'a [u8]) -> io::Result<&'a [u8]> {
+        let find = || {
+            let (chunks, index) =
+                file.split_at(file.len().checked_sub(self.index_bytes() as usize)?);
+            let number = |at| Some(u64::from_le_bytes(*index.as_chunks().0.get(at)?) as usize);
+            chunks.get(number(2 * entry)?..)?.get(..number(2 * entry + 1)?)
+        };
+        find().ok_or_else(|| io::Error::other("the shard's index lacks a chunk"))
+    }
+
+    /// The inverse of [`Self::encode_sub_chunks`]. Chunks beyond the array's edge are not written.
+    pub fn decode_sub_chunks(
+        &self,
+        (codec, dtype): (Codec, Dtype),
+        tile: &Tile,
+        file: &[u8],
+        result: &mut [u8],
+    ) -> io::Result<()> {
+        let offsets = SubChunkOffsets::new(self, tile, dtype, result.len());
+        let mut chunk = vec![0; offsets.rows.len() * offsets.row_bytes];
+        let mut decompressor = ChunkDecompressor::new(codec, chunk.len());
+        for (entry, corner) in offsets.corners.iter().enumerate() {
+            let Some(corner) = corner else { continue };
+            decompressor.decompress(self.chunk(entry, file)?, &mut chunk)?;
+            for (row, values) in offsets.rows.iter().zip(chunk.chunks(offsets.row_bytes)) {
+                result[corner + row..][..offsets.row_bytes].copy_from_slice(values);
+            }
+        }
+        Ok(())
     }
 
     /// The most that [`Self::encode_sub_chunks`] writes, for a tile whose result has `bytes`.

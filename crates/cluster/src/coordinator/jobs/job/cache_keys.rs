@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use gridshift_shuffle::Task;
+use gridshift_shuffle::{ResultDescription, Task};
 use gridshift_storage::{CacheKey, panics};
 use gridshift_tuning::tuning;
 
@@ -30,13 +30,14 @@ pub(crate) enum Cacheability {
 
 impl Cacheability {
     /// Writing a result twice costs little only if it is much smaller than its input, or small.
-    fn of(task: &Task, limit_bytes: u64) -> Self {
+    fn of(task: &Task, description: Option<&ResultDescription>, limit_bytes: u64) -> Self {
         let settings = &tuning().scheduler;
         let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
         let worthwhile_bytes =
             (input_bytes / settings.cached_input_divisor).max(settings.small_result_bytes);
-        let max_bytes = task.most_result_bytes();
-        if max_bytes > worthwhile_bytes.min(limit_bytes) {
+        let result_bytes = task.most_result_bytes();
+        let max_bytes = result_bytes + description.map_or(0, ResultDescription::stored_bytes);
+        if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
             return Self::NotCached;
         }
         // Users choose much of what is hashed, so the hash must resist deliberate collisions.
@@ -57,14 +58,31 @@ impl Cacheability {
 #[derive(Clone, Default)]
 pub(crate) struct CacheKeys {
     first_index: u64,
-    keys: Vec<Cacheability>,
+    keys: Vec<(Cacheability, Option<Arc<ResultDescription>>)>,
 }
 
 impl CacheKeys {
     /// `None` if sub-shuffle `index` is not among them.
     pub(super) fn get(&self, index: u64) -> Option<Cacheability> {
-        self.keys.get(index.checked_sub(self.first_index)? as usize).copied()
+        Some(self.keys.get(index.checked_sub(self.first_index)? as usize)?.0)
     }
+
+    /// What sub-shuffle `index` holds, if it is among them and other results may contain it.
+    pub(super) fn description(&self, index: u64) -> Option<&Arc<ResultDescription>> {
+        self.keys.get(index.checked_sub(self.first_index)? as usize)?.1.as_ref()
+    }
+}
+
+/// The outcome of the last search for cached results that contain a job's next sub-shuffle. It saves
+/// searching again in every round while the job waits.
+#[derive(Clone)]
+pub(crate) struct CoverSearch {
+    /// The sub-shuffle's index.
+    pub index: u64,
+    /// The search saw the descriptions with lower sequence numbers.
+    pub next_sequence: u64,
+    /// The results that together contain the sub-shuffle, if it found any.
+    pub found: Option<Vec<CacheKey>>,
 }
 
 /// All that is needed to compute [`CacheKeys`] outside the scheduler's lock.
@@ -88,9 +106,16 @@ impl CacheKeyRequest {
 
     /// Computes the keys. A sub-shuffle on which that panics is not cached.
     pub fn run(&self) -> (JobId, CacheKeys) {
+        let describe = |index| {
+            let task = self.plan.task_at(index);
+            let description = ResultDescription::of(&task);
+            (
+                Cacheability::of(&task, description.as_ref(), self.limit_bytes),
+                description.map(Arc::new),
+            )
+        };
         let keys = self.indices.clone().map(|index| {
-            panics::catch(|| Cacheability::of(&self.plan.task_at(index), self.limit_bytes))
-                .unwrap_or(Cacheability::NotCached)
+            panics::catch(|| describe(index)).unwrap_or((Cacheability::NotCached, None))
         });
         (self.job, CacheKeys { first_index: self.indices.start, keys: keys.collect() })
     }

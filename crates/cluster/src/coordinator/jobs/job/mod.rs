@@ -15,13 +15,13 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
-use gridshift_shuffle::{Attempt, Progress};
+use gridshift_shuffle::{Attempt, Progress, ResultDescription};
 use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
 use tokio::time::Instant;
 
 use self::{backlog::Backlog, cache_keys::Cacheability, clock::JobClock, tally::CommitTally};
 pub(crate) use self::{
-    cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys},
+    cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch},
     ending::{EndReason, FenceResult},
 };
 use super::{
@@ -76,6 +76,7 @@ pub(crate) struct Job {
     cache_keys: CacheKeys,
     /// Set while a compute thread works out more cache keys.
     cache_keys_requested_at: Option<Instant>,
+    cover_search: Option<CoverSearch>,
     /// How often each node has failed as the leader of each uncommitted sub-shuffle.
     leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     clock: JobClock,
@@ -101,6 +102,7 @@ impl Job {
             tally: Arc::default(),
             cache_keys: CacheKeys::default(),
             cache_keys_requested_at: None,
+            cover_search: None,
             leader_failures: BTreeMap::new(),
             clock: JobClock::new(now),
             pending: None,
@@ -237,6 +239,15 @@ impl Job {
             return Some(Cacheability::NotCached);
         }
         self.cache_keys.get(index)
+    }
+
+    /// What sub-shuffle `index` holds, if cached results may serve it. It comes with the cache keys.
+    pub fn description(&self, index: u64) -> Option<&Arc<ResultDescription>> {
+        self.cache_keys.description(index)
+    }
+
+    pub fn cover_search_mut(&mut self) -> &mut Option<CoverSearch> {
+        &mut self.cover_search
     }
 
     /// Returns a request for the cache keys from sub-shuffle `index` on, unless one is under way,

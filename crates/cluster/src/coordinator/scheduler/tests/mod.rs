@@ -435,7 +435,7 @@ async fn what_a_successor_finds_committed_passes_the_queue() {
     cluster.add([behind]);
 
     let attempts = cluster.scheduler.state.attempts.of_job(JobId(2));
-    let attempts: Vec<_> = attempts.map(|it| (it.index(), it.attempt.reuse)).collect();
+    let attempts: Vec<_> = attempts.map(|it| (it.index(), it.attempt.reuse.clone())).collect();
     assert_eq!(attempts, [0, 1, 4].map(|index| (index, Reuse::Found)));
     assert_eq!(cluster.scheduler.status(Instant::now(), JobId(2)).unwrap().strip, "cc..c.");
     cluster.drain();

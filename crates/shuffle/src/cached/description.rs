@@ -1,0 +1,281 @@
+//! What a sub-shuffle's result holds, and whether other results contain it (journal 067).
+//!
+//! A reduced result is a value for each *statistic* and each cell. That value depends only on the
+//! source elements of its cell, and never on tiles, codecs or the other statistics. So it can be
+//! taken from any result that has the same statistic for a cell of the same elements.
+
+use gridshift_formats::ResultEncoder;
+use gridshift_grid::{Encoding, Region, index::product};
+use gridshift_plan::{CommonCells, SubShuffle};
+use gridshift_reduce::{OutputArray, Reduction, output_arrays};
+use gridshift_runtime::PROTOCOL_VERSION;
+use gridshift_storage::{Cache, CacheKey, RESULT_FORMAT};
+use gridshift_tuning::tuning;
+use serde::{Deserialize, Serialize};
+
+use super::derive::DeriveMemory;
+use crate::Task;
+
+/// The size of every element of a reduced result.
+pub(super) const ELEMENT_BYTES: usize = 8;
+
+// Descriptions are compared under the scheduler's lock, so all that they hold is limited. A result
+// beyond these limits is reused only by an identical sub-shuffle.
+const MAX_ENCODED_BYTES: usize = 16 << 10;
+const MAX_STATISTICS: usize = 64;
+const MAX_GROUPS_PER_AXIS: u64 = 20_000;
+/// The most input chunks whose versions are listed with a result.
+const MAX_LISTED_INPUTS: u32 = 1 << 18;
+/// The most results that one sub-shuffle is made from.
+const MAX_SOURCES: usize = 128;
+/// The most boxes that the uncovered cells of one statistic may be split into.
+const MAX_UNCOVERED_BOXES: usize = 64;
+
+/// What the result of one reducing sub-shuffle holds, and how its files are laid out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultDescription {
+    /// All that decides a cell's values, apart from its statistic and its source elements. Results
+    /// have something in common only if these bytes are equal.
+    family: Vec<u8>,
+    statistics: Vec<Statistic>,
+    pub(super) sub_shuffle: SubShuffle,
+    pub(super) encoder: ResultEncoder,
+    /// The number of layers of each result array. The last array is the count.
+    pub(super) layers: Vec<u64>,
+}
+
+/// One layer of one result array, such as one of several quantiles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Statistic {
+    /// The reduction with all its parameters but only this quantile, the data type and the fill value.
+    definition: String,
+    /// The reduction, if its values are the labels of a coordinate.
+    labelled: Option<Reduction>,
+    place: Layer,
+}
+
+/// Where a statistic lies in a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Layer {
+    pub array: usize,
+    pub layer: usize,
+}
+
+/// What a wanted result can take from a cached one.
+pub(super) struct Overlap {
+    /// `ours` are the wanted result's, and `theirs` the cached one's.
+    pub cells: CommonCells,
+    /// For each wanted statistic, where it goes, and where the cached result has it, if it does.
+    pub layers: Vec<(Layer, Option<Layer>)>,
+}
+
+impl ResultDescription {
+    /// The description of `task`'s result. `None` if only an identical task can share it: a rechunk,
+    /// whose valid elements cannot be counted from a count array, or a result beyond the limits.
+    pub fn of(task: &Task) -> Option<Self> {
+        // No `..` here: whoever adds a field must decide whether it changes a cell's values.
+        let Task { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
+            task;
+        if !tuning().scheduler.serves_contained
+            || reduce.is_empty()
+            || !encoder.can_decode()
+            || sub_shuffle.max_groups() > MAX_GROUPS_PER_AXIS
+            || product(sub_shuffle.largest_tile().chunk_shape) > u32::MAX.into()
+        {
+            return None;
+        }
+        let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
+        let family = (engine, source.identity(), absent_chunks, encoding, min_count);
+        let description = Self {
+            family: postcard::to_stdvec(&family).expect("a task is plain data"),
+            statistics: Statistic::all(reduce, encoding)?,
+            sub_shuffle: sub_shuffle.clone(),
+            encoder: encoder.clone(),
+            layers: output_arrays(reduce, encoding).iter().map(|array| array.layers).collect(),
+        };
+        let fits = description.encoded_bytes() <= MAX_ENCODED_BYTES
+            && description.listed_inputs() <= MAX_LISTED_INPUTS;
+        fits.then_some(description)
+    }
+
+    /// The description that is stored with the result under `key`, unless it is absent or damaged.
+    pub async fn load(cache: &Cache, key: CacheKey) -> Option<Self> {
+        let version = PROTOCOL_VERSION.to_le_bytes();
+        let bytes = cache.description(key, (version.len() + MAX_ENCODED_BYTES) as u64).await?;
+        postcard::from_bytes(bytes.strip_prefix(&version)?).ok()
+    }
+
+    /// The stored form. It is made of the types of messages, so it has the protocol's version.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let version = PROTOCOL_VERSION.to_le_bytes().to_vec();
+        postcard::to_extend(self, version).expect("a description is plain data")
+    }
+
+    /// About the most memory that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        1024 + 4 * self.encoded_bytes() as u64
+    }
+
+    fn encoded_bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("a description is plain data")
+    }
+
+    /// The most that it adds to its result in the cache.
+    pub fn stored_bytes(&self) -> u64 {
+        self.encoded_bytes() as u64 + 16 + 8 * u64::from(self.listed_inputs())
+    }
+
+    /// The number of input chunks that the result is made from.
+    pub fn inputs(&self) -> u32 {
+        self.sub_shuffle.inputs()
+    }
+
+    /// How many input versions are listed with the result. There is no list if whoever uses any cell
+    /// has all the same inputs, since the entry's digest is then enough.
+    pub(super) fn listed_inputs(&self) -> u32 {
+        if self.sub_shuffle.do_all_cells_need_all_inputs() { 0 } else { self.inputs() }
+    }
+
+    /// A quick test that is true of all results that have a value in common with this one.
+    pub fn may_overlap(&self, other: &Self) -> bool {
+        self.sub_shuffle.intersects(&other.sub_shuffle) && self.family == other.family
+    }
+
+    /// Whether this result has every value of `wanted`.
+    pub fn contains(&self, wanted: &Self) -> bool {
+        wanted.overlap(self).is_some_and(|Overlap { cells, layers }| {
+            cells.ours == wanted.sub_shuffle.cells() && layers.iter().all(|it| it.1.is_some())
+        })
+    }
+
+    /// The indices of some `candidates` that together have every value of this result. It takes the
+    /// smallest one that is enough by itself, or else each that adds something (greedy set cover).
+    pub fn cover(&self, candidates: &[&Self]) -> Option<Vec<usize>> {
+        let enough = (0..candidates.len()).filter(|&at| candidates[at].contains(self));
+        if let Some(smallest) = enough.min_by_key(|&at| candidates[at].values()) {
+            return Some(vec![smallest]);
+        }
+        let mut uncovered = vec![vec![self.sub_shuffle.cells()]; self.statistics.len()];
+        let mut chosen = Vec::new();
+        for (at, candidate) in candidates.iter().enumerate() {
+            let Some(Overlap { cells, layers }) = self.overlap(candidate) else { continue };
+            let mut adds = false;
+            for (boxes, _) in uncovered.iter_mut().zip(layers).filter(|(_, it)| it.1.is_some()) {
+                adds |= boxes.iter().any(|it| it.intersect(&cells.ours).is_some());
+                *boxes = boxes.iter().flat_map(|it| subtract(it, &cells.ours)).collect();
+            }
+            chosen.extend(adds.then_some(at));
+            if chosen.len() > MAX_SOURCES
+                || uncovered.iter().any(|it| it.len() > MAX_UNCOVERED_BOXES)
+            {
+                return None;
+            }
+            if uncovered.iter().all(Vec::is_empty) {
+                return Some(chosen);
+            }
+        }
+        None
+    }
+
+    /// The least memory in which a node can make this result's shards from `sources`.
+    pub fn min_derive_bytes(&self, sources: &[&Self]) -> u64 {
+        DeriveMemory::new(self, sources.iter().copied()).bytes(1, 1)
+    }
+
+    /// What this result can take from `cached`.
+    pub(super) fn overlap(&self, cached: &Self) -> Option<Overlap> {
+        if !self.may_overlap(cached) {
+            return None;
+        }
+        let cells = self.sub_shuffle.common_cells(&cached.sub_shuffle)?;
+        let region = self.sub_shuffle.region().intersect(&cached.sub_shuffle.region())?;
+        let layers = self.statistics.iter().map(|wanted| {
+            let same = cached.statistics.iter().find(|it| it.is_same(wanted, &region));
+            (wanted.place, same.map(|it| it.place))
+        });
+        Some(Overlap { cells, layers: layers.collect() })
+    }
+
+    /// The number of values in the result.
+    fn values(&self) -> u64 {
+        self.sub_shuffle.cells().elements().saturating_mul(self.statistics.len() as u64)
+    }
+}
+
+impl Statistic {
+    /// The statistics of `reductions`, in the order of their arrays. `None` if there are too many, or
+    /// if one may depend on where its sub-shuffle begins.
+    fn all(reductions: &[Reduction], encoding: &Encoding) -> Option<Vec<Self>> {
+        let count = Reduction::of("count");
+        let is_count = |it: &&Reduction| OutputArray::of(it, encoding) == OutputArray::COUNT;
+        let mut statistics = Vec::new();
+        for (array, reduction) in
+            reductions.iter().filter(|it| !is_count(it)).chain([&count]).enumerate()
+        {
+            let OutputArray { dtype, fill, layers, .. } = OutputArray::of(reduction, encoding);
+            if dtype.bytes() != ELEMENT_BYTES
+                || reduction.spec().uses_position && reduction.labels().is_none()
+                || statistics.len() + layers as usize > MAX_STATISTICS
+            {
+                return None;
+            }
+            // The levels of a quantile are its first parameter.
+            let levels = reduction.quantile_levels();
+            let others = reduction.parameters().skip(levels.is_some().into());
+            let others: Vec<_> = others.map(|(_, value)| value.to_string()).collect();
+            statistics.extend((0..layers as usize).map(|layer| {
+                let level = levels.map(|levels| levels[layer]);
+                Self {
+                    definition: format!(
+                        "{} {level:?} {others:?} {dtype} {fill:x}",
+                        reduction.name()
+                    ),
+                    labelled: reduction.labels().map(|_| reduction.clone()),
+                    place: Layer { array, layer },
+                }
+            }));
+        }
+        Some(statistics)
+    }
+
+    /// Whether both give the same values for cells within `region`, which both results have.
+    fn is_same(&self, other: &Self, region: &Region) -> bool {
+        let labels = |it: &Self| it.labelled.as_ref().map(|it| it.within(region));
+        self.definition == other.definition && labels(self) == labels(other)
+    }
+}
+
+/// Disjoint boxes that hold all of `whole` except what lies in `hole`.
+fn subtract(whole: &Region, hole: &Region) -> Vec<Region> {
+    let Some(hole) = whole.intersect(hole) else { return vec![whole.clone()] };
+    let (mut rest, mut boxes) = (whole.clone(), Vec::new());
+    for (axis, hole) in hole.0.into_iter().enumerate() {
+        for side in [whole.0[axis].start..hole.start, hole.end..whole.0[axis].end] {
+            if !side.is_empty() {
+                rest.0[axis] = side;
+                boxes.push(rest.clone());
+            }
+        }
+        rest.0[axis] = hole;
+    }
+    boxes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subtracting_a_box_leaves_each_other_point_exactly_once() {
+        let ranges = || (0..4).flat_map(|start| (start + 1..5).map(move |end| start..end));
+        let whole = Region(vec![1..4, 0..3]);
+        for hole in ranges().flat_map(|y| ranges().map(move |x| Region(vec![y.clone(), x]))) {
+            let boxes = subtract(&whole, &hole);
+            for (y, x) in (0..5).flat_map(|y| (0..5).map(move |x| (y, x))) {
+                let has = |it: &Region| it.0[0].contains(&y) && it.0[1].contains(&x);
+                let expected = usize::from(has(&whole) && !has(&hole));
+                assert_eq!(boxes.iter().filter(|it| has(it)).count(), expected, "{hole:?}");
+            }
+        }
+    }
+}
