@@ -40,12 +40,12 @@ def source(tmp_path):
 
 def what_a_user_gets(dest: Path):
     """The hash of every file, and what the manifests say of the input."""
-    slots = dest.glob(".gridshift/*/slots/*")
+    slots = dest.glob("__gridshift/*/slots/*")
     manifests = [json.loads(slot.read_text())["record"] for slot in slots]
     assert manifests
     fields = ("label", "counts", "valid_by_period", "versions")
     of_input = {it["sub_shuffle"]: [it[field] for field in fields] for it in manifests}
-    return tree_hashes(dest, lambda key: key.parts[0] != ".gridshift"), of_input
+    return tree_hashes(dest, lambda key: key.parts[0] != "__gridshift"), of_input
 
 
 def run_and_compare(cluster, source, *request):
@@ -64,8 +64,12 @@ def test_contained_requests_open_no_input_chunk(caching, source, tmp_path):
     caching.run(source, tmp_path / "all", *SEVERAL, TILES)
     contained = [
         (*SEVERAL, TILES, "--isel=lat=1:6", "--isel=lon=3:4"),
+        (*SEVERAL, TILES, "--isel=lat=0:8"),
+        (*SEVERAL, TILES, "--isel=lat=1:9"),
+        (*SEVERAL, "--chunks=lat=5,lon=4"),
         (*SEVERAL, "--chunks=time=all,lat=2,lon=9"),
         (*SEVERAL, TILES, "--codec=blosc"),
+        (*SEVERAL, TILES, "--codec=none"),
         (*P90, TILES),
         (*YEARLY, "--reduce=std", "--reduce=quantile:0.9,0.1"),
         (*YEARLY, "--reduce=count"),
@@ -99,6 +103,13 @@ def test_other_values_are_not_taken_from_it(caching, source, tmp_path):
         assert run_and_compare(caching, source, *request)["sub_shuffles_reused"] == 0, request
 
 
+def test_a_rechunk_serves_only_its_repeats(caching, source, tmp_path):
+    rechunk = ("--var=t2m", "--chunks=time=year")
+    caching.run(source, tmp_path / "all", *rechunk)
+    assert run_and_compare(caching, source, *rechunk)["input_chunks"] == 0
+    assert run_and_compare(caching, source, *rechunk, "--isel=lat=0:4")["input_chunks"] == 1096
+
+
 def test_several_results_serve_one_request_together(caching, source, tmp_path):
     caching.run(source, tmp_path / "north", *P90, "--isel=lat=0:5")
     caching.run(source, tmp_path / "south", *P90, "--isel=lat=4:9", "--codec=gzip")
@@ -114,7 +125,7 @@ def test_ranges_that_overlap_in_part_share_their_whole_years(caching, source, tm
 
 @pytest.mark.parametrize("codec", ["none", "zstd", "gzip", "blosc"])
 def test_every_layout_of_shards_is_read_and_written(caching, tmp_path, codec):
-    """Chunks of one cell are coalesced, and 40 x 40 chunks with large pieces form shards of tiles."""
+    """Chunks of one cell are coalesced, and those of 4 x 4 cells form shards of tiles."""
     data = archives.weather(300, grid=(160, 160))
     source = archives.write(data, tmp_path / "source.zarr", {"time": 100})
     several = ("--var=t2m", "--reduce=quantile:0.2,0.9", "--reduce=max")
@@ -175,6 +186,19 @@ def test_a_copy_is_spread_over_the_nodes(new_cluster, tmp_path):
     run_and_compare(cluster, source, *P90, "--chunks=lat=2,lon=2")
     assert [it["nodes"] for it in cluster.events("copy_started")] == [3]
     assert not cluster.events("copy_reassigned")
+
+
+def test_a_result_larger_than_memory_is_rewritten_within_the_budget(budgeted, tmp_path):
+    nodes, env = budgeted(0, 96, 512), {"GRIDSHIFT_TUNING": "scheduler.small_result_bytes=1GiB"}
+    for _ in range(2):
+        nodes.add("--cache=4GiB", env=env)
+    source = archives.write(archives.weather(2, (3000, 3000)), tmp_path / "in", {"lat": 251})
+    two = ("--var=t2m", "--reduce=quantile:0.1,0.9")
+    with nodes.enforced():
+        nodes.cluster.run(source, tmp_path / "all", *two, "--chunks=lat=300,lon=300")
+        for tiles in ("lat=500,lon=500", "lat=10,lon=2999", "lat=40,lon=40"):
+            request = (*two, f"--chunks={tiles}", "--isel=lon=1:3000")
+            assert run_and_compare(nodes.cluster, source, *request)["input_chunks"] == 0
 
 
 def test_the_switch_turns_it_off(new_cluster, source, tmp_path):

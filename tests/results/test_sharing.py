@@ -66,7 +66,8 @@ def test_a_repeat_reads_no_input_chunk(cluster, source, tmp_path):
     assert not opens.paths
 
 
-def test_requests_that_differ_in_anything_share_nothing(cluster, source, tmp_path):
+def test_requests_for_other_values_share_nothing(cluster, source, tmp_path):
+    """For other regions, tiles and codecs, see `test_contained.py`."""
     other = archives.write(archives.weather(365) + 1, tmp_path / "other.zarr", {"time": 1})
     var, chunks, by, p90 = P90
     variants = [
@@ -74,13 +75,9 @@ def test_requests_that_differ_in_anything_share_nothing(cluster, source, tmp_pat
         (other, *P90),
         (source, var, chunks, by, "--reduce=quantile:0.8"),
         (source, var, chunks, "--by=month", p90),
-        (source, var, "--chunks=time=year,lat=5,lon=4", by, p90),
         (source, var, chunks),
         (source, *P90, "--method=nearest"),
-        (source, *P90, "--codec=none"),
         (source, *P90, "--absent-chunks=fill"),
-        (source, *P90, "--isel=lat=0:8"),
-        (source, *P90, "--isel=lat=1:9"),
         (source, *P90, "--no-reuse"),
     ]
     for number, (archive, *request) in enumerate(variants):

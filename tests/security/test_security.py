@@ -229,6 +229,17 @@ def test_anothers_result_is_no_way_around_the_policy(shared):
     shared.run("bo", shared.era, shared.bo / "after", status=2)
 
 
+def test_a_part_of_anothers_result_is_no_way_around_the_policy_either(shared):
+    part, private = (*MEAN, "--isel=lat=2:5"), shutil.copytree(shared.era, shared.ada / "own.zarr")
+    shared.run("ada", private, shared.ada / "private")
+    shared.run("bo", private, shared.bo / "private", *part, status=2)
+
+    shared.run("ada", shared.era, shared.ada / "public")
+    assert shared.run("bo", shared.era, shared.bo / "before", *part)["input_chunks"] == 0
+    gridshift("allow", shared.folder, f"--read={shared.data}", "--withdraw")
+    shared.run("bo", shared.era, shared.bo / "after", *part, status=2)
+
+
 def test_a_user_who_rewrites_their_result_poisons_nobody_elses(shared):
     shared.run("ada", shared.era, shared.ada / "out")
     expected = open_zarr(shared.ada / "out").load()

@@ -4,7 +4,7 @@
 //!   a job's next sub-shuffle ─┬─ has a manifest ───────► confirm it, whatever else is waiting
 //!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
 //!                             ├─ is in the cache ──────► copy it, whatever else is waiting
-//!                             ├─ cached results contain it, or a running one will ─► likewise
+//!                             ├─ other results have it ► wait for them, or derive it from them
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
