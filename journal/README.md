@@ -66,3 +66,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [061](061-the-reduction-registry.md) One registry of reductions
 - [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation
+- [067](067-contained-requests.md) A result serves every request that it contains

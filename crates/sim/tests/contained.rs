@@ -101,7 +101,7 @@ fn a_request_waits_for_a_running_result_that_will_contain_it() {
     check(&scenario, |report| report.reads == HOURS && report.has(&derived()));
 
     // If the first job is cancelled, the second does not depend on it.
-    let after = Duration::from_millis(1000);
+    let after = Duration::from_secs(1);
     scenario.users[0].interruption =
         Some(Interruption { workload: 0, after, cancel: true, wipe: false });
     check(&scenario, |report| report.has(&pattern!(CancelRequested)));

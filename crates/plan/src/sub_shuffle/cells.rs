@@ -168,7 +168,7 @@ impl AxisSlice {
             let bounds = self.group_bounds(ours + step);
             bounds.is_some() && bounds == other.group_bounds(theirs + step)
         };
-        let len = (0..).take_while(are_equal).count() as u64;
+        let len = (0..self.cells()).take_while(are_equal).count() as u64;
         Some((ours..ours + len, theirs..theirs + len))
     }
 }

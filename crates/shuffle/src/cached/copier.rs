@@ -67,9 +67,9 @@ impl ShardCopier {
         shards: Range<u32>,
     ) -> Result<CopiedShards, Outcome> {
         let (index, writer) = (self.attempt.task.sub_shuffle.index, self.scope.host().random());
-        let writes = &StagingWrites::begin(&self.scope, dest, claim, index);
+        let staging = &StagingWrites::begin(&self.scope, dest, claim, index);
         let stage = |file| {
-            writes.add(move |dest| async move { dest.stage(claim, index, writer, file).await })
+            staging.add(move |dest| async move { dest.stage(claim, index, writer, file).await })
         };
         let mut copied = CopiedShards::default();
         match entries {
@@ -78,10 +78,10 @@ impl ShardCopier {
                 let copy = |number| async move {
                     Ok::<_, Outcome>(stage(self.read_file(entry, arrays, number).await?).await?)
                 };
-                let copies =
+                let numbers =
                     stream::iter(shards.start as usize * arrays..shards.end as usize * arrays);
-                let copies = copies.map(copy).buffered(tuning().gang.copy_batch_files);
-                copied.files = copies.try_collect().await?;
+                let files = numbers.map(copy).buffered(tuning().gang.copy_batch_files);
+                copied.files = files.try_collect().await?;
             }
             CachedEntries::Containing(derivation) => {
                 let derive = |group| async move {

@@ -104,7 +104,9 @@ impl CacheRestore<'_> {
         here().await?;
 
         let mut all = CopiedShards::default();
-        std::mem::take(&mut *queue.staged.lock()).into_values().for_each(|it| all.append(it));
+        for batch in std::mem::take(&mut *queue.staged.lock()).into_values() {
+            all.append(batch);
+        }
         Ok(all)
     }
 

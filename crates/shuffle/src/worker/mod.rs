@@ -286,12 +286,12 @@ impl Worker {
         };
         let copier = timeout(self.context.timeouts.rpc(), assigned).await.ok()??;
         // The work stops if the leader stops waiting for it.
-        let ((scope, _guard), (done, copied)) = (copier.scope.child(), oneshot::channel());
+        let ((scope, _guard), (done, receiver)) = (copier.scope.child(), oneshot::channel());
         scope.spawn(async move {
             done.send(copier.stage_for_leader(&request.digests, request.shards).await).ok();
         });
-        let copied = copied.await.ok()?;
-        copied.inspect_err(|why| tracing::debug!(?why, "shards were not copied")).ok()
+        let outcome = receiver.await.ok()?;
+        outcome.inspect_err(|why| tracing::debug!(?why, "shards were not copied")).ok()
     }
 
     /// Handles a call between the nodes of a gang. `None` if `request` is for another method.
