@@ -27,7 +27,7 @@ fn unknown_keys_and_nonsense_values_are_refused() {
         "cpu.preempt_after=100",
         "cpu.finish_wait_divisor=0",
         "cpu.finish_wait_divisor=-1",
-        "gang.max_restored_files=1KiB",
+        "gang.copy_batch_files=1KiB",
         "gang.straggler_blocked_share=NaN",
         "timeouts.rpc=1/0",
         "timeouts.rpc=",

@@ -91,6 +91,7 @@ timeouts! {
     /// How long a reader that could not reach an owner is given no batches. A guess.
     unreachable_owner_backoff = times(8), ANY;
     /// How long a leader waits for another node to copy a batch of shards from the cache.
+    /// A guess.
     copy_batch = times(4), ANY;
 
     // A node and its coordinator.
