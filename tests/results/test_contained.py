@@ -161,8 +161,9 @@ def flip_a_bit(path):
 def test_a_damaged_result_costs_only_time(new_cluster, tmp_path, name, damage):
     cluster, data = new_cluster(1, CACHE), archives.weather(365)
     source = archives.write(data, tmp_path / "source.zarr", {"time": 73, "lat": 5})
-    part = (*P90, "--isel=lat=0:4")
-    cluster.run(source, tmp_path / "all", *P90, "--chunks=lat=9")
+    part = (*P90, "--isel=lat=0:5")
+    # Without a codec, only the checksum can notice a flipped bit.
+    cluster.run(source, tmp_path / "all", *P90, "--chunks=lat=9", "--codec=none")
     assert cluster.run(source, tmp_path / "before", *part)["input_chunks"] == 0
     (path,) = cluster.location.glob(f"cache/*/{name}")
     damage(path)
