@@ -37,7 +37,7 @@ pub struct ResultDescription {
     /// All that decides a cell's values, apart from its statistic and its source elements. Results
     /// have something in common only if these bytes are equal.
     family: Vec<u8>,
-    statistics: Vec<Statistic>,
+    statistics: Vec<ResultStatistic>,
     pub(super) sub_shuffle: SubShuffle,
     pub(super) encoder: ResultEncoder,
     /// The number of layers of each result array. The last array is the count.
@@ -46,7 +46,7 @@ pub struct ResultDescription {
 
 /// One layer of one result array, such as one of several quantiles.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Statistic {
+struct ResultStatistic {
     /// The reduction with all its parameters but only this quantile, the data type and the fill value.
     definition: String,
     /// The reduction, if its values are the labels of a coordinate.
@@ -88,7 +88,7 @@ impl ResultDescription {
         let family = (engine, source.identity(), absent_chunks, encoding, min_count);
         let description = Self {
             family: postcard::to_stdvec(&family).expect("a task is plain data"),
-            statistics: Statistic::all(reduce, encoding)?,
+            statistics: ResultStatistic::all(reduce, encoding)?,
             sub_shuffle: sub_shuffle.clone(),
             encoder: encoder.clone(),
             layers: output_arrays(reduce, encoding).iter().map(|array| array.layers).collect(),
@@ -202,7 +202,7 @@ impl ResultDescription {
     }
 }
 
-impl Statistic {
+impl ResultStatistic {
     /// The statistics of `reductions`, in the order of their arrays. `None` if there are too many, or
     /// if one may depend on where its sub-shuffle begins.
     fn all(reductions: &[Reduction], encoding: &Encoding) -> Option<Vec<Self>> {
