@@ -30,3 +30,31 @@ error instead of showing a wrong date, and only if a cell is empty. Gridshift's 
 
 With `skipna=False` xarray gives the label of the first NaN. Accumulators skip NaNs, so Python refuses that. Where all valid values are -inf,
 xarray's `idxmax` may give the label of an earlier NaN, and ours gives that of the first -inf.
+
+## An independent reading
+
+An engineer who was given only the repository explained the recovery from a lost owner correctly, and added `count_above`. That was an easy
+test: `count_above` is the guide's own example, so the accumulator was copied and not written. It shows that the guide's steps work, and says little about
+a reduction that the guide has not foreseen. Even so it found these faults:
+
+| Found | Changed |
+|---|---|
+| "No other code needs an edit" was false for an integer result, which took three more files in two crates. | `ResultType::Integer`. The guide lists the result types. |
+| `ResultType::Count` looked right for any count, and means only the shared array of valid values. | It is `ValidCount`. |
+| The example was compiled and never run. It gave NaN where all values are missing, and xarray gives 0. | It has `finish_without_values`, and the law suite runs it. |
+| Of four values of `float32(0.1)` the example counts 4 above 0.1, and xarray 0, because values arrive as float64. | The guide warns of it, and a test shows it. |
+| A repeated reduction was refused with advice about quantiles, and a missing parameter as if it were an empty one. | Both errors say what is wrong. |
+| The architecture's account of a lost owner differed from the code in four places, and used words that it had not defined. | It is corrected, and defines them. |
+
+An integer has no NaN, so a cell without a result needed a rule:
+
+| Option | Outcome |
+|---|---|
+| Fill with -1, like the valid count. The reader tried this. | A cell below `min_count` read as -1, which marks an absent chunk, and the reference promises NaN. |
+| Fill with the least int64, and always declare it as `_FillValue`. | xarray would read every such result as float64. |
+| Store float64 if a cell may have no result, as `min` and `max` do (journal 042). | Each task would have to carry that choice to the owners, which changes a message. |
+| **Fill with the least int64, and declare it only if the request has a `min_count` or an empty period.** | Chosen. xarray reads int64, or float64 with NaN where a cell may have no result. Only the metadata differs. |
+
+Where the fill value is not declared, an absent chunk reads as -2^63 with a count of -1, as for `min` and `max` of int64.
+With the example registered for a trial, two nodes gave xarray's values and its type in all four cases: with and without `min_count`, and with and
+without an empty month. The lasting tests check the kernels and the attributes apart, since no request can name the example.

@@ -51,7 +51,7 @@ pub use exchange::{
 pub use layout::inputs::Chunk;
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use registry::{
-    ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS, Reduction,
-    ReductionSpec, ResultType,
+    EXAMPLE_REDUCTION, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS,
+    Reduction, ReductionSpec, ResultType,
 };
 pub use simd::InstructionSet;

@@ -16,8 +16,9 @@ use gridshift_tuning::tuning;
 use tokio::time::{sleep, timeout};
 
 use super::{
+    host_name::host_name,
     logs,
-    watch::{PollBackoff, host_name, when_ready},
+    watch::{PollBackoff, when_ready},
 };
 use crate::{options::NodeArgs, output::UsageError};
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use gridshift_storage::Location;
 use gridshift_tuning::tuning;
 
-use super::{Launch, watch::host_name};
+use super::{Launch, host_name::host_name};
 use crate::output::{
     ERROR_PREFIX,
     escape::{escape, indent_continuation},

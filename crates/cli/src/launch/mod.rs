@@ -2,6 +2,7 @@
 //! and Dask; all that they are given is the command `gridshift node`.
 
 mod dask;
+mod host_name;
 mod local;
 pub mod logs;
 mod record;

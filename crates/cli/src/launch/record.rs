@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use gridshift_storage::{Error, Location};
 use object_store::{ObjectStoreExt, PutPayload, path::Path as Key};
 
-use super::watch::host_name;
+use super::host_name::host_name;
 use crate::{options::NodeArgs, output::UsageError};
 
 const FOLDER: &str = "launches";

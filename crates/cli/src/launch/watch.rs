@@ -10,6 +10,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::host_name::host_name;
+
 /// Returns when the node's process has ended or, on another machine, no longer listens.
 pub async fn wait_until_stopped(node: &NodeStatus) {
     let is_local = node.host == host_name();
@@ -66,9 +68,4 @@ impl PollBackoff {
         self.waited += pause;
         sleep(pause).await;
     }
-}
-
-/// The name of this machine, as a node on it would report it.
-pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

@@ -66,7 +66,7 @@ pub(crate) fn of_array<'a>(
     match reduction.spec().result {
         ResultType::Float | ResultType::InputValue => keep_duration_type(&mut attributes, source),
         ResultType::SquaredFloat => square_units(&mut attributes),
-        ResultType::Dimensionless => {
+        ResultType::Dimensionless | ResultType::Integer => {
             describe_other_quantity(&mut attributes, description(reduction.name()));
             attributes.insert("units".into(), "1".into());
         }
@@ -75,7 +75,13 @@ pub(crate) fn of_array<'a>(
             describe_other_quantity(&mut attributes, long_name);
             describe_labels(&mut attributes, of_coordinate(reduced[0]), &reduction);
         }
-        ResultType::Count => describe_count(&mut attributes, description("number of valid values")),
+        ResultType::ValidCount => {
+            describe_count(&mut attributes, description("number of valid values"))
+        }
+    }
+    // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
+    if reduction.spec().result == ResultType::Integer && stage.may_leave_cells_empty() {
+        attributes.insert("_FillValue".into(), output.fill.cast_signed().into());
     }
     if reduction.quantile_levels().is_some_and(|levels| levels.len() == 1) {
         add_coordinates(&mut attributes, [QUANTILE]);

@@ -107,12 +107,15 @@ fn has_needed_dims(dataset: &Dataset, stage: &LoweredStage, variable: &Variable)
 fn check_branch(branch: &LoweredBranch) -> Result<(), InvalidRequest> {
     branch.codec.check()?;
     if let Some(name) = repeated(branch.reduce.iter().map(Reduction::name)) {
-        let advice = "give each reduction once, and several quantiles as quantile:0.1,0.9";
-        return Err(InvalidRequest::option(
-            format!("--reduce {name}"),
-            "it is given twice",
-            advice,
-        ));
+        let takes_several_levels =
+            branch.reduce.iter().any(|it| it.name() == name && it.quantile_levels().is_some());
+        let advice = if takes_several_levels {
+            format!("give several quantiles at once, as in {name}:0.1,0.9")
+        } else {
+            "give it once, and run another job for other parameters".to_owned()
+        };
+        let problem = "it is given twice, and a result has one array for each reduction";
+        return Err(InvalidRequest::option(format!("--reduce {name}"), problem, advice));
     }
     if let Some((dim, _)) = branch.chunks.iter().find(|it| *it.1 == ChunkSize::Length(0)) {
         let option = format!("--chunks {dim}=0");

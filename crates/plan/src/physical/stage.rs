@@ -143,6 +143,12 @@ impl Stage {
         &self.branches[0]
     }
 
+    /// Whether a cell may be left without a result by `min_count`, or by a period without time steps.
+    pub fn may_leave_cells_empty(&self) -> bool {
+        self.branch().min_count != MinCount::default()
+            || self.axes.iter().any(|axis| axis.tiling.has_empty_group())
+    }
+
     /// What the resume hash covers of the stage: which input chunks are read, and how their
     /// elements form tiles, periods and sub-shuffles. It leaves out all that is not selected.
     pub fn geometry(&self) -> impl Serialize {
@@ -279,8 +285,7 @@ impl Stage {
 /// empty cell. Masked 64-bit integers are times, which use `NaT`. Plain integers have no such value
 /// (journal 042).
 fn encoding_for(source: &Encoding, branch: &LoweredBranch, tilings: &[Tiling]) -> Encoding {
-    let mut groups = tilings.iter().filter_map(|tiling| tiling.groups.as_ref());
-    let may_have_empty_cells = groups.any(|groups| groups.extents.lengths().any(|len| len == 0))
+    let may_have_empty_cells = tilings.iter().any(Tiling::has_empty_group)
         || matches!(branch.count_rules.min_count, MinCount::AtLeast(2..));
     let needs_nan = may_have_empty_cells && source.missing.is_empty();
     let extreme_type = if needs_nan { Dtype::F64 } else { source.extreme_type };

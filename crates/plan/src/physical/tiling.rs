@@ -241,6 +241,11 @@ fn max_whole_groups(groups: &AxisChunks, step: u64) -> u64 {
 }
 
 impl Tiling {
+    /// Whether the axis is reduced by periods, one of which has no time step.
+    pub fn has_empty_group(&self) -> bool {
+        self.groups.as_ref().is_some_and(|groups| groups.extents.lengths().any(|len| len == 0))
+    }
+
     fn kept(tiles: AxisChunks) -> Self {
         Self {
             tiles,

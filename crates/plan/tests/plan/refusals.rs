@@ -28,6 +28,7 @@ fn bad_requests_say_what_to_change() {
         ("--reduce quantile:nan", "between 0 and 1"),
         ("--reduce mode", "median, mean"),
         ("--reduce quantile:0.1 --reduce quantile:0.9", "quantile:0.1,0.9"),
+        ("--reduce std --reduce std:ddof=1 --reduce quantile:0.9", "another job"),
         ("--by year", "--reduce mean"),
         ("--min-count all", "--reduce mean"),
         ("--min-count most --reduce sum", "a number, or all"),

@@ -25,8 +25,9 @@ impl OutputArray {
     /// The array that `reduction` writes for a variable of this `encoding`.
     pub fn of(reduction: &Reduction, encoding: &Encoding) -> Self {
         let dtype = match reduction.spec().result {
-            ResultType::Count => return Self::COUNT,
+            ResultType::ValidCount => return Self::COUNT,
             ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
+            ResultType::Integer => Dtype::I64,
             ResultType::InputValue => encoding.extreme_type,
             ResultType::Coordinate => reduction.labels().map_or(Dtype::I64, NumericLabels::dtype),
         };

@@ -20,7 +20,7 @@ pub(crate) static COUNT_ABOVE: ReductionSpec = ReductionSpec {
     }],
     inputs: 1,
     uses_position: false,
-    result: ResultType::Dimensionless,
+    result: ResultType::Integer,
     cell_method: "sum (comment: values above {threshold})",
     algorithm: Algorithm::PartialAggregate(|args| Box::new(CountAbove::new(args))),
 };
@@ -43,7 +43,8 @@ impl Accumulator for CountAbove {
     }
 
     fn update(&mut self, inputs: &[Values]) {
-        // A missing value is NaN, which exceeds nothing.
+        // A missing value is NaN, which exceeds nothing. Values are compared as `f64`, whatever
+        // their stored type, so `float32(0.1)` exceeds 0.1.
         let threshold = self.threshold;
         inputs[0].fold_into(&mut self.counts, move |n, value| {
             n.wrapping_add((value > threshold).into())
@@ -64,5 +65,9 @@ impl Accumulator for CountAbove {
 
     fn finish(&self, cell: usize, _valid: u64) -> Scalar {
         Scalar::Integer(self.counts[cell].into())
+    }
+
+    fn finish_without_values(&self) -> Scalar {
+        Scalar::Integer(0)
     }
 }

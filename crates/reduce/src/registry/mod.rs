@@ -10,6 +10,7 @@
 //! A [`ReductionSpec`] declares a function, and a [`Reduction`] is a call of one. To add a
 //! reduction, write a file in `functions/` and name it below. See `docs/extending.md`.
 
+mod example;
 mod parameter;
 mod reduction;
 mod spec;
@@ -43,12 +44,12 @@ register! {
     idxmax: IDXMAX, IDXMIN;
 }
 
-/// The example of `docs/extending.md`. It is compiled so that it stays right, and not registered.
-#[cfg(test)]
-mod example;
+/// The example of `docs/extending.md`, for tests. It is not registered, so no request can use it.
+#[doc(hidden)]
+pub static EXAMPLE_REDUCTION: &ReductionSpec = &example::COUNT_ABOVE;
 
 #[test]
 fn the_example_in_the_documentation_is_the_one_that_compiles() {
     let page = include_str!("../../../../docs/extending.md");
-    assert!(page.contains(include_str!("example.rs")) && page.contains(example::COUNT_ABOVE.name));
+    assert!(page.contains(include_str!("example.rs")) && page.contains(EXAMPLE_REDUCTION.name));
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 /// The declaration of one parameter of a reduction.
@@ -62,6 +63,18 @@ impl ParameterSpec {
                 words.contains(&text).then(|| ParameterValue::Keyword(text.into()))
             }
         }
+    }
+
+    /// The error for a call of `reduction` that gives this parameter no value, or the invalid `text`.
+    pub(super) fn refusal(&self, reduction: &str, text: Option<&str>) -> InvalidRequest {
+        let Self { name, kind, example, .. } = self;
+        let problem = match text {
+            None | Some("") => format!("{name} is missing, and must be {kind}"),
+            Some(text) => format!("{name} must be {kind}, not `{text}`"),
+        };
+        let key = if self.default.is_some() { format!("{name}=") } else { String::new() };
+        let advice = format!("write it as in {reduction}:{key}{example}");
+        InvalidRequest::option(format!("--reduce {reduction}"), problem, advice)
     }
 
     /// What stands for its value in help.

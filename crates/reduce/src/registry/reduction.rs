@@ -36,7 +36,14 @@ impl Reduction {
         name: &str,
         parameters: impl IntoIterator<Item = (impl AsRef<str>, impl fmt::Display)>,
     ) -> Result<Self, InvalidRequest> {
-        let spec = ReductionSpec::find(name)?;
+        Self::of_spec(ReductionSpec::find(name)?, parameters)
+    }
+
+    fn of_spec(
+        spec: &'static ReductionSpec,
+        parameters: impl IntoIterator<Item = (impl AsRef<str>, impl fmt::Display)>,
+    ) -> Result<Self, InvalidRequest> {
+        let name = spec.name;
         let mut given = BTreeMap::new();
         for (key, value) in parameters {
             let parameter = spec.parameter(key.as_ref()).ok_or_else(|| {
@@ -47,23 +54,8 @@ impl Reduction {
         }
         let values = spec.parameters.iter().map(|parameter| {
             let text = given.get(parameter.name).map(String::as_str).or(parameter.default);
-            text.and_then(|text| parameter.parse(text)).ok_or_else(|| {
-                let key = parameter.default.map(|_| format!("{}=", parameter.name));
-                InvalidRequest::option(
-                    format!("--reduce {name}"),
-                    format!(
-                        "{} must be {}, not `{}`",
-                        parameter.name,
-                        parameter.kind,
-                        text.unwrap_or_default()
-                    ),
-                    format!(
-                        "write it as in {name}:{}{}",
-                        key.unwrap_or_default(),
-                        parameter.example
-                    ),
-                )
-            })
+            let value = text.and_then(|text| parameter.parse(text));
+            value.ok_or_else(|| parameter.refusal(name, text))
         });
         Ok(Reduction { spec, values: values.collect::<Result<_, _>>()?, labels: None })
     }
@@ -79,15 +71,15 @@ impl Reduction {
     }
 
     /// A call of `spec` with the example of each of its parameters.
-    pub fn example(spec: &ReductionSpec) -> Self {
+    pub fn example(spec: &'static ReductionSpec) -> Self {
         let examples = spec.parameters.iter().map(|parameter| (parameter.name, parameter.example));
-        Self::new(spec.name, examples).expect("examples are valid")
+        Self::of_spec(spec, examples).expect("examples are valid")
     }
 
     /// The same reduction with another value for one parameter.
     pub fn with(&self, parameter: &str, value: impl fmt::Display) -> Result<Self, InvalidRequest> {
         let present = self.parameters().map(|(name, value)| (name, value.to_string()));
-        let changed = Self::new(self.name(), present.chain([(parameter, value.to_string())]))?;
+        let changed = Self::of_spec(self.spec, present.chain([(parameter, value.to_string())]))?;
         Ok(Reduction { labels: self.labels.clone(), ..changed })
     }
 
@@ -202,7 +194,7 @@ impl FromStr for Reduction {
                 InvalidRequest::option(format!("--reduce {text}"), "this cannot be read", advice)
             })
         });
-        Self::new(spec.name, parameters.collect::<Result<Vec<_>, _>>()?)
+        Self::of_spec(spec, parameters.collect::<Result<Vec<_>, _>>()?)
     }
 }
 
@@ -242,6 +234,9 @@ mod tests {
         for (text, expected) in [
             ("average", "choose from: quantile:Q[,Q...], median, mean"),
             ("quantile", "quantile:0.9"),
+            ("quantile", "q is missing"),
+            ("quantile:", "q is missing"),
+            ("std:ddof=", "ddof is missing"),
             ("quantile:90", "between 0 and 1"),
             ("quantile:0.5:0.6", "write quantile:Q[,Q...]"),
             ("quantile:0.5:method=best", "median_unbiased"),

@@ -38,15 +38,25 @@ pub enum ResultType {
     Float,
     /// `float64`, in the square of the units of the input.
     SquaredFloat,
-    /// `float64` without units, such as a fraction or a number of events.
+    /// `float64` without units, such as a fraction.
     Dimensionless,
+    /// `int64` without units, such as a number of events.
+    ///
+    /// The accumulator must give an integer for every cell, even one whose values are all missing.
+    /// The fill value is the least `int64`, which must not be a result. It stands for an absent
+    /// chunk, a period without time steps, and a cell with fewer valid values than `min_count`. If
+    /// the request can have such a period or cell, the array declares it as `_FillValue`, and
+    /// xarray reads `float64` with NaN, as its own `sum` of integers gives (journal 061).
+    Integer,
     /// One of the input's values: `float64`, or a 64-bit integer if that would round it.
     InputValue,
     /// A label of the reduced dimension, with the type, units and calendar of its coordinate.
     /// The accumulator gives the label's position.
     Coordinate,
-    /// The `int64` number of valid values, which is written beside every other result too.
-    Count,
+    /// The one `int64` array of valid values that all of a request's reductions share. Only `count`
+    /// has this type. Any other count is an [`Integer`](Self::Integer).
+    #[serde(rename = "count")]
+    ValidCount,
 }
 
 /// How a reduction is computed, and so which exchange moves its data.
@@ -100,7 +110,28 @@ impl ReductionSpec {
 
 #[cfg(test)]
 mod tests {
+    use gridshift_grid::{Dtype, Encoding};
+
     use super::*;
+    use crate::{
+        aggregate::{Scalar, accumulator_of},
+        registry::EXAMPLE_REDUCTION,
+        values::decode::ValueDecoder,
+    };
+
+    #[test]
+    fn an_integer_reduction_has_a_result_where_all_values_are_missing() {
+        let decoder = ValueDecoder::new(&Encoding::plain(Dtype::F32), false);
+        let specs = REDUCTIONS.iter().chain([&EXAMPLE_REDUCTION]);
+        for spec in specs.filter(|spec| spec.result == ResultType::Integer) {
+            let accumulator = accumulator_of(&Reduction::example(spec), &decoder, 0).unwrap();
+            assert!(
+                matches!(accumulator.finish_without_values(), Scalar::Integer(_)),
+                "{} must return an integer from `finish_without_values`",
+                spec.name
+            );
+        }
+    }
 
     #[test]
     fn every_declaration_is_consistent() {
@@ -113,6 +144,7 @@ mod tests {
             assert!(name.chars().all(|c| c.is_ascii_lowercase() || c == '_'), "{name}");
             assert!(spec.parameters.iter().skip(1).all(|it| it.default.is_some()), "{name}");
             assert!(spec.uses_position || spec.result != ResultType::Coordinate, "{name}");
+            assert_eq!(spec.result == ResultType::ValidCount, name == "count", "{name}");
             let has_accumulator = matches!(spec.algorithm, Algorithm::PartialAggregate(_));
             assert!(has_accumulator || spec.inputs == 1 && !spec.uses_position, "{name}");
             for parameter in spec.parameters {

@@ -1,7 +1,10 @@
 //! The laws that every registered reduction must satisfy. A new reduction is checked without any edit.
 
 use gridshift_grid::{Dtype, Encoding, Labels, NumericLabels};
-use gridshift_reduce::{Error, REDUCTIONS, Reduction, ReductionSpec, ResultType};
+use gridshift_reduce::{
+    EXAMPLE_REDUCTION, Error, MinCount, OutputArray, REDUCTIONS, Reduction, ReductionSpec,
+    ResultType,
+};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
@@ -11,7 +14,7 @@ use crate::support::{
 };
 
 /// A random tile and encoding for `spec` alone, with the example of each of its parameters.
-fn case_for(spec: &ReductionSpec, rng: &mut StdRng) -> Case {
+fn case_for(spec: &'static ReductionSpec, rng: &mut StdRng) -> Case {
     let mut cases = std::iter::repeat_with(|| Case::random(rng));
     let mut case = cases.find(|case| case.tile.groups.iter().any(Option::is_some)).unwrap();
     let mut reduction = Reduction::example(spec);
@@ -77,7 +80,7 @@ proptest! {
     #[test]
     fn any_order_and_grouping_gives_the_same_bits(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        for spec in REDUCTIONS {
+        for spec in REDUCTIONS.iter().chain([&EXAMPLE_REDUCTION]) {
             let case = case_for(spec, rng);
             let shuffled = if spec.inputs == 1 { at_random } else { aggregated_at_random };
             let expected = in_one_batch(&case).finish().unwrap();
@@ -88,7 +91,8 @@ proptest! {
     #[test]
     fn other_reductions_in_the_same_read_change_no_bit(seed in any::<u64>()) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        for spec in ReductionSpec::available().filter(|spec| spec.result != ResultType::Count) {
+        let specs = ReductionSpec::available().chain([EXAMPLE_REDUCTION]);
+        for spec in specs.filter(|spec| spec.result != ResultType::ValidCount) {
             let mut case = case_for(spec, rng);
             let alone = in_one_batch(&case).finish().unwrap();
             let others = ["mean", "quantile:0.9", "quantile:0.1", "median"].sample(rng, 2);
@@ -128,4 +132,40 @@ fn the_values_of_one_variable_are_no_input_for_a_reduction_of_two() {
     let one = bits_of(1.0, Dtype::F32);
     let case = Case::cell(Encoding::plain(Dtype::F32), &[Reduction::of("cov")], &[one]);
     assert!(matches!(Run::plain(&case).finish(), Err(Error::Malformed(_))));
+}
+
+/// The results and the valid counts of the guide's `count_above`, for two periods of two cells. The
+/// first cell has three valid values and the second has none. The second period has no time step.
+fn count_above(threshold: f64, values: [f64; 4], min_count: MinCount) -> Vec<Vec<i64>> {
+    let reductions = [Reduction::example(EXAMPLE_REDUCTION).with("threshold", threshold).unwrap()];
+    let encoding = Encoding::plain(Dtype::F32);
+    assert_eq!(OutputArray::of(&reductions[0], &encoding).dtype, Dtype::I64);
+    let mut case = Case::table(encoding, &reductions, [4, 2, 1], |row, cell| {
+        bits_of(if cell == 0 { values[row as usize] } else { f64::NAN }, Dtype::F32)
+    });
+    (case.tile.groups[0], case.tile.chunk_shape[0]) = (Some(vec![4, 0]), 2);
+    let mut run = Run::plain(&case);
+    run.min_count = min_count;
+    let fields = run.finish().unwrap().fields.into_iter();
+    fields.map(|field| field.into_iter().map(u64::cast_signed).collect()).collect()
+}
+
+#[test]
+fn an_integer_result_has_its_fill_value_only_in_empty_periods_and_below_the_minimum_count() {
+    let (values, fill) = ([281.0, 280.0, f64::NAN, 300.0], i64::MIN);
+    for (min_count, expected) in [
+        (MinCount::default(), [2, 0, fill, fill]),
+        (MinCount::AtLeast(3), [2, fill, fill, fill]),
+        (MinCount::AtLeast(4), [fill; 4]),
+        (MinCount::All, [fill; 4]),
+    ] {
+        assert_eq!(count_above(280.0, values, min_count), [expected, [3, 0, 0, 0]], "{min_count}");
+    }
+}
+
+#[test]
+fn float32_values_meet_a_parameter_in_float64_as_the_guide_warns() {
+    let values = [0.1, 0.1, f64::NAN, 0.1];
+    assert_eq!(count_above(0.1, values, MinCount::default())[0][0], 3);
+    assert_eq!(count_above(0.1_f32.into(), values, MinCount::default())[0][0], 0);
 }

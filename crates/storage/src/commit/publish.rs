@@ -13,8 +13,9 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// The most names in a slot's staging that a publisher keeps in memory, beyond one for each file of
-/// the manifest. They are the intent, and the files of owners whose receipts were lost.
+/// How many more names than its manifest has files a publisher lists in a staging folder. The folder
+/// also holds the empty `intent` file, by which a leader announces that it may commit, and any
+/// files that were staged and not committed, as by an owner whose receipt was lost.
 const MAX_SURPLUS_NAMES: u64 = 1024;
 
 impl Destination {
@@ -54,8 +55,11 @@ impl Destination {
             if self.client.is_file_system() {
                 left.remove(&name);
             }
-            if self.client.needs_copy_in_parts(file.len) { &mut huge } else { &mut waiting }
-                .push(file);
+            if self.client.needs_copy_in_parts(file.len) {
+                huge.push(file);
+            } else {
+                waiting.push(file);
+            }
         }
         each(&waiting, concurrency, |file| self.move_into_place(&folder, file)).await?;
         // Files that are too large for one copy request pass through this process, so they go one

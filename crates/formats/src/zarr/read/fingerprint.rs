@@ -82,6 +82,8 @@ impl SourceFingerprint {
             {
                 continue;
             }
+            // An append rewrites the metadata and the last chunk of labels, and the check may have
+            // seen one of them half written. So look once more before failing the job (journal 031).
             tokio::time::sleep(tuning().store.source_recheck_delay).await;
             if !fingerprint.still_matches(objects, store).await? {
                 return Err(SourceError::Redefined(objects.address(&fingerprint.folder)).into());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use gridshift_grid::{Period, Tile};
 use gridshift_plan::{AbsentChunks, Codec, Layout, PhysicalPlan, RequestFlags};
-use gridshift_reduce::{OutputArray, output_arrays};
+use gridshift_reduce::{EXAMPLE_REDUCTION, MinCount, OutputArray, Reduction, output_arrays};
 use gridshift_storage::{Location, OsStores};
 use serde_json::{Value, json};
 use zarrs::{
@@ -13,7 +13,9 @@ use zarrs::{
     storage::{StoreKey, WritableStorageTraits, store::MemoryStore},
 };
 
-use crate::{Catalog, ResultEncoder, open_catalog, request_hash, result_metadata};
+use crate::{
+    Attributes, Catalog, ResultEncoder, cf::attributes, open_catalog, request_hash, result_metadata,
+};
 
 const SOURCE: &str = "synth://?years=2018..2021&grid=41x53&seed=7";
 
@@ -185,6 +187,26 @@ async fn a_lone_count_keeps_the_name() {
     written.assert_in_place("t2m", &[41, 53]);
     assert_eq!(written.metadata("t2m")["fill_value"], -1);
     assert!(Array::open(Arc::clone(&written.store), "/t2m_count").is_err());
+}
+
+#[tokio::test]
+async fn an_integer_result_is_masked_only_if_a_cell_may_have_none() {
+    let (_, plan, _) = planned(&request("time=2019", "", "sum")).await;
+    let (mut stage, count_above) =
+        (plan.stages()[0].clone(), Reduction::example(EXAMPLE_REDUCTION));
+    let array = OutputArray::of(&count_above, &stage.encoding);
+    stage.branches[0].reductions = vec![count_above];
+    let source =
+        Attributes::from_iter([("units".into(), "K".into()), ("_FillValue".into(), 9.into())]);
+    for (min_count, mask) in [
+        (MinCount::default(), None),
+        (MinCount::AtLeast(1), Some(json!(i64::MIN))),
+        (MinCount::All, Some(json!(i64::MIN))),
+    ] {
+        stage.branches[0].min_count = min_count;
+        let found = attributes::of_array(&source, &stage, array, "t2m_count", |_| None);
+        assert_eq!((found.get("_FillValue"), &found["units"]), (mask.as_ref(), &json!("1")));
+    }
 }
 
 #[tokio::test]

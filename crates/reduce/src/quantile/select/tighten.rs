@@ -10,14 +10,19 @@ use crate::{
     values::key::SortKey,
 };
 
-/// Queries each cell's sample for the keys at its safe ranks, which become its lower and upper
-/// bound.
+/// The number of the query for a cell's lower bound, which is also its place in the bounds' bytes.
+const LOWER_SIDE: usize = 0;
+/// The number of the query for a cell's upper bound, if its quantiles have one.
+const UPPER_SIDE: usize = 1;
+
+/// Queries each cell's sample for the keys at the ranks that [`safe_share`] gives, which become its
+/// lower and upper bound.
 struct BoundQueries<'a> {
     selection: &'a Selection<'a>,
     draws_per_row: f64,
     /// The number of draws that the largest cell has once the tile is complete.
     all_draws: f64,
-    /// A direct-mapped cache from a count of valid values to the safe ranks. Neighbouring cells
+    /// A direct-mapped cache from a count of valid values to each side's rank. Neighbouring cells
     /// mostly have equal counts.
     rank_cache: [(u64, [u64; 2]); 64],
     keys: &'a mut [u8],
@@ -38,7 +43,9 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_> {
             let safe =
                 |share: f64| (safe_share(share, draws, others) * valid as f64).ceil() as u64 + 2;
             let upper = band.top.and_then(|top| valid.checked_sub(1 + safe(1.0 - top)));
-            *rank_cache = (valid, [safe(band.bottom), upper.unwrap_or(u64::MAX)]);
+            rank_cache.0 = valid;
+            rank_cache.1[LOWER_SIDE] = safe(band.bottom);
+            rank_cache.1[UPPER_SIDE] = upper.unwrap_or(u64::MAX);
         }
         [rank_cache.1[side]; 2]
     }
@@ -53,9 +60,10 @@ impl<K: SortKey> RankQueries<K> for BoundQueries<'_> {
             // Only keys between the old bounds are found, so the new bounds are no looser. Values
             // that equal a bound's key are still sent.
             let found = keys_at(side, RankQueries::<K>::ranks_from_top(self, side, valid));
-            let bound = match side {
-                0 => found.map_or(self.selection.lower(cell), |[key, _]| key.predecessor()),
-                _ => found.map_or(self.selection.upper(cell), |[key, _]| key),
+            let bound = if side == LOWER_SIDE {
+                found.map_or(self.selection.lower(cell), |[key, _]| key.predecessor())
+            } else {
+                found.map_or(self.selection.upper(cell), |[key, _]| key)
             };
             let start = (side * self.selection.cells.count + cell) * size_of::<K>();
             self.keys[start..start + size_of::<K>()].copy_from_slice(bytes_of(&bound));
@@ -82,10 +90,10 @@ impl Selection<'_> {
             checked,
             &mut BoundQueries { selection: self, draws_per_row, all_draws, rank_cache, keys },
         )?;
-        let name = BoundsHistory::of(keys);
+        let newest = BoundsHistory::of(keys);
         let history = match self.bounds {
-            None => name,
-            Some(previous) => previous.history.union(name).unwrap_or_else(|| {
+            None => newest,
+            Some(previous) => previous.history.union(newest).unwrap_or_else(|| {
                 // The history is full. Results cannot be proved against bounds that it does not
                 // record, so the old ones stay.
                 keys[..side_bytes].copy_from_slice(previous.lower);

@@ -8,7 +8,7 @@ pub(crate) static COUNT: ReductionSpec = ReductionSpec {
     parameters: &[],
     inputs: 1,
     uses_position: false,
-    result: ResultType::Count,
+    result: ResultType::ValidCount,
     // CF has no method for a count, which is the sum of a one for each valid value.
     cell_method: "sum",
     algorithm: Algorithm::Count,

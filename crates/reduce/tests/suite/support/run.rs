@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use gridshift_reduce::{
     BatchSet, BlockInputs, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
-    ExchangeOptions, Feedback, InstructionSet, Received, TileCosts, WrittenBlock, output_arrays,
+    ExchangeOptions, Feedback, InstructionSet, MinCount, Received, TileCosts, WrittenBlock,
+    output_arrays,
 };
 use rand::prelude::*;
 
@@ -21,6 +22,7 @@ pub struct Run<'a> {
     pub case: &'a Case,
     pub options: ExchangeOptions,
     pub isa: InstructionSet,
+    pub min_count: MinCount,
     bytes: Vec<Vec<u8>>,
     pub blocks: Vec<Vec<u8>>,
     pub numbers: BatchSet,
@@ -46,6 +48,7 @@ impl<'a> Run<'a> {
             case,
             options: ExchangeOptions { uses_feedback: true, ..ExchangeOptions::default() },
             isa: InstructionSet::available().last().unwrap(),
+            min_count: MinCount::default(),
             bytes: case.inputs.iter().map(|(_, bits)| stored(bits)).collect(),
             blocks: vec![],
             numbers: BatchSet::default(),
@@ -89,7 +92,8 @@ impl<'a> Run<'a> {
     fn exchange_on(&self, instruction_set: InstructionSet) -> Arc<dyn Exchange> {
         let reductions = self.case.reductions();
         let computation = Computation::new(&self.case.encoding, &reductions);
-        Computation { instruction_set, ..computation }.exchange(self.options)
+        Computation { instruction_set, min_count: self.min_count, ..computation }
+            .exchange(self.options)
     }
 
     pub fn costs(&self) -> TileCosts {

@@ -28,7 +28,8 @@ impl Leader {
         self.actions.push(LeaderAction::NotifyMembers);
     }
 
-    /// Once every owner has sent its inventory, queues exactly the batches that they lack.
+    /// Once every owner has sent its inventory, queues the batches that they lack. A batch that was
+    /// being read when the inventory began is held back: a later inventory shows who still lacks it.
     pub(super) fn end_inventory(&mut self, now: Instant) {
         let (owners, routes_version) = (self.owners(), self.routes.version);
         let responders =
