@@ -6,7 +6,7 @@ use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 /// How many valid values a cell needs, `N` or `all`. With fewer, each of its results is its
-/// array's fill value, which xarray reads as NaN or NaT.
+/// array's fill value, which xarray reads as NaN or `NaT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MinCount {
     /// At least this many.
