@@ -131,6 +131,14 @@ def test_dates_whose_absence_xarray_would_read_as_a_date_are_refused(cluster, tm
     assert open_zarr(tmp_path / "out")["onset"].isnull().values.tolist() == [False, True]
 
 
+@pytest.mark.parametrize("step", ["h", "D"])
+def test_a_date_keeps_its_dimension_if_the_source_is_finer(cluster, tmp_path, dest, step):
+    stored = numbered("time", pd.date_range(end="2020-01-01", periods=3, freq=step))
+    chosen = gridshift.source(write(stored, tmp_path / "in", {})).sel(time="2020-01-01")
+    result = chosen.to_zarr(dest, cluster=cluster.location)
+    xr.testing.assert_equal(result["x"], stored["x"].sel(time="2020-01-01"))
+
+
 def test_resample_groups_the_dimension_that_it_names(cluster, tmp_path, dest):
     dates = pd.date_range("2019-12-30", periods=4)
     labels = {"time": dates, "valid_time": dates + pd.Timedelta(days=1)}

@@ -9,8 +9,10 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
+import numpy as np
 import xarray as xr
 
+from gridshift import engine
 from gridshift.api.periods import Label
 from gridshift.api.request import Request
 
@@ -71,7 +73,22 @@ def _drop_single_labels(result: xr.Dataset, request: Request) -> xr.Dataset:
         drop = dim in request.drop
         # Whether text is one label or a span of time is xarray's decision, so it is asked again.
         if isinstance(at, str):
-            result = result.sel({dim: at}, drop=drop)
+            if not _is_span_in_source(result[dim], at, request.source):
+                result = result.sel({dim: at}, drop=drop)
         elif result.sizes[dim] == 1:  # A label may occur twice.
             result = result.isel({dim: 0}, drop=drop)
     return result
+
+
+def _is_span_in_source(selected: xr.DataArray, text: str, source: str) -> bool:
+    """Whether `text`, which selected a single time, is coarser than the source's times.
+
+    pandas then keeps the dimension. It decides by the resolution of all times, which the selected
+    one does not show: "2020-01-01" is a span of hourly times that end at that day's midnight.
+    """
+    if selected.size != 1 or selected.dtype.kind != "M":
+        return False
+    dim, time = selected.dims[0], selected.values[0]
+    resolution_ns = engine.call("describe", source, "--dates")["dates"][dim]["resolution_ns"]
+    times = [time - np.timedelta64(resolution_ns, "ns"), time]
+    return bool(xr.DataArray([0, 0], {dim: times}, dims=[dim]).sel({dim: text}).ndim)

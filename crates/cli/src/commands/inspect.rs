@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, estimate};
 use gridshift_formats::{CatalogQuery, open_catalog};
-use gridshift_grid::Variable;
+use gridshift_grid::{Labels, Variable};
 use gridshift_plan::LogicalPlan;
 use gridshift_storage::{Destination, Location, OsStores};
 use serde::Serialize;
@@ -95,11 +95,15 @@ fn costs(plan: &Estimate) -> String {
 pub struct DescribeCommand {
     /// A Zarr store, or a synth:// URL
     source: Location,
+    /// Also read the coordinates, and show the first and the last date of each that holds dates
+    #[arg(long)]
+    dates: bool,
 }
 
 impl DescribeCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let catalog = open_catalog(&OsStores, &self.source, &CatalogQuery::schema_only()).await?;
+        let query = if self.dates { CatalogQuery::default() } else { CatalogQuery::schema_only() };
+        let catalog = open_catalog(&OsStores, &self.source, &query).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
         for (name, Variable { dims, shape, encoding, .. }) in &catalog.dataset().variables {
             let dtype = encoding.dtype.to_string();
@@ -107,11 +111,24 @@ impl DescribeCommand {
             let axes: Vec<_> = dims.iter().zip(shape).map(|(d, n)| format!("{d}: {n}")).collect();
             rows.push([name.clone(), dtype, format!("({})", axes.join(", "))]);
         }
+        let mut dates = Map::new();
+        for (dim, labels) in &catalog.dataset().labels {
+            if let (Labels::Times(times), 1..) = (labels, labels.count()) {
+                let (first, last) = (times.label(0), times.label(times.count() - 1));
+                rows.push([dim.clone(), "dates".into(), format!("{first} to {last}")]);
+                let resolution_ns = times.resolution_nanos();
+                let range = json!({ "first": first, "last": last, "resolution_ns": resolution_ns });
+                dates.insert(dim.clone(), range);
+            }
+        }
         let left_out = &catalog.schema().left_out;
         let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
         let lines: Vec<_> =
             [self.source.to_string(), table(rows)].into_iter().chain(reasons).collect();
-        output.answer(&json!({ "variables": variables, "left_out": left_out }), lines.join("\n"));
+        output.answer(
+            &json!({ "variables": variables, "dates": dates, "left_out": left_out }),
+            lines.join("\n"),
+        );
         Ok(ExitState::Done)
     }
 }

@@ -115,6 +115,15 @@ impl Times {
         }
     }
 
+    /// The largest of a day, an hour, a minute, a second, a millisecond, a microsecond and a
+    /// nanosecond of which all times are whole numbers. pandas calls this an index's resolution.
+    pub fn resolution_nanos(&self) -> u64 {
+        let is_whole =
+            |unit: &CalendarNanos| (0..self.count()).all(|at| self.instant(at) % unit == 0);
+        let units = [DAY, HOUR, MINUTE, SECOND, 1000 * MICROSECOND, MICROSECOND];
+        units.into_iter().find(is_whole).unwrap_or(1) as u64
+    }
+
     /// Whether the times at two indices are the same instant.
     pub fn are_equal(&self, first: u64, second: u64) -> bool {
         self.instant(first) == self.instant(second)

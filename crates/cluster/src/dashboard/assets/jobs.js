@@ -61,7 +61,7 @@ function queueRow(job) {
   const place = element("b.faint", job.queue_place ? `${job.queue_place}.` : "");
   return element(
     "article.spread",
-    title(job, index),
+    title(job, place),
     element("span.faint.figure", facts.join(" · ")),
   );
 }
