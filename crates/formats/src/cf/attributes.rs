@@ -76,7 +76,7 @@ pub(crate) fn of_array<'a>(
             describe_labels(&mut attributes, of_coordinate(reduced[0]), &reduction);
         }
         ResultType::ValidCount => {
-            describe_count(&mut attributes, description("number of valid values"))
+            describe_count(&mut attributes, description("number of valid values"));
         }
     }
     // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
