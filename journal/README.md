@@ -67,3 +67,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation
 - [067](067-contained-requests.md) A result serves every request that it contains
+- [069](069-the-local-cache.md) Input chunks on the nodes' disks

@@ -250,3 +250,9 @@ def test_a_folder_that_one_worker_does_not_share_is_named(client, tmp_path):
     assert "not shared" in error
     for pid in worker_pids(client).values():
         assert not psutil.Process(pid).children()
+
+
+def test_nodes_get_their_local_caches(client, tmp_path):
+    nodes = up(client, tmp_path / "cluster", "--local-cache=8MiB")["nodes"]
+
+    assert {node["local_cache_bytes"] for node in nodes} == {8 << 20}

@@ -222,3 +222,10 @@ def test_through_dask_jobqueue(slurm, years, tmp_path):
         assert len(machines(status)) == 2
     years.check()
     wait_until(lambda: gone(node_pids(status)), "the nodes to follow their workers")
+
+
+def test_nodes_get_their_local_caches(slurm, folder, tmp_path):
+    status = up(folder, "--nodes=2", "--local-cache=8MiB", env={"SLURM_TMPDIR": str(tmp_path)})
+
+    assert {node["local_cache_bytes"] for node in status["nodes"]} == {8 << 20}
+    assert len(list(tmp_path.glob("gridshift-cache-*"))) == 2

@@ -15,8 +15,10 @@ from promises.record import Recorder
 from promises.users.command import command, has_reached
 from support import start, wait_until
 from support.faults.network import Machine, Network
+from support.watch import files, is_cached_chunk
 
 NODE_OPTIONS = ("--threads=1", "--memory=96MiB", "--scratch-budget=32MiB")
+LOCAL_CACHE = "--local-cache=8MiB"
 LINK_MBIT_S = 300
 # How long a fault lasts: from well below the failure detector's timeout to well above it.
 LASTS_S = (2, 8)
@@ -32,7 +34,8 @@ class Host:
 class Testbed(contextlib.AbstractContextManager):
     """A cluster with one node on each simulated machine, each with a disk of its own."""
 
-    def __init__(self, home: Path, cluster: str, network: Network):
+    def __init__(self, home: Path, cluster: str, network: Network, local_cache=False):
+        self._cache_options = (LOCAL_CACHE,) if local_cache else ()
         self.cluster = cluster
         self.network = network
         self.hosts: list[Host] = []
@@ -49,7 +52,7 @@ class Testbed(contextlib.AbstractContextManager):
         host.scratch.mkdir(exist_ok=True)
         where = (f"--scratch={host.scratch}", f"--listen={host.machine.address}:7000")
         with (self._home / f"node{next(self._starts)}-{host.machine.address}.log").open("w") as log:
-            words = ("node", self.cluster, *NODE_OPTIONS, *where)
+            words = ("node", self.cluster, *NODE_OPTIONS, *self._cache_options, *where)
             host.node = start(*words, wrapper=host.machine.wrapper, stdout=log, stderr=log)
 
     def stop(self, hosts, how=signal.SIGKILL):
@@ -74,8 +77,23 @@ def machines(hosts) -> list[Machine]:
     return [host.machine for host in hosts]
 
 
+def damage_local_cache(host: Host):
+    """Of the chunks that a node has cached, loses some, cuts some short and corrupts some."""
+    for number, path in enumerate(filter(is_cached_chunk, sorted(files(host.scratch)))):
+        match number % 8:
+            case 0:
+                path.unlink()
+            case 1:
+                path.write_bytes(path.read_bytes()[:-1])
+            case 2:
+                data = path.read_bytes()
+                path.write_bytes(data[:100] + bytes(it ^ 1 for it in data[100:101]) + data[101:])
+
+
 def killed(testbed: Testbed, victims, how=signal.SIGKILL):
     testbed.stop(victims, how)
+    for host in victims:
+        damage_local_cache(host)
     yield
     for host in victims:
         testbed.boot(host)

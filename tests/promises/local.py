@@ -18,7 +18,7 @@ from support.faults.network import HUB_ADDRESS, Network
 NODES = 6
 
 
-def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
+def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool, local_cache: bool):
     record = Recorder(home / "record", "local")
     signals, clients_over = Signals(), threading.Event()
     with contextlib.ExitStack() as stack:
@@ -29,7 +29,7 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool):
             server = stack.enter_context(S3Server(home / "s3", HUB_ADDRESS))
             os.environ.update(server.env)
             store = server.bucket()
-        testbed = stack.enter_context(Testbed(home, f"{store}/cluster", network))
+        testbed = stack.enter_context(Testbed(home, f"{store}/cluster", network, local_cache))
         for _ in range(NODES):
             testbed.add()
         pool = stack.enter_context(ThreadPoolExecutor())
@@ -54,7 +54,10 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="of every fault, a minute or so each")
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
+    parser.add_argument("--local-cache", action="store_true", help="give each node a local cache")
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     given = parser.parse_args()
     enable_ctrl_c()
-    make_record(given.home.absolute(), given.seed, given.rounds, given.s3, given.crowd)
+    make_record(
+        given.home.absolute(), given.seed, given.rounds, given.s3, given.crowd, given.local_cache
+    )

@@ -18,7 +18,11 @@ from support.faults.network import NEEDS, can_make_networks
 
 @pytest.mark.long
 @pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
-@pytest.mark.parametrize(("seed", "store"), [(1, ()), (2, ("--s3",))], ids=["files", "s3"])
+@pytest.mark.parametrize(
+    ("seed", "store"),
+    [(1, ()), (2, ("--s3",)), (3, ("--local-cache",))],
+    ids=["files", "s3", "local-cache"],
+)
 def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
     seed = os.environ.get("PROMISES_SEED", seed)
     # Run it in a process of its own, because it moves into another network namespace.
@@ -29,6 +33,7 @@ def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
 
     verdicts = checker.check(record)
     assert {name: broken[:5] for name, (_, broken) in verdicts.items() if broken} == {}
+    assert (figures(record)["local cache hits"] > 0) == ("--local-cache" in store)
 
     original = pickle.dumps(record)  # Loading this is much faster than a deep copy.
     for forge, promise in FORGERIES:

@@ -49,13 +49,21 @@ def chunk_hashes(result: Path, prefix="t2m") -> dict[str, str]:
     return tree_hashes(result, is_chunk)
 
 
-def folder_bytes(folder: Path, pids=()) -> int:
+def is_in_local_cache(path: Path) -> bool:
+    return path.parent.name.startswith("gridshift-cache-")
+
+
+def is_cached_chunk(path: Path) -> bool:
+    return is_in_local_cache(path) and path.name != "id"
+
+
+def folder_bytes(folder: Path, pids=(), wanted: Callable[[Path], bool] = lambda _: True) -> int:
     """The disk taken under a folder, with the files that `pids` have unlinked but hold open."""
-    paths = list(files(folder))
+    paths = [path for path in files(folder) if wanted(path)]
     for pid in pids:
         for descriptor in Path(f"/proc/{pid}/fd").iterdir():
             with contextlib.suppress(OSError):
-                if descriptor.readlink().is_relative_to(folder):
+                if (path := descriptor.readlink()).is_relative_to(folder) and wanted(path):
                     paths.append(descriptor)
 
     def look() -> dict[int, int]:

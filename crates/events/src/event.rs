@@ -228,6 +228,28 @@ define_events! {
         error: String,
     } => WARN, "scratch_quarantined", "the scratch disk was taken out of use";
 
+    /// The node has stopped writing to its local cache for a while, or also reading from it.
+    LocalCacheDiskFailed {
+        /// The disk's error.
+        error: String,
+    } => WARN, "local_cache_disk_failed", "the local cache's disk has failed";
+
+    /// A local cache has failed or was too slow, and this node does without it for a while.
+    LocalCacheSkipped {
+        /// The node whose cache it is.
+        node: String,
+        /// What went wrong.
+        error: String,
+    } => INFO, "local_cache_skipped", "a local cache is skipped";
+
+    /// Cached chunks were lost or failed their checksums, and are read from the store.
+    LocalCacheDamaged {
+        /// The node whose cache they came from.
+        node: String,
+        /// How many they were.
+        chunks: u64,
+    } => DEBUG, "local_cache_damaged", "cached chunks were damaged";
+
     /// A panic was caught. It fails one job, and the node goes on.
     PanicCaught {
         /// The file, line and column of the panic.

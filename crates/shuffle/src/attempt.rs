@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use gridshift_formats::{ResultEncoder, SourceArray};
 use gridshift_grid::{Encoding, Tile};
+use gridshift_local_cache::CachePlacement;
 use gridshift_plan::{AbsentChunks, SubShuffle};
 use gridshift_reduce::{
     Computation, Exchange, ExchangeOptions, MinCount, Reduction, output_arrays,
@@ -130,6 +131,8 @@ pub struct Attempt {
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
     pub sizing: Sizing,
+    /// The nodes that cache input chunks, in the gang or outside it. `None` if there are none.
+    pub local_cache: Option<Arc<CachePlacement>>,
     /// The coordinator's tuning overrides. A node whose own differ takes no part (journal 058).
     pub tuning_overrides: String,
 }

@@ -61,5 +61,6 @@ pub use config::{
     ShardSpace, Sizing,
 };
 pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
+pub use reader::CacheHits;
 pub use wire::Wait;
-pub use worker::{AttemptStatus, Worker, WorkerStatus};
+pub use worker::{AttemptStatus, NodeResources, Worker, WorkerStatus};

@@ -246,6 +246,7 @@ fn reference_run(
         faults: Vec::new(),
         sequential_faults: Vec::new(),
         other_sizes: Vec::new(),
+        local_cache: None,
         ..scenario.clone()
     };
     let FinishedRun { report, manifests, mut successes } =

@@ -32,6 +32,8 @@ class Options(TypedDict, total=False):
     memory: int | str
     scratch: Location
     scratch_budget: int | str
+    local_cache: int | str
+    """Disk for input chunks. It outlives the nodes only if `scratch` is given."""
     threads: int
 
 

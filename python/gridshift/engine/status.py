@@ -39,6 +39,9 @@ class JobStatus:
     bytes_planned: int
     bytes_done: int
     bytes_read: int
+    local_cache_hits: int
+    """How many of the input chunks came from the nodes' local caches."""
+    local_cache_hit_bytes: int
     bytes_sent: int
     bytes_spilled: int
     bytes_written: int

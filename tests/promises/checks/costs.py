@@ -76,6 +76,9 @@ def scratch_stays_within_its_budget(record: Record) -> Cases:
     for node in peaks(record, "peak_scratch_bytes"):
         if node["peak_scratch_bytes"]:
             yield node["peak_scratch_bytes"] <= node["scratch_budget_bytes"], str(node)
+    for node in peaks(record, "peak_local_cache_bytes"):
+        if node["peak_local_cache_bytes"]:
+            yield node["peak_local_cache_bytes"] <= node["local_cache_budget_bytes"], str(node)
 
 
 @promise

@@ -128,6 +128,12 @@ def a_byte_too_much_scratch(record):
     node["peak_scratch_bytes"] = node["scratch_budget_bytes"] + 1
 
 
+@breaks(costs.scratch_stays_within_its_budget)
+def a_byte_too_much_local_cache(record):
+    node = a_node(record)
+    node["peak_local_cache_bytes"] = node["local_cache_budget_bytes"] + 1
+
+
 @breaks(costs.spill_is_freed)
 def spill_left_behind(record):
     a_node(record)["scratch_bytes"] = 4096

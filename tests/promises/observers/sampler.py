@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from promises.record import Recorder
-from support.watch import folder_bytes, resident_bytes
+from support.watch import folder_bytes, is_cached_chunk, is_in_local_cache, resident_bytes
 
 UNITS = {"MiB": 2**20, "GiB": 2**30}
 SAMPLE_EVERY_S = 0.05
@@ -35,14 +35,22 @@ class Node:
             "peak_with_children_bytes": 0,
             "peak_of_children_bytes": 0,
             "peak_scratch_bytes": 0,
+            "local_cache_budget_bytes": size_bytes(options.get("--local-cache", "0MiB")),
+            "peak_local_cache_bytes": 0,
         }
 
     def sample(self):
         with contextlib.suppress(OSError):  # The node has just died, so its last sample stays.
-            taken = folder_bytes(self._scratch, [self._pid])
+            taken = folder_bytes(self._scratch, [self._pid], self._is_spill)
             self.facts["scratch_bytes"] = taken
             self._raise("peak_scratch_bytes", taken)
             self.facts["peak_memory_bytes"] = resident_bytes(self._pid, "VmHWM")
+
+    def sample_local_cache(self):
+        self._raise("peak_local_cache_bytes", folder_bytes(self._scratch, (), is_cached_chunk))
+
+    def _is_spill(self, path: Path) -> bool:
+        return not (self.facts["local_cache_budget_bytes"] and is_in_local_cache(path))
 
     def sample_children(self):
         """Uses the smaller of two samples: one could count memory twice as it moves to a child."""
@@ -106,6 +114,7 @@ def sample(cluster: str, record: Recorder, stop: threading.Event):
             time.sleep(SAMPLE_EVERY_S)
         children = count_children() if last else {}
         for pid, node in nodes.items():
+            node.sample_local_cache()
             record("node", last=last, children=children.get(pid), **node.facts)
 
 

@@ -65,7 +65,8 @@ fn overview(status: &ClusterStatus) -> String {
 
 fn node_table(nodes: &[NodeStatus]) -> String {
     let used = |used, all| format!("{} of {}", budget(used), budget(all));
-    let header = ["NODE", "HOST", "PID", "THREADS", "MEMORY", "SCRATCH"].map(String::from);
+    let header =
+        ["NODE", "HOST", "PID", "THREADS", "MEMORY", "SCRATCH", "LOCAL CACHE"].map(String::from);
     let rows = nodes.iter().take(MAX_NODES_SHOWN).map(|node| {
         [
             node.id.to_string(),
@@ -74,6 +75,7 @@ fn node_table(nodes: &[NodeStatus]) -> String {
             node.threads.to_string(),
             used(node.memory_used_bytes, node.memory_bytes),
             used(node.scratch_used_bytes, node.scratch_bytes),
+            used(node.local_cache_used_bytes, node.local_cache_bytes),
         ]
     });
     let shown = table([header].into_iter().chain(rows));

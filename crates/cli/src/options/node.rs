@@ -20,6 +20,10 @@ pub struct NodeArgs {
     /// The limit on spill, such as 100GiB [default: its share of 80% of the free space]
     #[arg(long, value_name = "SIZE")]
     pub scratch_budget: Option<ByteSize>,
+    /// Disk under --scratch for input chunks that are kept between jobs, apart from spill [default:
+    /// 0]
+    #[arg(long, value_name = "SIZE")]
+    pub local_cache: Option<ByteSize>,
     /// Threads that read and compute [default: its share of the cores]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -53,10 +57,15 @@ impl NodeArgs {
             Some(dir) => NodeOptions::defaults_in(dir.clone(), nodes),
             None => NodeOptions::defaults(nodes),
         };
+        let local_cache_bytes = self.local_cache.map_or(0, |size| size.0);
+        // A cache that an earlier node left has taken its space already, so some is always left.
+        let default_scratch_bytes =
+            default.scratch_bytes.saturating_sub(local_cache_bytes).max(default.scratch_bytes / 4);
         NodeOptions {
             memory_bytes: self.memory.map_or(default.memory_bytes, |size| size.0),
             scratch_dir: default.scratch_dir,
-            scratch_bytes: self.scratch_budget.map_or(default.scratch_bytes, |size| size.0),
+            scratch_bytes: self.scratch_budget.map_or(default_scratch_bytes, |size| size.0),
+            local_cache_bytes,
             threads: self.threads.map_or(default.threads, usize::from),
             listen: self.listen.unwrap_or(default.listen),
             advertise: self.advertise.clone(),
@@ -79,6 +88,7 @@ impl NodeArgs {
             ("memory", self.memory.map(|size| size.0.to_string())),
             ("scratch", scratch),
             ("scratch-budget", self.scratch_budget.map(|size| size.0.to_string())),
+            ("local-cache", self.local_cache.map(|size| size.0.to_string())),
             ("threads", self.threads.map(|threads| threads.to_string())),
             ("listen", self.listen.map(|address| address.to_string())),
             ("advertise", self.advertise.clone()),
@@ -99,6 +109,7 @@ impl From<&NodeOptions> for NodeArgs {
             memory: Some(ByteSize(options.memory_bytes)),
             scratch: Some(options.scratch_dir.clone()),
             scratch_budget: Some(ByteSize(options.scratch_bytes)),
+            local_cache: Some(ByteSize(options.local_cache_bytes)),
             threads: NonZeroUsize::new(options.threads),
             listen: Some(options.listen),
             advertise: options.advertise.clone(),

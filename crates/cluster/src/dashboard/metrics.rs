@@ -7,6 +7,7 @@
 
 use std::fmt::{Display, Write};
 
+use gridshift_local_cache::LocalCacheStatus;
 use gridshift_shuffle::WorkerStatus;
 use gridshift_timing::Activity;
 
@@ -33,12 +34,34 @@ pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> Str
         node.capacity.scratch_bytes,
     );
     text.gauge("node_scratch_used_bytes", "Scratch reserved on this node", node.scratch_used_bytes);
+    add_local_cache(&mut text, node.local_cache);
     if let Some(cluster) = cluster {
         add_nodes(&mut text, &cluster.latest.nodes);
         add_jobs(&mut text, cluster);
         add_limits(&mut text, cluster);
     }
     text.0
+}
+
+fn add_local_cache(text: &mut MetricsText, cache: LocalCacheStatus) {
+    text.gauge(
+        "node_local_cache_budget_bytes",
+        "The size of this node's local cache",
+        cache.budget_bytes,
+    );
+    text.gauge("node_local_cache_used_bytes", "Chunks cached on this node", cache.used_bytes);
+    let counters = [
+        ("hits", "Chunks that this node got intact from any local cache", cache.hits),
+        ("own_hits", "Hits on this node's own disk", cache.own_hits),
+        ("hit_bytes", "The stored size of the hits", cache.hit_bytes),
+        ("misses", "Chunks that this node asked for and did not get", cache.misses),
+        ("damaged", "Misses that were lost files or failed their checksums", cache.damaged),
+        ("replaced", "Stale or damaged chunks that this node wrote again", cache.replaced),
+        ("dropped_writes", "Chunks not cached for lack of memory or time", cache.dropped_writes),
+    ];
+    for (name, help, value) in counters {
+        text.counter(&format!("node_local_cache_{name}_total"), help, value);
+    }
 }
 
 fn add_nodes(text: &mut MetricsText, nodes: &[NodeStatus]) {
@@ -63,6 +86,16 @@ fn add_nodes(text: &mut MetricsText, nodes: &[NodeStatus]) {
         "scratch_used_bytes",
         "Scratch reserved on all nodes",
         sum(|node| node.scratch_used_bytes),
+    );
+    text.gauge(
+        "local_cache_budget_bytes",
+        "The local caches of all nodes",
+        sum(|node| node.local_cache_bytes),
+    );
+    text.gauge(
+        "local_cache_used_bytes",
+        "Chunks cached on all nodes",
+        sum(|node| node.local_cache_used_bytes),
     );
 }
 

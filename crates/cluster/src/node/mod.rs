@@ -18,9 +18,11 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
-use gridshift_runtime::{Capacity, Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
-use gridshift_shuffle::{Assignment, Worker, WorkerStatus};
+use gridshift_local_cache::{CacheFolder, LocalCacheGrant};
+use gridshift_runtime::{Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
+use gridshift_shuffle::{Assignment, NodeResources, Worker, WorkerStatus};
 use gridshift_storage::Location;
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -60,7 +62,11 @@ pub async fn run_node(
     };
     tracing::info!(id = %info.peer.id, address = %info.peer.address, "the node listens");
     let NodeOptions { peer_timeout, sharing, .. } = options;
-    let node = Node::new(host.clone(), &cluster, info, options.capacity(), peer_timeout, sharing)?;
+    let resources = NodeResources {
+        capacity: options.capacity(),
+        local_cache: open_local_cache(&options).await,
+    };
+    let node = Node::new(host.clone(), &cluster, info, resources, peer_timeout, sharing)?;
     let dashboard = Arc::new(Dashboard::new(node.clone(), &cluster).await?);
     let record_rss = |resident_bytes| node.worker.record_rss(resident_bytes);
     // The listener is an ordinary task, so that an overloaded node accepts connections slowly and
@@ -75,6 +81,19 @@ pub async fn run_node(
     serving.shutdown().await;
     host.remove_scratch();
     outcome
+}
+
+/// Claims a folder for the local cache, if `options` ask for one. If that fails, the node does without.
+async fn open_local_cache(options: &NodeOptions) -> Option<LocalCacheGrant> {
+    let dir = (options.local_cache_bytes > 0).then(|| options.scratch_dir.clone())?;
+    let folder = tokio::task::spawn_blocking(move || CacheFolder::claim(&dir)).await.ok()?;
+    let folder =
+        folder.inspect_err(|it| Event::LocalCacheDiskFailed { error: it.to_string() }.emit());
+    Some(LocalCacheGrant::new(
+        Arc::new(folder.ok()?),
+        options.local_cache_bytes,
+        options.memory_bytes,
+    ))
 }
 
 /// A node on any [`Host`], real or simulated.
@@ -103,18 +122,19 @@ impl Node {
         host: Arc<impl Host + SourceOpener>,
         cluster: &Location,
         info: NodeInfo,
-        capacity: Capacity,
+        resources: NodeResources,
         peer_timeout: Duration,
         sharing: Sharing,
     ) -> Result<Arc<Self>, Error> {
         let (store, stopped) = (MetaStore::open(&*host, cluster)?, CancellationToken::new());
         let (scope, timeouts) =
             (Scope::new(host.clone(), stopped.clone()), Timeouts::new(peer_timeout));
+        let quota = Quota::of(resources.capacity);
         let worker = Worker::new(
             scope.clone(),
             host,
             info.peer.clone(),
-            capacity,
+            resources,
             timeouts,
             store.cache.clone(),
             store.crash_markers.clone(),
@@ -126,7 +146,7 @@ impl Node {
             info,
             timeouts,
             sharing,
-            quota: Quota::of(capacity),
+            quota,
             worker,
             coordinator: Mutex::default(),
             on_job_end: OnceLock::new(),

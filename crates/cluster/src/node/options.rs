@@ -27,6 +27,9 @@ pub struct NodeOptions {
     pub scratch_dir: PathBuf,
     /// The budget of scratch space, for spill.
     pub scratch_bytes: u64,
+    /// The size of the local cache, which keeps input chunks in a folder of its own under
+    /// `scratch_dir`. 0 if there is none.
+    pub local_cache_bytes: u64,
     /// How many threads may compute at once.
     pub threads: usize,
     /// The node's one port. Port 0 takes any that is free.
@@ -93,6 +96,7 @@ impl NodeOptions {
             memory_bytes,
             scratch_dir,
             scratch_bytes,
+            local_cache_bytes: 0,
             threads: cores.div_ceil(nodes),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             advertise: None,

@@ -93,6 +93,12 @@ pub struct JobStatus {
     pub input_chunks: u64,
     /// The decoded size of all input chunks that were read.
     pub bytes_read: u64,
+    /// How many of the input chunks came from the nodes' local caches, and not from the store.
+    #[serde(default)]
+    pub local_cache_hits: u64,
+    /// The size of those chunks as stored.
+    #[serde(default)]
+    pub local_cache_hit_bytes: u64,
     /// The size of all frames from readers to owners, even where the two are one node.
     pub bytes_sent: u64,
     /// The bytes written to scratch disks.
@@ -146,6 +152,10 @@ pub struct NodeStatus {
     pub scratch_bytes: u64,
     /// The scratch space that is reserved now.
     pub scratch_used_bytes: u64,
+    /// The size of the node's local cache. 0 if it has none.
+    pub local_cache_bytes: u64,
+    /// The space that cached chunks take now.
+    pub local_cache_used_bytes: u64,
 }
 
 /// The cluster, as its coordinator sees it.

@@ -24,7 +24,7 @@ pub(crate) const LEASE_FORMAT: u32 = 2;
 pub(crate) const CLOSING_FORMAT: u32 = 2;
 
 /// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
-pub(crate) const ENDING_FORMAT: u32 = 2;
+pub(crate) const ENDING_FORMAT: u32 = 3;
 
 /// Covers `policy.json`. With another version, users may do nothing.
 pub(crate) const POLICY_FORMAT: u32 = 1;

@@ -9,10 +9,13 @@
 //! in flight when feedback is made travels without it, and the slowest of the last batches keeps
 //! everyone waiting. So they start small if there is feedback, and always end small (journal 022).
 
-use std::ops::Range;
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc};
 
+use gridshift_local_cache::ArrayKey;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::BatchSet;
+use gridshift_runtime::{NodeId, Scope};
+use gridshift_tuning::tuning;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +143,9 @@ pub(crate) struct Batches {
     ranges: Vec<Range<usize>>,
     /// For each input, the number of the blocks that it goes into.
     block_of_input: Vec<u32>,
+    /// For each batch, the node whose local cache is the home of its first input. Empty if batches
+    /// are not assigned by that.
+    pub homes: Vec<NodeId>,
 }
 
 impl Batches {
@@ -149,14 +155,47 @@ impl Batches {
             // Feedback is made from the first inputs, so they must be a random sample.
             order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(attempt.id.0));
         }
-        Self::in_order(order, attempt.sizing.batching)
+        let (task, batching) = (&attempt.task, attempt.sizing.batching);
+        let Some(placement) =
+            attempt.local_cache.as_ref().filter(|_| tuning().local_cache.prefers_holders)
+        else {
+            return Self::in_order(order, batching);
+        };
+        let array = ArrayKey::new(&task.source.identity());
+        let inputs = (0..task.sub_shuffle.inputs()).map(|input| task.sub_shuffle.input(input));
+        let home_of_input = placement.homes(inputs.map(|input| array.chunk(&input)));
+        // Other exchanges keep neighbours together, because a batch then overlaps few tiles and cells.
+        if attempt.sizing.exchange.uses_feedback {
+            order = group_by_home(&order, &home_of_input, batching);
+        }
+        let home = |batch: Range<usize>| {
+            placement.nodes()[home_of_input[order[batch.start] as usize] as usize].peer.id
+        };
+        let homes = batching.batches_of(order.len() as u32).map(home).collect();
+        Self { homes, ..Self::in_order(order, batching) }
+    }
+
+    /// Like [`Self::new`], on a compute thread if that has to hash every input.
+    pub async fn compute(scope: &Scope, attempt: &Arc<Attempt>) -> Self {
+        if attempt.local_cache.is_none() {
+            return Self::new(attempt);
+        }
+        let attempt = attempt.clone();
+        scope.blocking(move || Self::new(&attempt)).await
     }
 
     fn in_order(order: Vec<u32>, batching: Batching) -> Self {
         let ranges: Vec<_> = batching.batches_of(order.len() as u32).collect();
         let (blocks_per_batch, mut block_of_input) =
             (batching.blocks_per_batch(), vec![0; order.len()]);
-        let all = Self { batching, blocks_per_batch, order, ranges, block_of_input: Vec::new() };
+        let all = Self {
+            batching,
+            blocks_per_batch,
+            order,
+            ranges,
+            block_of_input: Vec::new(),
+            homes: Vec::new(),
+        };
         for batch in 0..all.ranges.len() as u32 {
             for Round { block, positions } in all.rounds(batch) {
                 for &input in &all.inputs(batch)[positions] {
@@ -197,6 +236,32 @@ impl Batches {
     }
 }
 
+/// Rearranges a random `order` so that the inputs of a batch have one home, as far as they last.
+/// The homes take turns. A home is a hash of the input, so the first inputs are still a random sample.
+fn group_by_home(order: &[u32], home_of_input: &[u32], batching: Batching) -> Vec<u32> {
+    let homes = home_of_input.iter().max().map_or(0, |&last| last as usize + 1);
+    let mut of_home = vec![Vec::new(); homes];
+    for &input in order {
+        of_home[home_of_input[input as usize] as usize].push(input);
+    }
+    // Each home with the number of its inputs that are taken, by the share that this is of them all.
+    let mut turns: BinaryHeap<_> = (0..homes).map(|home| Reverse((0, home, 0))).collect();
+    let mut grouped = Vec::with_capacity(order.len());
+    for batch in batching.batches_of(order.len() as u32) {
+        while grouped.len() < batch.end
+            && let Some(Reverse((_, home, taken))) = turns.pop()
+        {
+            let inputs = &of_home[home];
+            let end = inputs.len().min(taken + batch.end - grouped.len());
+            grouped.extend(&inputs[taken..end]);
+            if end < inputs.len() {
+                turns.push(Reverse(((end << 24) / inputs.len(), home, end)));
+            }
+        }
+    }
+    grouped
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -208,6 +273,24 @@ mod tests {
             Batching { min_inputs: 1, max_inputs: 4, batches_in_flight: 2, ramps_up, rounds };
         let ends: Vec<_> = batching.batches_of(30).map(|batch| batch.end).collect();
         assert_eq!(ends, [1, 2, 3, 4, 6, 9, 13, 17, 21, 25, 27, 28, 29, 30]);
+    }
+
+    #[test]
+    fn grouping_keeps_every_input_and_gives_most_batches_one_home() {
+        let (ramps_up, rounds) = (true, Rounds::One);
+        let batching =
+            Batching { min_inputs: 1, max_inputs: 20, batches_in_flight: 8, ramps_up, rounds };
+        let order: Vec<u32> = (0..1000).collect();
+        let home_of_input: Vec<_> =
+            order.iter().map(|it| [0, 1, 1, 3, 4][*it as usize % 5]).collect();
+        let mut grouped = group_by_home(&order, &home_of_input, batching);
+        let home = |input: &u32| home_of_input[*input as usize];
+        let is_mixed = |batch: &Range<usize>| {
+            grouped[batch.clone()].iter().any(|it| home(it) != home(&grouped[batch.start]))
+        };
+        assert!(batching.batches_of(1000).filter(is_mixed).count() < 4);
+        grouped.sort_unstable();
+        assert_eq!(grouped, order);
     }
 
     #[test]

@@ -48,11 +48,12 @@ impl PoisonTracker {
         Some(worst.map(|(&batch, _)| batch).collect())
     }
 
-    /// Takes the next batch to read out of `queue`: the one with the most crashes, if any has one.
-    pub fn pick(&self, queue: &mut BTreeSet<u32>) -> Option<u32> {
+    /// Takes the next batch to read out of `queue`: the one with the most crashes, if any has one,
+    /// or else the `preferred` one, or else the first.
+    pub fn pick(&self, queue: &mut BTreeSet<u32>, preferred: Option<u32>) -> Option<u32> {
         let queued = self.crashes.iter().filter(|(batch, _)| queue.contains(batch));
-        match queued.max_by_key(|&(_, crashes)| crashes) {
-            Some((worst, _)) => queue.take(worst),
+        match queued.max_by_key(|&(_, crashes)| crashes).map(|(&worst, _)| worst).or(preferred) {
+            Some(batch) => queue.take(&batch),
             None => queue.pop_first(),
         }
     }

@@ -49,6 +49,8 @@ pub(crate) struct LeaderDriver {
     /// Carries the state machine's actions to [`Self::run`].
     actions: mpsc::UnboundedSender<LeaderAction>,
     long_polls: LongPolls,
+    /// The inputs' versions once they are listed, for the members that have hits in a local cache.
+    listed: watch::Sender<Option<Vec<Version>>>,
     /// Set when the term has ended.
     outcome: Mutex<Option<Outcome>>,
 }
@@ -70,6 +72,7 @@ impl LeaderDriver {
             gang: watch::Sender::new(assignment.gang.clone()),
             leader: watch::Sender::default(),
             long_polls: LongPolls::default(),
+            listed: watch::Sender::default(),
             outcome: Mutex::default(),
             actions: sender,
             worker,
@@ -129,6 +132,14 @@ impl LeaderDriver {
     /// Serves a member's long poll. `None` if the term ends first.
     pub async fn long_poll(&self, node: NodeId) -> Option<bool> {
         self.scope.within(self.long_polls.wait(node)).await
+    }
+
+    /// The versions in which these `inputs` must be read. `None` if the term ends before they are
+    /// listed.
+    pub async fn listed_versions(&self, inputs: &[u32]) -> Option<Vec<Version>> {
+        let mut listed = self.listed.subscribe();
+        let listed = self.scope.within(listed.wait_for(Option::is_some)).await?.ok()?;
+        inputs.iter().map(|&input| listed.as_ref()?.get(input as usize).copied()).collect()
     }
 
     /// Gives the state machine an event, and carries out what it decides.
@@ -241,10 +252,12 @@ impl LeaderDriver {
         .emit();
         let sizes = self.scope.blocking(move || shard_sizes(&attempt)).await;
         let poison = self.poison_tracker().await;
+        let batch_homes = self.batch_homes().await;
         let (now, timeouts) = (Instant::now(), self.worker.timeouts);
         // A term is never 0, which stands for a member that has had no response from a leader.
         let (me, term) = (self.worker.me.id, self.scope.host().random() | 1);
-        let leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, poison);
+        let mut leader = Leader::new(now, me, term, timeouts, self.epoch, sizes, poison);
+        leader.batch_homes = batch_homes;
         self.leader.send_replace(Some(Arc::new(Mutex::new(leader))));
         self.decide(|leader, now| leader.on_gang(now, &self.gang()));
         let driver = self.clone();
@@ -254,6 +267,14 @@ impl LeaderDriver {
                 driver.decide(Leader::on_tick);
             }
         });
+    }
+
+    /// For each batch, the node whose local cache is the home of its inputs. Empty without a cache.
+    async fn batch_homes(&self) -> Vec<NodeId> {
+        if self.attempt.local_cache.is_none() {
+            return Vec::new();
+        }
+        Batches::compute(&self.scope, &self.attempt).await.homes
     }
 
     /// A tracker that starts from the crash markers of earlier readers, if they may have left any.
@@ -281,7 +302,9 @@ impl LeaderDriver {
         inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<(Vec<Receipt>, Vec<Version>), Outcome> {
-        let looking_up = inputs.versions().err_into();
+        let looking_up = inputs.versions().err_into().inspect_ok(|versions| {
+            self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));
+        });
         let (versions, mut receipts) = futures::try_join!(looking_up, self.next(inputs, actions))?;
         let staged = async {
             loop {

@@ -5,7 +5,7 @@ use gridshift_storage::{CacheKey, Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
-use crate::Wait;
+use crate::{CacheHits, Wait};
 
 /// The state of an attempt's leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Progress {
     pub waiting_for: Option<Wait>,
     /// What the members have read, sent, spilled and written, including repeated work.
     pub costs: Costs,
+    /// The input that the members took from the local cache.
+    pub cache_hits: CacheHits,
     /// What the members' cores have done, or waited for.
     pub core_s: Breakdown,
     /// Whether the gang has finished, and only the leader is still at work.

@@ -9,6 +9,7 @@
 //! A reader does not promise that its frames arrive. Owners know which blocks they are missing.
 
 mod batch;
+mod cached_fetch;
 mod crash_marker;
 mod feedback;
 mod inputs;
@@ -25,6 +26,8 @@ use gridshift_timing::Activity;
 use gridshift_tuning::tuning;
 use tokio::sync::{Semaphore, watch};
 
+pub use self::cached_fetch::CacheHits;
+pub(crate) use self::cached_fetch::CachedFetch;
 use self::{
     batch::Batch,
     feedback::FeedbackCache,

@@ -108,6 +108,7 @@ impl Prefetcher {
     fn start(&mut self, mut reservation: Reservation) {
         let (context, (done, round)) = (self.context.clone(), oneshot::channel());
         let inputs = self.inputs.round(&context, self.next_round);
+        let numbers = self.inputs.numbers_in(self.next_round).to_vec();
         let stride =
             self.memory.stored_stride_bytes.unwrap_or(context.sizing().reader.stride_bytes);
         self.next_round += 1;
@@ -117,6 +118,11 @@ impl Prefetcher {
             let len = u64::from(context.sizing().batching.max_round_inputs()) * stride;
             let mut buffer = budgets.buffer_pool.carve(&mut reservation, len);
             let _http_client_memory = budgets.buffer_pool.buffer(reservation, 0);
+            if let Some(cached) = &context.cached_fetch {
+                let fetching = cached.fetch(&context, &numbers, inputs, buffer, stride as usize);
+                done.send(Box::pin(fetching).await).ok();
+                return;
+            }
             let limits = budgets.capacity.fetch_limits(context.priority.get());
             let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
             done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();

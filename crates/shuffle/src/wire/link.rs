@@ -155,7 +155,12 @@ pub(crate) fn decode_ack(ack: &[u8]) -> Result<Vec<FeedbackMessage>, CorruptFram
 }
 
 /// Serves the owner's end of a link: gives each frame to `handler`, with its body still unread.
-pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, handler: &impl FrameHandler) {
+/// Returns the link if it turns out to be meant for the local cache.
+pub(crate) async fn serve(
+    link: Box<dyn Stream>,
+    timeouts: Timeouts,
+    handler: &impl FrameHandler,
+) -> Option<Box<dyn Stream>> {
     let peer_timeout = timeouts.peer();
     let (mut from_reader, mut to_reader) = tokio::io::split(link);
     let served: io::Result<()> = async {
@@ -163,6 +168,9 @@ pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, handler: &i
             let mut header = [0; HEADER_LEN];
             read_exact(&mut from_reader, &mut header, 3 * tuning().shuffle.idle_link_lifetime)
                 .await?;
+            if header == gridshift_local_cache::PREFACE {
+                return Ok(());
+            }
             let header: FrameHeader = bytemuck::pod_read_unaligned(&header);
             let body = IncomingFrame { header, link: &mut from_reader, peer_timeout };
             let mut receiving = pin!(handler.receive(body));
@@ -176,7 +184,8 @@ pub(crate) async fn serve(link: Box<dyn Stream>, timeouts: Timeouts, handler: &i
         }
     }
     .await;
-    tracing::debug!(?served, "a link closed");
+    served.inspect_err(|error| tracing::debug!(%error, "a link closed")).ok()?;
+    Some(from_reader.unsplit(to_reader))
 }
 
 /// Decides what becomes of incoming frames, and returns the feedback for their acknowledgements.

@@ -7,11 +7,13 @@ use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
 
 use gridshift_reduce::BatchSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
-use gridshift_storage::{Costs, VersionDigest};
+use gridshift_storage::{Costs, Version, VersionDigest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardSpace, cached::CopiedShards, health::RelativeThroughput, receipts::Receipt};
+use crate::{
+    CacheHits, ShardSpace, cached::CopiedShards, health::RelativeThroughput, receipts::Receipt,
+};
 
 /// Where an owner reserves the space for its shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,6 +163,7 @@ pub(crate) struct Report {
     /// The owners without which this node would read several times as fast.
     pub stragglers: BTreeSet<NodeId>,
     pub costs: Costs,
+    pub cache_hits: CacheHits,
     /// What the member's cores have done, or waited for, so far.
     pub core_s: Breakdown,
 }
@@ -207,6 +210,20 @@ pub(crate) struct PollLeader {
 impl Rpc for PollLeader {
     const METHOD: u8 = 2;
     type Response = Option<bool>;
+}
+
+/// Asks a leader for the versions of some inputs, as it listed them when its term began.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LookUpVersions {
+    pub attempt: AttemptId,
+    /// The inputs' numbers in the sub-shuffle.
+    pub inputs: Vec<u32>,
+}
+
+impl Rpc for LookUpVersions {
+    const METHOD: u8 = 7;
+    /// `None` if the node does not lead that attempt.
+    type Response = Option<Vec<Version>>;
 }
 
 /// Tells a leader that a member is about to exit cleanly, so that the inputs it was reading are

@@ -6,7 +6,7 @@ use gridshift_schema::{SchemaSnapshot, WireFormat, occurrences};
 use crate::{
     ResultDescription, SourceCheck,
     wire::{
-        CopyShards, Leaving, PollLeader, Report,
+        CopyShards, Leaving, LookUpVersions, PollLeader, Report,
         frame::{BlockHeader, FrameHeader},
         link::FeedbackMessage,
     },
@@ -24,6 +24,7 @@ fn messages() {
         with_call::<PollLeader>,
         with_call::<Leaving>,
         with_call::<CopyShards>,
+        with_call::<LookUpVersions>,
         with_call::<SourceCheck>,
     ];
     // `Probe` is declared in the runtime.

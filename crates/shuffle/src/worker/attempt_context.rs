@@ -5,16 +5,17 @@ use std::sync::Arc;
 use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::{BandedFinish, Exchange, OutputArray, output_arrays};
-use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope, SubPool};
+use gridshift_runtime::{Budgets, Buffer, CpuPermit, Peer, Priority, Reservation, Scope, SubPool};
 use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
 use gridshift_tuning::tuning;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Attempt, Sizing, Wait,
     config::Batches,
     owner::StreamMemory,
+    reader::CachedFetch,
     worker::{ReportState, WorkerContext},
 };
 
@@ -37,6 +38,8 @@ pub(crate) struct AttemptContext {
     pub is_single_pass: bool,
     pub fields: Vec<OutputArray>,
     pub source: Arc<dyn Source>,
+    /// `None` if this member reads the source without the local cache.
+    pub cached_fetch: Option<CachedFetch>,
     pub dest: Destination,
     pub memory: AttemptMemory,
     /// Whether its tiles may be finished as streams. See [`StreamMemory::suits`].
@@ -72,12 +75,19 @@ impl AttemptContext {
         priority: Priority,
         report_state: Arc<ReportState>,
         timer: Timer,
-        attempt: Arc<Attempt>,
+        mut attempt: Arc<Attempt>,
+        leader: watch::Receiver<(Peer, u32)>,
     ) -> gridshift_formats::Result<Self> {
-        let (task, sizing) = (&attempt.task, &attempt.sizing);
         let reserving =
-            worker.budgets.memory_queue.reserve(sizing.min_reservation_bytes(), &priority);
+            worker.budgets.memory_queue.reserve(attempt.sizing.min_reservation_bytes(), &priority);
         let mut minimum = timer.wait(Activity::Memory, reserving).await;
+        let source = worker.sources.source(&attempt.task.source, attempt.task.absent_chunks)?;
+        let (cached_fetch, for_files) =
+            CachedFetch::set_up(&mut attempt, &*source, &worker.budgets, leader).unzip();
+        let (task, sizing) = (&attempt.task, &attempt.sizing);
+        let fetching =
+            for_files.flatten().unwrap_or_else(|| minimum.split(sizing.reader.fetching_bytes));
+        let batches = Batches::compute(&scope, &attempt).await;
         let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         let short_job_bytes = worker.budgets.capacity.short_job_bytes();
         // A batch that is aggregated as it is read can give its memory back, so it need leave none
@@ -90,7 +100,7 @@ impl AttemptContext {
         Ok(Self {
             budgets: worker.budgets.clone(),
             memory: AttemptMemory {
-                fetching: sub_pool(sizing.reader.fetching_bytes).leaving_free(short_job_bytes),
+                fetching: SubPool::new(fetching).leaving_free(short_job_bytes),
                 reading: sub_pool(sizing.reader.reading_bytes).leaving_free(reading_free_bytes),
                 outbound: sub_pool(sizing.frame_reservation_bytes()),
                 inbound: sub_pool(sizing.frame_reservation_bytes()),
@@ -99,11 +109,12 @@ impl AttemptContext {
             _bookkeeping: worker.budgets.buffer_pool.buffer(minimum, 0),
             streams_tiles: StreamMemory::suits(task, &*exchange),
             open_streams: Semaphore::new(max_streams as usize),
-            batches: Batches::new(&attempt),
+            batches,
             is_single_pass: exchange.costs(&task.sub_shuffle.tile(0)).is_single_pass,
             exchange,
             fields: output_arrays(&task.reduce, &task.encoding),
-            source: worker.sources.source(&task.source, task.absent_chunks)?,
+            source,
+            cached_fetch,
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
                 .copying_within(worker.copy_budget.clone()),
             worker,

@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridshift_formats::SourceOpener;
-use gridshift_runtime::{Budgets, Capacity, NodeId, Peer};
+use gridshift_local_cache::{LocalCache, LocalCacheGrant};
+use gridshift_runtime::{Budgets, NodeId, Peer, Scope};
 use gridshift_storage::{Cache, CrashMarkers, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
@@ -12,7 +13,7 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Attempt,
+    Attempt, NodeResources,
     health::{StragglerDetector, ThroughputEstimate},
     wire::link::Links,
 };
@@ -31,6 +32,8 @@ pub(crate) struct WorkerContext {
     pub recorder: Recorder,
     /// The cluster's cache of results.
     pub cache: Cache,
+    /// The cache of input chunks on the nodes' disks.
+    pub local_cache: Arc<LocalCache>,
     /// The share of the memory headroom for objects that S3 cannot copy by itself.
     pub copy_budget: Arc<RecordBudget>,
     pub crash_markers: CrashMarkers,
@@ -44,17 +47,22 @@ pub(crate) struct WorkerContext {
 
 impl WorkerContext {
     pub fn new(
+        scope: &Scope,
         sources: Arc<dyn SourceOpener>,
         me: Peer,
-        capacity: Capacity,
+        NodeResources { mut capacity, local_cache }: NodeResources,
         timeouts: Timeouts,
         cache: Cache,
         crash_markers: CrashMarkers,
     ) -> Self {
+        let cache_bytes = local_cache.as_ref().map_or(0, LocalCacheGrant::memory_bytes);
+        capacity.memory_bytes = capacity.memory_bytes.saturating_sub(cache_bytes);
+        let budgets = Arc::new(Budgets::new(capacity));
         Self {
+            local_cache: LocalCache::start(scope, me.id, timeouts, budgets.clone(), local_cache),
             me,
             timeouts,
-            budgets: Arc::new(Budgets::new(capacity)),
+            budgets,
             sources,
             links: Links::new(timeouts.peer()),
             stragglers: StragglerDetector::new(timeouts.straggler_window()),

@@ -115,6 +115,7 @@ impl Member {
             report_state.clone(),
             self.timer.clone(),
             attempt.clone(),
+            self.leader.subscribe(),
         );
         let context = match report_state.wait(Wait::Memory, context).await {
             Ok(context) => Arc::new(context),
@@ -251,6 +252,7 @@ impl Member {
             held_elements,
             stragglers: self.worker.stragglers.stragglers(),
             costs: pending.costs,
+            cache_hits: pending.cache_hits,
             core_s: pending.core_s,
         }
     }

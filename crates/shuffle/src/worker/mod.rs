@@ -16,6 +16,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_formats::SourceOpener;
+use gridshift_local_cache::{LocalCacheGrant, LocalCacheStatus};
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
 use gridshift_storage::{Cache, CrashMarkers};
 use gridshift_timing::Recorder;
@@ -37,7 +38,7 @@ use crate::{
     cached::{CopiedShards, ShardCopier},
     leader::LeaderDriver,
     wire::{
-        CopyShards, Leaving, PollLeader, Report,
+        CopyShards, Leaving, LookUpVersions, PollLeader, Report,
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
@@ -49,6 +50,14 @@ pub struct Worker {
     attempts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
     /// Signalled whenever the node has been given its assignments.
     assigned: Notify,
+}
+
+/// What a node's operator has given it.
+pub struct NodeResources {
+    /// The node's budgets.
+    pub capacity: Capacity,
+    /// The node's local cache, if it has one. Its memory comes out of `capacity`.
+    pub local_cache: Option<LocalCacheGrant>,
 }
 
 /// This node's roles in one attempt. Dropping a role's guard cancels its tasks.
@@ -78,6 +87,8 @@ pub struct WorkerStatus {
     pub scratch_used_bytes: u64,
     /// Why the scratch disk is quarantined, if it is.
     pub scratch_fault: Option<String>,
+    /// The node's local cache, and its readers' hits.
+    pub local_cache: LocalCacheStatus,
     /// The attempts that the node takes part in.
     pub attempts: Vec<AttemptStatus>,
     /// The nodes that have refused a connection since the last status, and so are probably dead.
@@ -101,19 +112,27 @@ impl Worker {
         scope: Scope,
         sources: Arc<dyn SourceOpener>,
         me: Peer,
-        capacity: Capacity,
+        resources: NodeResources,
         timeouts: Timeouts,
         cache: Cache,
         crash_markers: CrashMarkers,
     ) -> Self {
-        let context =
-            Arc::new(WorkerContext::new(sources, me, capacity, timeouts, cache, crash_markers));
+        let context = Arc::new(WorkerContext::new(
+            &scope,
+            sources,
+            me,
+            resources,
+            timeouts,
+            cache,
+            crash_markers,
+        ));
         let shared = context.clone();
         scope.spawn(async move {
             loop {
                 tokio::time::sleep(tuning().memory.trim_interval).await;
                 shared.budgets.buffer_pool.trim();
                 shared.links.trim();
+                shared.local_cache.trim();
                 shared.recorder.trim();
             }
         });
@@ -221,7 +240,8 @@ impl Worker {
 
     /// Records that the process's resident set size is `resident_bytes` above an idle node's.
     pub fn record_rss(&self, resident_bytes: u64) {
-        self.context.budgets.record_rss(resident_bytes);
+        let cache_bytes = self.context.local_cache.resident_bytes();
+        self.context.budgets.record_rss(resident_bytes.saturating_sub(cache_bytes));
     }
 
     /// The recorder of traced jobs' timelines.
@@ -262,6 +282,7 @@ impl Worker {
             memory_used_bytes: budgets.memory.used(),
             scratch_used_bytes: budgets.scratch.used(),
             scratch_fault,
+            local_cache: self.context.local_cache.status(),
             attempts: attempts.collect(),
             refusing: self.context.take_refusing(),
         }
@@ -309,13 +330,19 @@ impl Worker {
         if let Some(request) = CopyShards::decode_request(request) {
             return Some(CopyShards::encode_response(&self.copy_shards(request).await));
         }
+        if let Some(LookUpVersions { attempt, inputs }) = LookUpVersions::decode_request(request) {
+            let versions = async { leader(attempt)?.listed_versions(&inputs).await }.await;
+            return Some(LookUpVersions::encode_response(&versions));
+        }
         let PollLeader { attempt, node } = PollLeader::decode_request(request)?;
         Some(PollLeader::encode_response(&async { leader(attempt)?.long_poll(node).await }.await))
     }
 
-    /// Receives frames from `link` until it closes.
+    /// Receives frames from `link`, or requests to the local cache, until it closes.
     pub async fn serve_frames(&self, link: Box<dyn Stream>) {
-        link::serve(link, self.context.timeouts, self).await;
+        if let Some(link) = link::serve(link, self.context.timeouts, self).await {
+            Box::pin(self.context.local_cache.serve(link)).await;
+        }
     }
 }
 

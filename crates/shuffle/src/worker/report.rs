@@ -9,7 +9,7 @@ use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{Wait, receipts::Receipt, wire::MemberError};
+use crate::{CacheHits, Wait, receipts::Receipt, wire::MemberError};
 
 /// What goes into a member's next report. The reader and the owner write to it.
 #[derive(Default)]
@@ -35,6 +35,7 @@ pub(crate) struct PendingReport {
     /// The first error that stopped the member.
     pub error: Option<MemberError>,
     pub costs: Costs,
+    pub cache_hits: CacheHits,
     /// The core seconds that this member has collected from its timer.
     pub core_s: Breakdown,
     /// Each current wait and when it began, by a number that is never reused.

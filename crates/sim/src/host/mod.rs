@@ -1,6 +1,7 @@
 //! The simulated `Host`: a process, and the network, disk, object store and source that it uses.
 
 pub(crate) mod bucket;
+pub(crate) mod cache_disk;
 pub(crate) mod disk;
 pub(crate) mod locations;
 pub(crate) mod network;

@@ -14,8 +14,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_cluster::{Node, NodeInfo, Sharing};
 use gridshift_formats::{Source, SourceArray, SourceOpener, Synthetic};
+use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
+use gridshift_shuffle::NodeResources;
 use gridshift_storage::{Location, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -26,6 +28,7 @@ use crate::{
     Scenario, SimEvent,
     host::{
         bucket::Bucket,
+        cache_disk::{CacheFiles, SimCacheDisk},
         disk::SimDisk,
         locations::cluster,
         network::SimNetwork,
@@ -74,6 +77,7 @@ pub(crate) struct SimProcess {
     /// The node's budgets and threads. A client does not use them.
     pub size: Capacity,
     pub disk: Arc<SimDisk>,
+    cache_files: Arc<CacheFiles>,
     /// Cancelling this simulates SIGTERM.
     pub leave: CancellationToken,
     /// The address that the node listens on. A client has none.
@@ -84,12 +88,22 @@ pub(crate) struct SimProcess {
 
 impl SimProcess {
     pub fn client(sim: &Arc<SimCluster>) -> Arc<Self> {
-        Self::new(sim, sim.world.scenario.capacity, |_| None)
+        Self::new(sim, sim.world.scenario.capacity, |_| None, None)
     }
 
-    /// Starts a node, at a new address unless one is given.
+    /// Starts a node with an empty disk, at a new address unless one is given.
     pub fn node(sim: &Arc<SimCluster>, size: Capacity, address: Option<Arc<str>>) {
-        let process = Self::new(sim, size, |pid| address.or(Some(format!("p{pid}").into())));
+        Self::node_on_disk(sim, size, address, None);
+    }
+
+    fn node_on_disk(
+        sim: &Arc<SimCluster>,
+        size: Capacity,
+        address: Option<Arc<str>>,
+        old_cache: Option<Arc<CacheFiles>>,
+    ) {
+        let process =
+            Self::new(sim, size, |pid| address.or(Some(format!("p{pid}").into())), old_cache);
         let world = &sim.world;
         let (pid, address) = (process.pid, process.address.clone().unwrap_or_default());
         world.add_node(pid, size);
@@ -98,7 +112,9 @@ impl SimProcess {
         log::record(SimEvent::NodeStarted { pid, address: address.to_string() });
         let peer = Peer { id, address: address.clone() };
         let info = NodeInfo { peer, host: address.to_string(), cores: size.threads, pid };
-        let node = Node::new(process.clone(), &cluster(), info, size, SILENCE, Sharing::default());
+        let resources = process.resources();
+        let node =
+            Node::new(process.clone(), &cluster(), info, resources, SILENCE, Sharing::default());
         let node = node.expect("the simulated store always opens");
         sim.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {
@@ -111,15 +127,29 @@ impl SimProcess {
         sim: &Arc<SimCluster>,
         size: Capacity,
         address: impl FnOnce(Pid) -> Option<Arc<str>>,
+        old_cache: Option<Arc<CacheFiles>>,
     ) -> Arc<Self> {
         let mut processes = sim.processes.lock();
         let pid = processes.len() as Pid + 1;
         let (leave, working) = Default::default();
         let (sim, world, address) = (sim.clone(), sim.world.clone(), address(pid));
         let disk = SimDisk::new(world.clone(), pid, size.scratch_bytes);
-        let process = Arc::new(Self { sim, world, pid, size, disk, leave, address, working });
+        let cache_files = old_cache.unwrap_or_else(|| CacheFiles::new(pid.into()));
+        let process =
+            Arc::new(Self { sim, world, pid, size, disk, cache_files, leave, address, working });
         processes.push(process.clone());
         process
+    }
+
+    /// The node's budgets. A local cache's memory comes on top, so that every workload still fits.
+    fn resources(&self) -> NodeResources {
+        let (world, files) = (self.world.clone(), self.cache_files.clone());
+        let disk = Arc::new(SimCacheDisk { world, pid: self.pid, files });
+        let cache = self.world.scenario.local_cache;
+        let local_cache = cache.map(|cache| LocalCacheGrant::new(disk, cache.bytes, 30 << 20));
+        let cache_bytes = local_cache.as_ref().map_or(0, LocalCacheGrant::memory_bytes);
+        let capacity = Capacity { memory_bytes: self.size.memory_bytes + cache_bytes, ..self.size };
+        NodeResources { capacity, local_cache }
     }
 
     pub fn is_node(&self) -> bool {
@@ -133,12 +163,15 @@ impl SimProcess {
     }
 
     /// Starts a replacement node after `delay`. Half of the time it reuses the address, if that is
-    /// free.
+    /// free. It finds the old node's local cache, unless a live node has locked that.
     pub fn replace_after(&self, delay: Duration) {
-        let Self { sim, world, size, address, .. } = self.clone();
+        let Self { sim, world, size, address, cache_files, .. } = self.clone();
         self.world.spawn(SIMULATOR, async move {
             sleep(delay).await;
-            Self::node(&sim, size, address.filter(|at| sim.network.is_free(at) && world.one_in(2)));
+            let address = address.filter(|at| sim.network.is_free(at) && world.one_in(2));
+            let is_locked = sim.nodes().iter().any(|it| Arc::ptr_eq(&it.cache_files, &cache_files));
+            let old_cache = (!is_locked).then_some(cache_files);
+            Self::node_on_disk(&sim, size, address, old_cache);
         });
     }
 

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub store_ms: u64,
     /// How readers get the input's bytes.
     pub input_store: InputStore,
+    /// Each node's local cache, if they have one.
+    pub local_cache: Option<CacheSetup>,
     /// The requests that users may submit.
     pub workloads: Vec<Workload>,
     /// What each user does.
@@ -59,6 +61,15 @@ pub enum InputStore {
     UncompressedObjects,
     /// Chunks are fetched into a buffer, and decoded from there.
     CompressedObjects,
+}
+
+/// The local cache of each node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheSetup {
+    /// Its size.
+    pub bytes: u64,
+    /// Whether a quarter of the files turn out to be lost, short, corrupt or another chunk's.
+    pub decays: bool,
 }
 
 /// What one user does.
@@ -101,6 +112,7 @@ impl Scenario {
             network_ms: 1,
             store_ms: 5,
             input_store: InputStore::Files,
+            local_cache: None,
             workloads: vec![workload],
             users: vec![UserScript {
                 start: Duration::from_secs(1),
@@ -133,6 +145,7 @@ impl Scenario {
             network_ms: pick(rng, [1, 1, 5, 20]),
             store_ms: pick(rng, [1, 10, 40]),
             input_store: InputStore::Files,
+            local_cache: None,
             workloads,
             users,
             faults: (0..faults).map(|_| Fault::draw(rng)).collect(),

@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod cpu;
 mod gang;
+mod local_cache;
 mod memory;
 mod quantile;
 mod reduce;
@@ -40,4 +41,6 @@ sections! {
     cluster: ClusterTuning,
     /// Requests to file systems and object stores.
     store: StoreTuning,
+    /// The cache of input chunks on the nodes' disks.
+    local_cache: LocalCacheTuning,
 }

@@ -66,6 +66,11 @@ timeouts! {
     /// A leader or a coordinator whose own tick is this late was paused itself, so it holds
     /// nobody's silence against them (journal 026).
     own_pause = one_over(2), ANY;
+    /// How long a reader waits for a local cache, beyond the time for its bytes, before it reads the
+    /// store. A guess.
+    local_cache_wait = one_over(2), ANY;
+    /// How long a local cache that has failed or was too slow is left alone. A guess.
+    local_cache_backoff = times(4), ANY;
 
     // Within a gang.
     /// How often a member reports to its leader if nothing has changed. A guess.

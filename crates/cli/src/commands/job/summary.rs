@@ -81,10 +81,17 @@ fn costs(status: &JobStatus) -> String {
             "read",
             format!("{} in {}", size(status.bytes_read), count(status.input_chunks, "input chunk")),
         ),
+    ];
+    if status.local_cache_hits > 0 {
+        let (chunks, bytes) =
+            (count(status.local_cache_hits, "chunk"), size(status.local_cache_hit_bytes));
+        rows.push(("cached", format!("{chunks} came from the local cache, {bytes} as stored")));
+    }
+    rows.extend([
         ("sent", size(status.bytes_sent).to_string()),
         ("spilled", size(status.bytes_spilled).to_string()),
         (if status.sink { "discarded" } else { "written" }, size(status.bytes_written).to_string()),
-    ];
+    ]);
     rows.extend(time_breakdown(status));
     if !status.sink {
         rows.extend(opening(&status.dest, &status.groups));

@@ -8,6 +8,7 @@ mod heartbeat;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridshift_local_cache::CacheNode;
 use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_shuffle::WorkerStatus;
 use gridshift_tuning::{Timeouts, tuning};
@@ -84,6 +85,17 @@ impl Membership {
     pub fn with_memory(&self, min_bytes: u64) -> impl Iterator<Item = NodeId> {
         let nodes = self.nodes.iter();
         nodes.filter(move |(_, it)| it.status.capacity.usable_bytes() >= min_bytes).map(|it| *it.0)
+    }
+
+    /// The live nodes that have a local cache.
+    pub fn cache_nodes(&self) -> Vec<CacheNode> {
+        let with_cache = self.nodes.values().filter(|it| it.status.local_cache.budget_bytes > 0);
+        let describe = |LiveNode { info, status, .. }: &LiveNode| CacheNode {
+            peer: info.peer.clone(),
+            cache_id: status.local_cache.cache_id,
+            budget_bytes: status.local_cache.budget_bytes,
+        };
+        with_cache.map(describe).collect()
     }
 
     /// `None` unless the node is live.
@@ -291,6 +303,8 @@ impl Membership {
             memory_used_bytes: status.memory_used_bytes,
             scratch_bytes: status.capacity.scratch_bytes,
             scratch_used_bytes: status.scratch_used_bytes,
+            local_cache_bytes: status.local_cache.budget_bytes,
+            local_cache_used_bytes: status.local_cache.used_bytes,
         };
         self.nodes.values().map(describe).collect()
     }

@@ -8,6 +8,7 @@
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
+use gridshift_local_cache::CachePlacement;
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{Attempt, ResultDescription, Reuse, Sizing, Task};
 use gridshift_storage::CacheKey;
@@ -382,6 +383,7 @@ impl DispatchRound<'_> {
         }
         self.dispatcher.last_attempt_id = self.dispatcher.last_attempt_id.wrapping_add(1);
         let (id, record) = (AttemptId(self.dispatcher.last_attempt_id), self.job(next).record());
+        let local_cache = if reuse.needs_no_gang() { None } else { self.cache_placement(next) };
         let attempt = Attempt {
             id,
             job: next.job.0,
@@ -391,6 +393,7 @@ impl DispatchRound<'_> {
             traced_for: record.submission.trace.then(|| record.user.clone()),
             reuse,
             sizing,
+            local_cache: local_cache.map(Into::into),
             tuning_overrides: gridshift_tuning::tuning().overrides(),
         };
         let ClusterState { coordinator, members, attempts, .. } = self.state;
@@ -400,6 +403,13 @@ impl DispatchRound<'_> {
         for &node in gang {
             attempts.add_member(id, node);
         }
+    }
+
+    /// The cluster's local caches, as an attempt that starts now uses them.
+    fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
+        let sub_shuffles = self.job(next).plan().physical.sub_shuffles();
+        let is_long_job = sub_shuffles > tuning().scheduler.short_job_sub_shuffles;
+        CachePlacement::new(self.state.members.cache_nodes(), next.job.0, is_long_job)
     }
 
     fn job(&self, next: NextSubShuffle) -> &Job {

@@ -32,9 +32,14 @@ impl<'a> Supervisor<'a> {
         let ClusterState { members, attempts, jobs, faults, .. } = self.state;
         let is_current = |it: &&RunningAttempt| (it.leader.id, it.epoch) == (node, report.epoch);
         let Some(running) = attempts.get(id).filter(is_current) else { return false };
-        let (before, after) = (running.progress, report.progress);
+        let (before, mut after) = (running.progress, report.progress);
+        // A new leader counts from zero again until the members have reported.
+        if after.cache_hits.chunks < before.cache_hits.chunks {
+            after.cache_hits = before.cache_hits;
+        }
         if let Some(job) = jobs.get_mut(running.job()) {
             job.clock_mut().update(&before.core_s, &after.core_s);
+            job.add_cache_hits(before.cache_hits, after.cache_hits);
         }
         // A gang with a low priority still reads whenever those ahead of it have nothing to read.
         if !running.is_copy() && before.done > 0.0 && after.done > before.done {

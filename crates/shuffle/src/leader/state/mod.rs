@@ -36,7 +36,7 @@ pub(super) use self::assign::ShardSize;
 use self::{members::Members, ownership::InputPass};
 use super::Progress;
 use crate::{
-    Wait,
+    CacheHits, Wait,
     health::PoisonTracker,
     receipts::Receipt,
     wire::{MissingBatches, Ownership, ReadState, Report, ReportResponse, RoutingTable},
@@ -111,6 +111,10 @@ pub(super) struct Leader {
     feedback_failed: BTreeSet<u32>,
     /// The costs of every member, including lost ones, by the member's number.
     costs: BTreeMap<u64, Costs>,
+    /// What every member, including lost ones, has taken from the local cache.
+    cache_hits: BTreeMap<u64, CacheHits>,
+    /// For each batch, the node that would read it from its own disk. Empty without a local cache.
+    pub batch_homes: Vec<NodeId>,
     poison: PoisonTracker,
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
@@ -144,6 +148,8 @@ impl Leader {
             receipts: BTreeMap::new(),
             feedback_failed: BTreeSet::new(),
             costs: BTreeMap::new(),
+            cache_hits: BTreeMap::new(),
+            batch_homes: Vec::new(),
             poison,
             core_s: BTreeMap::new(),
             pass: InputPass::new(now, 0),
@@ -199,6 +205,7 @@ impl Leader {
         self.feedback_failed
             .extend(report.inventory.iter().flat_map(|inventory| &inventory.feedback_failed));
         self.costs.insert(report.member, report.costs);
+        self.cache_hits.insert(report.member, report.cache_hits);
         self.core_s.insert(report.member, (report.threads, report.core_s));
         self.take_receipts(std::mem::take(&mut report.receipts));
         self.members.on_report(now, report);
@@ -314,11 +321,14 @@ impl Leader {
         let waits = reports().filter_map(|report| report.waiting_for);
         let mut costs = Costs::default();
         self.costs.values().for_each(|&member| costs += member);
+        let mut cache_hits = CacheHits::default();
+        self.cache_hits.values().for_each(|&member| cache_hits += member);
         Progress {
             done: ((self.elements(self.receipts.keys()) + held) as f64 / all.max(1) as f64)
                 .min(1.0),
             waiting_for: waits.min().or(lacks_space.then_some(Wait::Scratch)),
             costs,
+            cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_committing: matches!(self.phase, LeaderPhase::Ended),
             slow: self.members.straggler,

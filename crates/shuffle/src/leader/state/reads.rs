@@ -82,19 +82,27 @@ impl Leader {
     }
 
     /// The next batches for the reader at `node`. Readers pull work as they finish, so slow ones
-    /// take less.
+    /// take less. A reader first gets the batches that its own cache holds, if they are near the
+    /// head of the queue, and otherwise steals the first. So a slow holder keeps nobody waiting.
     pub(super) fn assign_reads(&mut self, now: Instant, node: NodeId) -> Vec<ReadRequest> {
         let LeaderPhase::Reading { queue, missing, .. } = &mut self.phase else {
             return Vec::new();
         };
-        let fair_share = queue.len().div_ceil(self.members.active().count().max(1));
+        let readers = self.members.active().count().max(1);
+        let fair_share = queue.len().div_ceil(readers);
         let Some(member) = self.members.get_mut(node).filter(|member| member.may_read()) else {
             return Vec::new();
         };
         let wanted = member.report.as_ref().map_or(0, |report| report.wants_reads as usize);
         let owned: usize =
             self.routes.ownerships.iter().map(|ownership| ownership.shards.len()).sum();
-        let batches = std::iter::from_fn(|| self.poison.pick(queue));
+        // All readers together ask for about half of this, so the batches keep roughly their order.
+        let near = if self.batch_homes.is_empty() { 0 } else { 2 * readers * wanted };
+        let batches = std::iter::from_fn(|| {
+            let is_own = |&batch: &u32| self.batch_homes.get(batch as usize) == Some(&node);
+            let own = queue.iter().copied().take(near).find(is_own);
+            self.poison.pick(queue, own)
+        });
         let reads = batches.take(wanted.saturating_sub(member.reading.len()).min(fair_share));
         let reads = reads.map(|batch| {
             member.reading.insert(batch, now);

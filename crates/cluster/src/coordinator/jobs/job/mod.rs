@@ -15,7 +15,7 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
-use gridshift_shuffle::{Attempt, Progress, ResultDescription};
+use gridshift_shuffle::{Attempt, CacheHits, Progress, ResultDescription};
 use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
 use tokio::time::Instant;
 
@@ -73,6 +73,8 @@ pub(crate) struct Job {
     backlog: Backlog,
     /// Copied on write, so that snapshots are cheap.
     tally: Arc<CommitTally>,
+    /// The input that came from the local cache, since this coordinator took the job on.
+    cache_hits: CacheHits,
     cache_keys: CacheKeys,
     /// Set while a compute thread works out more cache keys.
     cache_keys_requested_at: Option<Instant>,
@@ -99,6 +101,7 @@ impl Job {
             plan,
             arrival: (now, age),
             backlog: Backlog::default(),
+            cache_hits: CacheHits::default(),
             tally: Arc::default(),
             cache_keys: CacheKeys::default(),
             cache_keys_requested_at: None,
@@ -219,6 +222,12 @@ impl Job {
         Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
         self.leader_failures.remove(&index);
         self.backlog.unlist(index);
+    }
+
+    /// An attempt's hits in the local cache have grown from `before` to `after`.
+    pub fn add_cache_hits(&mut self, before: CacheHits, after: CacheHits) {
+        self.cache_hits.chunks += after.chunks.saturating_sub(before.chunks);
+        self.cache_hits.bytes += after.bytes.saturating_sub(before.bytes);
     }
 
     pub fn on_leader_failed(&mut self, index: u64, leader: NodeId) {
@@ -409,6 +418,8 @@ impl Job {
             sub_shuffles_reused: self.tally.reused(),
             input_chunks: costs.input_chunks,
             bytes_read: costs.bytes_read,
+            local_cache_hits: self.cache_hits.chunks,
+            local_cache_hit_bytes: self.cache_hits.bytes,
             bytes_sent: costs.bytes_sent,
             bytes_spilled: costs.bytes_spilled,
             bytes_written: costs.bytes_written,

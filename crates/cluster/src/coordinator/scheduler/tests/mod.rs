@@ -73,6 +73,7 @@ impl TestCluster {
             memory_used_bytes: 0,
             scratch_used_bytes: 0,
             scratch_fault: None,
+            local_cache: gridshift_local_cache::LocalCacheStatus::default(),
             attempts,
             refusing: BTreeSet::new(),
         };

@@ -1,0 +1,130 @@
+//! A node's links to the homes of chunks, with a circuit breaker for each home.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{self, ErrorKind},
+    sync::Arc,
+};
+
+use gridshift_events::Event;
+use gridshift_runtime::{NodeId, Peer, Scope, Stream};
+use gridshift_tuning::{Timeouts, tuning};
+use parking_lot::Mutex;
+use tokio::{
+    io::AsyncWriteExt,
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use super::calls::CacheCall;
+use crate::{PREFACE, holder::Holder};
+
+/// The buffer of the pipe through which a node reaches its own cache.
+const PIPE_BYTES: usize = 64 << 10;
+
+/// Gets and puts have limits and circuit breakers of their own, so that a disk which is slow to
+/// write is still read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CallKind {
+    Get,
+    Put,
+}
+
+struct IdleLink {
+    home: NodeId,
+    since: Instant,
+    link: Box<dyn Stream>,
+}
+
+pub(super) struct HomeLinks {
+    scope: Scope,
+    me: NodeId,
+    timeouts: Timeouts,
+    holder: Option<Arc<Holder>>,
+    /// For each kind of call, one permit for each that may be under way.
+    permits: [Semaphore; 2],
+    /// The links that are not in use, oldest first.
+    idle: Mutex<VecDeque<IdleLink>>,
+    /// The calls that are not made because one has failed, and until when.
+    skipped: Mutex<BTreeMap<(NodeId, CallKind), Instant>>,
+}
+
+impl HomeLinks {
+    pub fn new(scope: Scope, me: NodeId, timeouts: Timeouts, holder: Option<Arc<Holder>>) -> Self {
+        let permits = [(); 2].map(|()| Semaphore::new(tuning().local_cache.max_calls));
+        let (idle, skipped) = Default::default();
+        Self { scope, me, timeouts, holder, permits, idle, skipped }
+    }
+
+    pub fn is_skipped(&self, home: NodeId, kind: CallKind) -> bool {
+        self.skipped.lock().get(&(home, kind)).is_some_and(|&until| Instant::now() < until)
+    }
+
+    /// Makes `call` to `home`, and returns whether it succeeded. If not, it skips that home for a while.
+    pub async fn call<C: CacheCall>(&self, home: &Peer, call: &mut C) -> bool {
+        let _permit = self.permits[C::KIND as usize].acquire().await;
+        if self.is_skipped(home.id, C::KIND) {
+            return false;
+        }
+        let Err(error) = self.try_call(home, call).await else { return true };
+        if !self.is_skipped(home.id, C::KIND) {
+            Event::LocalCacheSkipped { node: home.id.to_string(), error: error.to_string() }.emit();
+            let until = Instant::now() + self.timeouts.local_cache_backoff();
+            self.skipped.lock().insert((home.id, C::KIND), until);
+        }
+        false
+    }
+
+    async fn try_call(&self, home: &Peer, call: &mut impl CacheCall) -> io::Result<()> {
+        let max_wait = self.timeouts.local_cache_wait();
+        // An idle link may have died unnoticed, so its failure is no reason to give up.
+        if let Some(mut link) = self.take_idle(home.id) {
+            match call.run(&mut link, max_wait).await {
+                Ok(()) => {
+                    self.keep_idle(home.id, link);
+                    return Ok(());
+                }
+                Err(error) if error.kind() == ErrorKind::TimedOut => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let mut link = timeout(max_wait, self.connect(home)).await??;
+        call.run(&mut link, max_wait).await?;
+        self.keep_idle(home.id, link);
+        Ok(())
+    }
+
+    async fn connect(&self, home: &Peer) -> io::Result<Box<dyn Stream>> {
+        if let Some(holder) = self.holder.clone().filter(|_| home.id == self.me) {
+            let (near, far) = tokio::io::duplex(PIPE_BYTES);
+            self.scope.spawn(holder.serve(Box::new(far)));
+            return Ok(Box::new(near));
+        }
+        let mut link = self.scope.host().connect(&home.address).await?;
+        link.write_all(&PREFACE).await?;
+        Ok(link)
+    }
+
+    fn take_idle(&self, home: NodeId) -> Option<Box<dyn Stream>> {
+        let mut idle = self.idle.lock();
+        let newest = idle.iter().rposition(|it| it.home == home)?;
+        idle.remove(newest).map(|it| it.link)
+    }
+
+    fn keep_idle(&self, home: NodeId, link: Box<dyn Stream>) {
+        if home != self.me {
+            let mut idle = self.idle.lock();
+            idle.push_back(IdleLink { home, since: Instant::now(), link });
+            if idle.len() > tuning().local_cache.max_idle_links {
+                idle.pop_front();
+            }
+        }
+    }
+
+    /// Closes the links that have been idle for a while, and forgets old failures.
+    pub fn trim(&self) {
+        let lifetime = tuning().shuffle.idle_link_lifetime;
+        self.idle.lock().retain(|it| it.since.elapsed() < lifetime);
+        self.skipped.lock().retain(|_, until| Instant::now() < *until);
+    }
+}

@@ -1,0 +1,300 @@
+//! What a cache holds, and what it admits: least frequently used (LFU), with ageing.
+//!
+//! As in [TinyLFU](https://arxiv.org/abs/1512.00727), uses are counted also for chunks that are not
+//! held, and a new chunk is admitted only if it is more popular than the ones that it would evict.
+//! A use by a long job counts half, is not enough to evict anything, and ages nothing. So one scan
+//! of the whole archive fills the free space and changes no more (journal 069).
+
+use std::{collections::BTreeMap, num::NonZeroUsize};
+
+use gridshift_tuning::tuning;
+use lru::LruCache;
+
+use crate::{
+    ChunkKey,
+    wire::{ChunkAccess, RecordLabel},
+};
+
+/// An upper bound on the memory for one entry, and for one chunk of the history.
+pub(super) const ENTRY_BYTES: u64 = 320;
+/// A file is charged in whole blocks of this size.
+pub(super) const BLOCK_BYTES: u64 = 4096;
+const LONG_JOB_SCORE: u8 = 1;
+const SHORT_JOB_SCORE: u8 = 2;
+/// Scores stop here, so that a few halvings make any chunk cold.
+const MAX_SCORE: u8 = 30;
+
+#[derive(Clone, Copy, Default)]
+struct Popularity {
+    score: u8,
+    /// The low bits of the last job that used the chunk.
+    job: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FileState {
+    Writing,
+    Complete,
+    /// Its writing has failed. It may still take its space.
+    Abandoned,
+}
+
+#[derive(Clone, Copy)]
+struct IndexEntry {
+    len: u64,
+    state: FileState,
+    popularity: Popularity,
+    last_use: u64,
+}
+
+pub(super) struct ChunkIndex {
+    budget_bytes: u64,
+    max_entries: usize,
+    used_bytes: u64,
+    entries: BTreeMap<ChunkKey, IndexEntry>,
+    /// The entries by score, and then by last use.
+    eviction_order: BTreeMap<(u8, u64), ChunkKey>,
+    /// The popularity of chunks that are not held (a ghost list), by half of their keys.
+    history: LruCache<u64, Popularity>,
+    clock: u64,
+    uses_since_ageing: u64,
+}
+
+impl ChunkIndex {
+    pub fn new(budget_bytes: u64, max_entries: usize) -> Self {
+        let mut history = LruCache::unbounded();
+        history.resize(NonZeroUsize::new(max_entries).unwrap_or(NonZeroUsize::MIN));
+        let (entries, eviction_order) = Default::default();
+        let (used_bytes, clock, uses_since_ageing) = (0, 0, 0);
+        Self {
+            budget_bytes,
+            max_entries,
+            used_bytes,
+            entries,
+            eviction_order,
+            history,
+            clock,
+            uses_since_ageing,
+        }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Adds a file that an earlier node left, as if a short job had used it. False if it does not fit.
+    pub fn adopt(&mut self, key: ChunkKey, len: u64) -> bool {
+        if self.entries.contains_key(&key) {
+            return true;
+        }
+        let fits = self.entries.len() < self.max_entries
+            && charge(len) <= self.budget_bytes - self.used_bytes;
+        if fits {
+            self.insert(
+                key,
+                len,
+                FileState::Complete,
+                Popularity { score: SHORT_JOB_SCORE, job: 0 },
+            );
+        }
+        fits
+    }
+
+    /// Counts a use of the chunk `key`, and returns the length of its record if it is held.
+    pub fn use_chunk(&mut self, key: ChunkKey, access: ChunkAccess) -> Option<u64> {
+        let entry = self.take(key);
+        let known = entry.map(|it| it.popularity).or_else(|| self.history.pop(&key.0[1]));
+        let (mut popularity, job) = (known.unwrap_or_default(), access.job as u32);
+        if known.is_none() || popularity.job != job {
+            let gain = if access.is_long_job { LONG_JOB_SCORE } else { SHORT_JOB_SCORE };
+            popularity = Popularity { score: (popularity.score + gain).min(MAX_SCORE), job };
+            self.uses_since_ageing += u64::from(!access.is_long_job);
+        }
+        match entry {
+            Some(entry) => self.insert(key, entry.len, entry.state, popularity),
+            None => drop(self.history.put(key.0[1], popularity)),
+        }
+        self.age_if_due();
+        entry.filter(|it| it.state == FileState::Complete).map(|it| it.len)
+    }
+
+    /// Whether the chunk `key` would be admitted, if it is of the usual size.
+    pub fn wants(&self, key: ChunkKey) -> bool {
+        let usual_len = self.used_bytes / self.entries.len().max(1) as u64;
+        match self.entries.get(&key) {
+            Some(entry) => entry.state == FileState::Abandoned,
+            None => self.victims(self.popularity(key).score, usual_len).is_some(),
+        }
+    }
+
+    /// Reserves the space for a record, if it is admitted, and returns the files that must be removed
+    /// before it is written. [`Self::end_write`] must follow.
+    pub fn begin_write(&mut self, label: RecordLabel) -> Option<Vec<ChunkKey>> {
+        let RecordLabel { key, len, replaces } = label;
+        match self.entries.get(&key).map(|entry| entry.state) {
+            Some(FileState::Writing) => return None,
+            Some(FileState::Complete) if !replaces => return None,
+            _ => {}
+        }
+        let old = self.take(key);
+        let popularity = old.map_or_else(|| self.popularity(key), |it| it.popularity);
+        let Some(mut victims) = self.victims(popularity.score, len) else {
+            // The old file keeps its space until it is evicted, which is soon.
+            if let Some(old) = old {
+                self.insert(
+                    key,
+                    old.len,
+                    FileState::Abandoned,
+                    Popularity { score: 0, ..popularity },
+                );
+            }
+            return None;
+        };
+        self.history.pop(&key.0[1]);
+        for &victim in &victims {
+            self.take(victim).map(|entry| self.history.put(victim.0[1], entry.popularity));
+        }
+        self.insert(key, len, FileState::Writing, popularity);
+        victims.extend(old.map(|_| key));
+        Some(victims)
+    }
+
+    pub fn end_write(&mut self, key: ChunkKey, is_complete: bool) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.state = if is_complete { FileState::Complete } else { FileState::Abandoned };
+        }
+    }
+
+    fn popularity(&self, key: ChunkKey) -> Popularity {
+        self.history.peek(&key.0[1]).copied().unwrap_or_default()
+    }
+
+    /// The entries that must go for a record of `len` bytes, if all are less popular than `score`.
+    fn victims(&self, score: u8, len: u64) -> Option<Vec<ChunkKey>> {
+        if len > self.budget_bytes {
+            return None;
+        }
+        let (mut victims, mut free_bytes) = (Vec::new(), self.budget_bytes - self.used_bytes);
+        let below = if score < SHORT_JOB_SCORE { 0 } else { score };
+        let less_popular = self.eviction_order.range(..(below, 0)).map(|(_, key)| key);
+        let mut candidates =
+            less_popular.filter(|key| self.entries[key].state != FileState::Writing);
+        while free_bytes < charge(len) || self.entries.len() - victims.len() >= self.max_entries {
+            let victim = candidates.next()?;
+            free_bytes += charge(self.entries[victim].len);
+            victims.push(*victim);
+        }
+        Some(victims)
+    }
+
+    /// Halves every score, once short jobs have used several times what the cache can hold.
+    fn age_if_due(&mut self) {
+        let usual_len = (self.used_bytes / self.entries.len().max(1) as u64).max(BLOCK_BYTES);
+        let capacity = (self.budget_bytes / usual_len).min(self.max_entries as u64);
+        if self.uses_since_ageing <= tuning().local_cache.ageing_capacities * capacity {
+            return;
+        }
+        self.uses_since_ageing = 0;
+        self.eviction_order.clear();
+        for (&key, entry) in &mut self.entries {
+            entry.popularity.score /= 2;
+            self.eviction_order.insert((entry.popularity.score, entry.last_use), key);
+        }
+        self.history.iter_mut().for_each(|(_, popularity)| popularity.score /= 2);
+    }
+
+    fn insert(&mut self, key: ChunkKey, len: u64, state: FileState, popularity: Popularity) {
+        self.clock += 1;
+        self.used_bytes += charge(len);
+        self.entries.insert(key, IndexEntry { len, state, popularity, last_use: self.clock });
+        self.eviction_order.insert((popularity.score, self.clock), key);
+    }
+
+    fn take(&mut self, key: ChunkKey) -> Option<IndexEntry> {
+        let entry = self.entries.remove(&key)?;
+        self.eviction_order.remove(&(entry.popularity.score, entry.last_use));
+        self.used_bytes -= charge(entry.len);
+        Some(entry)
+    }
+}
+
+fn charge(len: u64) -> u64 {
+    len.max(1).next_multiple_of(BLOCK_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const CHUNKS_A_YEAR: u64 = 100;
+
+    /// A cache of so many years, and the number of jobs that it has seen.
+    struct Traffic(ChunkIndex, u64);
+
+    impl Traffic {
+        fn with_room_for(years: u64) -> Self {
+            Self(ChunkIndex::new(years * CHUNKS_A_YEAR * BLOCK_BYTES, 2000), 0)
+        }
+
+        /// Runs a job, and returns how many years' worth of chunks it found.
+        fn read(&mut self, years: Range<u64>) -> u64 {
+            let Self(index, jobs) = self;
+            *jobs += 1;
+            let access = ChunkAccess { job: *jobs, is_long_job: years.end - years.start > 4 };
+            let mut hits = 0;
+            for chunk in years.start * CHUNKS_A_YEAR..years.end * CHUNKS_A_YEAR {
+                let key = ChunkKey([0, chunk]);
+                let label = RecordLabel { key, len: BLOCK_BYTES, replaces: false };
+                if index.use_chunk(key, access).is_some() {
+                    hits += 1;
+                } else if index.wants(key) && index.begin_write(label).is_some() {
+                    index.end_write(key, true);
+                }
+                assert!(index.used_bytes <= index.budget_bytes && index.history.len() <= 2000);
+            }
+            hits / CHUNKS_A_YEAR
+        }
+    }
+
+    #[test]
+    fn scans_of_the_archive_do_not_flush_years_that_were_read_only_once() {
+        let mut traffic = Traffic::with_room_for(3);
+        traffic.read(30..32);
+        for _ in 0..5 {
+            assert!(traffic.read(0..45) >= 2);
+        }
+        assert_eq!(traffic.read(30..32), 2);
+    }
+
+    #[test]
+    fn a_short_job_takes_the_space_that_a_scan_has_filled() {
+        let mut traffic = Traffic::with_room_for(3);
+        traffic.read(0..45);
+        assert_eq!([traffic.read(30..32), traffic.read(30..32)], [0, 2]);
+    }
+
+    #[test]
+    fn popular_years_outlast_passing_ones_and_give_way_once_they_are_forgotten() {
+        let mut traffic = Traffic::with_room_for(2);
+        for passing in 10..40 {
+            traffic.read(0..2);
+            assert_eq!(traffic.read(0..2), 2);
+            traffic.read(passing..passing + 1);
+        }
+        assert!((0..12).any(|_| traffic.read(2..4) == 2));
+    }
+
+    #[test]
+    fn the_number_of_entries_is_bounded_too() {
+        let mut traffic = Traffic::with_room_for(100);
+        traffic.read(0..45);
+        traffic.read(50..52);
+        assert_eq!((traffic.0.len(), traffic.read(50..52)), (2000, 2));
+    }
+}

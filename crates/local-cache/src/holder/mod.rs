@@ -1,0 +1,284 @@
+//! A node's own cache: it answers the gets and the puts for the chunks whose home it is.
+//!
+//! A holder has memory of its own, which is taken from the node's budget at the start. A thread that
+//! waits for the disk holds only that, so a disk that hangs keeps nothing from any job.
+
+mod files;
+mod index;
+
+use std::{
+    collections::VecDeque,
+    io::{self, Write},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use gridshift_events::Event;
+use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Scope, Stream};
+use gridshift_tuning::{Timeouts, tuning};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use self::{
+    files::{RecordReader, RecordWriter, is_about_one_file},
+    index::{BLOCK_BYTES, ChunkIndex, ENTRY_BYTES},
+};
+use crate::{
+    CacheDisk, ChunkKey,
+    wire::{CacheRequest, ChunkAccess, RecordLabel, presence},
+};
+
+/// How many buffers a holder has, and so how many threads can wait for its disk. Puts may use half.
+const BUFFERS: u64 = 16;
+const MIN_BUFFER_BYTES: u64 = 16 << 10;
+const MAX_BUFFER_BYTES: u64 = 1 << 20;
+
+/// The disk and the memory that a node gives to its cache.
+#[derive(Clone)]
+pub struct LocalCacheGrant {
+    disk: Arc<dyn CacheDisk>,
+    budget_bytes: u64,
+    max_entries: u64,
+    buffer_bytes: u64,
+}
+
+impl LocalCacheGrant {
+    /// A cache of `budget_bytes` on `disk`, for a node whose memory budget is `node_memory_bytes`.
+    pub fn new(disk: Arc<dyn CacheDisk>, budget_bytes: u64, node_memory_bytes: u64) -> Self {
+        let settings = &tuning().local_cache;
+        let affordable = node_memory_bytes / settings.index_memory_divisor / ENTRY_BYTES;
+        let buffer_bytes = (node_memory_bytes / settings.buffer_memory_divisor / BUFFERS)
+            .clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+        let max_entries = affordable.min(budget_bytes / BLOCK_BYTES);
+        Self { disk, budget_bytes, max_entries, buffer_bytes: 1 << buffer_bytes.ilog2() }
+    }
+
+    /// The memory that the cache keeps for itself, which jobs must do without.
+    pub fn memory_bytes(&self) -> u64 {
+        self.max_entries * ENTRY_BYTES + BUFFERS * self.buffer_bytes
+    }
+}
+
+pub(crate) struct Holder {
+    scope: Scope,
+    timeouts: Timeouts,
+    pub disk: Arc<dyn CacheDisk>,
+    pub budget_bytes: u64,
+    index: Mutex<ChunkIndex>,
+    /// Whether the files of an earlier node are in the index. Until then, nothing is written.
+    is_loaded: AtomicBool,
+    /// The files that have left the index, and not yet the disk. No write begins until they have.
+    evicted: Mutex<Vec<ChunkKey>>,
+    last_read_error: Mutex<Option<Instant>>,
+    last_write_error: Mutex<Option<Instant>>,
+    buffer_bytes: u64,
+    buffer_memory: MemoryPool,
+    buffer_pool: Arc<BufferPool>,
+    puts: Semaphore,
+}
+
+impl Holder {
+    /// Starts a holder, which lists its disk in the background.
+    pub fn start(scope: &Scope, timeouts: Timeouts, grant: LocalCacheGrant) -> Arc<Self> {
+        let LocalCacheGrant { disk, budget_bytes, max_entries, buffer_bytes } = grant;
+        let holder = Arc::new(Self {
+            scope: scope.clone(),
+            timeouts,
+            disk,
+            budget_bytes,
+            index: Mutex::new(ChunkIndex::new(budget_bytes, max_entries as usize)),
+            is_loaded: false.into(),
+            evicted: Mutex::default(),
+            last_read_error: Mutex::default(),
+            last_write_error: Mutex::default(),
+            buffer_bytes,
+            buffer_memory: MemoryPool::new(BUFFERS * buffer_bytes),
+            buffer_pool: Arc::new(BufferPool::new(BUFFERS * buffer_bytes)),
+            puts: Semaphore::new(BUFFERS as usize / 2),
+        });
+        scope.spawn(holder.clone().load());
+        holder
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.index.lock().used_bytes()
+    }
+
+    /// A lower bound on how much of its own memory the holder uses now.
+    pub fn resident_bytes(&self) -> u64 {
+        self.buffer_pool.resident_bytes() + self.index.lock().len() as u64 * ENTRY_BYTES / 4
+    }
+
+    /// Frees the buffers that have been idle for a while.
+    pub fn trim(&self) {
+        self.buffer_pool.trim();
+    }
+
+    /// Adopts the files that an earlier node left, and removes those beyond the budget.
+    async fn load(self: Arc<Self>) {
+        loop {
+            let holder = self.clone();
+            let listing = self.scope.blocking(move || {
+                let mut removed = Ok(());
+                holder.disk.list(&mut |key, len| {
+                    if !holder.index.lock().adopt(key, len) && removed.is_ok() {
+                        removed = holder.disk.remove(key);
+                    }
+                })?;
+                removed
+            });
+            match listing.await {
+                Ok(()) => return self.is_loaded.store(true, Relaxed),
+                Err(error) => self.on_write_error(&error),
+            }
+            tokio::time::sleep(self.timeouts.local_cache_backoff()).await;
+        }
+    }
+
+    /// Answers the requests on `link` until it closes or fails.
+    pub async fn serve(self: Arc<Self>, mut link: Box<dyn Stream>) {
+        let max_idle_time = 3 * tuning().shuffle.idle_link_lifetime;
+        let served: io::Result<()> = async {
+            loop {
+                match timeout(max_idle_time, CacheRequest::read(&mut link)).await?? {
+                    CacheRequest::Get(access, keys) => self.get(&mut link, access, &keys).await?,
+                    CacheRequest::Put(labels) => self.put(&mut link, labels).await?,
+                }
+                timeout(self.timeouts.local_cache_wait(), link.flush()).await??;
+            }
+        }
+        .await;
+        tracing::trace!(?served, "a link to the local cache closed");
+    }
+
+    async fn get(
+        self: &Arc<Self>,
+        link: &mut Box<dyn Stream>,
+        access: ChunkAccess,
+        keys: &[ChunkKey],
+    ) -> io::Result<()> {
+        let (presences, held) = self.look_up(access, keys);
+        let max_wait = self.timeouts.local_cache_wait();
+        timeout(max_wait, link.write_all(&presences)).await??;
+        if held.is_empty() {
+            return Ok(());
+        }
+        let mut records = RecordReader::new(self.clone(), held);
+        let mut buffer = timeout(max_wait, self.buffer()).await?;
+        while !records.is_done() {
+            let reading = self.scope.blocking(move || (records.fill(&mut buffer), records, buffer));
+            let len;
+            (len, records, buffer) = reading.await;
+            timeout(max_wait, link.write_all(&buffer[..len])).await??;
+        }
+        Ok(())
+    }
+
+    /// The presence of each of `keys`, and the lengths of those that are held. It needs no disk, so
+    /// a cold read never waits for one.
+    fn look_up(
+        &self,
+        access: ChunkAccess,
+        keys: &[ChunkKey],
+    ) -> (Vec<u8>, VecDeque<(ChunkKey, u64)>) {
+        let (can_read, can_write) = (!self.is_recent(&self.last_read_error), self.can_write());
+        let (mut index, mut held) = (self.index.lock(), VecDeque::new());
+        let presence = |&key: &ChunkKey| match index.use_chunk(key, access) {
+            Some(len) if can_read => {
+                held.push_back((key, len));
+                presence::HELD
+            }
+            None if can_write && index.wants(key) => presence::WANTED,
+            _ => presence::UNWANTED,
+        };
+        (keys.iter().map(presence).collect(), held)
+    }
+
+    async fn put(
+        self: &Arc<Self>,
+        link: &mut Box<dyn Stream>,
+        labels: Vec<RecordLabel>,
+    ) -> io::Result<()> {
+        let max_wait = self.timeouts.local_cache_wait();
+        let mut left_bytes = labels.iter().map(|label| label.len).fold(0, u64::saturating_add);
+        let _permit = timeout(max_wait, self.puts.acquire()).await?;
+        let mut buffer = timeout(max_wait, self.buffer()).await?;
+        let mut records = RecordWriter::new(self.clone(), labels);
+        while left_bytes > 0 {
+            let len = left_bytes.min(self.buffer_bytes) as usize;
+            timeout(max_wait, link.read_exact(&mut buffer[..len])).await??;
+            let writing = self.scope.blocking(move || {
+                records.consume(&buffer[..len]);
+                (records, buffer)
+            });
+            (records, buffer) = writing.await;
+            left_bytes -= len as u64;
+        }
+        timeout(max_wait, link.write_u8(0)).await?
+    }
+
+    async fn buffer(&self) -> Buffer {
+        let reservation = self.buffer_memory.reserve(self.buffer_bytes).await;
+        self.buffer_pool.buffer(reservation, self.buffer_bytes as usize)
+    }
+
+    /// Evicts what the record `label` needs, and creates its file. `None` if it is not admitted.
+    fn create(&self, label: RecordLabel) -> Option<Box<dyn Write + Send>> {
+        let mut evicted = self.evicted.lock();
+        if !self.can_write() {
+            return None;
+        }
+        self.remove_all(&mut evicted).inspect_err(|error| self.on_write_error(error)).ok()?;
+        *evicted = self.index.lock().begin_write(label)?;
+        let removed = self.remove_all(&mut evicted);
+        drop(evicted);
+        let created = removed.and_then(|()| self.disk.create(label.key)).inspect_err(|error| {
+            self.on_write_error(error);
+            self.index.lock().end_write(label.key, false);
+        });
+        created.ok()
+    }
+
+    fn remove_all(&self, files: &mut Vec<ChunkKey>) -> io::Result<()> {
+        while let Some(&key) = files.last() {
+            self.disk.remove(key)?;
+            files.pop();
+        }
+        Ok(())
+    }
+
+    fn can_write(&self) -> bool {
+        self.is_loaded.load(Relaxed)
+            && !self.is_recent(&self.last_write_error)
+            && !self.is_recent(&self.last_read_error)
+    }
+
+    /// Takes the disk out of use for a while, unless only one file is lost or short.
+    fn on_read_error(&self, error: &io::Error) {
+        if !is_about_one_file(error.kind()) {
+            self.note_error(&self.last_read_error, error);
+        }
+    }
+
+    /// Stops writing for a while. A disk that is full can still be read.
+    fn on_write_error(&self, error: &io::Error) {
+        self.note_error(&self.last_write_error, error);
+    }
+
+    fn note_error(&self, last: &Mutex<Option<Instant>>, error: &io::Error) {
+        if !self.is_recent(last) {
+            Event::LocalCacheDiskFailed { error: error.to_string() }.emit();
+            *last.lock() = Some(Instant::now());
+        }
+    }
+
+    fn is_recent(&self, error: &Mutex<Option<Instant>>) -> bool {
+        error.lock().is_some_and(|at| at.elapsed() < self.timeouts.local_cache_backoff())
+    }
+}

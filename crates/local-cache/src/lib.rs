@@ -1,0 +1,31 @@
+//! The local cache: input chunks, kept as stored on the nodes' disks (`--local-cache`, journal 069).
+//!
+//! ```text
+//!   chunk ── key ── rendezvous hashing ──► its home: one node of the whole cluster
+//!
+//!   reader ── get ──► home ── hit ──► checksum ──► the caller compares versions
+//!      │                └──── miss, and whether the home wants the chunk
+//!      └── reads the store, and puts a copy in the background ──► home ► admission ► disk
+//! ```
+//!
+//! **Invariant.** A hit has the key, the version and the bytes that some node once read together from
+//! the store: the node that read them made one checksum over all three, and the node that uses them
+//! verifies it. Everything else, from the index to the disk and the links, may be wrong at the cost
+//! of time. No call waits for a disk or a peer without a deadline, and no read waits for a write.
+//!
+//! Whether the version is still the source's is for the caller to check. The cache decides nobody's
+//! rights: only a job that may read a source ever asks for its keys.
+
+mod client;
+mod disk;
+mod holder;
+mod key;
+mod placement;
+mod wire;
+
+pub use client::{CacheLookup, ChunkCopy, LocalCache, LocalCacheStatus};
+pub use disk::{CacheDisk, CacheFolder};
+pub use holder::LocalCacheGrant;
+pub use key::{ArrayKey, ChunkKey};
+pub use placement::{CacheNode, CachePlacement};
+pub use wire::PREFACE;

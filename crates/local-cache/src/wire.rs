@@ -1,0 +1,99 @@
+//! What a reader and a chunk's home say to each other, on a link of the shuffle's kind.
+//!
+//! ```text
+//!   link      │ preface │ request, response │ request, response │ ...
+//!   request   │ length │ checksum │ postcard │        a put is followed by its records
+//!   response  to a get: a presence byte for each key, then │ length │ record │ for each hit
+//!             to a put: one byte
+//!   record    │ version │ stored bytes │ checksum of the key, the version and the bytes │
+//! ```
+//!
+//! A record is the same on a link and on the disk, and its home never looks inside.
+
+use std::io::{self, ErrorKind};
+
+use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
+use gridshift_storage::Version;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::ChunkKey;
+
+/// The first bytes on a link to a cache. They stand where a link of frames has its first header.
+pub const PREFACE: [u8; 40] = *b"this link is for gridshift's local cache";
+
+/// The most chunks in one request.
+pub(crate) const MAX_REQUEST_CHUNKS: usize = 256;
+const MAX_REQUEST_BYTES: u32 = 64 * MAX_REQUEST_CHUNKS as u32;
+/// The bytes of a record beside the stored ones.
+pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
+
+/// One job's use of a chunk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ChunkAccess {
+    pub job: u64,
+    pub is_long_job: bool,
+}
+
+/// Announces a record that follows a put.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RecordLabel {
+    pub key: ChunkKey,
+    pub len: u64,
+    /// Whether the record that the home has under this key was found stale or damaged.
+    pub replaces: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum CacheRequest {
+    Get(ChunkAccess, Vec<ChunkKey>),
+    Put(Vec<RecordLabel>),
+}
+
+/// The values of a presence byte.
+pub(crate) mod presence {
+    /// The home lacks the chunk, and would not admit it.
+    pub const UNWANTED: u8 = 0;
+    /// The home lacks the chunk, and would like a copy.
+    pub const WANTED: u8 = 1;
+    /// The chunk's record follows. Its length is 0 if the file turns out to be lost.
+    pub const HELD: u8 = 2;
+}
+
+impl CacheRequest {
+    pub fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("a request is plain data");
+        let checksum = crc_fast::checksum(Crc64Nvme, &body);
+        [&(body.len() as u32).to_le_bytes()[..], &checksum.to_le_bytes(), &body].concat()
+    }
+
+    pub async fn read(link: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let len = link.read_u32_le().await?;
+        if len > MAX_REQUEST_BYTES {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        let (checksum, mut body) = (link.read_u64_le().await?, vec![0; len as usize]);
+        link.read_exact(&mut body).await?;
+        let intact = Some(body).filter(|body| crc_fast::checksum(Crc64Nvme, body) == checksum);
+        intact.and_then(|it| postcard::from_bytes(&it).ok()).ok_or(ErrorKind::InvalidData.into())
+    }
+}
+
+/// The checksum of a record, before its stored bytes are added.
+pub(crate) fn begin_checksum(key: ChunkKey, version: Version) -> Digest {
+    let mut digest = Digest::new(Crc64Nvme);
+    digest.update([key.0[0], key.0[1], version.0].map(u64::to_le_bytes).as_flattened());
+    digest
+}
+
+#[cfg(test)]
+mod schemas {
+    use gridshift_runtime::PROTOCOL_VERSION;
+    use gridshift_schema::{SchemaSnapshot, WireFormat};
+
+    #[test]
+    fn messages() {
+        let schema = SchemaSnapshot::default().with::<super::CacheRequest>("request");
+        schema.check("messages", WireFormat::Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
+    }
+}

@@ -1,0 +1,233 @@
+//! Fetching a round through the local cache (journal 069).
+//!
+//! ```text
+//!   get from the homes ► compare the hits with the leader's versions ► fetch the rest ► put
+//! ```
+//!
+//! The leader lists every input's version when the attempt starts, and commits only what was read in
+//! those versions. A hit is used only if it has that version. So it is exactly what an uncached read
+//! would have had to return, and it costs the store no request. Only a round that has hits asks the
+//! leader, so a cold read does not wait for the listing.
+
+use std::{ops::AddAssign, sync::Arc};
+
+use futures::{FutureExt, TryStreamExt, executor::block_on, stream};
+use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
+use gridshift_grid::Input;
+use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy};
+use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
+use gridshift_storage::{FetchLimits, Version};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::prefetch::FetchedRound;
+use crate::{Attempt, ReaderSizing, wire::LookUpVersions, worker::AttemptContext};
+
+/// The input that came from the local cache, and not from the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheHits {
+    /// How many input chunks.
+    pub chunks: u64,
+    /// Their size as stored.
+    pub bytes: u64,
+}
+
+impl AddAssign for CacheHits {
+    fn add_assign(&mut self, other: Self) {
+        self.chunks += other.chunks;
+        self.bytes += other.bytes;
+    }
+}
+
+/// How one member reads through the local cache.
+pub(crate) struct CachedFetch {
+    placement: Arc<CachePlacement>,
+    array: ArrayKey,
+    /// The attempt's present leader, and its epoch.
+    leader: watch::Receiver<(Peer, u32)>,
+    /// Whether the source is files, whose fetch blocks.
+    is_blocking: bool,
+}
+
+impl CachedFetch {
+    /// `None` if the attempt uses no cache, or its source has no stored bytes.
+    ///
+    /// Files are usually read by the thread that decodes them, and the attempt was sized for that. To
+    /// fetch them first, this borrows memory, returns it, and changes this node's copy of `attempt`.
+    /// Without that memory the node reads the files, so a cache never keeps a job from fitting.
+    pub fn set_up(
+        attempt: &mut Arc<Attempt>,
+        source: &dyn Source,
+        budgets: &Budgets,
+        leader: watch::Receiver<(Peer, u32)>,
+    ) -> Option<(Self, Option<Reservation>)> {
+        let (placement, sizing) = (attempt.local_cache.clone()?, &attempt.sizing);
+        let array = ArrayKey::new(&attempt.task.source.identity());
+        let is_blocking = sizing.reader.read_memory.fetch.is_none();
+        let mut fetching = None;
+        if is_blocking {
+            let fetch = source.fetch_memory(1, sizing.reader.stride_bytes)?;
+            let reader = with_fetch(sizing.reader, fetch, sizing.batching.max_round_inputs());
+            // Where memory must stand in for scratch, shards need it more than the cache does.
+            let has_scratch = budgets.scratch.capacity() >= sizing.shard_bytes;
+            let free_bytes = if has_scratch { 0 } else { 2 * sizing.shard_bytes };
+            fetching = Some(budgets.memory.try_reserve(reader.fetching_bytes, free_bytes)?);
+            Arc::make_mut(attempt).sizing.reader = reader;
+        }
+        Some((Self { placement, array, leader, is_blocking }, fetching))
+    }
+
+    /// Puts the stored bytes of `inputs`, which have these `numbers`, at `buffer[i * stride..]`.
+    pub(super) async fn fetch(
+        &self,
+        context: &AttemptContext,
+        numbers: &[u32],
+        inputs: Vec<Input>,
+        mut buffer: Buffer,
+        stride: usize,
+    ) -> Result<FetchedRound> {
+        let (cache, sub_shuffle) = (&context.worker.local_cache, context.sub_shuffle());
+        // A repair may read a part of a chunk. Nobody would ask for that part again.
+        let key = |(&number, input): (&u32, &Input)| {
+            (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))
+        };
+        let keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
+        let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
+        let hits = self.current_hits(context, numbers, &mut lookups).await;
+        let round = if self.is_blocking {
+            let source = context.source.clone();
+            let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
+            context.scope.blocking(read).await?
+        } else {
+            fetch_misses(context, &inputs, hits, buffer, stride).await?
+        };
+
+        let fetched = round.chunks.iter().zip(round.buffer.chunks(stride));
+        let copies = keys.into_iter().zip(lookups).zip(fetched).filter_map(
+            |((key, lookup), (chunk, bytes))| {
+                let replaces = lookup == CacheLookup::Damaged;
+                let copy = ChunkCopy {
+                    key: key?,
+                    version: chunk.version,
+                    bytes: &bytes[..chunk.len?],
+                    replaces,
+                };
+                (replaces || lookup == CacheLookup::Wanted).then_some(copy)
+            },
+        );
+        cache.put(&self.placement, copies.collect()).await;
+        Ok(round)
+    }
+
+    /// Replaces whatever is cached of `inputs`, which could not be decoded, with records that match
+    /// no version. If the bytes were damaged on their way from the store, the next job gets new ones.
+    pub fn forget(&self, context: &AttemptContext, inputs: &[Input]) {
+        let empty = |input| ChunkCopy {
+            key: self.array.chunk(input),
+            version: Version::ABSENT,
+            bytes: &[],
+            replaces: true,
+        };
+        // With no bytes to copy, a put never yields.
+        context
+            .worker
+            .local_cache
+            .put(&self.placement, inputs.iter().map(empty).collect())
+            .now_or_never();
+    }
+
+    /// For each of `lookups`, its chunk if it is a hit in the version that the leader has listed.
+    /// A hit in another version is marked as damaged, so that it is replaced.
+    async fn current_hits(
+        &self,
+        context: &AttemptContext,
+        numbers: &[u32],
+        lookups: &mut [CacheLookup],
+    ) -> Vec<Option<FetchedChunk>> {
+        let (mut hits, mut total) = (vec![None; lookups.len()], CacheHits::default());
+        if !lookups.iter().any(|lookup| matches!(lookup, CacheLookup::Hit { .. })) {
+            return hits;
+        }
+        let request = LookUpVersions { attempt: context.attempt.id, inputs: numbers.to_vec() };
+        let (leader, _) = self.leader.borrow().clone();
+        let listed =
+            request.call(context.scope.host(), &leader.address, context.worker.timeouts.peer());
+        let listed = listed.await.ok().flatten().unwrap_or_default();
+        for ((lookup, hit), listed) in lookups.iter_mut().zip(&mut hits).zip(listed) {
+            match *lookup {
+                CacheLookup::Hit { version, len }
+                    if version == listed && listed != Version::ABSENT =>
+                {
+                    *hit = Some(FetchedChunk { version, len: Some(len) });
+                    total += CacheHits { chunks: 1, bytes: len as u64 };
+                }
+                CacheLookup::Hit { .. } => *lookup = CacheLookup::Damaged,
+                _ => {}
+            }
+        }
+        context.report_state.pending().cache_hits += total;
+        hits
+    }
+}
+
+/// The sizing of a `reader` of files that fetches rounds of so many `inputs`, one chunk at a time.
+fn with_fetch(mut reader: ReaderSizing, fetch: FetchMemory, inputs: u32) -> ReaderSizing {
+    let stride_bytes = fetch.stored_stride_bytes.unwrap_or(reader.stride_bytes);
+    reader.fetching_bytes = size_class(u64::from(inputs) * stride_bytes) + fetch.heap_bytes;
+    reader.read_memory.fetch = Some(fetch);
+    if fetch.stored_stride_bytes.is_none() {
+        reader.reading_bytes -= size_class(std::mem::take(&mut reader.decoded_bytes));
+    }
+    reader
+}
+
+/// Fetches from an object store the `inputs` that are not among the `hits`.
+async fn fetch_misses(
+    context: &AttemptContext,
+    inputs: &[Input],
+    mut hits: Vec<Option<FetchedChunk>>,
+    mut buffer: Buffer,
+    stride: usize,
+) -> Result<FetchedRound> {
+    let (source, reader) = (&*context.source, &context.sizing().reader);
+    let limits = context.budgets.capacity.fetch_limits(context.priority.get());
+    if hits.iter().all(Option::is_none) {
+        let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;
+        return Ok(FetchedRound { buffer, chunks });
+    }
+    // As many chunks at once as one fetch of them all would take, since that is what was reserved.
+    let requests = |fetch: Option<FetchMemory>| fetch.map_or(1, |it| it.requests.max(1)) as usize;
+    let at_once =
+        requests(reader.read_memory.fetch) / requests(source.fetch_memory(1, reader.stride_bytes));
+    let mut misses = Vec::new();
+    for ((input, into), hit) in inputs.chunks(1).zip(buffer.chunks_mut(stride)).zip(&mut hits) {
+        if hit.is_none() {
+            misses.push(Ok(async move {
+                source.fetch(input, into, stride, limits).await.map(|mut it| *hit = it.pop())
+            }));
+        }
+    }
+    stream::iter(misses).try_buffer_unordered(at_once.max(1)).try_collect::<()>().await?;
+    Ok(complete(buffer, hits))
+}
+
+/// Reads from files the `inputs` that are not among the `hits`. Blocks.
+fn read_misses(
+    source: &dyn Source,
+    inputs: &[Input],
+    mut hits: Vec<Option<FetchedChunk>>,
+    mut buffer: Buffer,
+    stride: usize,
+) -> Result<FetchedRound> {
+    for ((input, into), hit) in inputs.chunks(1).zip(buffer.chunks_mut(stride)).zip(&mut hits) {
+        if hit.is_none() {
+            *hit = block_on(source.fetch(input, into, stride, FetchLimits::default()))?.pop();
+        }
+    }
+    Ok(complete(buffer, hits))
+}
+
+fn complete(buffer: Buffer, chunks: Vec<Option<FetchedChunk>>) -> FetchedRound {
+    let chunks = chunks.into_iter().map(|chunk| chunk.expect("a fetch returns each of its inputs"));
+    FetchedRound { buffer, chunks: chunks.collect() }
+}
