@@ -67,11 +67,13 @@ impl Quantiles {
         statistics.sort_by(|a, b| a.level.total_cmp(&b.level));
         let max_gap = if options.uses_feedback { tuning().quantile.max_shared_gap } else { 1.0 };
         let groups = statistics.chunk_by(|low, high| high.level - low.level <= max_gap);
-        groups.map(|group| Self::new(group, options.is_on_one_machine)).collect()
+        // Several groups must send little even without a network, or they spill (journal 064).
+        let may_send_tail = options.is_on_one_machine && groups.clone().count() == 1;
+        groups.map(|group| Self::new(group, may_send_tail)).collect()
     }
 
     /// `statistics` is sorted by level, and is not empty.
-    fn new(statistics: &[Statistic], is_on_one_machine: bool) -> Self {
+    fn new(statistics: &[Statistic], may_send_tail: bool) -> Self {
         let (least, greatest) = (statistics[0].level, statistics[statistics.len() - 1].level);
         let are_low = greatest < 0.5;
         let are_in_a_tail = are_low || least > 0.5;
@@ -81,7 +83,7 @@ impl Quantiles {
             QuantileBand::new(1.0 - greatest, 1.0 - least)
         };
         // Without a network, a tail's upper bounds cost more CPU time than they save (journal 063).
-        band.top.take_if(|_| are_in_a_tail && is_on_one_machine);
+        band.top.take_if(|_| are_in_a_tail && may_send_tail);
         Self { statistics: statistics.to_vec(), are_low, are_in_a_tail, band }
     }
 

@@ -26,8 +26,10 @@ pub(crate) fn sample_shares(
         groups.iter().map(|it| share_passing(it, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
-    let sample_cost = groups.len() as f64
-        * if options.is_on_one_machine { tuning.local_sample_cost } else { tuning.sample_cost };
+    let sample_cost = match groups.len() {
+        1 if options.is_on_one_machine => tuning.local_sample_cost,
+        count => count as f64 * tuning.sample_cost,
+    };
 
     // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
     let members = |set: usize| (0..SAMPLE_SHARES.len()).filter(move |index| set >> index & 1 == 1);
