@@ -27,7 +27,7 @@ random order. Feedback rides on acknowledgements. A reader stops using feedback 
 **Sizing** builds up to four exchanges, one for each combination of feedback and aggregation at the readers, and takes the first
 whose costs fit and pay. Batches, block limits, frames, the reader's memory and the owner's are then each a function of the parts
 before them. No part is changed afterwards, so no estimate can be left over from a choice that was withdrawn. The bare numbers of
-sizing are now 50 settings in `gridshift-tuning`, of which about half admit to being guesses.
+sizing and the data path are now 53 settings in `gridshift-tuning`, of which 22 admit to being guesses.
 
 ## What was considered
 
@@ -39,4 +39,16 @@ sizing are now 50 settings in `gridshift-tuning`, of which about half admit to b
 - **An enum of the built-in exchanges.** It is as fast, and closed.
 
 ## What it costs
+
+Nothing that we can measure. The table has CPU seconds of two nodes on one **busy** machine, as medians of runs that alternate between
+the release build before all of this work and the one after it. The runs of one build differ by 10 to 30%, and there is no instruction
+counter, so this cannot prove a limit of 3%. Other changes landed in between, too.
+
+| Job | First series (9 runs): before, after | Second series (7 runs): before, after |
+|---|---|---|
+| p90 | 6.11, 6.15 (+1%) | 7.76, 6.34 (−18%) |
+| median | 8.71, 8.47 (−3%) | 8.32, 8.64 (+4%) |
+| rechunk | | 5.25, 5.36 (+2%) |
+
+The bytes sent agree to within 2%.
 

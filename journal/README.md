@@ -64,6 +64,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [059](059-the-runtime-apart.md) The runtime apart from the shuffle, and what could not be removed
 - [060](060-typed-events-and-standard-names.md) Typed events, tests that had been loosened, and standard names
 - [061](061-the-reduction-registry.md) One registry of reductions
+- [062](062-exchange.md) An interface between the shuffle and what it computes
+- [063](063-data-path-removals.md) Five mechanisms on the data path, measured again
+- [064](064-branches.md) One scan, several branches
 - [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation
 - [067](067-contained-requests.md) A result serves every request that it contains
