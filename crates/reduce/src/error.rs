@@ -14,21 +14,21 @@ pub enum Error {
     /// A block has bytes that no sender for this computation and tile can have written.
     #[error("malformed block: {0}")]
     Malformed(&'static str),
-    /// Two blocks cover the same batch.
-    #[error("batch {batch} would be counted twice")]
+    /// Two blocks stand for the same block number.
+    #[error("block {number} would be counted twice")]
     Overlap {
-        /// The first batch that both cover.
-        batch: u32,
+        /// The first number that both have.
+        number: u32,
     },
-    /// The blocks do not cover exactly the expected batches.
-    #[error("the blocks lack {missing} of the tile's batches, and hold {unexpected} others")]
+    /// The blocks do not stand for exactly the expected block numbers.
+    #[error("the tile lacks {missing} of its blocks, and has {unexpected} others")]
     Incomplete {
-        /// The number of batches that were expected and did not arrive.
+        /// The number of blocks that were expected and did not arrive.
         missing: usize,
-        /// The number of batches that arrived and were not expected.
+        /// The number of blocks that arrived and were not expected.
         unexpected: usize,
     },
-    /// The batches are right, but their pieces do not add up to the tile.
+    /// The block numbers are right, but their pieces do not add up to the tile.
     #[error("the {received} elements received are not the tile's {planned}, each exactly once")]
     Miscounted {
         /// The number of elements in the tile.

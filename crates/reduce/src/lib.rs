@@ -39,8 +39,8 @@ mod simd;
 mod values;
 
 pub use block::{
-    batch_set::BatchSet,
     check::{BlockVisitor, Blocks},
+    sparse_bit_set::{BlockSet, SparseBitSet},
 };
 pub use error::Error;
 pub use exchange::{

@@ -36,7 +36,8 @@ pub struct Task {
 
 impl Task {
     /// Equal for two tasks only if, from the same inputs, they make the same files in the same
-    /// order. It leaves out their names, so a year has one recipe wherever it falls in a request.
+    /// order. The cache key is a hash of it. It leaves out the files' names, so a year has the same
+    /// key wherever it falls in a request.
     pub fn recipe(&self) -> Vec<u8> {
         // No `..` here: whoever adds a field must decide whether it changes the answer.
         let Self { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
@@ -48,7 +49,7 @@ impl Task {
     }
 
     /// The most that the task's result files can take, with a line of a manifest for each.
-    pub fn most_result_bytes(&self) -> u64 {
+    pub fn max_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
         let cells: u64 = sub_shuffle.largest_tile().chunk_shape.iter().product();
         let arrays = output_arrays(&self.reduce, &self.encoding).into_iter().map(|field| {
@@ -65,8 +66,8 @@ impl Task {
         u64::from(self.sub_shuffle.shards()) * arrays
     }
 
-    /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes. To
-    /// a sample, each is one independent draw.
+    /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes.
+    /// Quantile bounds count each as one independent draw of a random sample.
     pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
         let inputs = self.sub_shuffle.input_box(index).shape();
         let reduced = inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some());

@@ -216,7 +216,8 @@ impl Coordinator {
         let context = &self.context;
         let (store, timeouts) = (&context.store, context.timeouts);
         let jobs = recovery.recover_all().await;
-        // Both listings are repeated periodically, so a slow one is not waited for.
+        // The listings of closing jobs and of cached results are repeated periodically, so a slow
+        // one is not waited for.
         let closing = context.retry(|| records::closing_jobs(store));
         let closing = timeout(timeouts.peer(), closing).await.unwrap_or_default();
         let cached = timeout(timeouts.optional_listing(), store.cache.list()).await;

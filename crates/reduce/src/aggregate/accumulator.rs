@@ -18,7 +18,8 @@ pub(crate) struct AccumulatorArgs<'a> {
     pub reduction: &'a Reduction,
     /// The number of cells. It is 0 for an accumulator that is only asked for its properties.
     pub cells: usize,
-    /// The bits that values can have. All inputs have the same encoding.
+    /// The range and the precision of the values, which decide how wide an exact sum must be. All
+    /// inputs have the same encoding.
     pub range: ValueRange,
     /// Whether values are 64-bit integers, and so have [residues](Values::residues).
     pub is_wide_integer: bool,
@@ -127,8 +128,9 @@ pub(crate) struct Values<'a> {
     pub position: u64,
     /// Each value as the nearest `f64`.
     pub rounded: &'a [f64],
-    /// What must be added to each to make it exact. Empty, except for 64-bit integers and for the
-    /// sums that an [additive](Accumulator::is_additive) accumulator may be given.
+    /// What must be added to each of `rounded` to give the exact value. Empty, except for 64-bit
+    /// integers and for the sums that an [additive](Accumulator::is_additive) accumulator may be
+    /// given.
     pub residues: &'a [f64],
 }
 

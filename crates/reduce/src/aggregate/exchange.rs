@@ -7,10 +7,10 @@ use gridshift_tuning::tuning;
 
 use super::{Aggregates, PartialAggregate};
 use crate::{
-    BatchSet, BlockCodec, BlockInputs, BlockReceiver, BlockSender, Blocks, Chunk, Error, Exchange,
+    BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Chunk, Error, Exchange,
     PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{
-        BATCH_WORD_BYTES, BlockBuilder, BlockKind, PREAMBLE_BYTES,
+        BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
         coverage::BoundsHistory,
@@ -44,8 +44,9 @@ impl PartialAggregation {
         Self { aggregates, codec: BitPacking(decoder.clone()), decoder, outputs, at_readers }
     }
 
-    /// The costs for a tile, if the batch set of a reader's partial aggregate has `batch_words`.
-    pub fn costs_of(&self, cells: &Cells, batch_words: u64) -> TileCosts {
+    /// The costs for a tile, if the [`BlockSet`] in a reader's partial aggregate has `number_words`
+    /// 64-bit words.
+    pub fn costs_of(&self, cells: &Cells, number_words: u64) -> TileCosts {
         let Self { aggregates, decoder, .. } = self;
         let cell_bytes = aggregates.cell_bytes(decoder).encoded;
         let memory_bytes = aggregates.memory_bytes(decoder, cells.count);
@@ -53,9 +54,9 @@ impl PartialAggregation {
             with_check(memory_bytes.min(tuning().quantile.min_work_bytes)..memory_bytes);
         let partial = || PartialCosts {
             memory_bytes: memory_bytes as u64,
-            block_bytes: max_partial_bytes(cells, cell_bytes, batch_words),
+            block_bytes: max_partial_bytes(cells, cell_bytes, number_words),
             expected_block_bytes: (PREAMBLE_BYTES
-                + BATCH_WORD_BYTES
+                + NUMBER_WORD_BYTES
                 + cells.count * aggregates.usual_encoded_bytes(decoder))
                 as u64,
         };
@@ -93,8 +94,8 @@ impl PartialAggregation {
         let Self { aggregates, decoder, .. } = self;
         let mut checked =
             CheckedBlocks::new(Blocks::Resident(blocks), cells, decoder.element_bytes(), None);
-        let (batches, coverage) = checked.totals()?;
-        let mut builder = BlockBuilder::new(out, batches.words()).ok_or(Error::CannotCompact)?;
+        let (numbers, coverage) = checked.totals()?;
+        let mut builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
         // The two sections of top-k keys stay empty.
         builder.skip_sections(2);
         let mut len = 0;
@@ -117,7 +118,7 @@ impl PartialAggregation {
         &self,
         cells: &Cells,
         blocks: Blocks,
-        expected: &BatchSet,
+        expected: &BlockSet,
         work_bytes: u64,
         writer: &mut ResultWriter,
     ) -> Result<u64, Error> {
@@ -171,7 +172,7 @@ impl BlockSender for PartialAggregate {
     }
 
     fn write(&mut self, round: &BlockInputs, _: &mut [u8], out: &mut [u8]) -> WrittenBlock {
-        self.pack(&BatchSet::from_iter([round.number]), out)
+        self.pack(&BlockSet::from_iter([round.number]), out)
     }
 }
 
@@ -189,7 +190,7 @@ impl BlockReceiver for ForTile<&PartialAggregation> {
     fn finish(
         &self,
         tile: Received,
-        expected: &BatchSet,
+        expected: &BlockSet,
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let Self { exchange, cells } = self;

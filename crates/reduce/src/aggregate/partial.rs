@@ -8,7 +8,7 @@ use super::{
     state::{DecodeBuffer, RunStart},
 };
 use crate::{
-    BatchSet, Chunk, WrittenBlock,
+    BlockSet, Chunk, WrittenBlock,
     block::{BlockBuilder, BlockKind, RUN, coverage::Coverage},
     layout::{
         cells::{Cells, Direction},
@@ -58,15 +58,16 @@ impl PartialAggregate {
         runs.flush(accumulators);
     }
 
-    /// Writes a block that covers `batches`. `out` must be as long as the tile's longest merged block.
-    pub fn pack(&self, batches: &BatchSet, out: &mut [u8]) -> WrittenBlock {
-        let len = self.write(batches, out).expect("the output has room for a merged block");
+    /// Writes a block that stands for the blocks with these `numbers`. `out` must be as long as the
+    /// tile's longest merged block.
+    pub fn pack(&self, numbers: &BlockSet, out: &mut [u8]) -> WrittenBlock {
+        let len = self.write(numbers, out).expect("the output has room for a merged block");
         let valid = self.accumulators.counts.iter().sum();
         WrittenBlock { len, elements: self.coverage.elements, valid }
     }
 
-    fn write(&self, batches: &BatchSet, out: &mut [u8]) -> Option<usize> {
-        let mut builder = BlockBuilder::new(out, batches.words())?;
+    fn write(&self, numbers: &BlockSet, out: &mut [u8]) -> Option<usize> {
+        let mut builder = BlockBuilder::new(out, numbers.words())?;
         // The two sections of top-k values stay empty.
         builder.skip_sections(2);
         let len = self.accumulators.encode(builder.rest())?;

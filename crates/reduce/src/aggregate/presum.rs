@@ -22,7 +22,7 @@ const MAX_EXPONENT_SPREAD: i32 = 25;
 /// The sums and counts of one stack of planes for consecutive cells, with room for a last whole vector.
 pub(super) struct Presums {
     pub rounded: [f64; RUN + LANES],
-    /// What must be added to each to make it exact, if [`Presummer::has_residues`].
+    /// What must be added to each sum to make it exact, if [`Presummer::has_residues`].
     pub residues: [f64; RUN + LANES],
     pub counts: [u32; RUN + LANES],
 }
@@ -53,7 +53,8 @@ struct Packing {
     scale: f64,
     offset: f64,
     is_scaled_in_f32: bool,
-    /// Adding and subtracting this splits a value into two parts, each of which sums exactly.
+    /// Adding and subtracting this rounds a value to its high bits. That splits it into two parts,
+    /// each of which sums exactly.
     splitter: f64,
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    BatchSet, Error,
+    BlockSet, Error,
     block::Block,
     block::coverage::{BoundsHistory, Coverage},
     layout::cells::Cells,
@@ -12,12 +12,12 @@ use crate::{
 /// An upper bound on the memory that the check of one tile allocates.
 pub(crate) const CHECK_BYTES: u64 = 256 << 10;
 
-/// What is left of `work_bytes` beside the check.
+/// What is left of `work_bytes` once the exactly-once check has its [`CHECK_BYTES`].
 pub(crate) fn beside_check(work_bytes: u64) -> usize {
     work_bytes.saturating_sub(CHECK_BYTES) as usize
 }
 
-/// The memory for some work and the check together.
+/// `work_bytes` plus the [`CHECK_BYTES`] of the exactly-once check.
 pub(crate) fn with_check(work_bytes: Range<usize>) -> Range<u64> {
     work_bytes.start as u64 + CHECK_BYTES..work_bytes.end as u64 + CHECK_BYTES
 }
@@ -52,14 +52,14 @@ pub(crate) struct CheckedBlocks<'a, 'p> {
     is_checked: bool,
 }
 
-/// The sum of the batch sets and coverages of the blocks seen so far.
+/// The sum of the block numbers and coverages of the blocks seen so far.
 struct CoverageCheck<'a> {
     cells: &'a Cells,
     element_bytes: usize,
-    /// If the tile should be complete: all its batches, and the history of the bounds that results
-    /// are proved against.
-    expected: Option<(&'a BatchSet, BoundsHistory)>,
-    batches: BatchSet,
+    /// If the tile should be complete: the numbers of all its blocks, and the history of the bounds
+    /// that results are proved against.
+    expected: Option<(&'a BlockSet, BoundsHistory)>,
+    numbers: BlockSet,
     total: Coverage,
 }
 
@@ -70,13 +70,13 @@ impl<'a, 'p> CheckedBlocks<'a, 'p> {
         blocks: Blocks<'p>,
         cells: &'a Cells,
         element_bytes: usize,
-        expected: Option<(&'a BatchSet, BoundsHistory)>,
+        expected: Option<(&'a BlockSet, BoundsHistory)>,
     ) -> Self {
         let check = CoverageCheck {
             cells,
             element_bytes,
             expected,
-            batches: BatchSet::default(),
+            numbers: BlockSet::default(),
             total: Coverage::default(),
         };
         CheckedBlocks { blocks, check, is_checked: false }
@@ -118,19 +118,19 @@ impl<'a, 'p> CheckedBlocks<'a, 'p> {
         }
     }
 
-    /// The batches and the elements that all the blocks stand for together.
-    pub fn totals(&mut self) -> Result<(&BatchSet, Coverage), Error> {
+    /// The block numbers and the elements that all the blocks stand for together.
+    pub fn totals(&mut self) -> Result<(&BlockSet, Coverage), Error> {
         if !self.is_checked {
             self.pass(|_| Ok(()))?;
         }
-        Ok((&self.check.batches, self.check.total))
+        Ok((&self.check.numbers, self.check.total))
     }
 }
 
 impl CoverageCheck<'_> {
     fn add(&mut self, block: &[u8]) -> Result<(), Error> {
         let block = Block::parse(block, self.element_bytes)?;
-        block.add_batches_to(&mut self.batches)?;
+        block.add_numbers_to(&mut self.numbers)?;
         self.total.elements = self.total.elements.saturating_add(block.coverage.elements);
         self.total.region_hash = self.total.region_hash.wrapping_add(block.coverage.region_hash);
         self.total.bounds_history = self
@@ -147,11 +147,11 @@ impl CoverageCheck<'_> {
         let Some((expected, history)) = self.expected else {
             return if received > planned { miscounted } else { Ok(()) };
         };
-        if self.batches != *expected {
+        if self.numbers != *expected {
             let not_in =
-                |a: &BatchSet, b: &BatchSet| a.iter().filter(|&batch| !b.contains(batch)).count();
+                |a: &BlockSet, b: &BlockSet| a.iter().filter(|&number| !b.contains(number)).count();
             let (missing, unexpected) =
-                (not_in(expected, &self.batches), not_in(&self.batches, expected));
+                (not_in(expected, &self.numbers), not_in(&self.numbers, expected));
             return Err(Error::Incomplete { missing, unexpected });
         }
         let mut whole = Coverage::default();
@@ -169,13 +169,14 @@ impl CoverageCheck<'_> {
     }
 }
 
-/// Fails unless blocks of the `received` batches, which add up to `total`, are the whole tile.
+/// Fails unless the blocks with the `received` numbers, which add up to `total`, are the whole
+/// tile.
 pub(crate) fn check_complete(
     cells: &Cells,
-    expected: &BatchSet,
-    received: BatchSet,
+    expected: &BlockSet,
+    received: BlockSet,
     total: Coverage,
 ) -> Result<(), Error> {
     let expected = Some((expected, BoundsHistory::default()));
-    CoverageCheck { cells, element_bytes: 0, expected, batches: received, total }.verify()
+    CoverageCheck { cells, element_bytes: 0, expected, numbers: received, total }.verify()
 }

@@ -2,9 +2,9 @@
 //! is padded to 8 bytes.
 //!
 //! ```text
-//! plain      preamble │ batches │ pieces │                │         │ elements
-//! filtered   preamble │ batches │ pieces │ rank directory │ bitmaps │ the elements that were kept
-//! partial    preamble │ batches │ top-k index │ top-k keys │ accumulators │
+//! plain      preamble │ numbers │ pieces │                │         │ elements
+//! filtered   preamble │ numbers │ pieces │ rank directory │ bitmaps │ the elements that were kept
+//! partial    preamble │ numbers │ top-k index │ top-k keys │ accumulators │
 //! ```
 //!
 //! The elements are those of each group slice of each piece, one after the other. The first bitmap
@@ -12,10 +12,10 @@
 //! rank directory counts the kept elements before every 512th, so that an owner can seek in a
 //! filtered block.
 
-pub(crate) mod batch_set;
 pub(crate) mod bitpack;
 pub(crate) mod check;
 pub(crate) mod coverage;
+pub(crate) mod sparse_bit_set;
 pub(crate) mod writer;
 
 use std::ops::Range;
@@ -23,7 +23,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 
 use crate::{
-    BatchSet, Error,
+    BlockSet, Error,
     block::coverage::Coverage,
     layout::cells::{Cells, Direction, TileBox},
     values::key::unaligned,
@@ -31,27 +31,28 @@ use crate::{
 
 /// The number of elements for each entry of a filtered block's rank directory.
 pub(crate) const RANK_STEP: usize = 512;
-/// The most elements that are handled at once: their keys stay in the first-level cache.
+/// A *run* is consecutive elements that one loop handles. It has at most this many, so that their
+/// keys stay in the first-level cache.
 pub(crate) const RUN: usize = 1024;
 
 pub(crate) const PREAMBLE_BYTES: usize = size_of::<Preamble>();
-pub(crate) const BATCH_WORD_BYTES: usize = size_of::<[u64; 2]>();
+pub(crate) const NUMBER_WORD_BYTES: usize = size_of::<[u64; 2]>();
 
-/// A compacted block has room for a batch set of this many words, which holds any numbers below
-/// 524,288.
-const MAX_COMPACTED_BATCH_WORDS: u64 = 8192;
+/// A compacted block has room for a [`BlockSet`] of this many 64-bit words, which holds any numbers
+/// below 524,288.
+const MAX_COMPACTED_NUMBER_WORDS: u64 = 8192;
 
-/// The most that a partial block takes if each cell takes `cell_bytes`, and its batch set has
-/// `batch_words`.
-pub(crate) fn max_partial_bytes(cells: &Cells, cell_bytes: usize, batch_words: u64) -> u64 {
+/// The most that a partial block takes if each cell takes `cell_bytes`, and its [`BlockSet`] has
+/// `number_words` 64-bit words.
+pub(crate) fn max_partial_bytes(cells: &Cells, cell_bytes: usize, number_words: u64) -> u64 {
     const PADDING_BYTES: usize = 16;
     (PREAMBLE_BYTES + cells.count * cell_bytes + PADDING_BYTES) as u64
-        + batch_words.min(cells.elements()).max(1) * BATCH_WORD_BYTES as u64
+        + number_words.min(cells.elements()).max(1) * NUMBER_WORD_BYTES as u64
 }
 
 /// The most that a block takes which all of a tile's blocks were compacted into.
 pub(crate) fn max_compacted_bytes(cells: &Cells, cell_bytes: usize) -> u64 {
-    max_partial_bytes(cells, cell_bytes, MAX_COMPACTED_BATCH_WORDS)
+    max_partial_bytes(cells, cell_bytes, MAX_COMPACTED_NUMBER_WORDS)
 }
 
 const TRUNCATED: Error = Error::Malformed("it is shorter than its preamble says");
@@ -85,8 +86,8 @@ impl Preamble {
     }
 }
 
-/// A piece, and the number of consecutive pieces that fill the same cells in the same way. Those
-/// are read as one piece with more rows.
+/// A *piece* (the part of an input chunk that lies in the tile), and the number of consecutive
+/// pieces that fill the same cells in the same way. Those are read as one piece with more rows.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct PieceEntry {
@@ -103,12 +104,12 @@ pub(crate) struct BlockBuilder<'a> {
 }
 
 impl<'a> BlockBuilder<'a> {
-    pub fn new(out: &'a mut [u8], batches: impl Iterator<Item = (u32, u64)>) -> Option<Self> {
+    pub fn new(out: &'a mut [u8], numbers: impl Iterator<Item = (u32, u64)>) -> Option<Self> {
         let mut builder =
             BlockBuilder { out, len: PREAMBLE_BYTES, sections: 0, section_bytes: [0; 5] };
         let mut rest = builder.out.get_mut(PREAMBLE_BYTES..)?;
         let mut len = 0;
-        for (index, word) in batches {
+        for (index, word) in numbers {
             len += append(&mut rest, bytes_of(&[u64::from(index), word]))?;
         }
         builder.close_section(len)?;
@@ -160,7 +161,7 @@ pub(crate) fn filter_section_bytes(elements: usize) -> (usize, usize) {
 /// read.
 pub(crate) struct Block<'a> {
     pub coverage: Coverage,
-    batches: &'a [u8],
+    numbers: &'a [u8],
     pub body: BlockBody<'a>,
 }
 
@@ -197,7 +198,7 @@ impl<'a> Block<'a> {
         for (section, (len, padded)) in sections.iter_mut().zip(lens) {
             *section = &bytes.split_off(..padded).ok_or(TRUNCATED)?[..len as usize];
         }
-        let [batches, first, second, third, elements] = sections;
+        let [numbers, first, second, third, elements] = sections;
         let count = preamble.coverage.elements as usize;
         let pieces = BlockPieces { entries: first, elements: count };
         let is = |kind: BlockKind| preamble.kind == kind as u64 && bytes.is_empty();
@@ -213,12 +214,12 @@ impl<'a> Block<'a> {
             } else {
                 return Err(Error::Malformed("its kind and its lengths disagree"));
             };
-        Ok(Block { coverage: preamble.coverage, batches, body })
+        Ok(Block { coverage: preamble.coverage, numbers, body })
     }
 
-    pub fn add_batches_to(&self, batches: &mut BatchSet) -> Result<(), Error> {
-        unaligned::<[u64; 2]>(self.batches).try_for_each(|[index, word]| {
-            batches.add_word(index.try_into().unwrap_or(u32::MAX), word)
+    pub fn add_numbers_to(&self, numbers: &mut BlockSet) -> Result<(), Error> {
+        unaligned::<[u64; 2]>(self.numbers).try_for_each(|[index, word]| {
+            numbers.add_word(index.try_into().unwrap_or(u32::MAX), word)
         })
     }
 }

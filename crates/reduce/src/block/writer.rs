@@ -3,8 +3,8 @@
 use bytemuck::bytes_of;
 
 use super::{
-    BATCH_WORD_BYTES, BlockBuilder, BlockKind, PREAMBLE_BYTES, PieceEntry, RANK_STEP, append,
-    batch_set::word_of, coverage::Coverage,
+    BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES, PieceEntry, RANK_STEP, append,
+    coverage::Coverage, sparse_bit_set::word_of,
 };
 use crate::{
     LinearBytes, WrittenBlock,
@@ -19,7 +19,7 @@ pub(crate) fn max_values_bytes(decoder: &ValueDecoder, bitmaps: usize) -> Linear
     const PADDING_BYTES: usize = 48 + LANES * 8;
     let bitmap_and_directory_bytes = 8 + 64 * 8 / RANK_STEP;
     LinearBytes {
-        fixed_bytes: (PREAMBLE_BYTES + BATCH_WORD_BYTES + PADDING_BYTES) as u64,
+        fixed_bytes: (PREAMBLE_BYTES + NUMBER_WORD_BYTES + PADDING_BYTES) as u64,
         per_piece_bytes: size_of::<PieceEntry>() as u64,
         per_64_elements_bytes: (64 * decoder.element_bytes() + bitmaps * bitmap_and_directory_bytes)
             as u64,
@@ -54,7 +54,7 @@ impl<'a> ValidCounter<'a> {
     }
 }
 
-/// Starts a block of `inputs` with its batch set and its pieces. `None` if `out` is too short.
+/// Starts a block of `inputs` with its number and its pieces. `None` if `out` is too short.
 pub(crate) fn begin<'a>(
     inputs: &TileInputs,
     number: u32,

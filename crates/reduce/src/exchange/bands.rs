@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 
 use gridshift_grid::Tile;
 
-use crate::{BatchSet, Error, TileCounts};
+use crate::{BlockSet, Error, TileCounts};
 
 /// Finishes a tile of one output array in *bands*: consecutive ranges of its result chunk's bytes.
 ///
@@ -35,7 +35,7 @@ use crate::{BatchSet, Error, TileCounts};
 /// let block = &out[..written.len];
 ///
 /// let bands = exchange.bands().expect("a rechunk can be finished in bands");
-/// let mut assembler = bands.assembler(&tile, Arc::new(BatchSet::from_iter([0])));
+/// let mut assembler = bands.assembler(&tile, Arc::new(BlockSet::from_iter([0])));
 /// assert_eq!(assembler.byte_range(&bands.element_range(block)?), 0..4);
 /// for (start_byte, expected) in [(0, [7, 0]), (2, [8, 9])] {
 ///     let mut band = [0; 2];
@@ -52,7 +52,7 @@ pub trait BandedFinish {
     fn element_range(&self, block: &[u8]) -> Result<Range<u64>, Error>;
 
     /// An assembler for `tile`, which must get each of the `expected` blocks.
-    fn assembler(&self, tile: &Tile, expected: Arc<BatchSet>) -> Box<dyn BandAssembler>;
+    fn assembler(&self, tile: &Tile, expected: Arc<BlockSet>) -> Box<dyn BandAssembler>;
 }
 
 /// Copies one tile's blocks into the bands of its chunk, and checks that each element came once.

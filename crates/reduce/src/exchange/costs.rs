@@ -33,7 +33,8 @@ pub struct LinearBytes {
     pub fixed_bytes: u64,
     /// The bytes for each input chunk that overlaps the tile.
     pub per_piece_bytes: u64,
-    /// The bytes for every 64 elements, which is also the bits for every 8.
+    /// The bytes for every 64 elements. The unit is so large that a bitmap's one bit for each
+    /// element is a whole number.
     pub per_64_elements_bytes: u64,
 }
 

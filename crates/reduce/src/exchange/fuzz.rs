@@ -6,7 +6,7 @@ use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Dtype, Encoding, Region, Tile};
 
 use crate::{
-    BatchSet, BlockInputs, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
+    BlockInputs, BlockSet, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
     ExchangeOptions, Feedback, Received, Reduction, output_arrays,
 };
 
@@ -131,7 +131,7 @@ impl SoundTile {
         let mut chunks: Vec<_> = self.chunk_lens.iter().map(|&len| vec![0; len]).collect();
         let mut chunks: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
         let (receiver, expected) =
-            (self.exchange.receiver(&self.tile), (0..3).collect::<BatchSet>());
+            (self.exchange.receiver(&self.tile), (0..3).collect::<BlockSet>());
         let mut replay = |visit: BlockVisitor<'_>| blocks_in(records).try_for_each(visit);
         receiver.finish(self.received(Blocks::Streamed(&mut replay)), &expected, &mut chunks).ok();
         let counts =

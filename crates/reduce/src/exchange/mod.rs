@@ -28,7 +28,7 @@ pub use self::{
     computation::{Computation, ExchangeOptions},
     costs::{FeedbackCosts, LinearBytes, PartialCosts, TileCosts},
 };
-use crate::{BatchSet, Blocks, Chunk, Error, layout::cells::Cells};
+use crate::{BlockSet, Blocks, Chunk, Error, layout::cells::Cells};
 
 /// One batch writes at most this many blocks for a tile, and their numbers lie this close together.
 pub const MAX_BLOCKS_PER_BATCH: u32 = 4096;
@@ -96,7 +96,7 @@ pub const MAX_BLOCKS_PER_BATCH: u32 = 4096;
 /// }
 ///
 /// impl BlockReceiver for CountNonZero {
-///     fn finish(&self, mut tile: Received, _: &BatchSet, out: &mut [&mut [u8]]) -> Result<TileCounts, Error> {
+///     fn finish(&self, mut tile: Received, _: &BlockSet, out: &mut [&mut [u8]]) -> Result<TileCounts, Error> {
 ///         let (mut elements, mut non_zero) = (0_u64, 0_u64);
 ///         tile.blocks.for_each(&mut |block| {
 ///             let counts: [u64; 2] = bytemuck::try_pod_read_unaligned(block)
@@ -119,7 +119,7 @@ pub const MAX_BLOCKS_PER_BATCH: u32 = 4096;
 /// exchange.clone().sender(&tile).write(&BlockInputs::whole_batch(0, &chunks), &mut [], &mut block);
 ///
 /// let received = Received { blocks: Blocks::Resident(&[&block]), feedback: None, work_bytes: 0 };
-/// exchange.receiver(&tile).finish(received, &BatchSet::from_iter([0]), &mut [&mut result])?;
+/// exchange.receiver(&tile).finish(received, &BlockSet::from_iter([0]), &mut [&mut result])?;
 /// assert_eq!(u64::from_ne_bytes(result), 2);
 /// # Ok::<(), Error>(())
 /// ```
@@ -172,7 +172,7 @@ pub trait Exchange: Debug + Send + Sync + RefUnwindSafe {
 /// A batch may be read again, and the owner may then keep some blocks of each reading. So what a
 /// block stands for must depend only on the batch's chunks, and never on feedback.
 pub trait BlockSender: Send {
-    /// Adds a round for which no block is written to the sender's partial result.
+    /// Adds a round's chunks to the sender's partial result, without writing a block.
     fn add(&mut self, _chunks: &[Chunk]) {}
 
     /// Writes one block. `scratch` and `out` are as long as the exchange's costs ask for, and hold
@@ -216,7 +216,7 @@ pub trait BlockReceiver {
     fn finish(
         &self,
         tile: Received,
-        expected: &BatchSet,
+        expected: &BlockSet,
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error>;
 }

@@ -14,7 +14,7 @@ use std::{ops::Range, sync::Arc};
 use gridshift_grid::Tile;
 
 use crate::{
-    BandAssembler, BatchSet, Error, InstructionSet, TileCounts,
+    BandAssembler, BlockSet, Error, InstructionSet, TileCounts,
     block::{Block, BlockBody, PieceEntry, bitpack, check::check_complete, coverage::Coverage},
     layout::cells::Cells,
     output::fill,
@@ -39,26 +39,26 @@ pub(super) struct GatherBands {
     cells: Cells,
     /// The bits of an element beyond the array's edge.
     fill_bits: u64,
-    expected: Arc<BatchSet>,
-    received: BatchSet,
+    expected: Arc<BlockSet>,
+    received: BlockSet,
     coverage: Coverage,
     valid: u64,
 }
 
 impl GatherBands {
-    /// An assembler for `tile`, which must get one block from each of the `expected` batches.
+    /// An assembler for `tile`, which must get each of the `expected` blocks.
     pub fn new(
         decoder: ValueDecoder,
         fill_bits: u64,
         tile: &Tile,
-        expected: Arc<BatchSet>,
+        expected: Arc<BlockSet>,
     ) -> Self {
         Self {
             decoder,
             cells: Cells::new(tile),
             fill_bits,
             expected,
-            received: BatchSet::default(),
+            received: BlockSet::default(),
             coverage: Coverage::default(),
             valid: 0,
         }
@@ -97,7 +97,7 @@ impl BandAssembler for GatherBands {
             });
         })?;
         if wanted.contains(&(self.byte_range(&element_range(block)?).start as usize)) {
-            parsed.add_batches_to(&mut self.received)?;
+            parsed.add_numbers_to(&mut self.received)?;
             let Coverage { elements: count, region_hash, .. } = parsed.coverage;
             self.coverage.elements = self.coverage.elements.saturating_add(count);
             self.coverage.region_hash = self.coverage.region_hash.wrapping_add(region_hash);

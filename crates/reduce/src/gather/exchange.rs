@@ -9,7 +9,7 @@ use super::{
     bands::{GatherBands, element_range},
 };
 use crate::{
-    BandAssembler, BandedFinish, BatchSet, BlockCodec, BlockInputs, BlockReceiver, BlockSender,
+    BandAssembler, BandedFinish, BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet,
     Error, Exchange, Received, TileCosts, TileCounts, WrittenBlock,
     block::{
         bitpack::BitPacking,
@@ -72,7 +72,7 @@ impl BandedFinish for Gather {
         element_range(block)
     }
 
-    fn assembler(&self, tile: &Tile, expected: Arc<BatchSet>) -> Box<dyn BandAssembler> {
+    fn assembler(&self, tile: &Tile, expected: Arc<BlockSet>) -> Box<dyn BandAssembler> {
         Box::new(GatherBands::new(
             self.decoder.clone(),
             self.outputs.arrays[0].fill,
@@ -97,7 +97,7 @@ impl BlockReceiver for ForTile<&Gather> {
     fn finish(
         &self,
         tile: Received,
-        expected: &BatchSet,
+        expected: &BlockSet,
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let (Gather { decoder, outputs, .. }, cells) = (self.exchange, &self.cells);

@@ -61,7 +61,8 @@ pub(crate) struct Cells {
     pub chunk_len: usize,
 }
 
-/// The part of a piece that lies in one group.
+/// The part of an input chunk that lies in the tile and in one group of each reduced axis, such as
+/// one month.
 #[derive(Clone, Debug)]
 pub(crate) struct GroupSlice {
     pub extent: TileBox,
@@ -128,12 +129,12 @@ impl Cells {
         self.axes.iter().map(|axis| 0..axis.len).collect()
     }
 
-    /// The rows of all groups together.
+    /// How many elements the tile has along its reduced axes, over all groups. Each is a *row*.
     pub fn all_rows(&self) -> usize {
         self.axes.iter().filter(|axis| axis.ends.is_some()).map(|axis| axis.len).product()
     }
 
-    /// The rows of the longest group.
+    /// The most elements that one cell reduces: the rows of the longest group.
     pub fn max_rows(&self) -> usize {
         let longest = |ends: &[usize]| (0..ends.len()).map(|i| group_len(ends, i)).max();
         let groups = self.axes.iter().filter_map(|axis| axis.ends.as_deref());

@@ -13,7 +13,7 @@ use super::{
     select::{self, Selection},
 };
 use crate::{
-    BatchSet, BlockCodec, BlockInputs, BlockReceiver, BlockSender, Blocks, Error, Exchange,
+    BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Error, Exchange,
     ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, Received, TileCosts, TileCounts,
     WrittenBlock,
     block::{
@@ -122,8 +122,8 @@ impl OrderStatistics {
     ) -> Result<usize, Error> {
         let mut checked =
             CheckedBlocks::new(Blocks::Resident(blocks), cells, self.decoder.element_bytes(), None);
-        let (batches, coverage) = checked.totals()?;
-        let mut builder = BlockBuilder::new(out, batches.words()).ok_or(Error::CannotCompact)?;
+        let (numbers, coverage) = checked.totals()?;
+        let mut builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
         self.selection(cells, None, work_bytes)?.compact(&mut checked, &mut builder)?;
         Ok(builder.seal(BlockKind::Partial, coverage))
     }
@@ -153,7 +153,7 @@ impl OrderStatistics {
         &self,
         cells: &Cells,
         blocks: Blocks,
-        (expected, bounds): (&BatchSet, Option<&[u8]>),
+        (expected, bounds): (&BlockSet, Option<&[u8]>),
         work_bytes: u64,
         writer: &mut ResultWriter,
     ) -> Result<u64, Error> {
@@ -230,7 +230,7 @@ impl BlockReceiver for ForTile<&OrderStatistics> {
     fn finish(
         &self,
         tile: Received,
-        expected: &BatchSet,
+        expected: &BlockSet,
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let Self { exchange, cells } = self;

@@ -53,9 +53,9 @@ impl Statistic {
 #[derive(Clone, Debug)]
 pub(crate) struct Quantiles {
     statistics: Vec<Statistic>,
-    /// Whether all lie below the median.
+    /// Whether all these quantiles lie below the median.
     pub are_low: bool,
-    /// Whether all lie on one side of the median.
+    /// Whether all these quantiles lie on one side of the median.
     are_in_a_tail: bool,
     band: QuantileBand,
 }

@@ -36,7 +36,8 @@ pub(super) fn bytes(cells: usize, key_bytes: usize, sides: usize) -> usize {
     Bounds::bytes(cells + cells.div_ceil(GROUP_CELLS) * head_bytes(key_bytes), sides)
 }
 
-/// For each side, the mask whose XOR turns its bounds into lower bounds, and back.
+/// For the lower and for the upper side, the mask whose XOR turns its bounds into lower bounds, and
+/// back.
 fn flips<K: SortKey>() -> [K; 2] {
     [K::zeroed(), !K::zeroed()]
 }

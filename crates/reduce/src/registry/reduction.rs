@@ -98,7 +98,7 @@ impl Reduction {
         self.spec.parameters.iter().map(|parameter| parameter.name).zip(&self.values)
     }
 
-    /// The same, without those that have their defaults.
+    /// The name and the value of each parameter that differs from its default.
     pub fn given_parameters(&self) -> impl Iterator<Item = (&str, &ParameterValue)> {
         let all = self.spec.parameters.iter().zip(&self.values);
         all.filter(|(it, value)| it.default.and_then(|text| it.parse(text)).as_ref() != Some(value))

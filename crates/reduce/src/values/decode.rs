@@ -203,7 +203,7 @@ impl ValueDecoder {
         (stored.len() / self.element_bytes()) as u64 - invalid
     }
 
-    /// The bits that the decoded values can have.
+    /// The range and the precision of the decoded values.
     pub fn range(&self) -> ValueRange {
         let decoded = if self.decoded == Dtype::F32 { ValueRange::F32 } else { ValueRange::F64 };
         let (is_scaled, stored_bits) = (self.is_scaled(), 8 * self.element_bytes());

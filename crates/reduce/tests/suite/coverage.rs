@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridshift_reduce::{BatchSet, Error};
+use gridshift_reduce::{BlockSet, Error};
 use proptest::prelude::{Strategy, any, prop, proptest};
 use rand::prelude::*;
 
@@ -71,15 +71,15 @@ proptest! {
     }
 
     #[test]
-    fn a_batch_set_is_a_set([a, b] in [batches(), batches()]) {
-        let mut cover: BatchSet = a.iter().copied().collect();
+    fn a_sparse_bit_set_is_a_set([a, b] in [batches(), batches()]) {
+        let mut cover: BlockSet = a.iter().copied().collect();
         let outcome = cover.merge(&b.iter().copied().collect());
-        let overlap = a.intersection(&b).next().map(|&batch| Error::Overlap { batch });
+        let overlap = a.intersection(&b).next().map(|&number| Error::Overlap { number });
         assert_eq!(outcome.clone().err(), overlap);
         let expected = if outcome.is_ok() { &a | &b } else { a };
         assert!(cover.iter().eq(expected.iter().copied()) && cover.len() == expected.len());
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&cover).unwrap()), Ok(cover.clone()));
-        assert_eq!(serde_json::from_str::<BatchSet>(&serde_json::to_string(&cover).unwrap()).unwrap(), cover);
+        assert_eq!(serde_json::from_str::<BlockSet>(&serde_json::to_string(&cover).unwrap()).unwrap(), cover);
     }
 }
 

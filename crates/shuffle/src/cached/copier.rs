@@ -105,7 +105,7 @@ impl ShardCopier {
     pub fn batches(&self) -> impl Iterator<Item = Range<u32>> + use<> {
         let (task, settings) = (&self.attempt.task, &tuning().gang);
         let shards = task.sub_shuffle.shards();
-        let shard_bytes = task.most_result_bytes().div_ceil(shards.into());
+        let shard_bytes = task.max_result_bytes().div_ceil(shards.into());
         let arrays = task.result_files() / u64::from(shards);
         let len = (settings.copy_batch_bytes / shard_bytes)
             .min(settings.copy_batch_files as u64 / arrays);

@@ -13,7 +13,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc};
 
 use gridshift_local_cache::ArrayKey;
 use gridshift_plan::SubShuffle;
-use gridshift_reduce::BatchSet;
+use gridshift_reduce::BlockSet;
 use gridshift_runtime::{NodeId, Scope};
 use gridshift_tuning::tuning;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
@@ -231,7 +231,7 @@ impl Batches {
     }
 
     /// The numbers of all the blocks that `tile` must get.
-    pub fn expected_blocks(&self, sub_shuffle: &SubShuffle, tile: u32) -> BatchSet {
+    pub fn expected_blocks(&self, sub_shuffle: &SubShuffle, tile: u32) -> BlockSet {
         sub_shuffle.inputs_of(tile).map(|input| self.block_of_input[input as usize]).collect()
     }
 }

@@ -16,7 +16,7 @@ pub enum Compaction {
     Never,
     /// Blocks are compacted when they take several times their compacted size.
     Normal,
-    /// Room is so short that blocks are compacted sooner, whatever memory that takes.
+    /// Space for shards is so short that blocks are compacted sooner, whatever memory that takes.
     Eager,
 }
 

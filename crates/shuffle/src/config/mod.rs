@@ -115,7 +115,7 @@ impl Sizing {
     }
 
     /// The least `--memory` under which `task` runs, on nodes that are otherwise like `gang`'s.
-    pub fn least_memory_bytes(task: &Task, source: &dyn Source, mut gang: Gang) -> u64 {
+    pub fn min_memory_bytes(task: &Task, source: &dyn Source, mut gang: Gang) -> u64 {
         // The search starts below any node's memory, and takes steps of a sixteenth.
         gang.node.memory_bytes = 16 * MIB;
         let sizer = Sizer::new(task, source, gang);
@@ -131,7 +131,8 @@ impl Sizing {
         let tuning = &tuning().shuffle;
         let per_owner_bytes = tuning.min_input_per_owner_bytes;
         let batch_bytes = (node.usable_bytes() / tuning.wide_batch_memory_divisor).max(chunk_bytes);
-        // Each further member both shortens the batches and divides them among more owners.
+        // Each further member both shortens the batches and divides them among more owners, so a
+        // frame's size falls with the square of the gang's width.
         let frames = inputs * chunk_bytes / per_owner_bytes;
         let balanced =
             (frames / (tuning.batches_per_permit * u64::from(node.cpu_permits()))).isqrt();

@@ -27,7 +27,8 @@ pub(super) struct Sizer<'a> {
     pub chunk_bytes: u64,
     /// The decoded size of all selected elements.
     selected_bytes: u64,
-    /// The exchanges that could be used, those that send least first. The last always can.
+    /// The exchanges that could be used, those that send least first. The last one needs neither
+    /// feedback nor partial results, so it can always be used.
     candidates: Vec<Candidate>,
 }
 
@@ -154,7 +155,8 @@ impl<'a> Sizer<'a> {
         let mut affordable =
             (memory_bytes / (tuning.batch_memory_divisor * sharing)).max(tuning.min_batch_bytes);
         if self.is_wide() {
-            // All permits share this memory. If frames would be too small, one batch may take it all.
+            // The batches that a node reads at once, one for each CPU permit, share this memory. If
+            // frames would be too small, one batch may take it all.
             let shared_bytes = memory_bytes / tuning.wide_batch_memory_divisor;
             let needed_bytes = width * tuning.min_input_per_owner_bytes + self.chunk_bytes / 2;
             affordable = affordable.max(shared_bytes / permits).max(needed_bytes.min(shared_bytes));
@@ -256,7 +258,8 @@ fn candidates(
             && (!uses_feedback || feedback_pays(&*exchange));
         is_usable.then_some(Candidate { options, exchange, costs })
     };
-    // Feedback alone comes first: its short batches balance better, and lose less with a node.
+    // Each pair is `(aggregates_at_readers, uses_feedback)`. Feedback alone comes first: its short
+    // batches balance better, and less is read again when a node is lost.
     [(false, true), (true, true), (true, false), (false, false)]
         .into_iter()
         .filter(|&(aggregates_at_readers, _)| gang.allows_long_batches || !aggregates_at_readers)

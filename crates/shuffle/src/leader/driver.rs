@@ -44,7 +44,8 @@ pub(crate) struct LeaderDriver {
     /// The priority with which a copy from the cache waits for memory.
     priority: Priority,
     gang: watch::Sender<Vec<Peer>>,
-    /// The state machine. It is set once the slot is known to be open, and until then reports wait.
+    /// The state machine. It is set once DEST is known to have no manifest for the sub-shuffle, and
+    /// until then reports wait.
     leader: watch::Sender<Option<Arc<Mutex<Leader>>>>,
     /// Carries the state machine's actions to [`Self::run`].
     actions: mpsc::UnboundedSender<LeaderAction>,
@@ -161,7 +162,8 @@ impl LeaderDriver {
         Some(answer)
     }
 
-    /// The whole term. Either way it returns the outcome: `Err` is for leaving early with `?`.
+    /// Leads the attempt from start to end. `Ok` and `Err` both hold its outcome: `Err` is for
+    /// leaving early with `?`.
     async fn run(
         self: &Arc<Self>,
         mut actions: mpsc::UnboundedReceiver<LeaderAction>,

@@ -40,8 +40,8 @@ impl Inputs<'_> {
         Ok(versions)
     }
 
-    /// Borrows memory to look up more inputs at once than need no reservation, if the store lists
-    /// them in bulk.
+    /// Borrows memory for a bulk listing of the inputs' versions. `None` if the store cannot list
+    /// them, they are few enough to need no reservation, or no memory is free.
     fn reserve_for_listing(&self) -> Option<Buffer> {
         let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
         let more = listed
@@ -51,7 +51,8 @@ impl Inputs<'_> {
         let max_bytes = memory.capacity() / tuning().gang.listing_memory_divisor;
         let reservation =
             memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)?;
-        // The store allocates the memory. The empty buffer has free buffers evicted for it.
+        // The store allocates the memory. An empty buffer holds the reservation, so that the buffer
+        // pool counts it and evicts as much free memory.
         Some(buffer_pool.buffer(reservation, 0))
     }
 

@@ -20,13 +20,13 @@ pub(crate) struct ShardBuffers {
     _encoding: Buffer,
 }
 
-/// One field's file, and the chunk that goes into it next.
+/// One result array's file, and the chunk that goes into it next.
 struct FileBuffer {
     /// The file grows from its start, and the chunk lies at its end.
     buffer: Buffer,
     chunk_start: usize,
     in_place: bool,
-    /// Of the encoded chunks that are in the file so far.
+    /// The lengths of the encoded chunks that are in the file so far.
     lengths: Vec<u64>,
 }
 

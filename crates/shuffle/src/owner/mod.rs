@@ -29,7 +29,7 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_grid::Shard;
-use gridshift_reduce::BatchSet;
+use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
 use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
@@ -52,7 +52,7 @@ pub(crate) use self::{
 };
 use crate::{
     receipts::PerInputBox,
-    wire::{Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
+    wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
     worker::AttemptContext,
 };
 
@@ -69,7 +69,7 @@ struct OwnerState {
     shards: BTreeMap<u32, Arc<OwnedShard>>,
     /// Every ownership that this node was ever given. None is adopted twice.
     ownerships: BTreeMap<u64, Ownership>,
-    /// How often spill has been lost.
+    /// How often spilled blocks could not be written or read back.
     spill_losses: u32,
 }
 
@@ -172,9 +172,9 @@ impl Owner {
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
-            let mut sets: Vec<BatchSet> = held.missing.iter().map(|it| it.lock().clone()).collect();
+            let mut sets: Vec<BlockSet> = held.missing.iter().map(|it| it.lock().clone()).collect();
             sets.dedup();
-            let blocks = sets.iter().flat_map(BatchSet::iter);
+            let blocks = sets.iter().flat_map(BlockSet::iter);
             let batches: BatchSet =
                 blocks.map(|block| self.context.batches.of_block(block)).collect();
             match missing.last_mut() {
@@ -204,7 +204,8 @@ impl Owner {
                 if !self.context.budgets.memory.is_under_pressure() {
                     return;
                 }
-                // A complete shard is about to free its memory, and has sized its workspace.
+                // Skip a complete shard: it is about to free its memory, and its workspace was
+                // sized for the blocks that it has in memory now.
                 let Some(mut tile) = tile.try_lock().filter(|_| held.incomplete.load(Relaxed) > 0)
                 else {
                     continue;
@@ -218,7 +219,8 @@ impl Owner {
 
     async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
         match finish::stage(&self.context, held.clone()).await {
-            // Do both under one lock: an inventory must find either the shard or its receipt.
+            // Remove the shard and add its receipt under one lock: an inventory must find either
+            // the shard or its receipt.
             Ok(receipt) => {
                 let mut state = self.state.lock();
                 if state.shards.get(&held.index).is_some_and(|now| Arc::ptr_eq(now, &held)) {

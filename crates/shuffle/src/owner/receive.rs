@@ -134,8 +134,9 @@ impl Owner {
 
     /// Waits until work has begun on all the feedback that is due.
     ///
-    /// A hundred links can keep a core too busy to make feedback, and without feedback they always
-    /// will. So frames wait in their sockets, and then take the new feedback back (journal 039).
+    /// Frames from a hundred links can keep a core too busy to make feedback, and without feedback
+    /// readers keep sending that much. So frames wait in their sockets, and their acknowledgements
+    /// then carry the new feedback (journal 039).
     pub async fn wait_for_feedback(&self) {
         self.feedback_permits.acquire().await.ok();
     }

@@ -52,7 +52,7 @@ impl StreamMemory {
                 >= tuning().shuffle.min_streamed_chunk_bytes
     }
 
-    /// The least that streams `tile`.
+    /// The least memory that streams `tile`.
     pub fn min(task: &Task, tile: &Tile, workspace_bytes: u64) -> Self {
         let chunk_bytes = chunk_bytes(task, tile);
         Self {
@@ -84,8 +84,9 @@ impl StreamMemory {
         self.chunk_bytes.next_multiple_of(ChunkCompressor::STEP_BYTES)
     }
 
-    /// What streams `tile` at full speed. Whatever crosses the edge of a band is unpacked twice, and
-    /// read twice if it is spilled, so a band is several times as long as the longest such range.
+    /// The memory that streams `tile` at full speed. Whatever crosses the edge of a band is
+    /// unpacked twice, and read twice if it is spilled, so a band is several times as long as the
+    /// longest such range.
     fn ideal(context: &AttemptContext, tile: &OwnedTile) -> Self {
         let (task, buffer, settings) = (&context.attempt.task, tile.buffer(), &tuning().shuffle);
         // Lengths are rounded so that one tile's buffers fit the next.
@@ -204,7 +205,8 @@ pub(super) async fn stage(
     shard: &Arc<OwnedShard>,
 ) -> Result<Receipt, ShardError> {
     let _stream = context.open_streams.acquire().await;
-    // A part cannot be written again by itself. The blocks are still here, so all can be.
+    // One part of an upload cannot be retried alone. The tile's blocks are still here, so the whole
+    // file is made and uploaded again.
     let mut retries = Backoff::for_transfers();
     loop {
         match try_stage(context, shard).await {

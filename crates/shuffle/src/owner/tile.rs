@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_grid::Tile;
-use gridshift_reduce::{BandAssembler, BatchSet, Feedback, Received, TileCosts, TileCounts};
+use gridshift_reduce::{BandAssembler, BlockSet, Feedback, Received, TileCosts, TileCounts};
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use gridshift_tuning::tuning;
 use parking_lot::Mutex;
@@ -31,14 +31,15 @@ pub(super) enum InsertOutcome {
 
 /// The numbers of the blocks that a tile is missing. They have a lock of their own: no batch is
 /// handed out during an inventory, and the tile's lock may be held for long (journal 040).
-pub(super) type MissingBlocks = Arc<Mutex<BatchSet>>;
+pub(super) type MissingBlocks = Arc<Mutex<BlockSet>>;
 
 pub(super) struct OwnedTile {
     index: u32,
     tile: Tile,
     /// The numbers of all the blocks that the tile must get.
-    expected: Arc<BatchSet>,
-    /// The blocks that are not in `buffer`. These two and `summary` change together or not at all.
+    expected: Arc<BlockSet>,
+    /// The blocks that are not in `buffer`. This, `buffer` and `summary` change together or not at
+    /// all.
     missing: MissingBlocks,
     buffer: TileBuffer,
     /// The sum of what readers have reported of the blocks in `buffer`.
@@ -54,7 +55,7 @@ impl OwnedTile {
     pub fn new(
         context: &AttemptContext,
         index: u32,
-        expected: Arc<BatchSet>,
+        expected: Arc<BlockSet>,
         buffer: TileBuffer,
         uses_feedback: bool,
     ) -> Self {
@@ -69,7 +70,7 @@ impl OwnedTile {
         Self {
             index,
             tile,
-            missing: Arc::new(Mutex::new(BatchSet::clone(&expected))),
+            missing: Arc::new(Mutex::new(BlockSet::clone(&expected))),
             expected,
             buffer,
             summary: ReadSummary::default(),

@@ -20,7 +20,8 @@ use super::{
 };
 use crate::worker::AttemptContext;
 
-/// The most that a run adds to a block: its length, and padding.
+/// Blocks are buffered and spilled end to end, in *runs*. This is the most that a run adds to a
+/// block: its length, and padding.
 pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
 
 pub(super) struct TileBuffer {

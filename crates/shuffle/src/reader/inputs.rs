@@ -18,7 +18,8 @@ pub(super) struct BatchInputs {
     pub rounds: Vec<Round>,
     /// No element outside this region is used.
     pub wanted: Region,
-    /// In a repair, a source may fetch only the part of a chunk that holds what is wanted.
+    /// When reading again after a loss, a source may fetch only the part of a chunk that holds what
+    /// is wanted.
     is_repair: bool,
 }
 
@@ -32,7 +33,7 @@ pub(super) struct TileRoute {
 }
 
 impl BatchInputs {
-    /// The inputs that `read` needs. In a repair this goes through all their tiles, and so blocks.
+    /// The inputs that `read` needs. After a loss this goes through all their tiles, and so blocks.
     pub fn new(context: &AttemptContext, read: &ReadRequest, routes: &RoutingTable) -> Self {
         let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
         let ownership_of = read.repair.then(|| ownership_of_tiles(context, read, routes));

@@ -127,7 +127,8 @@ impl Reader {
         in_flight: &Arc<InFlightBatch>,
     ) -> Batch {
         let context = &self.context;
-        // Every reader sends this node too much until it has made the feedback that is due.
+        // Let this node's owner make the feedback that is due first: until it has, all readers send
+        // it more than it needs.
         self.owner.wait_for_feedback().await;
         while let Some(destination) = batch.next_destination(context) {
             let mut outgoing = self.frame_for(&batch.routes.ownerships[destination]).await;

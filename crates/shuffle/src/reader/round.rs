@@ -56,7 +56,7 @@ impl RoundBuffer {
             scratch: &mut self.scratch,
         };
         let inputs = batch.round(context, index);
-        // The source records the parts of this in which it waits for a file.
+        // This is timed as decoding, except where the source itself records a wait for a file.
         let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers));
         let versions = versions.inspect_err(|_| {
             context.cached_fetch.iter().for_each(|cached| cached.forget(context, &inputs));

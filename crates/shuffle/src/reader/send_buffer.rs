@@ -79,7 +79,7 @@ struct BufferedFrames {
     first_batch_began: Option<Instant>,
     /// The number of rounds whose blocks have been written.
     rounds: u32,
-    /// Whether a frame has left by itself, so that the others must follow.
+    /// Whether a frame was sent before a flush, so that the next round must flush the others.
     must_flush: bool,
     has_timer: bool,
     /// The number of flushes so far. A timer only flushes the frames that it was started for.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
 
-use gridshift_reduce::BatchSet;
+use gridshift_reduce::SparseBitSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
 use gridshift_storage::{Costs, Version, VersionDigest};
 use gridshift_timing::Breakdown;
@@ -51,6 +51,9 @@ pub(crate) struct Inventory {
     /// Shards that were dropped because their feedback failed.
     pub feedback_failed: Vec<u32>,
 }
+
+/// A set of the numbers of an attempt's batches.
+pub(crate) type BatchSet = SparseBitSet;
 
 /// A group of shards that all lack the same batches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -169,7 +169,7 @@ impl Scenario {
         let memory_bytes = if rng.random() {
             12 * MIB + pick(rng, [500 * KIB, MIB, 2 * MIB])
         } else {
-            self.least_memory_bytes(size) + draw_spare_bytes(rng)
+            self.min_memory_bytes(size) + draw_spare_bytes(rng)
         };
         Capacity { memory_bytes, ..size }
     }
@@ -209,7 +209,7 @@ impl Scenario {
     /// as before. With a `change`, only the first user is kept, and is not interrupted.
     #[must_use]
     pub fn with_zarr_sources(mut self, change: Option<MetadataChange>) -> Self {
-        let spare_bytes = self.capacity.memory_bytes - self.least_memory_bytes(self.capacity);
+        let spare_bytes = self.capacity.memory_bytes - self.min_memory_bytes(self.capacity);
         for workload in &mut self.workloads {
             (workload.format, workload.chunk_fault) = (SourceFormat::Zarr(change), None);
         }
@@ -223,12 +223,12 @@ impl Scenario {
     /// Gives each node `spare_bytes` more memory than the minimum that the engine asks for.
     #[must_use]
     pub fn with_spare_memory(mut self, spare_bytes: u64) -> Self {
-        self.capacity.memory_bytes = self.least_memory_bytes(self.capacity) + spare_bytes;
+        self.capacity.memory_bytes = self.min_memory_bytes(self.capacity) + spare_bytes;
         self
     }
 
     /// The minimum memory in which every workload fits, with the threads and scratch of `size`.
-    fn least_memory_bytes(&self, size: Capacity) -> u64 {
+    fn min_memory_bytes(&self, size: Capacity) -> u64 {
         let ample = Capacity { memory_bytes: 1 << 30, ..size };
         let estimates = (0..self.workloads.len()).flat_map(|index| self.estimates(index, ample));
         let least =

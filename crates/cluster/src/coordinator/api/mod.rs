@@ -36,7 +36,7 @@ pub(crate) struct ClusterSnapshot {
 }
 
 impl ClusterSnapshot {
-    /// As much of it as `caller` may see.
+    /// As much of the snapshot as `caller` may see.
     fn redacted_for(self, caller: &Caller) -> ClusterStatus {
         ClusterStatus {
             coordinator: self.coordinator,

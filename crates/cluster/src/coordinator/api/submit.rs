@@ -39,7 +39,7 @@ use crate::{
 struct AuthorizedSubmission {
     id: JobId,
     caller: Caller,
-    /// With the locations that the policy has resolved.
+    /// The submission, with the locations that the policy has resolved.
     submission: Submission,
     received_at: Instant,
     /// DEST with its links resolved.
@@ -216,7 +216,8 @@ impl SubmissionPipeline {
     async fn record(&self, job: Job) -> Result<(), Error> {
         let (context, record) = (&self.context, job.record());
         record.save(&context.store, job.plan(), job.age(Instant::now())).await?;
-        // A successor that started before the save has not seen the record. The client will ask it.
+        // If another coordinator took over before the save, it has not seen the record. Then this
+        // fails, and the client submits to that one.
         context.lease.confirm().await?;
         Event::JobAccepted {
             job: record.id.to_string(),

@@ -60,7 +60,8 @@ impl JobDirectory {
                 "job {id} is not recovered yet; the coordinator's log says why"
             )));
         }
-        // In this order, since a job leaves the scheduler only after it is added to `ended`.
+        // Ask the scheduler first and `ended` second, since a job leaves the scheduler only after
+        // it is added to `ended`.
         let open = self.context.scheduler.update(|it, now| it.status(now, id)).flatten();
         let ended = self.ended.lock().iter().find(|job| job.id == id).cloned();
         match ended.or(open) {

@@ -89,12 +89,14 @@ impl Finalizer {
         self.context.scope.blocking(add).await
     }
 
-    /// Counts in the manifests that the fence has found. If leaders had not reported them all, there
-    /// may be thousands to look up in the plan, so that runs on a compute thread.
+    /// Adds the manifests that were found while fencing DEST to the job's counts. If leaders had
+    /// not reported them all, there may be thousands to look up in the plan, so that runs on a
+    /// compute thread.
     async fn add_manifests(&self, mut job: Job, fence: FenceResult) -> Job {
         let is_quick = job.knows_all(&fence.manifests);
         let add = move || {
-            // What the job spent on these is counted already, from its leaders' progress.
+            // What the job spent on these sub-shuffles is counted already, from its leaders'
+            // progress.
             job.add_manifests(&fence.manifests, |_| Costs::default());
             job
         };

@@ -168,7 +168,7 @@ impl JobPlan {
     /// cannot run on them.
     pub fn estimate(&self, nodes: usize, node: Capacity) -> Result<Estimate, Error> {
         let plan = &self.physical;
-        let (mut least_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
+        let (mut min_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
         let (mut read, mut sent, mut spilled, mut tiles) = (0, 0, 0, 0);
         for task in self.largest() {
             let sub_shuffles = plan.sub_shuffles();
@@ -186,8 +186,7 @@ impl JobPlan {
                 },
             );
             let sizing = Sizing::new(&task, source, gang);
-            least_memory_bytes =
-                least_memory_bytes.max(Sizing::least_memory_bytes(&task, source, gang));
+            min_memory_bytes = min_memory_bytes.max(Sizing::min_memory_bytes(&task, source, gang));
             shard_bytes = shard_bytes.max(sizing.shard_bytes);
             passes = passes.zip(sizing.passes(gang)).map(|(a, b): (u64, u64)| a.max(b));
 
@@ -197,11 +196,7 @@ impl JobPlan {
             spilled += held_bytes.saturating_sub(u64::from(width) * node.usable_bytes() / 2);
             tiles = tiles.max(task.sub_shuffle.tiles().into());
         }
-        let passes = passes.ok_or(Error::NoPlanFits {
-            node,
-            min_memory_bytes: least_memory_bytes,
-            shard_bytes,
-        })?;
+        let passes = passes.ok_or(Error::NoPlanFits { node, min_memory_bytes, shard_bytes })?;
         let in_all =
             |bytes: u64| (bytes as f64 * plan.elements() as f64 / read.max(1) as f64) as u64;
         Ok(Estimate {
@@ -217,7 +212,7 @@ impl JobPlan {
             result_files: plan.result_files(),
             passes,
             nodes,
-            least_memory_bytes,
+            least_memory_bytes: min_memory_bytes,
         })
     }
 }

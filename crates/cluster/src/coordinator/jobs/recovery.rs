@@ -81,7 +81,8 @@ impl JobRecovery {
         None
     }
 
-    /// `None` if the job has ended, or has been failed here. An error is worth another try.
+    /// Recovers one job from its record. `None` if the job has ended, or has been failed here.
+    /// After an error the caller should try again.
     async fn recover(
         &self,
         now: Instant,

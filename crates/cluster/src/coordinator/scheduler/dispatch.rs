@@ -32,7 +32,7 @@ pub(super) struct Dispatcher {
     timeouts: Timeouts,
     last_attempt_id: u64,
     sizings: SizingTable,
-    /// Those that have yet to be handed to a thread.
+    /// The requests for cache keys that have yet to be handed to a thread.
     key_requests: Vec<CacheKeyRequest>,
 }
 
@@ -94,7 +94,7 @@ struct DispatchRound<'a> {
     /// How many more jobs may look for a gang and find none (the backfill depth). At zero, the free
     /// nodes are kept for the jobs that have been passed.
     gang_searches_left: usize,
-    /// How many copies are running.
+    /// How many running attempts only copy a cached result, or confirm one in DEST.
     copies: usize,
 }
 
@@ -424,7 +424,7 @@ impl DispatchRound<'_> {
 /// How many nodes copy the result of `task` from the cache: one for every two batches of shards.
 fn copy_width(task: &Task) -> usize {
     let settings = &tuning().gang;
-    let batches = (task.most_result_bytes() / settings.copy_batch_bytes)
+    let batches = (task.max_result_bytes() / settings.copy_batch_bytes)
         .max(task.result_files() / settings.copy_batch_files as u64)
         .min(task.sub_shuffle.shards().into());
     (batches as usize / 2).clamp(1, tuning().scheduler.max_copy_nodes)

@@ -17,7 +17,7 @@ use gridshift_tuning::tuning;
 
 use crate::{JobId, Queueing};
 
-/// What the order depends on.
+/// The facts about a job that decide its place in the queue.
 pub(super) struct QueuedJob<'a> {
     pub id: JobId,
     pub user: &'a str,
@@ -27,7 +27,7 @@ pub(super) struct QueuedJob<'a> {
 }
 
 struct QueueEntry {
-    /// Its sequence number when it was added.
+    /// The queue's sequence number when the job was added.
     arrival: u64,
     /// Set once it is among its user's oldest jobs.
     ageing: Option<Ageing>,
@@ -35,7 +35,7 @@ struct QueueEntry {
 
 #[derive(Clone, Copy)]
 struct Ageing {
-    /// Its sequence number when the job began to age.
+    /// The queue's sequence number when the job began to age.
     sequence: u64,
     /// [`FairQueue::served_bytes`] when the job began to age, or was last served.
     since_bytes: f64,
@@ -45,7 +45,7 @@ struct Ageing {
 pub(super) struct FairQueue {
     queueing: Queueing,
     entries: BTreeMap<JobId, QueueEntry>,
-    /// All the work that the cluster has done. It serves as the clock.
+    /// All the work that the cluster has done. A job's age is measured in this, and not in time.
     served_bytes: f64,
     last_sequence: u64,
 }

@@ -28,7 +28,7 @@ use crate::{
     values::decode::ValueRange,
 };
 
-/// Terms go through the levels in groups of at most 2 to this power.
+/// Terms are added in groups of at most 2 to this power.
 const GROUP_BITS: u64 = 7;
 const GROUP_LEN: usize = 1 << GROUP_BITS;
 /// An encoded page starts with its number of levels, or with this if it lists each cell's digits.
@@ -37,7 +37,8 @@ const PAGE_OF_DIGITS: u8 = u8::MAX;
 /// An exact sum for each of some cells.
 pub(crate) struct Superaccumulators {
     cells: usize,
-    /// The levels in use, each with a finite float for every cell.
+    /// Each cell's floating-point expansion: level 0 holds its rounded sum, and each further level
+    /// the rounding errors of the one before. All are finite.
     levels: Vec<Vec<f64>>,
     max_levels: usize,
     overflow: KulischAccumulators,

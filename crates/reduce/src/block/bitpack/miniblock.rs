@@ -61,7 +61,7 @@ impl<W: Word> Scale<W> {
         if low <= high {
             scale.base = low;
             scale.shift = (in_all ^ in_any).trailing_zeros() as usize % W::BITS;
-            // This cannot overflow, since the two ends lie outside.
+            // This cannot overflow, since the least and the greatest key lie outside `low..=high`.
             let last_code = ((high - low) >> scale.shift) + W::one() + W::one();
             scale.bits = W::BITS - last_code.leading_zeros() as usize;
         }

@@ -26,7 +26,7 @@ use crate::{
     BlockCodec, BlockReceiver, BlockSender, Exchange, ExchangeOptions, FeedbackCosts, LinearBytes,
     MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts,
     aggregate::PartialAggregation,
-    block::{BATCH_WORD_BYTES, bitpack::BitPacking},
+    block::{NUMBER_WORD_BYTES, bitpack::BitPacking},
     layout::cells::Cells,
     quantile::{OrderStatistics, schedule},
 };
@@ -34,11 +34,11 @@ use crate::{
 /// The index of the part that holds unfiltered values. Child `n` has part `n + 1`.
 const SHARED_PART: usize = 0;
 /// The most words in the set of the numbers of one batch's blocks.
-const MAX_BATCH_WORDS: u64 = MAX_BLOCKS_PER_BATCH as u64 / 64 + 1;
+const MAX_NUMBER_WORDS: u64 = MAX_BLOCKS_PER_BATCH as u64 / 64 + 1;
 
 #[derive(Debug)]
 pub(super) struct CompositeExchange {
-    /// The first children. There is at least one.
+    /// A child exchange for each group of quantiles that share bounds. There is at least one.
     order_statistics: Vec<OrderStatistics>,
     /// The last child, if the request has reductions with accumulators.
     aggregation: Option<PartialAggregation>,
@@ -90,14 +90,14 @@ impl Exchange for CompositeExchange {
 
     fn costs(&self, tile: &Tile) -> TileCosts {
         let (cells, table_bytes) = (Cells::new(tile), self.format.table_bytes() as u64);
-        let aggregation = self.aggregation.iter().map(|it| it.costs_of(&cells, MAX_BATCH_WORDS));
+        let aggregation = self.aggregation.iter().map(|it| it.costs_of(&cells, MAX_NUMBER_WORDS));
         let each: Vec<_> =
             self.order_statistics.iter().map(|it| it.costs_of(&cells)).chain(aggregation).collect();
         // Filtered parts are sent only if together they are no longer than the unfiltered one.
         let values = each.iter().filter_map(|costs| costs.values);
         let values = values.max_by_key(|it| it.per_64_elements_bytes).unwrap_or_default();
         // The sender also keeps the numbers of its blocks, in a tree whose nodes may be half empty.
-        let numbers_bytes = 2 * MAX_BATCH_WORDS * BATCH_WORD_BYTES as u64;
+        let numbers_bytes = 2 * MAX_NUMBER_WORDS * NUMBER_WORD_BYTES as u64;
         let partial = each.iter().find_map(|costs| costs.partial);
         // Children are worked on one after another.
         let largest = |work: fn(&TileCosts) -> &Range<u64>| {

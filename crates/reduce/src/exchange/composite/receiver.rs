@@ -2,7 +2,7 @@
 
 use super::{CompositeExchange, SHARED_PART};
 use crate::{
-    BatchSet, BlockReceiver, BlockVisitor, Blocks, Error, Feedback, Received, TileCounts,
+    BlockReceiver, BlockSet, BlockVisitor, Blocks, Error, Feedback, Received, TileCounts,
     exchange::ForTile, quantile::OrderStatistics,
 };
 
@@ -99,7 +99,7 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
     fn finish(
         &self,
         tile: Received,
-        expected: &BatchSet,
+        expected: &BlockSet,
         out: &mut [&mut [u8]],
     ) -> Result<TileCounts, Error> {
         let (Self { exchange, cells }, Received { mut blocks, feedback, work_bytes }) =

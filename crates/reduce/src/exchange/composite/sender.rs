@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{CompositeExchange, SHARED_PART, container::ContainerWriter};
 use crate::{
-    BatchSet, BlockInputs, BlockSender, WrittenBlock, aggregate::PartialAggregate,
+    BlockInputs, BlockSender, BlockSet, WrittenBlock, aggregate::PartialAggregate,
     block::writer::OUTPUT_FITS, layout::cells::Cells,
 };
 
@@ -12,13 +12,13 @@ pub(super) struct CompositeSender {
     exchange: Arc<CompositeExchange>,
     cells: Cells,
     /// If readers aggregate: the accumulators, and the numbers of the rounds that are in them.
-    partial: Option<(PartialAggregate, BatchSet)>,
+    partial: Option<(PartialAggregate, BlockSet)>,
 }
 
 impl CompositeSender {
     pub fn new(exchange: Arc<CompositeExchange>, cells: Cells) -> Self {
         let aggregation = exchange.aggregation.as_ref().filter(|it| it.at_readers);
-        let partial = aggregation.map(|it| (it.partial(cells.clone()), BatchSet::default()));
+        let partial = aggregation.map(|it| (it.partial(cells.clone()), BlockSet::default()));
         Self { exchange, cells, partial }
     }
 

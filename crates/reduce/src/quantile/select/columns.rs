@@ -48,7 +48,8 @@ struct ColumnHead<K> {
     filtered_rows: i64,
 }
 
-/// The columns of one slab, each `stride` keys after the last.
+/// The keys of one slab of cells. Each cell's keys are its *column*, which starts `stride` keys
+/// after the one before.
 struct Columns<K> {
     isa: InstructionSet,
     strips: Vec<TransposeBuffer<K>>,
@@ -108,8 +109,8 @@ fn stride(rows: usize) -> usize {
     ((rows.div_ceil(LANES) + 1) | 1) * LANES
 }
 
-/// The memory for one cell: its column, its share of a strip, and at most 52 bytes for its head,
-/// end and counts.
+/// The memory for one cell: its column, its share of a [`TransposeBuffer`], and at most 52 bytes
+/// for its head, end and counts.
 fn cell_bytes(rows: usize, key_bytes: usize) -> usize {
     (stride(rows) + LANES) * key_bytes + 52
 }

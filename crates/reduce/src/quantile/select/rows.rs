@@ -33,7 +33,8 @@ pub(super) struct RowTable<'p> {
     /// The blocks that are not made of rows, or that did not fit in the table. Every slab scans
     /// them in full.
     others: Vec<&'p [u8]>,
-    /// For each cell, the number of its valid values in idle rows.
+    /// For each cell, the number of its valid values in *idle* rows: those of which the filter has
+    /// kept no value.
     idle_valid: Vec<u64>,
     /// For each cell, the number of its values in idle rows that lie above its upper bound.
     idle_above: Vec<u64>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridshift_reduce::{
-    BatchSet, BlockInputs, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
+    BlockInputs, BlockSet, BlockVisitor, Blocks, Chunk, Computation, Error, Exchange,
     ExchangeOptions, Feedback, InstructionSet, MinCount, Received, TileCosts, WrittenBlock,
     output_arrays,
 };
@@ -25,7 +25,7 @@ pub struct Run<'a> {
     pub min_count: MinCount,
     bytes: Vec<Vec<u8>>,
     pub blocks: Vec<Vec<u8>>,
-    pub numbers: BatchSet,
+    pub numbers: BlockSet,
     pub feedback: Option<Feedback>,
     pub is_streamed: bool,
     /// The receiver's memory. If `None`, it gets the most that it can use.
@@ -51,7 +51,7 @@ impl<'a> Run<'a> {
             min_count: MinCount::default(),
             bytes: case.inputs.iter().map(|(_, bits)| stored(bits)).collect(),
             blocks: vec![],
-            numbers: BatchSet::default(),
+            numbers: BlockSet::default(),
             feedback: None,
             is_streamed: false,
             work_bytes: None,

@@ -89,7 +89,8 @@ enum LeaderPhase {
 
 /// The state of one leader's term. Its `on_*` methods take events, and add to `actions`.
 pub(super) struct Leader {
-    /// A random number that identifies this leader's term, and seeds its ownerships' numbers.
+    /// A random number that tells this leader from the attempt's others, and seeds its ownerships'
+    /// numbers. It has nothing to do with the coordinator's term.
     term: u64,
     timeouts: Timeouts,
     may_resign: bool,
@@ -103,7 +104,9 @@ pub(super) struct Leader {
     routes: Arc<RoutingTable>,
     /// Whether `routes` is out of date, or an owner has asked for an inventory.
     needs_inventory: bool,
-    /// Whether a shard or an earlier leader has been lost, which makes all later reads repairs.
+    /// Whether a shard or an earlier leader has been lost, after which readers fetch only the parts
+    /// of a batch that are still needed. See
+    /// [`ReadRequest::repair`](crate::wire::ReadRequest::repair).
     is_repairing: bool,
     /// The receipt of each staged shard.
     receipts: BTreeMap<u32, Receipt>,

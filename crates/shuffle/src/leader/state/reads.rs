@@ -71,7 +71,7 @@ impl Leader {
     /// amount, so a slow machine can keep up only by leaving the reading to the rest.
     pub(super) fn is_behind(&mut self, node: NodeId) -> bool {
         let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return false };
-        // In a repair, owners lack different batches, so their progress cannot be compared.
+        // After a loss, owners lack different batches, so their progress cannot be compared.
         let ([group], false) = (&missing[..], queue.is_empty()) else { return false };
         let owned = self.owned_elements(node);
         let batches = group.batches.len() as f64;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_storage::CacheKey;
 
-/// A cursor into the plan, and the exceptions to it. So a queued job takes no space for each of its
-/// sub-shuffles.
+/// The sub-shuffles that a job has yet to start, kept as a cursor into the plan and the exceptions
+/// to it. So a queued job takes no space for each of its sub-shuffles.
 #[derive(Clone, Default)]
 pub(super) struct Backlog {
     /// The sub-shuffles from here on were never started, unless they are running or committed.

@@ -35,7 +35,7 @@ impl Cacheability {
         let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
         let worthwhile_bytes =
             (input_bytes / settings.cached_input_divisor).max(settings.small_result_bytes);
-        let result_bytes = task.most_result_bytes();
+        let result_bytes = task.max_result_bytes();
         let max_bytes = result_bytes + description.map_or(0, ResultDescription::stored_bytes);
         if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
             return Self::NotCached;

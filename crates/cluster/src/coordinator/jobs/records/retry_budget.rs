@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use gridshift_events::RetryCause;
 use serde::{Deserialize, Serialize};
 
-/// A job fails when one of its sub-shuffles has spent more than this.
+/// A job fails when one of its sub-shuffles has spent more than this on failures, each of which
+/// costs [`AttemptFailure::cost`].
 const MAX_SPENT: u32 = 12;
 
 /// The error of a job whose budget ran out with the crash of a coordinator.
@@ -43,7 +44,8 @@ impl AttemptFailure {
         }
     }
 
-    /// Giving up is slow, so it costs enough for the job to fail within three minutes.
+    /// What this failure takes from the retry budget. Giving up takes about half a minute, so it
+    /// costs more: a job that keeps giving up fails within three minutes.
     fn cost(self) -> u32 {
         match self {
             Self::LeaderLost | Self::Denied => 1,

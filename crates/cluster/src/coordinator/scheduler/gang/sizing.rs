@@ -118,7 +118,8 @@ impl SizingRequest {
         let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
         let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));
         let sizing = models.find_map(|node| {
-            // Also returns how many owners it takes to hold all tiles at once.
+            // Sizes for a gang of `width`, and also returns how many owners it takes to hold all
+            // tiles at once.
             let size = |width: u32| {
                 let width = width.min(nodes.len() as u32).max(1);
                 let gang = Gang {

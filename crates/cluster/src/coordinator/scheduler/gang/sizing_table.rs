@@ -16,12 +16,13 @@ use tokio::time::Instant;
 use super::{SizedSubShuffle, SizingRequest};
 use crate::JobId;
 
-/// The answer to [`SizingTable::get`].
+/// Whether a compute thread has finished sizing a job's next sub-shuffle.
 pub(crate) enum SizingState<'a> {
     Ready(&'a SizedSubShuffle),
-    /// It should be ready at any moment, so jobs further back in the queue must not take its nodes.
+    /// The sizing should be ready at any moment, so jobs further back in the queue must not take
+    /// its nodes.
     Soon,
-    /// It is taking long, or has not begun.
+    /// The sizing is taking long, or has not begun.
     Later,
 }
 

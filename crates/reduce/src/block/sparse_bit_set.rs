@@ -1,4 +1,4 @@
-//! A sparse bitset of batch numbers.
+//! A sparse bitset, for the numbers of blocks and of batches.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -6,24 +6,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-/// A set of batch numbers, or of block numbers where a batch sends several blocks to a tile. It is
-/// a sparse bitset: only the 64-bit words in use are kept.
+/// A set of the numbers of one tile's blocks. See [`BlockInputs::number`](crate::BlockInputs::number).
+pub type BlockSet = SparseBitSet;
+
+/// A set of small numbers, as a bitset of which only the 64-bit words in use are kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<(u32, u64)>", into = "Vec<(u32, u64)>")]
-pub struct BatchSet {
+pub struct SparseBitSet {
     words: BTreeMap<u32, u64>,
 }
 
-impl BatchSet {
-    /// Adds a batch, and returns whether it is new.
-    pub fn insert(&mut self, batch: u32) -> bool {
-        let (index, bit) = word_of(batch);
+impl SparseBitSet {
+    /// Adds a number, and returns whether it is new.
+    pub fn insert(&mut self, number: u32) -> bool {
+        let (index, bit) = word_of(number);
         self.add_word(index, bit).is_ok()
     }
 
-    /// Removes a batch, if it is in the set.
-    pub fn remove(&mut self, batch: u32) {
-        let (index, bit) = word_of(batch);
+    /// Removes a number, if it is in the set.
+    pub fn remove(&mut self, number: u32) {
+        let (index, bit) = word_of(number);
         if let Entry::Occupied(mut word) = self.words.entry(index) {
             *word.get_mut() &= !bit;
             if *word.get() == 0 {
@@ -32,23 +34,23 @@ impl BatchSet {
         }
     }
 
-    /// Whether the batch is in the set.
-    pub fn contains(&self, batch: u32) -> bool {
-        let (index, bit) = word_of(batch);
+    /// Whether the number is in the set.
+    pub fn contains(&self, number: u32) -> bool {
+        let (index, bit) = word_of(number);
         self.words.get(&index).is_some_and(|word| word & bit != 0)
     }
 
-    /// The number of batches.
+    /// How many numbers it has.
     pub fn len(&self) -> usize {
         self.words.values().map(|word| word.count_ones() as usize).sum()
     }
 
-    /// Whether the set has no batch.
+    /// Whether the set has no number.
     pub fn is_empty(&self) -> bool {
         self.words.is_empty()
     }
 
-    /// The batches, in ascending order.
+    /// The numbers, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
         self.words().flat_map(|(index, word)| {
             (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| index * 64 + bit)
@@ -56,9 +58,9 @@ impl BatchSet {
     }
 
     /// Adds all of `other`. If the two sets overlap, it fails and adds nothing.
-    pub fn merge(&mut self, other: &BatchSet) -> Result<(), Error> {
-        if let Some(batch) = other.iter().find(|&batch| self.contains(batch)) {
-            return Err(Error::Overlap { batch });
+    pub fn merge(&mut self, other: &SparseBitSet) -> Result<(), Error> {
+        if let Some(number) = other.iter().find(|&number| self.contains(number)) {
+            return Err(Error::Overlap { number });
         }
         other.words().try_for_each(|(index, word)| self.add_word(index, word))
     }
@@ -69,44 +71,46 @@ impl BatchSet {
 
     pub(crate) fn add_word(&mut self, index: u32, word: u64) -> Result<(), Error> {
         if word == 0 || index > u32::MAX / 64 {
-            return Err(Error::Malformed("its batch set has an empty or impossible word"));
+            return Err(Error::Malformed(
+                "its set of block numbers has an empty or impossible word",
+            ));
         }
         let held = self.words.entry(index).or_default();
         if *held & word != 0 {
-            return Err(Error::Overlap { batch: index * 64 + (*held & word).trailing_zeros() });
+            return Err(Error::Overlap { number: index * 64 + (*held & word).trailing_zeros() });
         }
         *held |= word;
         Ok(())
     }
 }
 
-/// The index of the word that holds `batch`, and that word with only its bit set.
-pub(crate) fn word_of(batch: u32) -> (u32, u64) {
-    (batch / 64, 1 << (batch % 64))
+/// The index of the word that holds `number`, and that word with only its bit set.
+pub(crate) fn word_of(number: u32) -> (u32, u64) {
+    (number / 64, 1 << (number % 64))
 }
 
-impl FromIterator<u32> for BatchSet {
-    fn from_iter<I: IntoIterator<Item = u32>>(batches: I) -> Self {
-        let mut set = BatchSet::default();
-        for batch in batches {
-            set.insert(batch);
+impl FromIterator<u32> for SparseBitSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(numbers: I) -> Self {
+        let mut set = SparseBitSet::default();
+        for number in numbers {
+            set.insert(number);
         }
         set
     }
 }
 
-impl TryFrom<Vec<(u32, u64)>> for BatchSet {
+impl TryFrom<Vec<(u32, u64)>> for SparseBitSet {
     type Error = Error;
 
     fn try_from(words: Vec<(u32, u64)>) -> Result<Self, Error> {
-        let mut set = BatchSet::default();
+        let mut set = SparseBitSet::default();
         words.into_iter().try_for_each(|(index, word)| set.add_word(index, word))?;
         Ok(set)
     }
 }
 
-impl From<BatchSet> for Vec<(u32, u64)> {
-    fn from(set: BatchSet) -> Self {
+impl From<SparseBitSet> for Vec<(u32, u64)> {
+    fn from(set: SparseBitSet) -> Self {
         set.words().collect()
     }
 }
