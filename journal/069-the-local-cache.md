@@ -75,3 +75,7 @@ memory, and without it reads the files as before. The cache's own memory, up to 
 
 The simulation's first sweep broke the cache's budget in one seed. Two faults had each replaced the same node, and both replacements had been given its
 disk. A real folder is locked, and the simulated one now is too. Reading the code for that showed a real fault: one failed removal stopped all writes until a restart.
+
+The promise check's first run with local caches found a fault that has nothing to do with them. Two owners that were cut off missed a cancel. The user deleted DEST,
+and with it the abort record, and committed another request there. The owners then staged 18 files, found their slot empty, and left them. An owner that finds
+its slot empty now also checks that its claim still exists, which costs one more request for each shard, in the background.

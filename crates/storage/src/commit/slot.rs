@@ -135,14 +135,24 @@ impl Destination {
 
     /// Removes files that were staged after their slot was filled. A node stages and *then* calls
     /// this, and whoever fills the slot does so and *then* cleans up. So at least one of the two
-    /// sees the files.
+    /// sees the files. It also removes them if DEST has been deleted, with the record in the slot.
     pub async fn sweep_if_settled(&self, claim: Claim, sub_shuffle: u64) -> Result<()> {
         let slot = SlotId::new(claim, sub_shuffle);
         match self.read_slot(slot, &claim.limits).await? {
-            SlotContent::Nothing => Ok(()),
-            SlotContent::Abort => self.client.remove_tree(&slot.staging()).await,
+            SlotContent::Nothing if !self.was_deleted(claim).await? => Ok(()),
+            SlotContent::Nothing | SlotContent::Abort => {
+                self.client.remove_tree(&slot.staging()).await
+            }
             SlotContent::Manifest(committed) => self.publish(&committed).await,
         }
+    }
+
+    /// Whether DEST has been deleted since `claim` was made, so that nothing can commit under it.
+    /// Two records must say so, because a wrong answer would cost a running job its files.
+    async fn was_deleted(&self, claim: Claim) -> Result<bool> {
+        let generation = layout::generation(claim.id, claim.generation);
+        Ok(self.client.len(&generation).await?.is_none()
+            && self.claim_record().await?.is_none_or(|record| record.id != claim.id))
     }
 
     /// Commits the sub-shuffle. If another leader was first, its manifest is returned instead.

@@ -39,6 +39,7 @@ on_every_store! {
     protocol::racing_publishers_and_a_sweep_show_only_final_chunks,
     protocol::a_newer_job_fences_slots_that_it_never_opens,
     protocol::a_late_writer_cannot_change_a_committed_file,
+    protocol::a_late_writer_leaves_nothing_in_a_dest_that_was_deleted_and_used_again,
     protocol::a_staged_file_cut_short_is_never_published,
     protocol::a_removed_chunk_is_never_a_success,
     protocol::damage_is_found_and_named,

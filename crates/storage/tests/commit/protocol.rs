@@ -206,6 +206,21 @@ pub async fn a_staged_file_cut_short_is_never_published(ground: &Ground) {
     assert_eq!(place.get(CHUNK).await, None);
 }
 
+pub async fn a_late_writer_leaves_nothing_in_a_dest_that_was_deleted_and_used_again(
+    ground: &Ground,
+) {
+    let place = ground.place();
+    let old = job::claim(&place.dest, 1).await;
+    place.wipe().await;
+    job::run(place.dest.clone(), REQUEST, 2, 20).await.unwrap();
+    let before = place.keys().await;
+
+    place.dest.stage(old, 0, 10, job::file(0, 0, 10)).await.unwrap();
+    place.dest.sweep_if_settled(old, 0).await.unwrap();
+
+    assert_eq!(place.keys().await, before);
+}
+
 pub async fn a_removed_chunk_is_never_a_success(ground: &Ground) {
     let place = finished(ground).await;
     place.delete(CHUNK).await;
