@@ -79,3 +79,9 @@ disk. A real folder is locked, and the simulated one now is too. Reading the cod
 The promise check's first run with local caches found a fault that has nothing to do with them. Two owners that were cut off missed a cancel. The user deleted DEST,
 and with it the abort record, and committed another request there. The owners then staged 18 files, found their slot empty, and left them. An owner that finds
 its slot empty now also checks that its claim still exists, which costs one more request for each shard, in the background.
+That request moved the simulation's timing, and seed 3164 then showed a false alarm. A job failed because DEST was unreachable, and the next was planned from the
+relabelled source and rightly committed. The simulated user now restores the source after any failure, and the check itself is unchanged.
+
+## Left open
+
+The scheduler does not know what is cached. A request whose input is all cached still queues for nodes behind jobs that only wait for the store: 6.9 s beside five cold ones, and 0.5 s alone.

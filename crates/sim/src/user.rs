@@ -54,6 +54,9 @@ impl User {
         loop {
             let status = self.watch(self.submit(workload).await, workload).await;
             let Some(error) = status.error else { return };
+            // A job that was planned from a redefined source could rightly commit, and the bucket
+            // would take that for a broken promise. So the user restores it after any failure.
+            self.sim.bucket.restore_metadata(self.sim.world.now());
             if error.contains("was committed\n") {
                 self.sim.bucket.wipe(&self.dest);
             }
