@@ -8,6 +8,15 @@ import matplotlib.pyplot as plt
 
 RESULTS, DOCS = Path(__file__).parent / "results", Path(__file__).parents[1] / "docs"
 JOBS = {"p90": "90th percentile", "median": "median", "rechunk": "rechunk"}
+# Each job and format of the input that is drawn beside Dask.
+CASES = {
+    ("p90", "blosc"): "90th percentile, Blosc",
+    ("p90", "zstd"): "90th percentile, zstd",
+    ("p90", "deflate"): "90th percentile, deflate",
+    ("p90", "int16-deflate"): "90th percentile, int16",
+    ("median", "zstd"): "median, zstd",
+    ("rechunk", "zstd"): "rechunk, zstd",
+}
 OURS, THEIRS = "#1f6f8b", "#b8b8b8"
 
 
@@ -15,32 +24,35 @@ def load(name: str) -> dict:
     return json.loads((RESULTS / f"{name}.json").read_text())
 
 
-def bars(axes, runs: list[list[float]], shift: float, **style):
-    """A bar for the median of each job, and a dot for each of its runs."""
-    for place, own in enumerate(runs):
+def bars(axes, runs: dict[str, list[float]], shift: float, **style):
+    """A bar for the median of each label's runs, and a dot for each run."""
+    for place, own in enumerate(runs.values()):
         axes.barh(place + shift, statistics.median(own), **style)
         axes.plot(own, [place + shift] * len(own), "k.", markersize=4)
         style.pop("label", None)
-    axes.set_yticks(range(len(JOBS)), JOBS.values())
+    axes.set_yticks(range(len(runs)), list(runs))
     axes.yaxis.set_inverted(True)
 
 
 def speed():
-    figure, (one, many) = plt.subplots(1, 2, figsize=(10, 2.9), layout="constrained")
-    runs = load("one-machine")["runs_on_a_third_guest"]
-    newest = [run for run in runs if run["commit"] == runs[-1]["commit"]]
-    sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask", "Dask P2P", 0.2, THEIRS)]
+    figure, (one, many) = plt.subplots(
+        1, 2, figsize=(10, 3.6), width_ratios=(3, 2), layout="constrained"
+    )
+    series = load("compressed-input")["beside_dask"]
+    sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask-zarrs", "Dask P2P, zarrs", 0.2, THEIRS)]
     for engine, label, shift, color in sides:
-        own = [run for run in newest if run["engine"] == engine]
-        walls_s = [[run["wall_s"] for run in own if run["job"] == job] for job in JOBS]
+        own = [row for row in series if row["engine"] == engine]
+        walls_s = {CASES[row["job"], row["format"]]: row["wall_s"] for row in own}
         bars(one, walls_s, shift, height=0.38, color=color, label=label)
-    one.set(title="12.6 GB on 16 cores", xlabel="seconds (less is better)", xlim=(0, 18))
+    one.set(title="12.6 GB, stored compressed, on 16 cores")
+    one.set(xlabel="seconds (less is better)", xlim=(0, 22))
     one.legend(frameon=False, loc="upper right")
 
     rates = load("many-machines")["64"]
-    bars(many, [rates[job] for job in JOBS], 0, height=0.5, color=OURS)
+    bars(many, {label: rates[job] for job, label in JOBS.items()}, 0, height=0.5, color=OURS)
     many.axvline(statistics.median(rates["wire"]), color="k", linestyle=":", label="wire limit")
-    many.set(title="64 one-core VMs", xlabel="MB/s of input for each node (more is better)")
+    many.set(title="64 one-core VMs (an earlier version)")
+    many.set(xlabel="MB/s of input a node (more is better)")
     many.legend(frameon=False, loc="lower right")
     figure.savefig(DOCS / "speed.png", dpi=110)
 

@@ -50,6 +50,19 @@ The reader's loops alone (`cargo bench -p gridshift-reduce`), in GB/s of input o
 
 `float64`, and chunks with time as their innermost axis, are not summed in registers, and gained nothing.
 
+## On quiet machines, and on several
+
+At 1410c94, in turn, every run, in seconds. On one machine the input is 12.6 GB stored with zstd, and all of each answer was checked. On the VMs it is
+50.5 GB of `synth://`, and every count and 400 cells were.
+
+| | p90 | Mean | Times as fast |
+|---|---|---|---|
+| One node of 16 cores | 2.65, 2.50, 2.27 | 2.02, 1.79, 1.87 | 1.3 |
+| Four nodes on those cores | 2.85, 2.44, 2.51 | 1.89, 1.71, 1.69 | 1.5 |
+| 8 one-core VMs | 15.82, 16.07, 17.43 | 5.28, 5.31, 5.46 | 3.0 |
+
+On one machine 1.1 s of either is zstd's. On the VMs the mean sends 1.0% of its input, and the p90 10.8%.
+
 ## What was not done
 
 Readers still send every value when 69 bytes for each cell of a sub-shuffle exceed a third of a node's memory: above about 17 million cells at 4 GiB.

@@ -52,3 +52,20 @@ counter, so this cannot prove a limit of 3%. Other changes landed in between, to
 
 The bytes sent agree to within 2%.
 
+## The whole redesign, on quiet machines
+
+The main job, the median and the rechunk were to stay within 3% of their time. The input is 12.6 GB of realistic fields, stored with zstd, on 16 cores.
+The builds alternate (A, B, B, A), and every answer was NumPy's. Medians, with ranges:
+
+| Job | Runs of each | Before (c9539fc), s | After (1410c94), s | Change | CPU s: before, after |
+|---|---|---|---|---|---|
+| p90 | 12 | 2.69 (2.42 to 2.80) | 2.59 (2.43 to 2.77) | **−3.5%** | 36.9, 36.0 |
+| p90, four nodes | 6 | 3.00 (2.85 to 3.06) | 2.96 (2.77 to 3.22) | **−1.3%** | 44.5, 43.7 |
+| median | 8 | 2.89 (2.83 to 3.01) | 2.95 (2.61 to 3.07) | **+2.1%** | 39.8, 40.5 |
+| rechunk | 8 | 6.62 (6.07 to 7.34) | 6.71 (6.15 to 7.66) | **+1.4%** | 93.2, 98.5 |
+| rechunk, on a second machine | 6 | 6.62 (5.99 to 7.09) | 7.02 (6.24 to 7.20) | **+6.0%** | 95.0, 103.4 |
+
+The p90 and the median are within the limit. **The rechunk misses it:** over all 14 runs it takes 6.88 s against 6.62 s, or 3.9% more. The ranges
+overlap widely, so the wall times alone prove little, but it also takes 6% and 9% more processor time. The likely cause is not this interface but
+streamed tiles, which landed between the two commits and cut its memory from 7.8 to 3.2 GB. [Journal 055](055-rechunk-speed.md) saw such a loss on one
+of two machines. It was not profiled again, and it is not fixed.

@@ -37,6 +37,19 @@ Together they send 0.70 to 1.02 times what they send apart; the target was 1.1. 
 quantiles take no less wall time than apart. They spill 1.6 GB there, and apart 0.2 GB. With one-machine mode ([063](063-data-path-removals.md)) they
 sent 76% and spilled 2.6 GB, so several groups do not use it. Three filters also cost more CPU time than sending every value did on loopback.
 
+## On 8 one-core VMs
+
+Two years of `synth://` (50.5 GB) at 1410c94, with 2 GiB a node, in three rounds. Ratios are of medians. The results together equal those apart, bit for bit
+(p10 was compared with NumPy's in 400 cells).
+
+| Request | Apart, s | Together, s | Ratio | Sent, GB: apart, together | Ratio |
+|---|---|---|---|---|---|
+| p90, mean | 21.1, 21.4, 22.9 | 17.7, 20.4, 19.4 | **0.91** | 5.95, 5.97 | **1.00** |
+| p10, p50, p90 | 51.4, 52.0, 58.2 | 39.7, 42.7, 43.1 | **0.82** | 18.6, 16.1 | **0.87** |
+
+The gain in time is small, probably because this source costs little to read: filtering takes most of the time, and each group has its own filter.
+Three quantiles together take 2.7 times as long as one p90, and spilled 4 to 23 MB, where the separate requests spilled nothing.
+
 ## What the tests found
 
 - An owner may get a batch's early blocks from one reader, and its accumulators from another who read a rewritten input. The last block's

@@ -56,6 +56,8 @@ Entries up to 051 use words that have since been replaced: see the
 - [049](049-preemption.md) Long jobs yield
 - [050](050-shared-limits.md) Limits that users share, and two requests for one DEST
 - [051](051-where-the-time-went.md) Where a job's time went
+- [052](052-decoding.md) Decoding at the libraries' speed
+- [053](053-fetching-ahead.md) Fetching ahead of decoding
 - [054](054-a-fast-mean.md) A mean that is faster than a percentile
 - [055](055-rechunk-speed.md) A rechunk's time and memory
 - [056](056-streamed-tiles.md) Rechunk tiles that are larger than memory
