@@ -72,4 +72,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [065](065-the-coordinator-in-parts.md) The coordinator in parts, a simpler queue, and two things that could not go
 - [066](066-storage-and-formats.md) Storage apart from formats, and planning inside the simulation
 - [067](067-contained-requests.md) A result serves every request that it contains
+- [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
 - [069](069-the-local-cache.md) Input chunks on the nodes' disks

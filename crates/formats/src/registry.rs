@@ -7,6 +7,7 @@ use std::ops::Deref;
 
 use gridshift_grid::Region;
 use gridshift_plan::{PhysicalPlan, SubShuffle};
+use gridshift_reduce::OutputArray;
 use gridshift_storage::{Location, MetadataFormat, StoreProvider};
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,15 @@ impl ResultEncoder {
     /// The encoder for one of the plan's sub-shuffles.
     pub fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
         sink_for(plan).encoder(plan, sub_shuffle)
+    }
+
+    /// An encoder of `arrays` for a result that only the cache will hold. It has the same number of
+    /// tiles to a shard as this one, accepts tiles of any shape, and uses a fast codec.
+    #[must_use]
+    pub fn for_cache(&self, arrays: &[OutputArray]) -> Self {
+        match self {
+            Self::Zarr(encoder) => Self::Zarr(encoder.for_cache(arrays)),
+        }
     }
 }
 

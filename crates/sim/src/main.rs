@@ -14,6 +14,9 @@ struct Options {
     /// Count the runs that have an event with this text in its debug form, such as `term: 2`.
     #[arg(long)]
     count: Vec<String>,
+    /// Draw users who read one source, and so may share scans.
+    #[arg(long)]
+    shared_source: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -24,16 +27,17 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count } = Options::parse();
+    let Options { seeds, count, shared_source } = Options::parse();
+    let draw = if shared_source { Scenario::draw_with_shared_source } else { Scenario::draw };
     if seeds.end == seeds.start + 1 {
-        let scenario = Scenario::draw(seeds.start);
+        let scenario = draw(seeds.start);
         println!("{scenario:?}\n{}", run(&scenario).log);
     }
     let containing = |text: String| {
         EventPattern::new(text.clone(), move |event| format!("{event:?}").contains(&text))
     };
     let patterns: Vec<_> = count.into_iter().map(containing).collect();
-    let sweep = sweep(seeds.clone(), Scenario::draw, &patterns);
+    let sweep = sweep(seeds.clone(), draw, &patterns);
     sweep.coverage.iter().for_each(|(words, runs)| println!("{runs:7} runs: {words}"));
     println!("{} of {} seeds broke a promise", sweep.violations.len(), seeds.count());
     if sweep.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

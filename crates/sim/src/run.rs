@@ -237,7 +237,9 @@ fn reference_run(
     workload: usize,
     is_rewritten: bool,
 ) -> Result<ReferenceResult, Violation> {
-    let data: Vec<_> = data.iter().map(|data| data.frozen(is_rewritten)).collect();
+    let workloads = scenario.workloads.iter().enumerate();
+    let data = workloads.map(|(at, it)| data[it.input_of.unwrap_or(at)].frozen(it, is_rewritten));
+    let data: Vec<_> = data.collect();
     let one_node = Scenario {
         nodes: 1,
         capacity: Capacity { memory_bytes: 1 << 30, scratch_bytes: 1 << 30, threads: 1 },

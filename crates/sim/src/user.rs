@@ -60,7 +60,8 @@ impl User {
             if error.contains("was committed\n") {
                 self.sim.bucket.wipe(&self.dest);
             }
-            self.sim.data[workload].remove_poison();
+            let source = self.sim.world.scenario.workloads[workload].input_of.unwrap_or(workload);
+            self.sim.data[source].remove_poison();
             sleep(Duration::from_secs(2)).await;
         }
     }

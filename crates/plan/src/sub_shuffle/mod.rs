@@ -2,6 +2,7 @@
 
 mod axis_slice;
 mod cells;
+mod hull;
 
 use std::ops::Range;
 

@@ -27,6 +27,8 @@ struct MemoryRequest {
     priority: Priority,
     bytes: u64,
     since: Instant,
+    /// The priorities of the jobs that have yielded to it in vain, and now go on with their work.
+    yielded_in_vain: Vec<Priority>,
 }
 
 /// Takes the request with this number out of the queue when it is dropped.
@@ -46,7 +48,12 @@ impl MemoryQueue {
     /// Waits until no job of higher priority has a request here, and then reserves `bytes`.
     pub async fn reserve(&self, bytes: u64, priority: &Priority) -> Reservation {
         let queued = QueueGuard(self, self.requests_made.fetch_add(1, Relaxed));
-        let request = MemoryRequest { priority: priority.clone(), bytes, since: Instant::now() };
+        let request = MemoryRequest {
+            priority: priority.clone(),
+            bytes,
+            since: Instant::now(),
+            yielded_in_vain: Vec::new(),
+        };
         self.waiting.lock().insert(queued.1, request);
         let until_first_is = |is_first: bool| async move {
             while self.any(|other| other.priority.preempts(priority)) == is_first {
@@ -69,7 +76,19 @@ impl MemoryQueue {
             other.priority.preempts(priority)
                 && other.since.elapsed() >= min_wait
                 && other.bytes > self.pool.free()
+                && !other.yielded_in_vain.iter().any(|it| it.is_same_job(priority))
         })
+    }
+
+    /// The job of `priority` has given back what it can, and the requests ahead of it still wait.
+    /// They may need what it frees only by finishing, so it no longer counts them as starving.
+    pub fn stop_yielding(&self, priority: &Priority) {
+        for request in self.waiting.lock().values_mut() {
+            let is_new = !request.yielded_in_vain.iter().any(|it| it.is_same_job(priority));
+            if is_new && request.priority.preempts(priority) {
+                request.yielded_in_vain.push(priority.clone());
+            }
+        }
     }
 
     /// Returns once [`Self::is_starving_ahead_of`] holds.
@@ -109,6 +128,11 @@ mod tests {
         assert!(timeout(WAIT, queue.reserve(1, &long)).await.is_err());
         assert!(queue.is_starving_ahead_of(&long, WAIT));
         assert!(!queue.is_starving_ahead_of(&short, WAIT));
+        let other = Priority::new(3, 2);
+        queue.stop_yielding(&other);
+        assert!(
+            !queue.is_starving_ahead_of(&other, WAIT) && queue.is_starving_ahead_of(&long, WAIT)
+        );
 
         drop(held);
         assert!(!queue.is_starving_ahead_of(&long, WAIT), "enough has been given back");

@@ -9,6 +9,9 @@
 //! But where the network or the owners' cores set the pace, readers are idle whoever is slowest. So
 //! a suspect is a *straggler* only if, most of the time, no frame is on its way to anyone else. That
 //! is never true of an owner with half the others' speed.
+//!
+//! All this is measured in windows of time, which must span several frames. If even the median owner
+//! is slow to acknowledge one, chance decides who is last, so the window is lengthened (journal 068).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +27,8 @@ use tokio::time::Instant;
 pub(crate) struct StragglerDetector(Mutex<DetectorState>);
 
 struct DetectorState {
+    min_window: Duration,
+    /// The length of the current window.
     window: Duration,
     /// How many batches are being read or turned into blocks.
     working: u32,
@@ -46,18 +51,22 @@ struct OwnerTraffic {
     sent_bytes: u64,
     /// The time spent on nothing but waiting for this owner, and perhaps for a few others.
     waited: Duration,
+    /// The longest that it took to acknowledge a frame.
+    max_latency: Duration,
 }
 
 /// Counts a reader's work, or an unacknowledged frame for `owner`, until it is dropped.
 pub(crate) struct ActivityGuard<'a> {
     detector: &'a StragglerDetector,
     owner: Option<NodeId>,
+    began: Instant,
 }
 
 impl StragglerDetector {
     pub fn new(window: Duration) -> Self {
         let now = Instant::now();
         Self(Mutex::new(DetectorState {
+            min_window: window,
             window,
             working: 0,
             unacknowledged: BTreeMap::new(),
@@ -78,7 +87,7 @@ impl StragglerDetector {
 
     fn working(&self) -> ActivityGuard<'_> {
         self.0.lock().advance().working += 1;
-        ActivityGuard { detector: self, owner: None }
+        ActivityGuard { detector: self, owner: None, began: Instant::now() }
     }
 
     /// Counts a frame of `bytes` as unacknowledged by `owner`, until the guard is dropped.
@@ -86,7 +95,7 @@ impl StragglerDetector {
         let mut state = self.0.lock();
         *state.advance().unacknowledged.entry(owner).or_default() += 1;
         state.owners.entry(owner).or_default().sent_bytes += bytes;
-        ActivityGuard { detector: self, owner: Some(owner) }
+        ActivityGuard { detector: self, owner: Some(owner), began: Instant::now() }
     }
 
     /// The owners that have blocked this node for two windows in a row.
@@ -112,9 +121,21 @@ impl DetectorState {
             }
         }
         if now - self.window_began >= self.window {
+            let latency = self.median_latency() * tuning().gang.straggler_window_latencies;
+            self.window = self.window.max(latency);
+        }
+        if now - self.window_began >= self.window {
             self.close_window(now);
+            self.window = self.min_window;
         }
         self
+    }
+
+    /// The lower median of the owners' latencies, which one slow owner cannot raise.
+    fn median_latency(&self) -> Duration {
+        let mut latencies: Vec<_> = self.owners.values().map(|seen| seen.max_latency).collect();
+        latencies.sort_unstable();
+        latencies.get(latencies.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     fn close_window(&mut self, now: Instant) {
@@ -124,7 +145,7 @@ impl DetectorState {
             owners.values().map(|seen| seen.sent_bytes).sum::<u64>() / owners.len().max(1) as u64;
         // An owner that is sent far more than the others, or that has too few peers, may only be
         // busy.
-        let is_suspect = |id, &OwnerTraffic { sent_bytes, waited }| {
+        let is_suspect = |id, &OwnerTraffic { sent_bytes, waited, .. }| {
             let share = if self.stragglers.contains(id) {
                 tuning().gang.straggler_cleared_share
             } else {
@@ -144,6 +165,7 @@ impl DetectorState {
             let decay = |seen: OwnerTraffic| OwnerTraffic {
                 sent_bytes: seen.sent_bytes / 2,
                 waited: Duration::ZERO,
+                max_latency: seen.max_latency / 2,
             };
             self.owners = recent.map(|(id, seen)| (id, decay(seen))).collect();
         }
@@ -154,12 +176,13 @@ impl Drop for ActivityGuard<'_> {
     fn drop(&mut self) {
         let mut state = self.detector.0.lock();
         let state = state.advance();
-        match self.owner {
-            None => state.working -= 1,
-            Some(owner) => state.unacknowledged.retain(|&id, frames| {
-                *frames -= u32::from(id == owner);
-                *frames > 0
-            }),
+        let Some(owner) = self.owner else { return state.working -= 1 };
+        state.unacknowledged.retain(|&id, frames| {
+            *frames -= u32::from(id == owner);
+            *frames > 0
+        });
+        if let Some(seen) = state.owners.get_mut(&owner) {
+            seen.max_latency = seen.max_latency.max(self.began.elapsed());
         }
     }
 }
@@ -211,6 +234,24 @@ mod tests {
                 round.await;
             }
             assert_eq!(detector.stragglers().contains(&NodeId(0)), is_straggler);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_owner_is_judged_against_the_others_even_if_each_frame_outlasts_a_window() {
+        for (times_slower, is_straggler) in [(2, false), (10, true)] {
+            let detector = StragglerDetector::new(Duration::from_secs(1));
+            let mut was_straggler = false;
+            for _ in 0..5 {
+                let mut frames: Vec<_> =
+                    (0..3).map(|id| detector.awaiting(NodeId(id), 100)).collect();
+                for tick in 1..=40 * times_slower {
+                    sleep(Duration::from_millis(100)).await;
+                    frames.truncate(if tick < 40 { 3 } else { 1 });
+                    was_straggler |= detector.stragglers().contains(&NodeId(0));
+                }
+            }
+            assert_eq!(was_straggler, is_straggler);
         }
     }
 

@@ -176,8 +176,8 @@ impl LeaderDriver {
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
-            let (manifest, _) = self.compute(&inputs, &mut actions).await?;
-            return Ok(Outcome::of(&manifest, None));
+            let (manifest, versions) = self.compute(&inputs, &mut actions).await?;
+            return Ok(Outcome::of(&manifest, self.keep(&manifest, &versions).await));
         };
         let mut committing = timer.waiting(Activity::Committing);
         let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone())
@@ -378,12 +378,15 @@ impl LeaderDriver {
         manifest: Manifest,
         versions: &[Version],
     ) -> Result<(Committed, Option<u64>), Outcome> {
-        let caching = async {
-            let Reuse::Keep(key) = self.attempt.reuse else { return None };
-            cached::keep(&self.worker.cache, key, &self.attempt.task, &manifest, versions).await
-        };
+        let caching = self.keep(&manifest, versions);
         let (committed, kept_bytes) = futures::join!(dest.commit(claim, manifest.clone()), caching);
         Ok((committed?, kept_bytes))
+    }
+
+    /// Completes the cache's entry, if the attempt has one. Returns the bytes that the result takes.
+    async fn keep(&self, manifest: &Manifest, versions: &[Version]) -> Option<u64> {
+        let Reuse::Keep(key) = self.attempt.reuse else { return None };
+        cached::keep(&self.worker.cache, key, &self.attempt.task, manifest, versions).await
     }
 }
 

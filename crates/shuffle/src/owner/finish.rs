@@ -161,6 +161,17 @@ pub(super) async fn stage(
             keep(context, receipt.shard, &files),
         );
         receipt.files = context.report_state.wait(Wait::Store, storing).await.0?;
+    } else if let Reuse::Keep(_) = context.attempt.reuse {
+        // A shared scan has no DEST. Its receipts list the files for the cache's entry.
+        let _waiting = context.timer.waiting(Activity::Committing);
+        context.report_state.wait(Wait::Store, keep(context, receipt.shard, &files)).await;
+        let listed = files.into_iter().map(|ResultFile { key, bytes, checksum }| Staged {
+            key,
+            writer: ownership,
+            len: bytes.len() as u64,
+            checksum,
+        });
+        receipt.files = listed.collect();
     }
     context.report_state.pending().costs.bytes_written += written_bytes;
     Ok(receipt)

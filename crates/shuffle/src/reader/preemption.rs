@@ -16,7 +16,7 @@ use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
 use gridshift_timing::Activity;
 use gridshift_tuning::tuning;
-use tokio::sync::SemaphorePermit;
+use tokio::{sync::SemaphorePermit, time::Instant};
 
 use super::{
     Reader,
@@ -101,11 +101,15 @@ impl Reader {
     }
 
     /// After a batch has given its memory back, waits until the jobs with higher priority have
-    /// theirs.
+    /// theirs. If that was not enough it goes on, or both would wait for ever (journal 068).
     async fn yield_memory(&self, read: &ReadRequest) {
         let AttemptContext { worker, priority, .. } = &*self.context;
         Event::BatchPreempted { batch: read.batch }.emit();
-        while worker.budgets.memory_queue.is_starving_ahead_of(priority, min_wait()) {
+        let (queue, began) = (&worker.budgets.memory_queue, Instant::now());
+        while queue.is_starving_ahead_of(priority, min_wait()) {
+            if began.elapsed() > tuning().memory.max_yield_time {
+                queue.stop_yielding(priority);
+            }
             self.context.report_state.wait(Wait::OtherJobs, tokio::time::sleep(min_wait())).await;
         }
         self.context.wait_for_priority().await;

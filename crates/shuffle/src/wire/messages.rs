@@ -161,6 +161,8 @@ pub(crate) struct Report {
     /// Why the node's scratch disk is quarantined, if it is.
     pub scratch_fault: Option<String>,
     pub waiting_for: Option<Wait>,
+    /// Whether a job of higher priority is using the node's cores.
+    pub is_behind_another_job: bool,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
     /// The owners without which this node would read several times as fast.

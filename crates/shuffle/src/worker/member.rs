@@ -249,6 +249,7 @@ impl Member {
             error: pending.error.clone(),
             scratch_fault,
             waiting_for: pending.waiting_for(is_behind_another_job),
+            is_behind_another_job,
             held_elements,
             stragglers: self.worker.stragglers.stragglers(),
             costs: pending.costs,

@@ -1,6 +1,6 @@
 //! The simulated source: adversarial values and faulty chunks, under synthetic metadata.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridshift_formats::{
@@ -22,10 +22,15 @@ use crate::{
 /// What a chunk with [`ChunkFault::Panics`] panics with. Any other panic is a bug in the engine.
 pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
 
+/// How long [`InputStore::SaturatedObjects`] takes to serve one chunk.
+const SATURATED_CHUNK_TIME: Duration = Duration::from_millis(20);
+
 /// The input of one workload.
 pub(crate) struct InputData {
     pub workload: Workload,
     state: Mutex<InputState>,
+    /// Held while a saturated store serves a chunk.
+    link: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Default)]
@@ -42,17 +47,18 @@ impl InputData {
         let is_poison =
             matches!(workload.chunk_fault, Some(ChunkFault::Poison | ChunkFault::Panics));
         let state = InputState { is_poison, ..InputState::default() };
-        Arc::new(Self { workload, state: Mutex::new(state) })
+        Arc::new(Self { workload, state: Mutex::new(state), link: tokio::sync::Mutex::default() })
     }
 
-    /// A copy that never changes, with the faulty chunk as it was before or after it was rewritten.
-    pub fn frozen(&self, is_rewritten: bool) -> Arc<Self> {
+    /// A copy for `workload` that never changes, with the faulty chunk as it was before or after it
+    /// was rewritten.
+    pub fn frozen(&self, workload: &Workload, is_rewritten: bool) -> Arc<Self> {
         let state = InputState { is_rewritten, is_poison: false, ..self.state.lock().clone() };
-        let mut workload = Workload { chunk_fault: None, ..self.workload.clone() };
+        let mut workload = Workload { chunk_fault: None, ..workload.clone() };
         if let SourceFormat::Zarr(change) = &mut workload.format {
             *change = None;
         }
-        Arc::new(Self { workload, state: Mutex::new(state) })
+        Arc::new(Self { workload, state: Mutex::new(state), link: tokio::sync::Mutex::default() })
     }
 
     /// Rewrites and restores the faulty chunk at the times that the workload gives.
@@ -156,7 +162,15 @@ impl Source for SimSource {
         let Self { data, world, .. } = self;
         world.random_delay(4 * world.scenario.store_ms).await;
         self.reach()?;
-        data.state.lock().reads += inputs.len() as u64;
+        if world.scenario.input_store == InputStore::SaturatedObjects {
+            for _ in inputs {
+                let _turn = data.link.lock().await;
+                tokio::time::sleep(SATURATED_CHUNK_TIME).await;
+                data.state.lock().reads += 1;
+            }
+        } else {
+            data.state.lock().reads += inputs.len() as u64;
+        }
         let fetch = |(input, into): (&Input, &mut [u8])| {
             let version = data.version(input.index[0]);
             match world.scenario.input_store {
@@ -193,7 +207,7 @@ impl Source for SimSource {
             let version = fetched.get(at).map_or_else(|| data.version(hour), |it| it.version);
             match world.scenario.input_store {
                 InputStore::Files => self.write_values(input, version, into),
-                InputStore::UncompressedObjects => {}
+                InputStore::UncompressedObjects | InputStore::SaturatedObjects => {}
                 InputStore::CompressedObjects => {
                     assert_eq!(stored.as_chunks().0[at], hour.to_ne_bytes(), "its own bytes");
                     self.write_values(input, version, into);
@@ -213,7 +227,7 @@ impl Source for SimSource {
     fn read_memory(&self, inputs: usize, _: u64) -> ReadMemory {
         let stored_stride_bytes = match self.world.scenario.input_store {
             InputStore::Files => return ReadMemory::default(),
-            InputStore::UncompressedObjects => None,
+            InputStore::UncompressedObjects | InputStore::SaturatedObjects => None,
             InputStore::CompressedObjects => Some(8),
         };
         let fetch = FetchMemory { stored_stride_bytes, heap_bytes: 0, requests: inputs as u32 };

@@ -51,6 +51,8 @@ pub enum FaultTarget {
     Actor,
     /// The node that last opened a slot.
     Leader,
+    /// The node that last began to lead a gang. That of a shared scan opens no slot.
+    GangLeader,
     /// The node that holds the newest lease.
     Coordinator,
     /// One node that is neither the leader nor the coordinator, if there is one.

@@ -12,7 +12,8 @@ use gridshift_runtime::Capacity;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
-    Fault, MetadataChange, SourceFormat, Workload, host::zarr::MetadataOnly, scenario::random::pick,
+    Fault, FaultKind, FaultTarget, MetadataChange, SourceFormat, Workload,
+    host::zarr::MetadataOnly, scenario::random::pick,
 };
 
 const KIB: u64 = 1 << 10;
@@ -61,6 +62,8 @@ pub enum InputStore {
     UncompressedObjects,
     /// Chunks are fetched into a buffer, and decoded from there.
     CompressedObjects,
+    /// Like `UncompressedObjects`, from a store that serves one chunk at a time and is the limit.
+    SaturatedObjects,
 }
 
 /// The local cache of each node.
@@ -160,6 +163,37 @@ impl Scenario {
             scenario.sequential_faults = Fault::draw_rolling_restart(rng);
             scenario.faults.truncate(pick(rng, [0, 1, 9]));
         }
+        scenario
+    }
+
+    /// Generates the random scenario of `seed`, but with several users who ask for different things
+    /// from one source, and so may share scans.
+    pub fn draw_with_shared_source(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
+        let (source, window_ms) = (scenario.workloads[0].clone(), pick(rng, [1, 300, 3000]));
+        let users = 0..rng.random_range(2..=4);
+        scenario.workloads = users.clone().map(|_| source.draw_on_same_source(rng)).collect();
+        let script = |workload| UserScript {
+            start: Duration::from_millis(1000 + rng.random_range(0..window_ms)),
+            workload,
+            interruption: rng.random_ratio(1, 4).then(|| Interruption {
+                workload,
+                after: Duration::from_millis(rng.random_range(0..2000)),
+                cancel: true,
+                wipe: rng.random(),
+            }),
+        };
+        scenario.users = users.map(script).collect();
+        if let Some(fault) = scenario.faults.first_mut().filter(|_| rng.random_ratio(1, 8)) {
+            fault.kind = FaultKind::DamageCache;
+        }
+        for fault in scenario.faults.iter_mut().filter(|it| it.target == FaultTarget::Leader) {
+            fault.target = FaultTarget::GangLeader;
+        }
+        scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
+        scenario = scenario.with_spare_memory(pick(rng, [0, MIB, 4 * MIB, 48 * MIB]));
+        let others = 0..scenario.other_sizes.len();
+        scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
         scenario
     }
 

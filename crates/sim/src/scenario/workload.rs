@@ -154,6 +154,23 @@ impl Workload {
         }
     }
 
+    /// Draws another request for the same hours and periods of the first workload's source.
+    pub(crate) fn draw_on_same_source(&self, rng: &mut impl Rng) -> Self {
+        let Self { tile, reduce, more_reductions, codec, .. } = Self::draw(rng);
+        let rows = rng.random_range(0..5)..rng.random_range(8..=self.grid.0);
+        let rows = rng.random::<bool>().then_some(rows);
+        Self {
+            input_of: Some(0),
+            rows,
+            tile,
+            reduce,
+            more_reductions,
+            codec,
+            reuse: true,
+            ..self.clone()
+        }
+    }
+
     /// Turns a reduction into a request with two or three branches, on enough hours that a
     /// batch has several rounds.
     pub(crate) fn add_branches(&mut self, rng: &mut impl Rng) {

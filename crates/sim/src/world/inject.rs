@@ -45,6 +45,7 @@ impl Fault {
         match self.target {
             FaultTarget::Actor => nodes.retain(|node| node.pid == actor),
             FaultTarget::Leader => nodes.retain(|node| node.pid == roles.leader),
+            FaultTarget::GangLeader => nodes.retain(|node| node.pid == log::gang_leader()),
             FaultTarget::Coordinator => nodes.retain(|node| node.pid == roles.coordinator),
             FaultTarget::Member => {
                 nodes.sort_by_key(|node| [roles.leader, roles.coordinator].contains(&node.pid));

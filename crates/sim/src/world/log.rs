@@ -26,6 +26,8 @@ pub(crate) struct RunLog {
     pub digest: Xxh3Default,
     /// The simulated time, and the process whose task is running.
     current: (Duration, Pid),
+    /// The process that last began to lead a gang.
+    gang_leader: Pid,
 }
 
 /// Clears this thread's record, for a new run.
@@ -43,6 +45,11 @@ pub(crate) fn begin() {
 pub(crate) fn enter(now: Duration, pid: Pid, task: u64) {
     LOG.with_borrow_mut(|log| log.current = (now, pid));
     digest([now.as_millis() as u64, task].map(u64::to_le_bytes).as_flattened());
+}
+
+/// The process that last began to lead a gang.
+pub(crate) fn gang_leader() -> Pid {
+    LOG.with_borrow(|log| log.gang_leader)
 }
 
 /// Records an event of the simulation's own, and writes it to the text log too.
@@ -102,6 +109,9 @@ impl<S: Subscriber> Layer<S> for EventCollector {
         if let Event::JobEnded { wall_s, .. } = &mut event {
             // It comes from the wall clock, so it would differ between replays.
             *wall_s = 0.0;
+        }
+        if let Event::LeaderStarted { .. } = event {
+            LOG.with_borrow_mut(|log| log.gang_leader = log.current.1);
         }
         push(SimEvent::Engine(event));
     }

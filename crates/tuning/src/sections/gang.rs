@@ -15,6 +15,9 @@ section! {
         /// A straggler is cleared only below this share, for hysteresis. Readers must also wait for
         /// nobody but suspects for this share of the time (journal 033).
         straggler_cleared_share: f64 = 0.5, 0.0..=1.0;
+        /// A window of straggler detection is at least this many times as long as the median owner
+        /// takes to acknowledge a frame (journal 068).
+        straggler_window_latencies: u32 = 2, 0..=100;
         /// Idle time is divided by this in straggler detection, so that a pause between
         /// sub-shuffles clears nobody, but a long rest does. A guess.
         straggler_idle_divisor: u32 = 32, 1..=10_000;

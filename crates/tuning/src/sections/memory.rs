@@ -28,6 +28,9 @@ section! {
         /// How often a waiting reservation checks whether it is first. Priorities change without
         /// notice. A guess.
         queue_poll_interval: Duration = millis(20), millis(1)..=secs(10);
+        /// How long a batch that has given its memory back waits for a job ahead of it to start. If
+        /// that job still lacks memory, the batch goes on (journal 068).
+        max_yield_time: Duration = secs(5), millis(1)..=secs(3600);
         /// How often a member checks for memory pressure, under which it spills. A guess.
         pressure_poll_interval: Duration = millis(50), millis(1)..=secs(10);
         /// How often the resident set size (RSS) is sampled while it is over half of the budget.

@@ -12,6 +12,7 @@ mod memory;
 mod quantile;
 mod reduce;
 mod scheduler;
+mod shared_scan;
 mod shuffle;
 mod store;
 mod timeouts;
@@ -37,6 +38,8 @@ sections! {
     client: ClientTuning,
     /// How the coordinator orders jobs and chooses gangs.
     scheduler: SchedulerTuning,
+    /// When the coordinator merges the sub-shuffles of several jobs into one scan.
+    shared_scan: SharedScanTuning,
     /// Membership, election, connections and the status page.
     cluster: ClusterTuning,
     /// Requests to file systems and object stores.

@@ -70,6 +70,9 @@ section! {
         /// Whether cached results serve the requests that they contain, and not only identical
         /// ones (journal 067).
         serves_contained: bool = true, false..=true;
+        /// Whether the sub-shuffles of several jobs are merged into one scan of their input. That
+        /// also needs `serves_contained` (journal 068).
+        shares_scans: bool = true, false..=true;
         /// The coordinator's memory for the descriptions of cached results. A usual one takes
         /// 3 KiB. A guess.
         description_index_bytes: u64 = 8 * MIB, 0..=GIB;

@@ -3,11 +3,15 @@
 //! Space is reserved before a result is written. The index is only a hint: leaders check what they
 //! find, so a wrong entry costs one failed copy or one needless shuffle (journal 013).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use gridshift_shuffle::{ResultDescription, Task};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::tuning;
+use tokio::time::Instant;
 
 use super::description_index::DescriptionIndex;
 use crate::coordinator::jobs::CacheCandidate;
@@ -33,6 +37,8 @@ pub(super) struct CacheIndex {
     /// Removed from the index, and still to be deleted from the store.
     evicted: Vec<CacheKey>,
     descriptions: DescriptionIndex,
+    /// When the result of a shared scan last could not be written.
+    write_failed_at: Option<Instant>,
 }
 
 impl CacheIndex {
@@ -43,6 +49,24 @@ impl CacheIndex {
     /// Larger results are not cached.
     pub fn max_result_bytes(&self) -> u64 {
         self.limit_bytes / tuning().scheduler.cached_result_divisor
+    }
+
+    /// The results of shared scans may be larger, since each stands for several jobs' results.
+    pub fn max_shared_result_bytes(&self) -> u64 {
+        self.limit_bytes / tuning().shared_scan.result_divisor
+    }
+
+    /// How much could be reserved by evicting all results that are not `in_use`.
+    pub fn reservable_bytes(&self, in_use: impl IntoIterator<Item = CacheKey>) -> u64 {
+        let in_use: BTreeSet<_> = in_use.into_iter().collect();
+        let results = in_use.iter().filter_map(|key| self.results.get(key));
+        self.limit_bytes.saturating_sub(results.map(|it| self.charged_bytes(it.bytes)).sum())
+    }
+
+    /// Frees the space that was reserved for a result which will not be written after all.
+    pub fn release(&mut self, key: CacheKey) {
+        self.remove(key);
+        self.evicted.push(key);
     }
 
     /// Whether a result can be copied from the cache.
@@ -75,6 +99,16 @@ impl CacheIndex {
     pub fn on_written(&mut self, key: CacheKey, bytes: u64) {
         self.remove(key);
         self.insert_as_newest(key, bytes, true);
+    }
+
+    /// The result of a shared scan could not be written, perhaps because the cache's volume is full.
+    pub fn on_write_failed(&mut self, now: Instant) {
+        self.write_failed_at = Some(now);
+    }
+
+    /// Whether a write has failed so recently that the next will probably fail too.
+    pub fn is_failing(&self, now: Instant) -> bool {
+        self.write_failed_at.is_some_and(|at| now - at < tuning().store.cache_pause_when_full)
     }
 
     /// Marks a result as just used.

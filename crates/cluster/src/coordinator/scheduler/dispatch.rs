@@ -58,6 +58,12 @@ impl Dispatcher {
         state.attempts.assign_priorities();
     }
 
+    /// An id that no other attempt has.
+    pub fn new_attempt_id(&mut self) -> AttemptId {
+        self.last_attempt_id = self.last_attempt_id.wrapping_add(1);
+        AttemptId(self.last_attempt_id)
+    }
+
     /// The thread that was sizing for `job` has ended, with no result if it failed.
     pub fn on_sized(&mut self, job: JobId, sized: Option<SizedSubShuffle>) {
         self.sizings.finish(job, sized);
@@ -106,7 +112,7 @@ impl DispatchRound<'_> {
             let pending = self.start_sub_shuffles(id, position);
             // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
             // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
-            let is_running = self.state.attempts.of_job(id).next().is_some();
+            let is_running = self.state.attempts.serving(id).next().is_some();
             if pending == Some(PendingReason::Resources)
                 && !(is_running && self.state.jobs.allows_backfill())
             {
@@ -347,8 +353,10 @@ impl DispatchRound<'_> {
             return Err(PendingReason::Priority);
         }
         offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
+        // A shared scan that took over another job's gang has not used up this job's turn.
+        let is_own_gang = |it: &RunningAttempt| !it.is_copy() && it.job() == next.job;
         let is_long = job.uncommitted() > tuning().scheduler.short_job_sub_shuffles
-            || state.attempts.of_job(next.job).any(|running| !running.is_copy());
+            || state.attempts.serving(next.job).any(|(_, running)| is_own_gang(running));
         gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
     }
 
@@ -381,12 +389,12 @@ impl DispatchRound<'_> {
         if let Reuse::Keep(key) = reuse {
             self.state.cache.describe(key, &task);
         }
-        self.dispatcher.last_attempt_id = self.dispatcher.last_attempt_id.wrapping_add(1);
-        let (id, record) = (AttemptId(self.dispatcher.last_attempt_id), self.job(next).record());
+        let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
         let local_cache = if reuse.needs_no_gang() { None } else { self.cache_placement(next) };
         let attempt = Attempt {
             id,
             job: next.job.0,
+            consumers: Vec::new(),
             task,
             dest: record.submission.dest.clone(),
             claim: record.claim,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridshift_shuffle::Progress;
 use gridshift_timing::Activity;
 use gridshift_tuning::tuning;
 use tokio::time::Instant;
@@ -25,13 +26,22 @@ pub(crate) struct JobTable {
     queue: FairQueue,
     /// The active jobs, first to last.
     order: Vec<JobId>,
+    /// How many jobs have been added.
+    arrivals: u64,
     actions: Vec<SchedulerAction>,
 }
 
 impl JobTable {
     pub(super) fn new(term: u64, queueing: Queueing) -> Self {
         let queue = FairQueue::new(queueing);
-        Self { term, jobs: BTreeMap::new(), queue, order: Vec::new(), actions: Vec::new() }
+        Self {
+            term,
+            jobs: BTreeMap::new(),
+            queue,
+            order: Vec::new(),
+            arrivals: 0,
+            actions: Vec::new(),
+        }
     }
 
     pub fn get(&self, id: JobId) -> Option<&Job> {
@@ -52,6 +62,11 @@ impl JobTable {
         &self.order
     }
 
+    /// How many jobs have been added so far.
+    pub(super) fn arrivals(&self) -> u64 {
+        self.arrivals
+    }
+
     pub(super) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
         self.jobs.get_mut(&id)
     }
@@ -67,6 +82,7 @@ impl JobTable {
     }
 
     pub(super) fn add(&mut self, job: Job) {
+        self.arrivals += 1;
         self.queue.add(job.id());
         self.jobs.insert(job.id(), job);
     }
@@ -79,9 +95,10 @@ impl JobTable {
     pub(super) fn end(&mut self, id: JobId, reason: EndReason, attempts: &mut AttemptTable) {
         let Some(job) = self.active_mut(id) else { return };
         job.end(reason);
-        let ids: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
-        for running in ids.into_iter().filter_map(|attempt| attempts.remove(attempt)) {
-            job.requeue(running.index(), running.progress.costs);
+        let spent = attempts.serving(id).map(|(index, it)| (index, it.progress_for(id).costs));
+        for (index, costs) in spent.collect::<Vec<_>>() {
+            attempts.withdraw(id, index);
+            job.requeue(index, costs);
         }
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
@@ -100,7 +117,7 @@ impl JobTable {
     pub(super) fn reorder(&mut self, attempts: &AttemptTable) {
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
-            let read: f64 = attempts.of_job(job.id()).map(|running| running.progress.done).sum();
+            let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
             let remaining = job.uncommitted() as f64 - tuning().scheduler.reading_share * read;
             let sub_shuffle_bytes = job.plan().mean_work_bytes();
             let remaining_bytes = remaining * sub_shuffle_bytes;
@@ -131,22 +148,19 @@ impl JobTable {
     /// Marks each job as running whose gang has the highest priority on some node. A gang that
     /// yields to others on all its nodes only waits, and cannot have caused a crash (journal 045).
     pub(super) fn mark_running_jobs(&mut self, attempts: &AttemptTable) {
-        let is_first_on = |running: &RunningAttempt, node| {
-            attempts
-                .on_node(node)
-                .all(|other| other.is_copy() || other.priority >= running.priority)
-        };
-        let gangs = attempts.iter().filter(|it| !it.is_copy() && !self.is_running(it.job()));
-        let first = gangs.filter(|it| it.gang.iter().any(|&node| is_first_on(it, node)));
-        for id in first.map(RunningAttempt::job).collect::<Vec<_>>() {
-            self.mark_running(id);
+        for running in attempts.iter().filter(|it| !it.is_copy()) {
+            for (id, _) in attempts.served_by(running) {
+                if !self.is_running(id) && attempts.has_turn(running) {
+                    self.mark_running(id);
+                }
+            }
         }
     }
 
     /// Tells each job's clock what the job is doing from `now` on.
     pub(super) fn update_clocks(&mut self, now: Instant, attempts: &AttemptTable) {
         for (&id, job) in &mut self.jobs {
-            let mut running = attempts.of_job(id).peekable();
+            let mut running = attempts.serving(id).map(|(_, running)| running).peekable();
             let phase = if running.peek().is_some() || job.is_ending() {
                 let is_committing = running.all(|it| it.is_copy() || it.progress.is_committing);
                 is_committing.then_some(Activity::Committing)
@@ -167,4 +181,18 @@ impl JobTable {
     pub(super) fn take_actions(&mut self) -> Vec<SchedulerAction> {
         std::mem::take(&mut self.actions)
     }
+}
+
+/// The progress of the sub-shuffles of `job` that are under way, by their indices. One whose shared
+/// scan has finished counts as read while it is copied.
+pub(super) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
+    let id = job.id();
+    let serving = attempts.serving(id).map(|(index, running)| (index, running.progress_for(id)));
+    let mut progress: BTreeMap<_, _> = serving.collect();
+    for index in job.scans().scanned() {
+        if attempts.server_of(id, index).is_some_and(RunningAttempt::is_copy) {
+            progress.entry(index).or_default().done = 1.0;
+        }
+    }
+    progress
 }

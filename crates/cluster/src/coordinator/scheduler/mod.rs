@@ -3,9 +3,10 @@
 //! ```text
 //!   event ─► update the tables ─► reconcile ─► commands for nodes, and actions
 //!                                    │
-//!      1. end the jobs that are complete      4. start what fits, in order (dispatch)
-//!      2. order the jobs (queue)              5. mark the jobs that now run
-//!      3. replace lost leaders (supervisor)   6. update the jobs' clocks
+//!      1. end the jobs that are complete      5. look for scans to merge (shared_scan)
+//!      2. order the jobs (queue)              6. mark the jobs that now run
+//!      3. replace lost leaders (supervisor)   7. update the jobs' clocks
+//!      4. start what fits, in order (dispatch)
 //! ```
 //!
 //! [`Scheduler::reconcile`] is a level-triggered reconciliation loop, as in a Kubernetes
@@ -23,6 +24,7 @@ mod gang;
 mod handle;
 mod job_table;
 mod queue;
+mod shared_scan;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -42,12 +44,14 @@ use self::{
     dispatch::Dispatcher,
     failover::{RecoveryWindow, adopt_attempts},
     gang::SizedSubShuffle,
-    job_table::JobTable,
+    job_table::{JobTable, progress_of},
+    shared_scan::{MergePlan, ScanMerger},
     supervisor::Supervisor,
 };
 pub(crate) use self::{
     gang::{GangDemand, SizingRequest},
     handle::SchedulerHandle,
+    shared_scan::MergeSearch,
 };
 use super::{
     faults::{Audience, FaultLog},
@@ -72,6 +76,8 @@ pub(crate) enum SchedulerAction {
     Size(SizingRequest),
     /// Compute cache keys, and call [`Scheduler::on_cache_keys`].
     ComputeCacheKeys(Vec<CacheKeyRequest>),
+    /// Look for sub-shuffles that can share a scan, and call [`Scheduler::on_merge_planned`].
+    PlanMerge(MergeSearch),
     /// Delete a result from the cache.
     Evict(CacheKey),
 }
@@ -91,6 +97,7 @@ struct ClusterState {
 pub(crate) struct Scheduler {
     state: ClusterState,
     dispatcher: Dispatcher,
+    merger: ScanMerger,
     /// Open after a failover, until the nodes have reported what they are running.
     recovery_window: RecoveryWindow,
     is_shutting_down: bool,
@@ -117,6 +124,7 @@ impl Scheduler {
                 faults: FaultLog::default(),
             },
             dispatcher: Dispatcher::new(timeouts, seed),
+            merger: ScanMerger::default(),
             recovery_window: RecoveryWindow::closed(timeouts),
             is_shutting_down: false,
             to_probe: Vec::new(),
@@ -140,8 +148,8 @@ impl Scheduler {
     }
 
     pub fn status(&self, now: Instant, id: JobId) -> Option<JobStatus> {
-        let running = self.state.attempts.of_job(id).map(|it| (it.index(), it.progress));
-        Some(self.state.jobs.get(id)?.status(now, &running.collect()))
+        let job = self.state.jobs.get(id)?;
+        Some(job.status(now, &progress_of(job, &self.state.attempts)))
     }
 
     /// All jobs in queue order, and then those that are ending.
@@ -213,7 +221,7 @@ impl Scheduler {
     pub fn on_saved_as_running(&mut self, id: JobId) {
         let ClusterState { jobs, attempts, .. } = &mut self.state;
         if jobs.get_mut(id).is_some_and(Job::on_saved_as_running) {
-            let gangs: Vec<_> = attempts.of_job(id).flat_map(|it| it.gang.clone()).collect();
+            let gangs: Vec<_> = attempts.serving(id).flat_map(|(_, it)| it.gang.clone()).collect();
             attempts.wake(gangs);
         }
     }
@@ -248,6 +256,14 @@ impl Scheduler {
                 job.set_cache_keys(keys);
             }
         }
+        self.reconcile(now);
+    }
+
+    /// A compute thread has ended a [`MergeSearch`], with a `plan` if it found one.
+    pub fn on_merge_planned(&mut self, now: Instant, plan: Option<MergePlan>) {
+        let plan = plan.filter(|_| !self.is_shutting_down);
+        self.merger.update_hosts(now, &self.state);
+        self.merger.on_planned(&mut self.state, &mut self.dispatcher, plan);
         self.reconcile(now);
     }
 
@@ -303,11 +319,8 @@ impl Scheduler {
                 self.reconcile(now);
             }
         }
-        // The same data would cause the same panic on any other node, so there is no retry.
-        if let Some(panic) = &report.fatal_error
-            && let Some(running) = self.state.attempts.get(report.attempt)
-        {
-            self.end_job(running.job(), EndReason::failed(panic));
+        if let Some(error) = &report.fatal_error {
+            Supervisor::new(&mut self.state, now).on_fatal_error(report.attempt, error);
         }
     }
 
@@ -315,12 +328,15 @@ impl Scheduler {
     fn assignments(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> CoordinatorCommand {
         let ClusterState { members, attempts, jobs, .. } = &self.state;
         let assigned = attempts.on_node(id).filter(|running| {
-            let must_wait = jobs.get(running.job()).is_some_and(Job::awaits_save);
+            let awaits_save = |(job, _)| jobs.get(job).is_some_and(Job::awaits_save);
+            let must_wait = attempts.served_by(running).any(awaits_save)
+                || self.merger.holds(running.attempt.id);
             !must_wait || running.is_copy() || known.contains(&running.attempt.id)
         });
         let assignments = assigned.clone().map(|running| {
             let gang = running.gang.iter().filter(|_| running.leader.id == id);
-            let retries = jobs.get(running.job()).map(|job| &job.record().retries);
+            let job = jobs.get(running.job()).filter(|_| !running.is_shared());
+            let retries = job.map(|job| &job.record().retries);
             Assignment {
                 attempt: running.attempt.id,
                 leader: running.leader.clone(),
@@ -394,7 +410,9 @@ impl Scheduler {
             return;
         }
         Supervisor::new(state, now).replace_lost_leaders();
+        self.merger.stop_useless_scans(now, state);
         self.dispatcher.dispatch(now, state);
+        self.merger.search(now, state);
         state.jobs.mark_running_jobs(&state.attempts);
         state.jobs.update_clocks(now, &state.attempts);
     }
@@ -410,6 +428,7 @@ impl Scheduler {
         let probes = self.to_probe.drain(..).map(SchedulerAction::Probe);
         let evictions = self.state.cache.take_evicted().into_iter().map(SchedulerAction::Evict);
         let others = self.state.jobs.take_actions().into_iter();
+        let others = others.chain(self.merger.take_search().map(SchedulerAction::PlanMerge));
         probes.chain(others).chain(self.dispatcher.take_actions()).chain(evictions).collect()
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 
 use gridshift_grid::{Dtype, Shard, Tile};
 use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
+use gridshift_reduce::OutputArray;
 use serde::{Deserialize, Serialize};
 
 use super::{array::ResultArray, decode::ChunkDecompressor, shard::ShardShape};
@@ -57,6 +58,24 @@ impl ZarrEncoder {
                 true => FileLayout::SubChunked(shape),
                 false if arrays[0].is_sharded() => FileLayout::OfTiles(shape),
                 false => FileLayout::Plain,
+            },
+        }
+    }
+
+    /// See [`ResultEncoder::for_cache`](crate::ResultEncoder::for_cache).
+    pub(crate) fn for_cache(&self, arrays: &[OutputArray]) -> Self {
+        let target = |(at, array): (usize, &OutputArray)| EncoderTarget {
+            path: at.to_string(),
+            dtype: array.dtype,
+            layers: array.layers,
+        };
+        Self {
+            codec: Codec::Zstd(1),
+            targets: arrays.iter().enumerate().map(target).collect(),
+            axes: self.axes.clone(),
+            files: match &self.files {
+                FileLayout::SubChunked(_) => FileLayout::Plain,
+                files => files.clone(),
             },
         }
     }

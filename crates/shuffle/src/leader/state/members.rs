@@ -263,7 +263,8 @@ impl Members {
         }
     }
 
-    /// The member that half of the gang, and at least two members, report as a straggler.
+    /// The member that half of the gang, and at least two members, report as a straggler. One
+    /// that is giving its cores to a job of higher priority is busy, and not slow.
     pub fn reported_straggler(&self) -> Option<NodeId> {
         let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
         for member in self.active() {
@@ -273,7 +274,11 @@ impl Members {
             }
         }
         let enough = (self.active().count() / 2).max(2);
-        self.active().map(|member| member.peer.id).find(|node| votes.get(node) >= Some(&enough))
+        let is_yielding = |member: &MemberState| {
+            member.report.as_ref().is_some_and(|it| it.is_behind_another_job)
+        };
+        let candidates = self.active().filter(|member| !is_yielding(member));
+        candidates.map(|member| member.peer.id).find(|node| votes.get(node) >= Some(&enough))
     }
 
     /// Counts this tick against `node`, and in favour of all others. Returns `node` once its

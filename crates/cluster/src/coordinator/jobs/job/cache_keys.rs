@@ -21,6 +21,18 @@ pub(crate) struct CacheCandidate {
     pub max_bytes: u64,
 }
 
+impl CacheCandidate {
+    /// The key and the size of the result of `task`, which has this `description`.
+    pub fn new(task: &Task, description: Option<&ResultDescription>) -> Self {
+        // Users choose much of what is hashed, so the hash must resist deliberate collisions.
+        let hash = digest(&SHA256, &task.recipe());
+        let key = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
+        let max_bytes =
+            task.max_result_bytes() + description.map_or(0, ResultDescription::stored_bytes);
+        Self { key: CacheKey(u128::from_be_bytes(*key)), max_bytes }
+    }
+}
+
 /// Whether a sub-shuffle is shared with other jobs through the cache.
 #[derive(Clone, Copy)]
 pub(crate) enum Cacheability {
@@ -40,10 +52,7 @@ impl Cacheability {
         if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
             return Self::NotCached;
         }
-        // Users choose much of what is hashed, so the hash must resist deliberate collisions.
-        let hash = digest(&SHA256, &task.recipe());
-        let key = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-        Self::CachedChannel(CacheCandidate { key: CacheKey(u128::from_be_bytes(*key)), max_bytes })
+        Self::CachedChannel(CacheCandidate::new(task, description))
     }
 
     pub fn candidate(self) -> Option<CacheCandidate> {

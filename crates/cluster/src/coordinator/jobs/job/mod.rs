@@ -5,6 +5,7 @@ mod backlog;
 mod cache_keys;
 mod clock;
 mod ending;
+mod scan_history;
 mod tally;
 
 use std::{
@@ -17,9 +18,13 @@ use gridshift_events::Event;
 use gridshift_runtime::NodeId;
 use gridshift_shuffle::{Attempt, CacheHits, Progress, ResultDescription};
 use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
+use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
-use self::{backlog::Backlog, cache_keys::Cacheability, clock::JobClock, tally::CommitTally};
+use self::{
+    backlog::Backlog, cache_keys::Cacheability, clock::JobClock, scan_history::ScanHistory,
+    tally::CommitTally,
+};
 pub(crate) use self::{
     cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch},
     ending::{EndReason, FenceResult},
@@ -79,6 +84,7 @@ pub(crate) struct Job {
     /// Set while a compute thread works out more cache keys.
     cache_keys_requested_at: Option<Instant>,
     cover_search: Option<CoverSearch>,
+    scans: ScanHistory,
     /// How often each node has failed as the leader of each uncommitted sub-shuffle.
     leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     clock: JobClock,
@@ -106,6 +112,7 @@ impl Job {
             cache_keys: CacheKeys::default(),
             cache_keys_requested_at: None,
             cover_search: None,
+            scans: ScanHistory::default(),
             leader_failures: BTreeMap::new(),
             clock: JobClock::new(now),
             pending: None,
@@ -177,7 +184,7 @@ impl Job {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.backlog.has_begun()
+        self.backlog.has_begun() || self.scans.has_joined()
     }
 
     /// The first sub-shuffle that is neither committed nor running, for this job or for another.
@@ -214,6 +221,7 @@ impl Job {
     /// An attempt at sub-shuffle `index` has ended without a manifest, after spending `costs`.
     pub fn requeue(&mut self, index: u64, costs: Costs) {
         self.backlog.requeue(index);
+        self.scans.on_requeued(index);
         Arc::make_mut(&mut self.tally).add_costs(costs);
     }
 
@@ -221,6 +229,7 @@ impl Job {
     pub fn commit(&mut self, index: u64, counts: Counts, valid: &[u64], costs: Option<Costs>) {
         Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
         self.leader_failures.remove(&index);
+        self.scans.on_committed(index);
         self.backlog.unlist(index);
     }
 
@@ -274,6 +283,46 @@ impl Job {
 
     pub fn set_cache_keys(&mut self, keys: CacheKeys) {
         (self.cache_keys, self.cache_keys_requested_at) = (keys, None);
+    }
+
+    // Shared scans.
+
+    pub fn scans(&self) -> &ScanHistory {
+        &self.scans
+    }
+
+    pub fn scans_mut(&mut self) -> &mut ScanHistory {
+        &mut self.scans
+    }
+
+    /// Whether sub-shuffle `index` may be computed by a shared scan. That of a resumed job may not:
+    /// only its own leader finds out whether DEST has it already.
+    pub fn may_share(&self, index: u64) -> bool {
+        let JobRecord { submission, claim, retries, .. } = &self.record;
+        submission.reuse
+            && submission.allows_feedback
+            && !submission.trace
+            && claim.is_some_and(|claim| claim.generation == 0)
+            && retries.spent(index) <= tuning().shared_scan.max_retries_spent
+            && self.scans.allows(index)
+            && !self.tally.contains(index)
+            && !self.has_listed_manifest(index)
+    }
+
+    /// The sub-shuffles that come next, in order. A few of them may be running or committed.
+    pub fn upcoming(&self) -> impl Iterator<Item = u64> {
+        self.backlog.upcoming(self.plan.physical.sub_shuffles())
+    }
+
+    /// Whether sub-shuffle `index` waits for a shared scan, or for another job's attempt.
+    pub fn is_awaited(&self, index: u64) -> bool {
+        self.backlog.is_awaited(index)
+    }
+
+    /// Leaves sub-shuffle `index` to the shared scan whose result will have this `key`.
+    pub fn join_scan(&mut self, index: u64, key: CacheKey) {
+        self.scans.on_joined();
+        self.await_other_job(index, key);
     }
 
     // Waiting.

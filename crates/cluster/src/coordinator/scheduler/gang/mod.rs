@@ -14,7 +14,8 @@ mod sizing_table;
 mod width;
 
 pub(super) use self::{
-    placement::{Offer, choose, least_loaded, offers},
+    placement::{Offer, choose, least_loaded, offers, offers_without},
+    sizing::typical_node,
     sizing_table::{SizingState, SizingTable},
 };
 pub(crate) use self::{

@@ -3,9 +3,9 @@
 //! Nodes enforce their budgets themselves. Admission only avoids promising the same space twice,
 //! so that a sub-shuffle waits at the coordinator, where it holds nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_runtime::{Capacity, NodeId};
+use gridshift_runtime::{AttemptId, Capacity, NodeId};
 use gridshift_shuffle::Sizing;
 use gridshift_tuning::tuning;
 
@@ -84,7 +84,7 @@ impl Offer {
 
     /// A job that `is_long` may not take the last of a busy node's space, which is kept for short
     /// jobs.
-    fn has_space(&self, sizing: &Sizing, width: usize, is_long: bool) -> bool {
+    pub fn has_space(&self, sizing: &Sizing, width: usize, is_long: bool) -> bool {
         let parts = tuning().scheduler.short_job_space_divisor;
         let usable = |bytes: u64| if is_long { bytes / parts * (parts - 1) } else { bytes };
         let mut total = self.allocated;
@@ -101,12 +101,24 @@ pub(in crate::coordinator::scheduler) fn offers(
     state: &ClusterState,
     position: usize,
 ) -> Vec<Offer> {
+    offers_without(state, position, &BTreeSet::new())
+}
+
+/// The [`offers`] as they would be if the `replaced` attempts were stopped.
+pub(in crate::coordinator::scheduler) fn offers_without(
+    state: &ClusterState,
+    position: usize,
+    replaced: &BTreeSet<AttemptId>,
+) -> Vec<Offer> {
     let mut machines: BTreeMap<usize, MachineLoad> = BTreeMap::new();
     let offer = |EligibleNode { id, capacity, machine, core_share }| {
         let machine_load = machines.entry(machine).or_default();
         machine_load.add_node(core_share);
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
-        for running in state.attempts.on_node(id).filter(|running| !running.is_copy()) {
+        for running in state.attempts.on_node(id) {
+            if running.is_copy() || replaced.contains(&running.attempt.id) {
+                continue;
+            }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             allocated += demand;
             if running.position <= position {

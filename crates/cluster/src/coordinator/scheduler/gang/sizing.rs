@@ -146,7 +146,7 @@ impl SizingRequest {
 }
 
 /// A node with this quantile of the memory of `nodes`, and their median scratch and threads.
-fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
+pub(crate) fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
     let quantile = |of: fn(&Capacity) -> u64, quantile: f64| {
         let mut values: Vec<u64> = nodes.iter().map(of).collect();
         values.sort_unstable();

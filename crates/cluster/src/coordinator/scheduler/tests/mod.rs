@@ -1,6 +1,7 @@
 //! How the scheduler shares a cluster, with nodes that do as they are told in no time.
 
 mod retries;
+mod shared_scans;
 mod unequal_nodes;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -150,6 +151,10 @@ impl TestCluster {
                 let keys = batch.iter().map(CacheKeyRequest::run).collect();
                 self.scheduler.on_cache_keys(Instant::now(), keys);
             }
+            SchedulerAction::PlanMerge(search) => {
+                let plan = search.run(|task| task.source.open(&OsStores, task.absent_chunks));
+                self.scheduler.on_merge_planned(Instant::now(), plan);
+            }
             SchedulerAction::Finalize(id) => {
                 self.scheduler.on_finalized(id);
                 self.ended.push(id.0);
@@ -175,16 +180,22 @@ async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {
 }
 
 async fn job_on(grid: &str, id: u64, user: &str, variable: u64, years: &str) -> Job {
-    let source = format!("synth://?years=1980..2024&grid={grid}&seed={variable}").parse().unwrap();
-    let request = RequestFlags {
+    job_asking(grid, id, user, variable, &yearly_p90(years)).await
+}
+
+fn yearly_p90(years: &str) -> RequestFlags {
+    RequestFlags {
         sel: vec![format!("time={years}").parse().unwrap()],
         chunks: ["time=year", "lat=75", "lon=75"].map(|rule| rule.parse().unwrap()).into(),
         reduce: vec!["quantile:0.9".parse().unwrap()],
         by: Some(Period::Year.into()),
         ..RequestFlags::default()
     }
-    .to_plan()
-    .unwrap();
+}
+
+async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &RequestFlags) -> Job {
+    let source = format!("synth://?years=1980..2024&grid={grid}&seed={variable}").parse().unwrap();
+    let request = flags.clone().to_plan().unwrap();
     let catalog = open_catalog(&OsStores, &source, &(&request).into()).await.unwrap();
     let plan = JobPlan::new(&*catalog, &request, &OsStores).unwrap();
     let dest = format!("/results/{id}").parse().unwrap();
