@@ -4,6 +4,8 @@ use gridshift_storage::FetchLimits;
 use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
+use crate::Priority;
+
 /// The smallest headroom, for budgets so small that half of them would be less.
 const MIN_HEADROOM_BYTES: u64 = 12 << 20;
 
@@ -57,9 +59,9 @@ impl Capacity {
 
     /// The limits on this node's requests to an object store, for a job of this `priority`. The
     /// connections' buffers may take half of the headroom.
-    pub fn fetch_limits(&self, priority: u32) -> FetchLimits {
+    pub fn fetch_limits(&self, priority: &Priority) -> FetchLimits {
         let max_requests = (self.headroom_bytes() / 2 / IDLE_CONNECTION_BYTES) as u32;
-        FetchLimits { priority, cores: self.threads, max_requests }
+        FetchLimits { priority: priority.shared_value(), cores: self.threads, max_requests }
     }
 
     /// How many frames the node may have sent and not had acknowledged.

@@ -31,6 +31,11 @@ impl Priority {
         self.value.load(Relaxed)
     }
 
+    /// The value, for crates below this one. It follows later changes.
+    pub(crate) fn shared_value(&self) -> Arc<AtomicU32> {
+        self.value.clone()
+    }
+
     pub(crate) fn is_same_job(&self, other: &Self) -> bool {
         self.job == other.job
     }

@@ -190,7 +190,7 @@ async fn fetch_misses(
     stride: usize,
 ) -> Result<FetchedRound> {
     let (source, reader) = (&*context.source, &context.sizing().reader);
-    let limits = context.budgets.capacity.fetch_limits(context.priority.get());
+    let limits = context.budgets.capacity.fetch_limits(&context.priority);
     if hits.iter().all(Option::is_none) {
         let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;
         return Ok(FetchedRound { buffer, chunks });
@@ -202,6 +202,7 @@ async fn fetch_misses(
     let mut misses = Vec::new();
     for ((input, into), hit) in inputs.chunks(1).zip(buffer.chunks_mut(stride)).zip(&mut hits) {
         if hit.is_none() {
+            let limits = limits.clone();
             misses.push(Ok(async move {
                 source.fetch(input, into, stride, limits).await.map(|mut it| *hit = it.pop())
             }));

@@ -155,7 +155,7 @@ impl RemoteReader {
     }
 
     async fn admit(&self) -> Option<RequestPermit> {
-        Some(self.traffic.admit(self.limits?).await)
+        Some(self.traffic.admit(self.limits.clone()?).await)
     }
 }
 

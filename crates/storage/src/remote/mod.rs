@@ -13,6 +13,8 @@ mod client;
 mod hedging;
 mod window;
 
+use std::sync::{Arc, atomic::AtomicU32};
+
 pub(crate) use self::{
     client::HedgingConnector,
     hedging::Hedging,
@@ -31,10 +33,11 @@ pub(crate) struct BucketTraffic {
 }
 
 /// How one caller's requests compete for the request window, and what its node can afford.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct FetchLimits {
-    /// Requests with a lower number are sent first.
-    pub priority: u32,
+    /// Requests with a lower number are sent first. It is read whenever the window has room, because
+    /// the numbers of running jobs change when another job arrives (journal 070).
+    pub priority: Arc<AtomicU32>,
     /// The cores that the node decodes on. More cores need more connections.
     pub cores: u32,
     /// The most requests that the node has memory for. A connection keeps its buffer when idle.
@@ -43,6 +46,6 @@ pub struct FetchLimits {
 
 impl Default for FetchLimits {
     fn default() -> Self {
-        Self { priority: 0, cores: 1, max_requests: 64 }
+        Self { priority: Arc::default(), cores: 1, max_requests: 64 }
     }
 }

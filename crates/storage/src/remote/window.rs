@@ -14,7 +14,14 @@
 //! would only lengthen that queue. So, as in TCP Vegas, the window shrinks while the mean delay is
 //! several times the shortest one seen.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use gridshift_tuning::tuning;
 use parking_lot::Mutex;
@@ -34,9 +41,7 @@ struct WindowState {
     size: f64,
     in_flight: u32,
     transferring: u32,
-    /// The requests that wait for a permit, by priority and then in order of arrival.
-    waiting: BTreeMap<(u32, u64), oneshot::Sender<RequestPermit>>,
-    arrivals: u64,
+    waiting: WaitingRequests,
     /// Since when too many bodies have been arriving at once, without a break.
     congested_since: Option<Instant>,
     /// When the window last lost its excess. `None` during slow start.
@@ -45,6 +50,50 @@ struct WindowState {
     delays: Option<(Duration, Duration)>,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
+}
+
+/// The requests that wait for a permit, in one queue for each caller. A priority may change while
+/// its requests wait, so they cannot be kept sorted by it.
+#[derive(Debug, Default)]
+struct WaitingRequests {
+    /// None of them is empty.
+    queues: Vec<CallerQueue>,
+    arrivals: u64,
+}
+
+/// The waiting requests that share one priority, each with its number in the order of arrival.
+#[derive(Debug)]
+struct CallerQueue {
+    priority: Arc<AtomicU32>,
+    requests: VecDeque<(u64, oneshot::Sender<RequestPermit>)>,
+}
+
+impl WaitingRequests {
+    fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    fn push(&mut self, priority: &Arc<AtomicU32>, grant: oneshot::Sender<RequestPermit>) {
+        self.arrivals += 1;
+        let request = (self.arrivals, grant);
+        match self.queues.iter_mut().find(|queue| Arc::ptr_eq(&queue.priority, priority)) {
+            Some(queue) => queue.requests.push_back(request),
+            None => self
+                .queues
+                .push(CallerQueue { priority: priority.clone(), requests: [request].into() }),
+        }
+    }
+
+    /// Removes the oldest of the requests whose priority is the best now.
+    fn pop(&mut self) -> Option<oneshot::Sender<RequestPermit>> {
+        let (at, queue) = (self.queues.iter_mut().enumerate())
+            .min_by_key(|(_, queue)| (queue.priority.load(Relaxed), queue.requests[0].0))?;
+        let (_, grant) = queue.requests.pop_front()?;
+        if queue.requests.is_empty() {
+            self.queues.swap_remove(at);
+        }
+        Some(grant)
+    }
 }
 
 /// The right to have one request in flight. Dropping it lets the next one start.
@@ -61,6 +110,7 @@ impl BucketTraffic {
         let (grant, granted) = oneshot::channel();
         {
             let mut state = self.window.0.lock();
+            state.waiting.push(&limits.priority, grant);
             state.limits = limits;
             if state.in_flight == 0
                 && state
@@ -71,9 +121,6 @@ impl BucketTraffic {
                 (state.last_trim, state.delays) = (None, None);
             }
             state.resize(0.0);
-            state.arrivals += 1;
-            let place = (limits.priority, state.arrivals);
-            state.waiting.insert(place, grant);
             state.grant(self);
         }
         granted.await.expect("a request leaves the queue only with a permit")
@@ -156,7 +203,7 @@ impl WindowState {
 
     fn grant(&mut self, traffic: &Arc<BucketTraffic>) {
         while self.in_flight < self.size as u32
-            && let Some((_, waiter)) = self.waiting.pop_first()
+            && let Some(waiter) = self.waiting.pop()
         {
             let permit = RequestPermit { traffic: Some(traffic.clone()), is_transferring: false };
             match waiter.send(permit) {
@@ -201,7 +248,14 @@ mod tests {
 
     use super::*;
 
-    const LIMITS: FetchLimits = FetchLimits { priority: 0, cores: 1, max_requests: 1000 };
+    fn ample_limits() -> FetchLimits {
+        FetchLimits { max_requests: 1000, ..FetchLimits::default() }
+    }
+
+    /// Limits that allow one request at a time.
+    fn one_request(priority: u32) -> FetchLimits {
+        FetchLimits { priority: Arc::new(priority.into()), cores: 1, max_requests: 1 }
+    }
 
     /// Sends 5,000 requests to a store that answers after `delay` over a link that carries one
     /// body in `transfer`. Returns the time taken, and the window at the end of the first half.
@@ -209,7 +263,7 @@ mod tests {
         let (traffic, link) = (Arc::<BucketTraffic>::default(), tokio::sync::Mutex::new(()));
         let (began, mut window) = (Instant::now(), 0);
         let request = |_| async {
-            let mut permit = traffic.admit(LIMITS).await;
+            let mut permit = traffic.admit(ample_limits()).await;
             sleep(delay).await;
             permit.reply_began(delay);
             let _link = link.lock().await;
@@ -239,7 +293,7 @@ mod tests {
     async fn the_window_stays_small_when_replies_wait_in_a_queue_before_they_begin() {
         let (traffic, link) = (Arc::<BucketTraffic>::default(), tokio::sync::Mutex::new(()));
         let request = |_| async {
-            let (mut permit, sent) = (traffic.admit(LIMITS).await, Instant::now());
+            let (mut permit, sent) = (traffic.admit(ample_limits()).await, Instant::now());
             let _link = link.lock().await;
             sleep(Duration::from_millis(2)).await;
             permit.reply_began(sent.elapsed());
@@ -252,7 +306,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_down_cuts_the_window_once_for_each_round_trip() {
         let traffic = Arc::<BucketTraffic>::default();
-        let _permit = traffic.admit(FetchLimits { cores: 10, ..LIMITS }).await;
+        let _permit = traffic.admit(FetchLimits { cores: 10, ..ample_limits() }).await;
         let sent = Instant::now();
         sleep(Duration::from_millis(60)).await;
         (0..9).for_each(|_| traffic.window.slow_down(sent));
@@ -264,10 +318,9 @@ mod tests {
     #[tokio::test]
     async fn the_best_priority_that_still_waits_goes_next() {
         let traffic = Arc::<BucketTraffic>::default();
-        let limits = |priority| FetchLimits { priority, cores: 1, max_requests: 1 };
-        let held = traffic.admit(limits(0)).await;
+        let held = traffic.admit(one_request(0)).await;
         let [mut early, mut gone, mut late] =
-            [5, 0, 1].map(|priority| Box::pin(traffic.admit(limits(priority))));
+            [5, 0, 1].map(|priority| Box::pin(traffic.admit(one_request(priority))));
         for waiter in [&mut early, &mut gone, &mut late] {
             assert!(poll!(waiter).is_pending());
         }
@@ -275,5 +328,22 @@ mod tests {
         assert!(poll!(&mut early).is_pending());
         drop(late.await);
         early.await;
+    }
+
+    #[tokio::test]
+    async fn a_priority_that_changes_applies_to_requests_that_already_wait() {
+        let (traffic, long_job) = (Arc::<BucketTraffic>::default(), one_request(0));
+        let held = traffic.admit(long_job.clone()).await;
+        let mut long = Box::pin(traffic.admit(long_job.clone()));
+        assert!(poll!(&mut long).is_pending());
+
+        long_job.priority.store(1, Relaxed);
+        let mut short = Box::pin(traffic.admit(one_request(0)));
+        assert!(poll!(&mut short).is_pending());
+        drop(held);
+
+        assert!(poll!(&mut long).is_pending());
+        drop(short.await);
+        long.await;
     }
 }
