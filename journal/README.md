@@ -74,3 +74,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [067](067-contained-requests.md) A result serves every request that it contains
 - [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
 - [069](069-the-local-cache.md) Input chunks on the nodes' disks
+- [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found

@@ -15,6 +15,12 @@ section! {
         /// The share of a sub-shuffle's work that counts as done once it is read. Finishing its
         /// tiles is the rest, so a long job does not pass short ones while it does that. A guess.
         reading_share: f64 = 0.75, 0.0..=1.0;
+        /// The work of a sub-shuffle whose input is probably in the local caches, as a share of its
+        /// work if it is not (journal 070).
+        cached_work_share: f64 = 0.2, 0.0..=1.0;
+        /// For how many sub-shuffles' inputs the queue remembers that they are probably cached. A
+        /// guess.
+        max_recent_inputs: usize = 1000, 0..=100_000;
         /// No gang is sought for a job behind this many that found none, so that a long queue
         /// costs little (journal 014).
         max_blocked_jobs: usize = 8, 1..=2000;

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_formats::{Catalog, ResultEncoder, Source, SourceArray, open_catalog};
+use gridshift_local_cache::{ArrayKey, ChunkKey};
 use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
@@ -114,6 +115,14 @@ impl JobPlan {
     /// The task of sub-shuffle `index`.
     pub fn task_at(&self, index: u64) -> Task {
         self.task(self.physical.sub_shuffle(index))
+    }
+
+    /// The local cache's keys of the first and the last input of sub-shuffle `index`, if it has any.
+    pub fn first_and_last_chunk(&self, index: u64) -> Option<[ChunkKey; 2]> {
+        let sub_shuffle = self.physical.sub_shuffle(index);
+        let array = ArrayKey::new(&self.arrays[sub_shuffle.stage].0.identity());
+        let last = sub_shuffle.inputs().checked_sub(1)?;
+        Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
     }
 
     /// The mean decoded input of a sub-shuffle.

@@ -98,6 +98,12 @@ impl Membership {
         with_cache.map(describe).collect()
     }
 
+    /// The size of all live nodes' local caches together.
+    pub fn local_cache_bytes(&self) -> u64 {
+        let budgets = self.nodes.values().map(|node| node.status.local_cache.budget_bytes);
+        budgets.fold(0, u64::saturating_add)
+    }
+
     /// `None` unless the node is live.
     pub fn peer(&self, id: NodeId) -> Option<&Peer> {
         Some(&self.nodes.get(&id)?.info.peer)

@@ -11,6 +11,7 @@ use super::{
     SchedulerAction,
     attempts::{AttemptTable, RunningAttempt},
     queue::{FairQueue, QueuedJob},
+    recent_inputs::RecentInputs,
 };
 use crate::{
     JobId, Queueing,
@@ -24,6 +25,7 @@ pub(crate) struct JobTable {
     term: u64,
     jobs: BTreeMap<JobId, Job>,
     queue: FairQueue,
+    recent_inputs: RecentInputs,
     /// The active jobs, first to last.
     order: Vec<JobId>,
     /// How many jobs have been added.
@@ -38,6 +40,7 @@ impl JobTable {
             term,
             jobs: BTreeMap::new(),
             queue,
+            recent_inputs: RecentInputs::default(),
             order: Vec::new(),
             arrivals: 0,
             actions: Vec::new(),
@@ -102,6 +105,7 @@ impl JobTable {
         }
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
+        self.recent_inputs.on_ended(&self.jobs[&id]);
         self.actions.push(SchedulerAction::Finalize(id));
     }
 
@@ -113,14 +117,16 @@ impl JobTable {
         }
     }
 
-    /// Sorts the active jobs by the work that each has left.
-    pub(super) fn reorder(&mut self, attempts: &AttemptTable) {
+    /// Sorts the active jobs by the work that each has left, given local caches of this total size.
+    pub(super) fn reorder(&mut self, attempts: &AttemptTable, local_cache_bytes: u64) {
+        self.recent_inputs.set_budget(local_cache_bytes);
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
             let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
             let remaining = job.uncommitted() as f64 - tuning().scheduler.reading_share * read;
             let sub_shuffle_bytes = job.plan().mean_work_bytes();
-            let remaining_bytes = remaining * sub_shuffle_bytes;
+            let remaining_bytes =
+                remaining * sub_shuffle_bytes * self.recent_inputs.work_share(job);
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
         });
         self.order = self.queue.order(queued.collect());

@@ -24,6 +24,7 @@ mod gang;
 mod handle;
 mod job_table;
 mod queue;
+mod recent_inputs;
 mod shared_scan;
 mod supervisor;
 #[cfg(test)]
@@ -405,7 +406,7 @@ impl Scheduler {
     fn reconcile(&mut self, now: Instant) {
         let state = &mut self.state;
         state.jobs.end_complete(&mut state.attempts);
-        state.jobs.reorder(&state.attempts);
+        state.jobs.reorder(&state.attempts, state.members.local_cache_bytes());
         if self.recovery_window.is_open() || self.is_shutting_down {
             return;
         }

@@ -1,5 +1,6 @@
 //! How the scheduler shares a cluster, with nodes that do as they are told in no time.
 
+mod cached_inputs;
 mod retries;
 mod shared_scans;
 mod unequal_nodes;
@@ -8,6 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_formats::open_catalog;
 use gridshift_grid::Period;
+use gridshift_local_cache::LocalCacheStatus;
 use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
@@ -37,6 +39,8 @@ struct TestCluster {
     scheduler: Scheduler,
     per_machine: u64,
     node: Capacity,
+    /// The size of each node's local cache, from its next heartbeat on.
+    local_cache_bytes: u64,
     /// In the order of their endings.
     ended: Vec<u64>,
     shuffles: usize,
@@ -58,6 +62,7 @@ impl TestCluster {
             scheduler,
             per_machine,
             node,
+            local_cache_bytes: 0,
             ended: Vec::new(),
             shuffles: 0,
             saved: Vec::new(),
@@ -74,7 +79,10 @@ impl TestCluster {
             memory_used_bytes: 0,
             scratch_used_bytes: 0,
             scratch_fault: None,
-            local_cache: gridshift_local_cache::LocalCacheStatus::default(),
+            local_cache: LocalCacheStatus {
+                budget_bytes: self.local_cache_bytes,
+                ..LocalCacheStatus::default()
+            },
             attempts,
             refusing: BTreeSet::new(),
         };

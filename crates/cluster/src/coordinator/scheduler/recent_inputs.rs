@@ -1,0 +1,63 @@
+//! A guess at which inputs the local caches hold, so that the queue can charge less for them.
+//!
+//! A job whose input is cached is several times shorter than one that reads the store, but their
+//! plans are equally large. Nodes do not report what they hold. So the coordinator assumes that the
+//! caches hold the inputs of the short jobs that ended last, as an LRU cache would. A wrong guess
+//! changes only the order of the jobs (journal 070).
+
+use std::collections::BTreeMap;
+
+use gridshift_local_cache::ChunkKey;
+use gridshift_tuning::tuning;
+
+use crate::{JobId, coordinator::jobs::Job};
+
+/// The input of one sub-shuffle, by its first and its last chunk.
+type InputKey = [ChunkKey; 2];
+
+/// The inputs that short jobs have read lately, up to the size of the local caches.
+#[derive(Default)]
+pub(super) struct RecentInputs {
+    /// The size of all nodes' local caches together.
+    budget_bytes: u64,
+    /// The inputs of each active, short job.
+    of_job: BTreeMap<JobId, Vec<InputKey>>,
+    /// For each input, its sequence number when it was last read, and its decoded size.
+    recent: BTreeMap<InputKey, (u64, u64)>,
+    last_sequence: u64,
+}
+
+impl RecentInputs {
+    pub fn set_budget(&mut self, budget_bytes: u64) {
+        self.budget_bytes = budget_bytes;
+    }
+
+    /// The work of `job` as a share of its work if nothing were cached.
+    pub fn work_share(&mut self, job: &Job) -> f64 {
+        let (settings, sub_shuffles) = (&tuning().scheduler, job.plan().physical.sub_shuffles());
+        if self.budget_bytes == 0 || sub_shuffles > settings.short_job_sub_shuffles {
+            return 1.0;
+        }
+        let keys = || (0..sub_shuffles).filter_map(|index| job.plan().first_and_last_chunk(index));
+        let inputs = self.of_job.entry(job.id()).or_insert_with(|| keys().collect());
+        let cached = inputs.iter().filter(|&key| self.recent.contains_key(key)).count();
+        1.0 - (1.0 - settings.cached_work_share) * cached as f64 / sub_shuffles.max(1) as f64
+    }
+
+    /// Forgets `job`. If it has committed everything, its inputs become the most recent.
+    pub fn on_ended(&mut self, job: &Job) {
+        let inputs = self.of_job.remove(&job.id()).filter(|_| job.uncommitted() == 0);
+        for key in inputs.into_iter().flatten() {
+            self.last_sequence += 1;
+            self.recent.insert(key, (self.last_sequence, job.plan().mean_input_bytes() as u64));
+        }
+        let mut used_bytes: u64 = self.recent.values().map(|&(_, bytes)| bytes).sum();
+        while (used_bytes > self.budget_bytes
+            || self.recent.len() > tuning().scheduler.max_recent_inputs)
+            && let Some((&oldest, &(_, bytes))) = self.recent.iter().min_by_key(|it| it.1)
+        {
+            self.recent.remove(&oldest);
+            used_bytes -= bytes;
+        }
+    }
+}

@@ -1,0 +1,3 @@
+# 070: Forty users, one archive
+
+Being measured.
