@@ -46,6 +46,8 @@ VARIANTS = {
     "cache-only": Variant(0.25, f"{CONTAINED_OFF},{SHARED_OFF}"),
     "contained-only": Variant(0, SHARED_OFF),
     "all-off": Variant(0, f"{CONTAINED_OFF},{SHARED_OFF}"),
+    # A year of this archive is so small that a long job gives each to one node.
+    "cache-wide-gangs": Variant(0.25, "scheduler.member_input_bytes=4MiB"),
     "baseline": Variant(is_baseline=True),
 }
 
