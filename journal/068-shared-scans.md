@@ -76,6 +76,8 @@ before the third arrived.
   latency. That gives 0 of 40. Nor does a node count as slow while it yields to another job. And the tests with a node that is ten times slower pass as they were.
   **It is rarer, and not gone.** `jobs_run_alone_whenever_a_chunk_changes_under_their_scan` fails on it, with seed 2 and the change at 9 s, while
   three jobs run alone on overlapping gangs. The cause there is not known. The test is left as it is.
+  One of this feature's own tests still excluded a node. Its log showed why: the readers' verdicts were formed while the node was yielding
+  to another job, and counted as soon as it had stopped. They now count only a peer timeout later.
 - **A deadlock**. A copy with the highest priority waited for memory that two rechunks
   held as their minimum. They had given back all else, and waited for the copy to start. A batch now yields for at most 5 s to one request.
   The cause was read from the log of seed 7159 with `--shared-source`. Other changes have since moved that seed's timing, so it no longer

@@ -44,6 +44,8 @@ pub(super) struct MemberState {
     exclusion: Option<ExclusionReason>,
     /// Whether its reads take so long that others repeat them.
     is_overdue: bool,
+    /// When it last reported that it was giving its cores to a job of higher priority.
+    last_yielded_at: Option<Instant>,
     /// The time for which it was reported as a straggler, less the time for which it was not.
     straggled_for: Duration,
     /// The owners that it could not reach, and when. It gets no batches while they own shards.
@@ -108,6 +110,7 @@ impl Members {
                 is_silent: false,
                 exclusion: None,
                 is_overdue: false,
+                last_yielded_at: None,
                 straggled_for: Duration::ZERO,
                 unreachable_owners: BTreeMap::new(),
                 lag: None,
@@ -152,6 +155,9 @@ impl Members {
         }
         for &batch in &report.reading {
             member.reading.entry(batch).or_insert(now);
+        }
+        if report.is_behind_another_job {
+            member.last_yielded_at = Some(now);
         }
         member.is_overdue &= !member.reading.is_empty();
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
@@ -264,8 +270,9 @@ impl Members {
     }
 
     /// The member that half of the gang, and at least two members, report as a straggler. One
-    /// that is giving its cores to a job of higher priority is busy, and not slow.
-    pub fn reported_straggler(&self) -> Option<NodeId> {
+    /// that is giving its cores to a job of higher priority is busy, and not slow. Readers judge
+    /// by the recent past, so their reports count only a peer timeout after that has ended.
+    pub fn reported_straggler(&self, now: Instant) -> Option<NodeId> {
         let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
         for member in self.active() {
             let stragglers = member.report.iter().flat_map(|report| &report.stragglers);
@@ -275,7 +282,7 @@ impl Members {
         }
         let enough = (self.active().count() / 2).max(2);
         let is_yielding = |member: &MemberState| {
-            member.report.as_ref().is_some_and(|it| it.is_behind_another_job)
+            member.last_yielded_at.is_some_and(|at| now - at < self.timeouts.peer())
         };
         let candidates = self.active().filter(|member| !is_yielding(member));
         candidates.map(|member| member.peer.id).find(|node| votes.get(node) >= Some(&enough))

@@ -247,7 +247,7 @@ impl Leader {
         let min_duration = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
             / tuning().gang.straggler_patience_divisor;
         if let Some(straggler) =
-            self.members.persistent_straggler(self.members.reported_straggler(), min_duration)
+            self.members.persistent_straggler(self.members.reported_straggler(now), min_duration)
         {
             self.members.straggler = Some(straggler);
             if self.progress().done < tuning().gang.max_reassigned_progress_share {
