@@ -82,6 +82,9 @@ its slot empty now also checks that its claim still exists, which costs one more
 That request moved the simulation's timing, and seed 3164 then showed a false alarm. A job failed because DEST was unreachable, and the next was planned from the
 relabelled source and rightly committed. The simulated user now restores the source after any failure, and the check itself is unchanged.
 
+A second reader found a wrong answer by reading. A file that is overwritten in place has its new version before it has its new bytes. The job that read it then
+failed, rightly, but its torn copy stayed in the cache for the next job. A file is now cached only in the version that the leader listed.
+
 ## Left open
 
 The scheduler does not know what is cached. A request whose input is all cached still queues for nodes behind jobs that only wait for the store: 6.9 s beside five cold ones, and 0.5 s alone.

@@ -14,7 +14,7 @@ import gridshift as python_api
 from support import MAIN_JOB, Cluster, chunk_hashes, gridshift
 from support.data.archives import chunk_path, weather, write
 from support.data.oracle import Request
-from support.faults import BadDisk, Proxy
+from support.faults import BadDisk, Held, Proxy
 from support.multi_user import MultiUserCluster
 from support.watch import is_cached_chunk, is_in_local_cache, resident_bytes, wait_until
 
@@ -329,3 +329,22 @@ def test_up_passes_the_option_on_and_a_smaller_cache_sheds_old_files(tmp_path):
 
     assert [hits("cold", "64MiB"), hits("warm", "64MiB")] == [0, DAYS]
     assert (hits("small", 100 * BLOCK_BYTES), files()) == (200, 200)
+
+
+def test_a_file_that_changed_while_it_was_read_is_not_cached(new_cluster, tmp_path):
+    """Its bytes could be half old and half new, under the new version."""
+    source = write(weather(800), tmp_path / "in", {"time": 1})
+    cluster, chunk, job = new_cluster(1, CACHE), chunk_path(source, 100), request(2019, 2019)
+    with Held(chunk) as held:
+        first = cluster.submit(source, tmp_path / "first", *job)
+        held.wait_for_reader()
+        wait_until(lambda: cluster.status(first)["wall_s"] > 2, "the versions to have been listed")
+        chunk.touch()
+    assert "has changed" in cluster.wait(first, status=1)["error"]
+    settle(cluster)
+
+    with Held(chunk) as held:
+        second = cluster.submit(source, tmp_path / "second", *job)
+        held.wait_for_reader()
+    assert cluster.wait(second)["local_cache_hits"] > 0
+    job.check(source, tmp_path / "second")

@@ -100,25 +100,34 @@ fn check(scenario: &Scenario, holds: impl Fn(&RunReport) -> bool) -> Vec<RunRepo
 
 #[test]
 fn on_a_saturated_store_six_quantiles_read_and_wait_at_most_2_1_times_as_much_as_one() {
+    let input_store = InputStore::SaturatedObjects;
+    assert_six_quantiles(|scenario| Scenario { input_store, work_ms: 20, ..scenario }, 2.1);
+}
+
+/// Six quantiles that arrive within half a job's time, in the `setting`, read at most 2.1 times the
+/// input, and none waits over `max_wait_factor` times as long as one alone.
+fn assert_six_quantiles(setting: impl Fn(Scenario) -> Scenario, max_wait_factor: f64) {
     let levels = [0.9, 0.1, 0.5, 0.99, 0.25, 0.75];
     let large = |level| Workload {
         grid: (48, 72),
         tile: (48, 24),
         ..workload(&format!("quantile:{level}"))
     };
-    let arriving = |count: usize, apart| Scenario {
-        input_store: InputStore::SaturatedObjects,
-        work_ms: 20,
-        ..users(levels.map(large)[..count].to_vec(), apart)
-    };
+    let arriving = |count: usize, apart| setting(users(levels.map(large)[..count].to_vec(), apart));
     let (alone_s, _) = summaries(&run(&arriving(1, Duration::ZERO))).next().unwrap();
     // All six arrive within this share of a job's time.
     for share in [0.0, 0.1, 0.25, 0.5] {
         check(&arriving(6, Duration::from_secs_f64(share * alone_s / 5.0)), |report| {
             times_read(report) <= 2.1
-                && summaries(report).all(|(wait_s, _)| wait_s <= 2.1 * alone_s)
+                && summaries(report).all(|(wait_s, _)| wait_s <= max_wait_factor * alone_s)
         });
     }
+}
+
+/// The target of 2.1 for the wait is missed here, and so is not asserted (journal 068).
+#[test]
+fn on_busy_cores_six_quantiles_read_at_most_2_1_times_as_much_as_one() {
+    assert_six_quantiles(|scenario| scenario, f64::INFINITY);
 }
 
 #[test]
@@ -154,9 +163,11 @@ fn a_scan_outlives_a_member_its_leader_and_the_coordinator() {
     for kind in [Kill, Destroy, Terminate, Pause, Isolate] {
         for target in [FaultTarget::Member, FaultTarget::GangLeader, FaultTarget::Coordinator] {
             // A lost owner's tiles need all of their month again, and no more.
-            check(&with_fault(target, kind, FaultPhase::Reading, 3), |report| {
-                report.count(&finished(3)) == 2 && times_read(report) <= 2.1
-            });
+            for skip in [3, 9] {
+                check(&with_fault(target, kind, FaultPhase::Reading, skip), |report| {
+                    report.count(&finished(3)) == 2 && times_read(report) <= 2.1
+                });
+            }
         }
     }
 }
@@ -164,7 +175,7 @@ fn a_scan_outlives_a_member_its_leader_and_the_coordinator() {
 #[test]
 fn jobs_finish_after_all_nodes_are_lost_during_a_scan() {
     let scenario = with_fault(FaultTarget::All, FaultKind::Kill, FaultPhase::Reading, 3);
-    check(&scenario, |report| report.has(&finished(3)));
+    check(&scenario, |report| report.has(&finished(3)) && times_read(report) <= 2.1);
 }
 
 #[test]

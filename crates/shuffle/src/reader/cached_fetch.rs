@@ -6,8 +6,8 @@
 //!
 //! The leader lists every input's version when the attempt starts, and commits only what was read in
 //! those versions. A hit is used only if it has that version. So it is exactly what an uncached read
-//! would have had to return, and it costs the store no request. Only a round that has hits asks the
-//! leader, so a cold read does not wait for the listing.
+//! would have had to return, and it costs the store no request. A cold read of an object store does not
+//! ask the leader, and so does not wait for the listing.
 
 use std::{ops::AddAssign, sync::Arc};
 
@@ -91,7 +91,7 @@ impl CachedFetch {
         let key = |(&number, input): (&u32, &Input)| {
             (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))
         };
-        let keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
+        let mut keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
         let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
         let hits = self.current_hits(context, numbers, &mut lookups).await;
         let round = if self.is_blocking {
@@ -102,6 +102,9 @@ impl CachedFetch {
             fetch_misses(context, &inputs, hits, buffer, stride).await?
         };
 
+        if self.is_blocking {
+            self.skip_changed_files(context, numbers, &round.chunks, &mut keys, &lookups).await;
+        }
         let fetched = round.chunks.iter().zip(round.buffer.chunks(stride));
         let copies = keys.into_iter().zip(lookups).zip(fetched).filter_map(
             |((key, lookup), (chunk, bytes))| {
@@ -148,11 +151,7 @@ impl CachedFetch {
         if !lookups.iter().any(|lookup| matches!(lookup, CacheLookup::Hit { .. })) {
             return hits;
         }
-        let request = LookUpVersions { attempt: context.attempt.id, inputs: numbers.to_vec() };
-        let (leader, _) = self.leader.borrow().clone();
-        let listed =
-            request.call(context.scope.host(), &leader.address, context.worker.timeouts.peer());
-        let listed = listed.await.ok().flatten().unwrap_or_default();
+        let listed = self.listed_versions(context, numbers).await;
         for ((lookup, hit), listed) in lookups.iter_mut().zip(&mut hits).zip(listed) {
             match *lookup {
                 CacheLookup::Hit { version, len }
@@ -167,6 +166,34 @@ impl CachedFetch {
         }
         context.report_state.pending().cache_hits += total;
         hits
+    }
+
+    /// Takes out the `keys` of the `chunks` that were read in another version than the leader has
+    /// listed. A file that is being overwritten in place has its new version before it has all of its
+    /// new bytes. This job will fail, but the next one must not find those bytes under that version.
+    async fn skip_changed_files<K>(
+        &self,
+        context: &AttemptContext,
+        numbers: &[u32],
+        chunks: &[FetchedChunk],
+        keys: &mut [Option<K>],
+        lookups: &[CacheLookup],
+    ) {
+        if lookups.iter().any(|it| matches!(it, CacheLookup::Wanted | CacheLookup::Damaged)) {
+            let listed = self.listed_versions(context, numbers).await;
+            for (at, (key, chunk)) in keys.iter_mut().zip(chunks).enumerate() {
+                key.take_if(|_| listed.get(at) != Some(&chunk.version));
+            }
+        }
+    }
+
+    /// The versions that the leader has listed for the inputs `numbers`. Empty if it does not answer.
+    async fn listed_versions(&self, context: &AttemptContext, numbers: &[u32]) -> Vec<Version> {
+        let request = LookUpVersions { attempt: context.attempt.id, inputs: numbers.to_vec() };
+        let (leader, _) = self.leader.borrow().clone();
+        let listed =
+            request.call(context.scope.host(), &leader.address, context.worker.timeouts.peer());
+        listed.await.ok().flatten().unwrap_or_default()
     }
 }
 

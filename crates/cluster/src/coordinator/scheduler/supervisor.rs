@@ -215,7 +215,7 @@ impl<'a> Supervisor<'a> {
         if running.is_shared()
             && (running.gang.is_empty() || running.epoch + 1 >= tuning().shared_scan.max_leaders)
         {
-            return shared_scan::fail(self.state, id, "its leaders were lost");
+            return shared_scan::abandon(self.state, id, "its leaders were lost");
         }
         let job = jobs.get(running.job()).filter(|_| !running.is_shared());
         let has_failed = |node| job.is_some_and(|it| it.leader_failures(running.index(), node) > 0);

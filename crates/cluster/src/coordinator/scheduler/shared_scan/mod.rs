@@ -79,8 +79,16 @@ pub(super) fn finish(state: &mut ClusterState, id: AttemptId, costs: Costs, kept
 
 /// Stops the shared scan `id` because of `error`. Each of its consumers then runs alone.
 pub(super) fn fail(state: &mut ClusterState, id: AttemptId, error: &str) {
+    if let Some(key) = state.attempts.get(id).and_then(RunningAttempt::cache_key) {
+        state.cache.release(key);
+    }
+    abandon(state, id, error);
+}
+
+/// Like [`fail`], but leaves the scan's files for eviction to remove later. A coordinator that has
+/// lost a gang may itself be the one that is cut off, and its successor may see the scan through.
+pub(super) fn abandon(state: &mut ClusterState, id: AttemptId, error: &str) {
     let Some((scan, consumers)) = stop(state, id) else { return };
-    release(state, &scan);
     let label = scan.attempt.task.sub_shuffle.label.clone();
     Event::SharedScanFailed { label, error: error.to_owned() }.emit();
     for (job, index) in consumers {
