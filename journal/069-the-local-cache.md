@@ -80,7 +80,7 @@ The promise check's first run with local caches found a fault that has nothing t
 and with it the abort record, and committed another request there. The owners then staged 18 files, found their slot empty, and left them. An owner that finds
 its slot empty now also checks that its claim still exists, which costs one more request for each shard, in the background.
 That request moved the simulation's timing, and seed 3164 then showed a false alarm. A job failed because DEST was unreachable, and the next was planned from the
-relabelled source and rightly committed. The simulated user now restores the source after any failure, and the check itself is unchanged.
+relabelled source and rightly committed. The simulated user now restores the source after any failure if the result has no time coordinate, and the check itself is unchanged.
 
 A second reader found a wrong answer by reading. A file that is overwritten in place has its new version before it has its new bytes. The job that read it then
 failed, rightly, but its torn copy stayed in the cache for the next job. A file is now cached only in the version that the leader listed.

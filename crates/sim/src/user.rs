@@ -55,8 +55,12 @@ impl User {
             let status = self.watch(self.submit(workload).await, workload).await;
             let Some(error) = status.error else { return };
             // A job that was planned from a redefined source could rightly commit, and the bucket
-            // would take that for a broken promise. So the user restores it after any failure.
-            self.sim.bucket.restore_metadata(self.sim.world.now());
+            // would take that for a broken promise. That needs a result without a time coordinate,
+            // since a resume is refused if the coordinate in DEST differs.
+            let asked = &self.sim.world.scenario.workloads[workload];
+            if asked.reduce.is_some() && asked.by.is_none() {
+                self.sim.bucket.restore_metadata(self.sim.world.now());
+            }
             if error.contains("was committed\n") {
                 self.sim.bucket.wipe(&self.dest);
             }

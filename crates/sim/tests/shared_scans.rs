@@ -114,7 +114,7 @@ fn assert_six_quantiles(setting: impl Fn(Scenario) -> Scenario, max_wait_factor:
         ..workload(&format!("quantile:{level}"))
     };
     let arriving = |count: usize, apart| setting(users(levels.map(large)[..count].to_vec(), apart));
-    let (alone_s, _) = summaries(&run(&arriving(1, Duration::ZERO))).next().unwrap();
+    let (alone_s, _) = summaries(&run(&arriving(1, Duration::ZERO))).next().expect("it ends");
     // All six arrive within this share of a job's time.
     for share in [0.0, 0.1, 0.25, 0.5] {
         check(&arriving(6, Duration::from_secs_f64(share * alone_s / 5.0)), |report| {
