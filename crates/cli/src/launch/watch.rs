@@ -18,8 +18,7 @@ pub async fn wait_until_stopped(node: &NodeStatus) {
     let mut backoff = PollBackoff::default();
     loop {
         let alive = if is_local {
-            // The link is missing too for a process that has ended and is not yet reaped.
-            std::fs::read_link(format!("/proc/{}/exe", node.pid)).is_ok()
+            is_running(node.pid)
         } else {
             let connected =
                 timeout(tuning().client.probe_timeout, TcpStream::connect(&node.address));
@@ -30,6 +29,14 @@ pub async fn wait_until_stopped(node: &NodeStatus) {
         }
         backoff.pause().await;
     }
+}
+
+/// Whether the process `pid` exists and is no zombie. One that is still exiting counts as running,
+/// since it holds its files and locks until the end.
+fn is_running(pid: u32) -> bool {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    // The state follows the command's name, which is in parentheses and may contain any character.
+    stat.rsplit_once(") ").is_some_and(|(_, state)| !state.starts_with(['Z', 'X']))
 }
 
 /// The cluster's status, if it answers at the first try.
