@@ -87,4 +87,4 @@ failed, rightly, but its torn copy stayed in the cache for the next job. A file 
 
 ## Left open
 
-The scheduler does not know what is cached. A request whose input is all cached still queues for nodes behind jobs that only wait for the store: 6.9 s beside five cold ones, and 0.5 s alone.
+The scheduler does not know what is cached. A request whose input is all cached still queues for nodes behind jobs that only wait for the store: 6.9 s beside five cold ones, and 0.5 s alone. [Journal 070](070-one-archive.md) fixes that.
