@@ -83,7 +83,9 @@ That request moved the simulation's timing, and seed 3164 then showed a false al
 relabelled source and rightly committed. The simulated user now restores the source after any failure if the result has no time coordinate, and the check itself is unchanged.
 
 A second reader found a wrong answer by reading. A file that is overwritten in place has its new version before it has its new bytes. The job that read it then
-failed, rightly, but its torn copy stayed in the cache for the next job. A file is now cached only in the version that the leader listed.
+failed, rightly, but its torn copy stayed in the cache for the next job. A file is now cached only in the version that the leader listed,
+so a cold read of files waits for that listing. This narrows the race and does not close it: the listing too can fall within the one `write` call. The job then
+commits torn bytes, with or without a cache. `docs/guarantees.md` says so.
 
 ## Left open
 
