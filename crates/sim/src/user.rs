@@ -130,6 +130,7 @@ impl User {
 
     fn on_final_status(&self, status: &JobStatus, workload: usize) {
         log::record(SimEvent::UserTold(status.state));
+        log::record(SimEvent::UserToldBytesSent(status.bytes_sent));
         let error = status.error.as_deref().unwrap_or_default();
         match status.state {
             JobState::Committed => self.sim.bucket.auditor.lock().succeed(&self.dest, workload),

@@ -62,6 +62,8 @@ pub enum SimEvent {
     ProgressRegressed,
     /// A user was told the final state of a job.
     UserTold(JobState),
+    /// With its final state, a user was told how many bytes a job sent between nodes.
+    UserToldBytesSent(u64),
 }
 
 /// A named predicate on events. [`pattern!`](crate::pattern) makes one from a Rust pattern.

@@ -33,3 +33,30 @@ fn shards_whose_bounds_miss_are_sent_again() {
     let scenario = three_branches(Workload { pattern: ValuePattern::Adversarial, ..p90() }, &[]);
     check(&scenario, |report| uses_every_branch(report) && report.has(&missed));
 }
+
+/// What is sent depends on how soon bounds arrive, so the limit is checked here, in simulated time.
+#[test]
+fn branches_send_at_most_1_1_times_what_they_send_apart() {
+    let sent_bytes = |reductions: &[&str]| {
+        let mut more_reductions: Vec<_> = reductions.iter().map(|it| Reduction::of(it)).collect();
+        let reduce = Some(more_reductions.remove(0));
+        let workload = Workload { hours: 8760, tile: (12, 12), reduce, more_reductions, ..p90() };
+        let report =
+            run(&Scenario { nodes: 3, ..scenario(workload, &[]) }.with_spare_memory(4 << 20));
+        assert!(report.violation.is_none(), "{:?}", report.violation);
+        let sent = report.events.iter().find_map(|(_, event)| match event {
+            UserToldBytesSent(bytes) => Some(*bytes),
+            _ => None,
+        });
+        sent.expect("the job has ended") as f64
+    };
+    let p90_and_mean: [&[&str]; 2] = [&["quantile:0.9", "mean"]; 2];
+    let quantiles =
+        [&["quantile:0.1,0.5,0.9"][..], &["quantile:0.1", "quantile:0.5", "quantile:0.9"]];
+    for [together, apart] in [p90_and_mean, quantiles] {
+        let sent_apart: f64 = apart.iter().map(|&alone| sent_bytes(&[alone])).sum();
+        let ratio = sent_bytes(together) / sent_apart;
+        println!("{together:?}: {ratio}");
+        assert!(ratio <= 1.1, "{together:?} sent {ratio} times as much as apart");
+    }
+}
