@@ -69,4 +69,4 @@ The simulation draws such requests for even seeds from 4,000, so older seeds kee
 ## A test that depended on the machine's load
 
 The test with real nodes asserted the limit of 1.1 on the bytes sent, and failed once at 1.106 during a full test run. Probably bounds arrived later on the busy
-machine, so that more was sent unfiltered. The simulation now asserts 1.1 (it gives 0.94 and 0.68), and the test with real nodes only that readers still filter.
+machine, so that more was sent unfiltered. The simulation now asserts 1.1 (it gives 0.94 and 0.68), and the test with real nodes 1.4, which is below the 1.66 of three quantiles without filtering.

@@ -39,4 +39,5 @@ def test_branches_filter_and_give_the_same_bytes_as_apart(tmp_path, new_cluster,
         assert together[name].values.tobytes() == expected.tobytes()
         assert np.array_equal(together["t2m_count"], alone[0][1]["t2m_count"])
     # How soon bounds arrive depends on the machine's load. The simulation checks the limit of 1.1.
-    assert sent <= 2 * sent_apart
+    # Without filtering, three quantiles would send 1.66 times as much as apart (journal 064).
+    assert sent <= 1.4 * sent_apart
