@@ -101,15 +101,11 @@ impl Job {
 
     fn tile(&self) -> Tile {
         let hours = (!self.op.is_empty()).then(|| vec![HOURS]);
-        Tile {
-            region: Region(self.in_axis_order(vec![0..HOURS, 0..self.side, 0..self.side])),
-            chunk_shape: self.in_axis_order(vec![
-                hours.as_ref().map_or(HOURS, |_| 1),
-                self.side,
-                self.side,
-            ]),
-            groups: self.in_axis_order(vec![hours, None, None]),
-        }
+        Tile::new(
+            Region(self.in_axis_order(vec![0..HOURS, 0..self.side, 0..self.side])),
+            self.in_axis_order(vec![hours.clone(), None, None]),
+            self.in_axis_order(vec![hours.as_ref().map_or(HOURS, |_| 1), self.side, self.side]),
+        )
     }
 
     /// Each chunk's region and its piece of the tile: a season with noise, 1% missing, in random order.

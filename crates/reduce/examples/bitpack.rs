@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 fn cost(exchange: &Arc<dyn Exchange>, dtype: Dtype, values: &[u8]) -> [f64; 3] {
     let elements = (values.len() / dtype.bytes()) as u64;
     let region = Region(vec![0..1, 0..elements]);
-    let tile = Tile { region: region.clone(), groups: vec![None; 2], chunk_shape: region.shape() };
+    let tile = Tile::new(region.clone(), vec![None; 2], region.shape());
     let mut block =
         vec![0; exchange.costs(&tile).values.unwrap_or_default().bytes(elements, 1) as usize];
     let chunks = [Chunk { region: &region, bytes: values }];

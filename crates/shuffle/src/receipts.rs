@@ -260,7 +260,7 @@ mod tests {
     fn finish(hours: u64) -> TileCounts {
         let region = Region(vec![0..hours, 0..1, 0..2]);
         let (chunk_shape, groups) = (vec![1, 1, 2], vec![Some(vec![hours]), None, None]);
-        let tile = Tile { region: region.clone(), chunk_shape, groups };
+        let tile = Tile::new(region.clone(), groups, chunk_shape);
         let exchange = Computation::new(&Encoding::plain(Dtype::F32), &[Reduction::of("max")])
             .exchange(ExchangeOptions::default());
         let values = vec![1.0_f32; region.elements() as usize];

@@ -61,6 +61,22 @@ pub struct Tile {
     pub groups: Vec<Option<Vec<u64>>>,
     /// The shape of the tile's result chunk on each source axis, padded as Zarr stores it.
     pub chunk_shape: Vec<u64>,
+    /// The tile's other groupings, if its stage aggregates in more than one way. The region of a
+    /// grouping is the part of its input that it reduces: source elements, or the cells of an
+    /// earlier grouping.
+    pub further: Vec<Tile>,
+}
+
+impl Tile {
+    /// A tile that has one grouping.
+    pub fn new(region: Region, groups: Vec<Option<Vec<u64>>>, chunk_shape: Vec<u64>) -> Self {
+        Self { region, groups, chunk_shape, further: Vec::new() }
+    }
+
+    /// The grouping with this `number`. Number 0 is the tile itself.
+    pub fn grouping(&self, number: usize) -> &Self {
+        number.checked_sub(1).map_or(self, |further| &self.further[further])
+    }
 }
 
 /// A Zarr shard: the tiles that are stored in one file of each result array. All of them have the

@@ -104,11 +104,11 @@ impl SubShuffle {
     /// The tile with this number.
     pub fn tile(&self, tile: u32) -> Tile {
         let point = self.tile_point(tile);
-        Tile {
-            region: Region(self.along(&point, AxisSlice::tile).collect()),
-            groups: self.along(&point, AxisSlice::group_lengths).collect(),
-            chunk_shape: self.along(&point, AxisSlice::chunk_length).collect(),
-        }
+        Tile::new(
+            Region(self.along(&point, AxisSlice::tile).collect()),
+            self.along(&point, AxisSlice::group_lengths).collect(),
+            self.along(&point, AxisSlice::chunk_length).collect(),
+        )
     }
 
     /// The number of shards.
@@ -185,15 +185,11 @@ impl SubShuffle {
                 |groups| start..start + groups.iter().sum::<u64>(),
             )
         };
-        Tile {
-            region: Region(self.slices.iter().zip(&groups).map(indices).collect()),
+        Tile::new(
+            Region(self.slices.iter().zip(&groups).map(indices).collect()),
             groups,
-            chunk_shape: self
-                .slices
-                .iter()
-                .map(|slice| slice.chunk_length(slice.longest_tile()))
-                .collect(),
-        }
+            self.slices.iter().map(|slice| slice.chunk_length(slice.longest_tile())).collect(),
+        )
     }
 
     fn volume(&self, measure: impl Fn(&AxisSlice) -> u64) -> u64 {

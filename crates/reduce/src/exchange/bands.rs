@@ -25,7 +25,7 @@ use crate::{BlockSet, Error, TileCounts};
 /// use gridshift_reduce::*;
 ///
 /// let region = Region(vec![0..4]);
-/// let tile = Tile { region: region.clone(), groups: vec![None], chunk_shape: vec![4] };
+/// let tile = Tile::new(region.clone(), vec![None], vec![4]);
 /// let encoding = Encoding::plain(Dtype::U8);
 /// let exchange = Computation::new(&encoding, &[]).exchange(ExchangeOptions::default());
 /// let chunks = [Chunk { region: &region, bytes: &[7, 0, 8, 9] }];

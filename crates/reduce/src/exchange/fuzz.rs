@@ -18,7 +18,7 @@ const CELLS: u64 = 3;
 fn compressed_blocks() {
     let region = Region(vec![0..1, 0..700]);
     let groups = vec![Some(vec![1]), None];
-    let tile = Tile { region: region.clone(), groups, chunk_shape: region.shape() };
+    let tile = Tile::new(region.clone(), groups, region.shape());
     let plain = [Dtype::U8, Dtype::I16, Dtype::F32, Dtype::F64].map(|dtype| (dtype, &[][..]));
     let composite = [(Dtype::F32, &[Reduction::of("median"), Reduction::of("mean")][..])];
     let intact = plain.into_iter().chain(composite).map(|(dtype, reductions)| {
@@ -68,11 +68,11 @@ fn blocks_in(mut records: &[u8]) -> impl Iterator<Item = &[u8]> {
 impl SoundTile {
     fn new((reductions, aggregates_at_readers): (&[Reduction], bool)) -> Self {
         let (encoding, is_reduced) = (Encoding::plain(Dtype::F32), !reductions.is_empty());
-        let tile = Tile {
-            region: Region(vec![0..HOURS, 0..CELLS]),
-            groups: vec![is_reduced.then(|| vec![HOURS]), None],
-            chunk_shape: vec![if is_reduced { 1 } else { HOURS }, CELLS],
-        };
+        let tile = Tile::new(
+            Region(vec![0..HOURS, 0..CELLS]),
+            vec![is_reduced.then(|| vec![HOURS]), None],
+            vec![if is_reduced { 1 } else { HOURS }, CELLS],
+        );
         let cells = tile.chunk_shape.iter().product::<u64>();
         let fields = output_arrays(reductions, &encoding).into_iter();
         let chunk_lens = fields.map(|field| (cells * field.cell_bytes()) as usize).collect();

@@ -112,7 +112,7 @@ pub const MAX_BLOCKS_PER_BATCH: u32 = 4096;
 ///
 /// // What the shuffle does with it, for a tile that has one input chunk.
 /// let region = Region(vec![0..4]);
-/// let tile = Tile { region: region.clone(), groups: vec![Some(vec![4])], chunk_shape: vec![1] };
+/// let tile = Tile::new(region.clone(), vec![Some(vec![4])], vec![1]);
 /// let exchange: Arc<dyn Exchange> = Arc::new(CountNonZero);
 /// let chunks = [Chunk { region: &region, bytes: &[7, 0, 0, 9] }];
 /// let (mut block, mut result) = ([0; 16], [0; 8]);

@@ -47,8 +47,7 @@ impl Case {
         };
         let inputs = (0..rows).step_by(rows_per_input as usize).map(input).collect();
         let region = Region(vec![0..rows, 0..cells]);
-        let tile =
-            Tile { region, groups: vec![Some(vec![rows]), None], chunk_shape: vec![1, cells] };
+        let tile = Tile::new(region, vec![Some(vec![rows]), None], vec![1, cells]);
         Case { encoding, ops: ops.to_vec(), method: QuantileMethod::Linear, tile, inputs }
     }
 
@@ -67,8 +66,7 @@ impl Case {
     pub fn random(rng: &mut StdRng) -> Case {
         let (encoding, ops) = (encoding(rng), ops(rng));
         let dims = rng.random_range(1..=5);
-        let (mut tile, mut cuts) =
-            (Tile { region: Region(vec![]), groups: vec![], chunk_shape: vec![] }, vec![]);
+        let (mut tile, mut cuts) = (Tile::new(Region(vec![]), vec![], vec![]), vec![]);
         let mut lens = vec![];
         for _ in 0..dims {
             let room = (6000 / lens.iter().product::<u64>()).min([1500, 300, 60, 20, 9][dims - 1]);
