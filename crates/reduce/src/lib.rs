@@ -52,6 +52,6 @@ pub use layout::inputs::Chunk;
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use registry::{
     EXAMPLE_REDUCTION, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS,
-    Reduction, ReductionSpec, ResultType,
+    Reduction, ReductionSpec, ResultType, StatisticKey,
 };
 pub use simd::InstructionSet;

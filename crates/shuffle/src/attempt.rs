@@ -52,9 +52,7 @@ impl Task {
     /// hull of their regions. Its result is for the cache only (journal 068).
     ///
     /// This looks only at their geometry. Whether the result can serve each of them, as it can if
-    /// they read the same array in the same way, is for [`ResultDescription::contains`] to say.
-    ///
-    /// [`ResultDescription::contains`]: crate::ResultDescription::contains
+    /// they read the same array in the same way, is for their descriptions to say.
     pub fn union(tasks: &[&Self]) -> Option<Self> {
         let parts: Vec<_> = tasks.iter().map(|task| &task.sub_shuffle).collect();
         let (sub_shuffle, model) = SubShuffle::hull(&parts)?;

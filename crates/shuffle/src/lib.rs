@@ -36,7 +36,7 @@
 //! | `reader`, `owner` | The two ends of the data path. |
 //! | `wire` | Frames, links and control messages. |
 //! | `leader` | Assigns shards and batches, recovers from losses, and commits. |
-//! | `cached` | Makes a sub-shuffle's files from the result cache. |
+//! | `result_cache` | The interface to the result cache, which `gridshift-reuse` implements. |
 //! | `receipts` | The exactly-once check before a commit. |
 //! | `health` | Detection of stragglers and poison inputs. |
 //!
@@ -44,23 +44,24 @@
 //! [`gridshift_formats::SourceOpener`], so the simulation runs this same code.
 
 mod attempt;
-mod cached;
 mod config;
 mod health;
 mod leader;
 mod owner;
 mod reader;
 mod receipts;
+mod result_cache;
 mod wire;
 mod worker;
 
 pub use attempt::{Assignment, Attempt, Consumer, Reuse, Task};
-pub use cached::ResultDescription;
 pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,
 };
 pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
+pub use owner::{ShardBuffers, StagingWrites};
 pub use reader::CacheHits;
+pub use result_cache::{CopyContext, RestoreRequest, ResultCache};
 pub use wire::Wait;
-pub use worker::{AttemptStatus, NodeResources, Worker, WorkerStatus};
+pub use worker::{AttemptStatus, NodeResources, Worker, WorkerContext, WorkerStatus};

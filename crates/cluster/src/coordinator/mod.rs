@@ -35,8 +35,8 @@ use std::{
 use futures::{StreamExt, stream};
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
+use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
-use gridshift_shuffle::ResultDescription;
 use gridshift_storage::{CacheKey, panics};
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::{Instant, sleep, timeout};

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{CacheFolder, LocalCacheGrant};
+use gridshift_reuse::CacheService;
 use gridshift_runtime::{Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
 use gridshift_shuffle::{Assignment, NodeResources, Worker, WorkerStatus};
 use gridshift_storage::Location;
@@ -107,6 +108,7 @@ pub struct Node {
     sharing: Sharing,
     quota: Quota,
     worker: Worker,
+    cache: Arc<CacheService>,
     /// The last coordinator that this node started. It may have lost its lease since.
     coordinator: Mutex<Option<Arc<Coordinator>>>,
     on_job_end: OnceLock<OutputObserver>,
@@ -130,13 +132,14 @@ impl Node {
         let (scope, timeouts) =
             (Scope::new(host.clone(), stopped.clone()), Timeouts::new(peer_timeout));
         let quota = Quota::of(resources.capacity);
+        let cache = Arc::new(CacheService::new(store.cache.clone()));
         let worker = Worker::new(
             scope.clone(),
             host,
             info.peer.clone(),
             resources,
             timeouts,
-            store.cache.clone(),
+            cache.clone(),
             store.crash_markers.clone(),
         );
         Ok(Arc::new(Self {
@@ -148,6 +151,7 @@ impl Node {
             sharing,
             quota,
             worker,
+            cache,
             coordinator: Mutex::default(),
             on_job_end: OnceLock::new(),
             assignments: Mutex::default(),
@@ -276,6 +280,8 @@ impl Service for Node {
             CheckStoreAccess::encode_response(&has_store_access(self.scope.host(), &location).await)
         } else if Probe::decode_request(&request).is_some() {
             Probe::encode_response(&self.info.peer.id)
+        } else if let Some(response) = self.cache.handle_rpc(&self.worker, &request).await {
+            response
         } else {
             self.worker.handle_rpc(&request).await.unwrap_or_default()
         }

@@ -11,6 +11,7 @@
 //! reduction, write a file in `functions/` and name it below. See `docs/extending.md`.
 
 mod example;
+mod key;
 mod parameter;
 mod reduction;
 mod spec;
@@ -18,6 +19,7 @@ mod spec;
 pub(crate) use self::spec::Algorithm;
 pub use self::{
     functions::quantile::QuantileMethod,
+    key::StatisticKey,
     parameter::{ParameterKind, ParameterSpec, ParameterValue},
     reduction::Reduction,
     spec::{ReductionSpec, ResultType},

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use gridshift_grid::{InvalidRequest, NumericLabels, Region};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use super::{ParameterKind, ParameterValue, ReductionSpec};
+use super::{ParameterKind, ParameterValue, ReductionSpec, StatisticKey};
 
 /// A reduction with a valid value for each of its parameters. No other kind can be made.
 ///
@@ -125,6 +125,18 @@ impl Reduction {
             }
             _ => None,
         }
+    }
+
+    /// The key of each layer of its result, in order.
+    pub fn statistic_keys(&self) -> impl Iterator<Item = StatisticKey> {
+        let levels = self.quantile_levels();
+        (0..levels.map_or(1, <[f64]>::len)).map(move |layer| {
+            let mut single = self.clone();
+            if let Some(levels) = levels {
+                single.values[0] = ParameterValue::Numbers(vec![levels[layer]]);
+            }
+            StatisticKey(single)
+        })
     }
 
     /// Its entry in the result's CF `cell_methods`.

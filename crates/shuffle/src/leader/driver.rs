@@ -15,14 +15,12 @@ use tokio::{
 
 use super::{
     LeaderStatus, Outcome, Progress,
-    cache_restore::CacheRestore,
     inputs::Inputs,
     source_check,
     state::{Leader, LeaderAction, ShardSize},
 };
 use crate::{
-    Assignment, Attempt, Compaction, Reuse, Sizing, Wait,
-    cached::{self, ShardCopier},
+    Assignment, Attempt, Compaction, CopyContext, RestoreRequest, Reuse, Sizing, Wait,
     config::Batches,
     health::{PoisonTracker, poison_error},
     owner::StagingWrites,
@@ -196,9 +194,10 @@ impl LeaderDriver {
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
-                let (copier, gang) = (self.copier(), &self.gang);
-                let restore = CacheRestore { copier, gang, dest: &dest, claim };
-                let manifest = restore.stage(inputs.versions()).await?;
+                let (context, gang) = (self.copy_context(), &self.gang);
+                let input_versions = Box::pin(inputs.versions());
+                let request = RestoreRequest { context, gang, dest: &dest, claim, input_versions };
+                let manifest = self.worker.cache.restore(request).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_source().await?;
                 (dest.commit(claim, manifest).await?, None)
@@ -215,9 +214,9 @@ impl LeaderDriver {
         Ok(Outcome::of(committed.manifest(), kept_bytes))
     }
 
-    fn copier(&self) -> ShardCopier {
+    fn copy_context(&self) -> CopyContext {
         let (worker, scope) = (self.worker.clone(), self.scope.clone());
-        ShardCopier {
+        CopyContext {
             worker,
             scope,
             attempt: self.attempt.clone(),
@@ -386,7 +385,7 @@ impl LeaderDriver {
     /// Completes the cache's entry, if the attempt has one. Returns the bytes that the result takes.
     async fn keep(&self, manifest: &Manifest, versions: &[Version]) -> Option<u64> {
         let Reuse::Keep(key) = self.attempt.reuse else { return None };
-        cached::keep(&self.worker.cache, key, &self.attempt.task, manifest, versions).await
+        self.worker.cache.keep(key, &self.attempt.task, manifest, versions).await
     }
 }
 

@@ -3,11 +3,10 @@
 //! ```text
 //!   reports ─► LeaderDriver ─ events ─► state::Leader       decides, and does no I/O
 //!                   │       ◄─ actions ─┘
-//!                   └► open the slot ► shuffle, or CacheRestore ► seal ► commit ► publish
+//!                   └► open the slot ► shuffle, or restore ─────► seal ► commit ► publish
 //!                                      └ the inputs and the source's metadata must not change
 //! ```
 
-mod cache_restore;
 mod driver;
 mod inputs;
 mod outcome;

@@ -15,7 +15,7 @@ use super::{OwnedShard, error::ShardError, stream};
 use crate::{Reuse, Wait, owner::StagingWrites, receipts::Receipt, worker::AttemptContext};
 
 /// The memory that a shard's files are made in.
-pub(crate) struct ShardBuffers {
+pub struct ShardBuffers {
     files: Vec<FileBuffer>,
     _encoding: Buffer,
 }
@@ -197,7 +197,7 @@ async fn keep(context: &AttemptContext, shard: u32, files: &[ResultFile]) {
     if let Reuse::Keep(key) = context.attempt.reuse {
         let numbered = files.iter().zip(shard as usize * files.len()..);
         join_all(
-            numbered.map(|(file, n)| context.worker.cache.put_file(key, n, file.bytes.clone())),
+            numbered.map(|(file, n)| context.worker.cache.keep_file(key, n, file.bytes.clone())),
         )
         .await;
     }

@@ -43,10 +43,9 @@ use self::{
     tile::{MissingBlocks, OwnedTile},
     tile_buffer::TileBuffer,
 };
+pub use self::{finish::ShardBuffers, staging::StagingWrites};
 pub(crate) use self::{
-    finish::ShardBuffers,
     spill::{PAGE_BYTES, spill_range_bytes},
-    staging::StagingWrites,
     stream::StreamMemory,
     tile_buffer::RECORD_OVERHEAD_BYTES,
 };

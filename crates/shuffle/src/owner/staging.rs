@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 
 /// A group of writes to one slot. Once this is dropped and the last write has ended, the slot is
 /// checked once, and swept if it has been settled meanwhile.
-pub(crate) struct StagingWrites<'a> {
+pub struct StagingWrites<'a> {
     scope: &'a Scope,
     dest: &'a Destination,
     claim: Claim,
@@ -21,6 +21,7 @@ pub(crate) struct StagingWrites<'a> {
 }
 
 impl<'a> StagingWrites<'a> {
+    /// Begins a group of writes to the slot of sub-shuffle `index`.
     pub fn begin(scope: &'a Scope, dest: &'a Destination, claim: Claim, index: u64) -> Self {
         let (swept, (under_way, mut all_ended)) = (dest.clone(), mpsc::channel(1));
         scope.spawn_detached(async move {

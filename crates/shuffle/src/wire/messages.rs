@@ -3,17 +3,15 @@
 //! A member sends a [`Report`], and the [`ReportResponse`] says what to do next. Reports are
 //! level-triggered: they carry state, not events. So any of them may be lost, and any leader may be new.
 
-use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use gridshift_reduce::SparseBitSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
-use gridshift_storage::{Costs, Version, VersionDigest};
+use gridshift_storage::{Costs, Version};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    CacheHits, ShardSpace, cached::CopiedShards, health::RelativeThroughput, receipts::Receipt,
-};
+use crate::{CacheHits, ShardSpace, health::RelativeThroughput, receipts::Receipt};
 
 /// Where an owner reserves the space for its shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -242,19 +240,4 @@ pub(crate) struct Leaving {
 impl Rpc for Leaving {
     const METHOD: u8 = 3;
     type Response = ();
-}
-
-/// A leader's request that another node of its gang stage some shards from the result cache.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CopyShards {
-    pub attempt: AttemptId,
-    pub shards: Range<u32>,
-    /// The input versions of each cached result, which the leader has found to be current.
-    pub digests: Vec<VersionDigest>,
-}
-
-impl Rpc for CopyShards {
-    const METHOD: u8 = 4;
-    /// `None` if the node could not stage them all, for any reason.
-    type Response = Option<CopiedShards>;
 }

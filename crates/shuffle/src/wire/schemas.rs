@@ -4,9 +4,9 @@ use gridshift_runtime::{PROTOCOL_VERSION, Probe, ProcessLimits, Rpc};
 use gridshift_schema::{SchemaSnapshot, WireFormat, occurrences};
 
 use crate::{
-    ResultDescription, SourceCheck,
+    SourceCheck,
     wire::{
-        CopyShards, Leaving, LookUpVersions, PollLeader, Report,
+        Leaving, LookUpVersions, PollLeader, Report,
         frame::{BlockHeader, FrameHeader},
         link::FeedbackMessage,
     },
@@ -23,7 +23,6 @@ fn messages() {
         with_call::<Report>,
         with_call::<PollLeader>,
         with_call::<Leaving>,
-        with_call::<CopyShards>,
         with_call::<LookUpVersions>,
         with_call::<SourceCheck>,
     ];
@@ -32,7 +31,6 @@ fn messages() {
     assert_eq!(calls.len(), declared + 1, "list every call of this crate here");
     (calls.iter().fold(SchemaSnapshot::default(), |schema, add| add(schema)))
         .with::<Vec<FeedbackMessage>>("answer to a frame")
-        .with::<ResultDescription>("description of a cached result")
         .with::<ProcessLimits>("limits of a child process")
         .with_fact(&format!("a frame's header has {} bytes", size_of::<FrameHeader>()))
         .with_fact(&format!("a label has {} bytes", size_of::<BlockHeader>()))

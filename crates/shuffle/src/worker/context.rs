@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
 use gridshift_runtime::{Budgets, NodeId, Peer, Scope};
-use gridshift_storage::{Cache, CrashMarkers, RecordBudget};
+use gridshift_storage::{CrashMarkers, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -13,46 +13,48 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Attempt, NodeResources,
+    Attempt, NodeResources, ResultCache,
     health::{StragglerDetector, ThroughputEstimate},
     wire::link::Links,
 };
 
 /// The services of one node, like DataFusion's `RuntimeEnv`.
-pub(crate) struct WorkerContext {
+pub struct WorkerContext {
     /// This node.
     pub me: Peer,
+    /// The deadlines of calls and waits.
     pub timeouts: Timeouts,
+    /// The node's memory, scratch space and cores.
     pub budgets: Arc<Budgets>,
-    pub sources: Arc<dyn SourceOpener>,
+    pub(crate) sources: Arc<dyn SourceOpener>,
     /// The pool of outgoing connections for frames.
-    pub links: Links,
-    pub stragglers: StragglerDetector,
-    pub throughput: ThroughputEstimate,
-    pub recorder: Recorder,
+    pub(crate) links: Links,
+    pub(crate) stragglers: StragglerDetector,
+    pub(crate) throughput: ThroughputEstimate,
+    pub(crate) recorder: Recorder,
     /// The cluster's cache of results.
-    pub cache: Cache,
+    pub(crate) cache: Arc<dyn ResultCache>,
     /// The cache of input chunks on the nodes' disks.
-    pub local_cache: Arc<LocalCache>,
+    pub(crate) local_cache: Arc<LocalCache>,
     /// The share of the memory headroom for objects that S3 cannot copy by itself.
     pub copy_budget: Arc<RecordBudget>,
-    pub crash_markers: CrashMarkers,
+    pub(crate) crash_markers: CrashMarkers,
     /// One task for each crash marker of this node that has yet to be removed.
-    pub open_markers: TaskTracker,
+    pub(crate) open_markers: TaskTracker,
     /// Signalled when the coordinator should get a heartbeat at once.
-    pub status_changed: Notify,
+    pub(crate) status_changed: Notify,
     /// The nodes that have refused a connection since the last heartbeat.
     refusing: Mutex<BTreeSet<NodeId>>,
 }
 
 impl WorkerContext {
-    pub fn new(
+    pub(crate) fn new(
         scope: &Scope,
         sources: Arc<dyn SourceOpener>,
         me: Peer,
         NodeResources { mut capacity, local_cache }: NodeResources,
         timeouts: Timeouts,
-        cache: Cache,
+        cache: Arc<dyn ResultCache>,
         crash_markers: CrashMarkers,
     ) -> Self {
         let cache_bytes = local_cache.as_ref().map_or(0, LocalCacheGrant::memory_bytes);
@@ -78,7 +80,7 @@ impl WorkerContext {
     }
 
     /// A timer for this node's part in `attempt`, which a timeline shows as `label`.
-    pub fn timer(&self, attempt: &Attempt, label: &str) -> Timer {
+    pub(crate) fn timer(&self, attempt: &Attempt, label: &str) -> Timer {
         self.recorder.timer(attempt.job, label, attempt.traced_for.as_deref())
     }
 
@@ -91,7 +93,7 @@ impl WorkerContext {
     }
 
     /// The nodes that have refused a connection since the last call of this.
-    pub fn take_refusing(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn take_refusing(&self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.refusing.lock())
     }
 }

@@ -18,27 +18,22 @@ use futures::future::join_all;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{LocalCacheGrant, LocalCacheStatus};
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
-use gridshift_storage::{Cache, CrashMarkers};
+use gridshift_storage::CrashMarkers;
 use gridshift_timing::Recorder;
 use gridshift_tuning::{TUNING_VARIABLE, Timeouts, tuning};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{Notify, oneshot},
-    time::timeout,
-};
+use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::DropGuard;
 
+pub use self::context::WorkerContext;
 use self::member::Member;
-pub(crate) use self::{
-    attempt_context::AttemptContext, context::WorkerContext, report::ReportState,
-};
+pub(crate) use self::{attempt_context::AttemptContext, report::ReportState};
 use crate::{
-    Assignment, Attempt, LeaderStatus,
-    cached::{CopiedShards, ShardCopier},
+    Assignment, Attempt, CopyContext, LeaderStatus, ResultCache,
     leader::LeaderDriver,
     wire::{
-        CopyShards, Leaving, LookUpVersions, PollLeader, Report,
+        Leaving, LookUpVersions, PollLeader, Report,
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
@@ -114,7 +109,7 @@ impl Worker {
         me: Peer,
         resources: NodeResources,
         timeouts: Timeouts,
-        cache: Cache,
+        cache: Arc<dyn ResultCache>,
         crash_markers: CrashMarkers,
     ) -> Self {
         let context = Arc::new(WorkerContext::new(
@@ -288,14 +283,14 @@ impl Worker {
         }
     }
 
-    /// Stages shards from the cache for the leader of an attempt, inside that attempt's scope.
-    async fn copy_shards(&self, request: CopyShards) -> Option<CopiedShards> {
+    /// This node's part in the attempt `id`, for a leader that asks it to copy from the cache.
+    pub async fn copy_context(&self, id: AttemptId) -> Option<CopyContext> {
         // The leader may have heard of the attempt before this node has.
         let assigned = async {
             loop {
                 let changed = self.assigned.notified();
-                if let Some(handle) = self.attempts.lock().get(&request.attempt) {
-                    return handle.fatal_error.get().is_none().then(|| ShardCopier {
+                if let Some(handle) = self.attempts.lock().get(&id) {
+                    return handle.fatal_error.get().is_none().then(|| CopyContext {
                         worker: self.context.clone(),
                         scope: handle.scope.0.clone(),
                         attempt: handle.attempt.clone(),
@@ -305,14 +300,7 @@ impl Worker {
                 changed.await;
             }
         };
-        let copier = timeout(self.context.timeouts.rpc(), assigned).await.ok()??;
-        // The work stops if the leader stops waiting for it.
-        let ((scope, _guard), (done, receiver)) = (copier.scope.child(), oneshot::channel());
-        scope.spawn(async move {
-            done.send(copier.stage_for_leader(&request.digests, request.shards).await).ok();
-        });
-        let outcome = receiver.await.ok()?;
-        outcome.inspect_err(|why| tracing::debug!(?why, "shards were not copied")).ok()
+        timeout(self.context.timeouts.rpc(), assigned).await.ok()?
     }
 
     /// Handles a call between the nodes of a gang. `None` if `request` is for another method.
@@ -326,9 +314,6 @@ impl Worker {
         if let Some(Leaving { attempt, node }) = Leaving::decode_request(request) {
             leader(attempt).inspect(|leader| leader.on_leaving(node));
             return Some(Leaving::encode_response(&()));
-        }
-        if let Some(request) = CopyShards::decode_request(request) {
-            return Some(CopyShards::encode_response(&self.copy_shards(request).await));
         }
         if let Some(LookUpVersions { attempt, inputs }) = LookUpVersions::decode_request(request) {
             let versions = async { leader(attempt)?.listed_versions(&inputs).await }.await;

@@ -8,7 +8,8 @@ use std::{
     sync::Arc,
 };
 
-use gridshift_shuffle::{ResultDescription, Task};
+use gridshift_reuse::ResultDescription;
+use gridshift_shuffle::Task;
 use gridshift_storage::CacheKey;
 use gridshift_tuning::tuning;
 use tokio::time::Instant;

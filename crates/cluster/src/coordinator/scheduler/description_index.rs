@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridshift_shuffle::ResultDescription;
+use gridshift_reuse::ResultDescription;
 use gridshift_storage::CacheKey;
 use gridshift_tuning::tuning;
 

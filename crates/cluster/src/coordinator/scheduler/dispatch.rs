@@ -9,8 +9,9 @@
 //! ```
 
 use gridshift_local_cache::CachePlacement;
+use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{AttemptId, NodeId};
-use gridshift_shuffle::{Attempt, ResultDescription, Reuse, Sizing, Task};
+use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::{Timeouts, tuning};
 use tokio::time::Instant;

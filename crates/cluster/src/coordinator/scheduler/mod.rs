@@ -33,8 +33,9 @@ mod tests;
 use std::{collections::BTreeSet, time::Duration};
 
 use gridshift_events::Event;
+use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
-use gridshift_shuffle::{Assignment, AttemptStatus, ResultDescription};
+use gridshift_shuffle::{Assignment, AttemptStatus};
 use gridshift_storage::CacheKey;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;

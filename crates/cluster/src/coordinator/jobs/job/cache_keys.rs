@@ -6,7 +6,8 @@
 use std::{ops::Range, sync::Arc};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use gridshift_shuffle::{ResultDescription, Task};
+use gridshift_reuse::ResultDescription;
+use gridshift_shuffle::Task;
 use gridshift_storage::{CacheKey, panics};
 use gridshift_tuning::tuning;
 

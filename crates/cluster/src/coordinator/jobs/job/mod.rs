@@ -15,8 +15,9 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_reuse::ResultDescription;
 use gridshift_runtime::NodeId;
-use gridshift_shuffle::{Attempt, CacheHits, Progress, ResultDescription};
+use gridshift_shuffle::{Attempt, CacheHits, Progress};
 use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
 use gridshift_tuning::tuning;
 use tokio::time::Instant;

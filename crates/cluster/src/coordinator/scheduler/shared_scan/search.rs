@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use gridshift_formats::Source;
 use gridshift_reduce::output_arrays;
+use gridshift_reuse::ResultDescription;
 use gridshift_runtime::AttemptId;
-use gridshift_shuffle::{Attempt, Consumer, Gang, ResultDescription, Sizing, Task};
+use gridshift_shuffle::{Attempt, Consumer, Gang, Sizing, Task};
 use gridshift_tuning::tuning;
 
 use crate::{

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
-use gridshift_runtime::Priority;
+use gridshift_shuffle::{Outcome, Reuse, Task};
 use gridshift_storage::{Cache, CacheEntry, CacheKey, Manifest, Version, VersionDigest};
 
-use super::{ResultDescription, derive::Derivation};
-use crate::{Attempt, Outcome, Reuse, Task, worker::WorkerContext};
+use crate::{ResultDescription, copier::ShardCopier, derive::Derivation};
 
 /// How many entries are read at once. Each lists its files, which takes up to 100 kB.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
@@ -42,9 +41,10 @@ pub(crate) enum CachedEntries {
 }
 
 impl CachedEntries {
-    /// Loads the entries that `attempt` names. It does not check that they are current.
-    pub async fn load(worker: &WorkerContext, attempt: &Attempt) -> Result<Self, Outcome> {
-        let (cache, task) = (&worker.cache, &attempt.task);
+    /// Loads the entries that the copier's attempt names. It does not check that they are current.
+    pub async fn load(copier: &ShardCopier) -> Result<Self, Outcome> {
+        let ShardCopier { cache, worker, attempt, .. } = copier;
+        let task = &attempt.task;
         let max_bytes = worker.budgets.memory.capacity();
         if let Reuse::Copy(key) = attempt.reuse {
             let entry = cache.entry(key).await.filter(|entry| {
@@ -80,15 +80,15 @@ impl CachedEntries {
         self.entries().into_iter().map(|entry| entry.versions).collect()
     }
 
-    /// Fails unless each of `task`'s inputs had its version of `now` when the results were computed.
+    /// Fails unless each of the attempt's inputs had its version of `now` when the results were computed.
     /// A result's other inputs do not matter, and the source is not asked about them.
     pub async fn check_versions(
         &self,
-        worker: &WorkerContext,
-        priority: &Priority,
-        task: &Task,
+        copier: &ShardCopier,
         now: &[Version],
     ) -> Result<(), Outcome> {
+        let ShardCopier { cache, worker, attempt, priority, .. } = copier;
+        let task = &attempt.task;
         let sources = match self {
             Self::Same(entry) if entry.versions == VersionDigest::of(now) => return Ok(()),
             Self::Same(entry) => return Err(Outcome::BadCacheEntry(entry.key)),
@@ -107,7 +107,7 @@ impl CachedEntries {
             let mut versions = if common.size_hint().0 == inputs {
                 vec![Version::ABSENT; inputs]
             } else {
-                worker.cache.versions(key, inputs).await.ok_or(Outcome::BadCacheEntry(key))?
+                cache.versions(key, inputs).await.ok_or(Outcome::BadCacheEntry(key))?
             };
             // The digest then matches only if the common inputs are unchanged and the list is intact.
             common.for_each(|(ours, theirs)| versions[theirs as usize] = now[ours as usize]);

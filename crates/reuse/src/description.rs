@@ -7,17 +7,17 @@
 use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Encoding, Region, index::product};
 use gridshift_plan::{CommonCells, SubShuffle};
-use gridshift_reduce::{OutputArray, Reduction, output_arrays};
+use gridshift_reduce::{OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
+use gridshift_shuffle::Task;
 use gridshift_storage::{Cache, CacheKey, RESULT_FORMAT};
 use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
-use super::derive::DeriveMemory;
-use crate::Task;
+use crate::derive::DeriveMemory;
 
 /// The size of every element of a reduced result.
-pub(super) const ELEMENT_BYTES: usize = 8;
+pub(crate) const ELEMENT_BYTES: usize = 8;
 
 // Descriptions are compared under the scheduler's lock, so all that they hold is limited. A result
 // beyond these limits is reused only by an identical sub-shuffle.
@@ -38,31 +38,28 @@ pub struct ResultDescription {
     /// have something in common only if these bytes are equal.
     family: Vec<u8>,
     statistics: Vec<ResultStatistic>,
-    pub(super) sub_shuffle: SubShuffle,
-    pub(super) encoder: ResultEncoder,
+    pub(crate) sub_shuffle: SubShuffle,
+    pub(crate) encoder: ResultEncoder,
     /// The number of layers of each result array. The last array is the count.
-    pub(super) layers: Vec<u64>,
+    pub(crate) layers: Vec<u64>,
 }
 
 /// One layer of one result array, such as one of several quantiles.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ResultStatistic {
-    /// The reduction with all its parameters but only this quantile, the data type and the fill value.
-    definition: String,
-    /// The reduction, if its values are the labels of a coordinate.
-    labelled: Option<Reduction>,
+    key: StatisticKey,
     place: Layer,
 }
 
 /// Where a statistic lies in a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Layer {
+pub(crate) struct Layer {
     pub array: usize,
     pub layer: usize,
 }
 
 /// What a wanted result can take from a cached one.
-pub(super) struct Overlap {
+pub(crate) struct Overlap {
     /// `ours` are the wanted result's, and `theirs` the cached one's.
     pub cells: CommonCells,
     /// For each wanted statistic, where it goes, and where the cached result has it, if it does.
@@ -106,7 +103,7 @@ impl ResultDescription {
     }
 
     /// The stored form. It is made of the types of messages, so it has the protocol's version.
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let version = PROTOCOL_VERSION.to_le_bytes().to_vec();
         postcard::to_extend(self, version).expect("a description is plain data")
     }
@@ -132,7 +129,7 @@ impl ResultDescription {
 
     /// How many input versions are listed with the result. There is no list if whoever uses any cell
     /// has all the same inputs, since the entry's digest is then enough.
-    pub(super) fn listed_inputs(&self) -> u32 {
+    pub(crate) fn listed_inputs(&self) -> u32 {
         if self.sub_shuffle.do_all_cells_need_all_inputs() { 0 } else { self.inputs() }
     }
 
@@ -183,14 +180,14 @@ impl ResultDescription {
     }
 
     /// What this result can take from `cached`.
-    pub(super) fn overlap(&self, cached: &Self) -> Option<Overlap> {
+    pub(crate) fn overlap(&self, cached: &Self) -> Option<Overlap> {
         if !self.may_overlap(cached) {
             return None;
         }
         let cells = self.sub_shuffle.common_cells(&cached.sub_shuffle)?;
         let region = self.sub_shuffle.region().intersect(&cached.sub_shuffle.region())?;
         let layers = self.statistics.iter().map(|wanted| {
-            let same = cached.statistics.iter().find(|it| it.is_same(wanted, &region));
+            let same = cached.statistics.iter().find(|kept| kept.key.agrees(&wanted.key, &region));
             (wanted.place, same.map(|it| it.place))
         });
         Some(Overlap { cells, layers: layers.collect() })
@@ -212,36 +209,17 @@ impl ResultStatistic {
         for (array, reduction) in
             reductions.iter().filter(|it| !is_count(it)).chain([&count]).enumerate()
         {
-            let OutputArray { dtype, fill, layers, .. } = OutputArray::of(reduction, encoding);
+            let OutputArray { dtype, layers, .. } = OutputArray::of(reduction, encoding);
             if dtype.bytes() != ELEMENT_BYTES
                 || reduction.spec().uses_position && reduction.labels().is_none()
                 || statistics.len() + layers as usize > MAX_STATISTICS
             {
                 return None;
             }
-            // The levels of a quantile are its first parameter.
-            let levels = reduction.quantile_levels();
-            let others = reduction.parameters().skip(levels.is_some().into());
-            let others: Vec<_> = others.map(|(_, value)| value.to_string()).collect();
-            statistics.extend((0..layers as usize).map(|layer| {
-                let level = levels.map(|levels| levels[layer]);
-                Self {
-                    definition: format!(
-                        "{} {level:?} {others:?} {dtype} {fill:x}",
-                        reduction.name()
-                    ),
-                    labelled: reduction.labels().map(|_| reduction.clone()),
-                    place: Layer { array, layer },
-                }
-            }));
+            let keys = reduction.statistic_keys().enumerate();
+            statistics.extend(keys.map(|(layer, key)| Self { key, place: Layer { array, layer } }));
         }
         Some(statistics)
-    }
-
-    /// Whether both give the same values for cells within `region`, which both results have.
-    fn is_same(&self, other: &Self, region: &Region) -> bool {
-        let labels = |it: &Self| it.labelled.as_ref().map(|it| it.within(region));
-        self.definition == other.definition && labels(self) == labels(other)
     }
 }
 

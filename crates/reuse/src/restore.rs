@@ -12,21 +12,21 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use gridshift_events::Event;
 use gridshift_runtime::{Peer, Rpc};
+use gridshift_shuffle::Outcome;
 use gridshift_storage::{Claim, Costs, Counts, Destination, Manifest, Version, VersionDigest};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Outcome;
 use crate::{
-    cached::{CachedEntries, CopiedShards, ShardCopier},
-    wire::CopyShards,
+    copier::{CopiedShards, CopyShards, ShardCopier},
+    entries::CachedEntries,
 };
 
 /// How many batches a node works on at once, so that it is not idle while one of them ends.
 const BATCHES_PER_NODE: usize = 2;
 
 /// A leader's copy from the cache.
-pub(super) struct CacheRestore<'a> {
+pub(crate) struct CacheRestore<'a> {
     pub copier: ShardCopier,
     pub gang: &'a watch::Sender<Vec<Peer>>,
     pub dest: &'a Destination,
@@ -52,11 +52,10 @@ impl CacheRestore<'_> {
         &self,
         input_versions: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
     ) -> Result<Manifest, Outcome> {
-        let ShardCopier { worker, scope, attempt, priority } = &self.copier;
-        let (entries, versions) =
-            futures::join!(CachedEntries::load(worker, attempt), input_versions);
+        let ShardCopier { scope, attempt, .. } = &self.copier;
+        let (entries, versions) = futures::join!(CachedEntries::load(&self.copier), input_versions);
         let (versions, entries) = (versions?, entries?);
-        entries.check_versions(worker, priority, &attempt.task, &versions).await?;
+        entries.check_versions(&self.copier, &versions).await?;
 
         let CopiedShards { files, valid_by_period } = self.stage_all(&entries).await?;
         let sub_shuffle = &attempt.task.sub_shuffle;

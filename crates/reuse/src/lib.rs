@@ -8,20 +8,25 @@
 //!
 //! In database terms, a cached result is a materialized view, and this answers a query from views.
 //!
+//! **Invariant.** Nothing in the cache is trusted. A file is used only if its checksum is right, and
+//! if the inputs still have the versions that it was computed from.
+//!
 //! | Module | What it holds |
 //! |---|---|
 //! | `description` | What a result holds, and which results contain which. |
 //! | `entries` | Writing, loading and checking the cache's entries. |
+//! | `service` | What a node's worker and its peers call. |
+//! | `restore` | The leader's part of a copy: it spreads the shards over its gang. |
 //! | `copier` | One node's part of a copy: some shards, from the cache to staging. |
 //! | `derive` | Making shards from results with other regions, tiles, codecs or statistics. |
+
+#![allow(clippy::result_large_err, reason = "an `Outcome` ends an attempt, so errors are rare")]
 
 mod copier;
 mod derive;
 mod description;
 mod entries;
+mod restore;
+mod service;
 
-pub use self::description::ResultDescription;
-pub(crate) use self::{
-    copier::{CopiedShards, ShardCopier},
-    entries::{CachedEntries, keep},
-};
+pub use self::{description::ResultDescription, service::CacheService};

@@ -4,16 +4,31 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use gridshift_runtime::{Buffer, Priority, Scope};
-use gridshift_storage::{CacheEntry, Claim, Destination, ResultFile, Staged, VersionDigest};
+use gridshift_runtime::{AttemptId, Buffer, Priority, Rpc, Scope};
+use gridshift_shuffle::{Attempt, CopyContext, Outcome, StagingWrites, WorkerContext};
+use gridshift_storage::{Cache, CacheEntry, Claim, Destination, ResultFile, Staged, VersionDigest};
 use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    CachedEntries,
+use crate::{
     derive::{Derivation, DerivedShards},
+    entries::CachedEntries,
 };
-use crate::{Attempt, Outcome, owner::StagingWrites, worker::WorkerContext};
+
+/// A leader's request that another node of its gang stage some shards from the result cache.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CopyShards {
+    pub attempt: AttemptId,
+    pub shards: Range<u32>,
+    /// The input versions of each cached result, which the leader has found to be current.
+    pub digests: Vec<VersionDigest>,
+}
+
+impl Rpc for CopyShards {
+    const METHOD: u8 = 4;
+    /// `None` if the node could not stage them all, for any reason.
+    type Response = Option<CopiedShards>;
+}
 
 /// Consecutive shards that have been staged from the cache.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -37,6 +52,7 @@ impl CopiedShards {
 /// Stages an attempt's shards from the cache, on its leader or on another node of its gang.
 #[derive(Clone)]
 pub(crate) struct ShardCopier {
+    pub cache: Cache,
     pub worker: Arc<WorkerContext>,
     pub scope: Scope,
     pub attempt: Arc<Attempt>,
@@ -44,6 +60,13 @@ pub(crate) struct ShardCopier {
 }
 
 impl ShardCopier {
+    pub fn new(
+        cache: &Cache,
+        CopyContext { worker, scope, attempt, priority }: CopyContext,
+    ) -> Self {
+        Self { cache: cache.clone(), worker, scope, attempt, priority }
+    }
+
     /// Stages `shards` for a leader, which has found that entries with these `digests` are current.
     pub async fn stage_for_leader(
         &self,
@@ -51,7 +74,7 @@ impl ShardCopier {
         shards: Range<u32>,
     ) -> Result<CopiedShards, Outcome> {
         let Self { worker, scope, attempt, .. } = self;
-        let entries = CachedEntries::load(worker, attempt).await?;
+        let entries = CachedEntries::load(self).await?;
         let claim = attempt.claim.filter(|_| entries.digests() == digests);
         let dest = Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
             .copying_within(worker.copy_budget.clone());
@@ -126,7 +149,7 @@ impl ShardCopier {
         // The store allocates the bytes. An empty buffer holds their reservation, so that the
         // buffer pool counts it and evicts as much free memory.
         let reservation = budgets.buffer_pool.buffer(reservation, 0);
-        let bytes = self.worker.cache.file(entry, number).await;
+        let bytes = self.cache.file(entry, number).await;
         let bytes = bytes.ok_or(Outcome::BadCacheEntry(entry.key))?;
         let bytes = Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation });
         let key =

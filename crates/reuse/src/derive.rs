@@ -19,14 +19,15 @@ use gridshift_grid::{
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::{OutputArray, output_arrays};
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Reservation, size_class};
+use gridshift_shuffle::{Outcome, ShardBuffers, Task};
 use gridshift_storage::{CacheEntry, ResultFile};
 use gridshift_tuning::tuning;
 
-use super::{
-    ResultDescription, ShardCopier,
+use crate::{
+    ResultDescription,
+    copier::ShardCopier,
     description::{ELEMENT_BYTES, Layer, Overlap},
 };
-use crate::{Outcome, Task, owner::ShardBuffers};
 
 /// The most cached files that one group reads at once.
 const MAX_FILES_IN_FLIGHT: u64 = 16;
@@ -37,23 +38,23 @@ const TILE_LIST_BYTES: u64 = 128;
 pub(crate) struct Derivation {
     wanted: ResultDescription,
     arrays: Vec<OutputArray>,
-    pub(super) sources: Vec<CachedSource>,
+    pub(crate) sources: Vec<CachedSource>,
     memory: DeriveMemory,
     /// How many shards are made at once, so that a cached file which they all touch is read once.
-    pub(super) shards_per_group: u32,
-    pub(super) groups_in_flight: usize,
+    pub(crate) shards_per_group: u32,
+    pub(crate) groups_in_flight: usize,
     files_in_flight: u64,
 }
 
 /// One of the cached results of a [`Derivation`].
-pub(super) struct CachedSource {
+pub(crate) struct CachedSource {
     pub entry: CacheEntry,
     pub description: ResultDescription,
     overlap: Overlap,
 }
 
 /// The files of consecutive shards. They hold their memory's reservation.
-pub(super) struct DerivedShards {
+pub(crate) struct DerivedShards {
     pub files: Vec<ResultFile>,
     pub valid_by_period: Vec<u64>,
 }
@@ -61,7 +62,7 @@ pub(super) struct DerivedShards {
 /// Upper bounds on the memory for each step of making a group of shards.
 #[derive(Clone, Copy)]
 #[expect(clippy::struct_field_names, reason = "units end a name")]
-pub(super) struct DeriveMemory {
+pub(crate) struct DeriveMemory {
     /// For the decoded chunks of one wanted shard.
     shard_bytes: u64,
     /// For the files of one wanted shard.
@@ -128,9 +129,9 @@ struct CachedFile {
 }
 
 impl Derivation {
-    /// Checks that `cached` contain the result of `task`, which the coordinator only believes, and
-    /// that a memory pool of `pool_bytes` is enough.
-    pub(super) fn new(
+    /// Fails unless the `cached` results contain the result of `task`, and a memory pool of
+    /// `pool_bytes` is enough. The coordinator's index, which chose the results, is only a hint.
+    pub(crate) fn new(
         task: &Task,
         cached: Vec<(CacheEntry, ResultDescription)>,
         pool_bytes: u64,
@@ -171,12 +172,12 @@ impl Derivation {
     }
 
     /// Makes the files of one group of `shards`.
-    pub(super) async fn derive(
+    pub(crate) async fn derive(
         self: &Arc<Self>,
         copier: &ShardCopier,
         shards: Range<u32>,
     ) -> Result<DerivedShards, Outcome> {
-        let ShardCopier { worker, scope, priority, .. } = copier;
+        let ShardCopier { cache, worker, scope, priority, .. } = copier;
         let budgets = &worker.budgets;
         let bytes = self.memory.bytes(shards.len() as u64, self.files_in_flight);
         let memory = budgets.memory_queue.reserve(bytes, priority).await.into_pool();
@@ -192,7 +193,7 @@ impl Derivation {
             let held = group.buffer(files.len() as u64 * self.memory.file_bytes, 0);
             let read = |&file: &CachedFile| async move {
                 let entry = &self.sources[file.source].entry;
-                (file, worker.cache.file(entry, self.number_of(file)).await)
+                (file, cache.file(entry, self.number_of(file)).await)
             };
             let files = join_all(files.iter().map(read)).await;
             let _permit = budgets.cpu_permits.acquire(priority).await;
