@@ -75,3 +75,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
 - [069](069-the-local-cache.md) Input chunks on the nodes' disks
 - [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
+- [100](100-few-settings.md) A few settings, passed in

@@ -15,9 +15,9 @@ from support.watch import files
 
 SOURCE = synthetic("2019..2019", "50x100")  # 175 MB
 ONE_TILE = ("--var=t2m", "--chunks=time=all,lat=all,lon=all")
-NEVER_STREAM = {"GRIDSHIFT_TUNING": "shuffle.min_streamed_chunk_bytes=1024GiB"}
+NEVER_STREAM = {"GRIDSHIFT_TUNING": "min_streamed_chunk_bytes=1024GiB"}
 # So that the tests' files are too large for S3 to copy, as those of over 5 GiB are.
-SMALL_COPIES = {"GRIDSHIFT_TUNING": "store.max_server_copy_bytes=8MiB"}
+SMALL_COPIES = {"GRIDSHIFT_TUNING": "max_server_copy_bytes=8MiB"}
 # Runs a command, and writes its peak resident memory in KiB to the file that is named first.
 MEASURED = (
     sys.executable,

@@ -190,7 +190,7 @@ def test_a_copy_is_spread_over_the_nodes(new_cluster, tmp_path):
 
 
 def test_a_result_larger_than_memory_is_rewritten_within_the_budget(budgeted, tmp_path):
-    nodes, env = budgeted(0, 96, 512), {"GRIDSHIFT_TUNING": "scheduler.small_result_bytes=1GiB"}
+    nodes, env = budgeted(0, 96, 512), {"GRIDSHIFT_TUNING": "small_result_bytes=1GiB"}
     for _ in range(2):
         nodes.add("--cache=4GiB", env=env)
     source = archives.write(archives.weather(2, (3000, 3000)), tmp_path / "in", {"lat": 251})
@@ -200,13 +200,6 @@ def test_a_result_larger_than_memory_is_rewritten_within_the_budget(budgeted, tm
         for tiles in ("lat=500,lon=500", "lat=10,lon=2999", "lat=40,lon=40"):
             request = (*two, f"--chunks={tiles}", "--isel=lon=1:3000")
             assert run_and_compare(nodes.cluster, source, *request)["input_chunks"] == 0
-
-
-def test_the_switch_turns_it_off(new_cluster, source, tmp_path):
-    cluster = new_cluster(1, CACHE, env={"GRIDSHIFT_TUNING": "scheduler.serves_contained=false"})
-    cluster.run(source, tmp_path / "all", *SEVERAL)
-    assert cluster.run(source, tmp_path / "part", *P90)["sub_shuffles_reused"] == 0
-    assert cluster.run(source, tmp_path / "again", *SEVERAL)["input_chunks"] == 0
 
 
 # Random pairs of requests, against a model of containment that shares no code with the engine.

@@ -15,8 +15,8 @@ UNITS = {"": 1, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30, "TiB": 2**40}
 
 
 def number(text: str) -> Fraction | None:
-    """The value of an integer, a size or a fraction in docs/tuning.md. None for any other type."""
-    match = re.fullmatch(r"(\d+(?:/\d+)?)([KMGT]iB)?", text)
+    """The value of an integer or a size in docs/tuning.md. None for any other type."""
+    match = re.fullmatch(r"(\d+)([KMGT]iB)?", text)
     return Fraction(match[1]) * UNITS[match[2] or ""] if match else None
 
 
@@ -26,9 +26,9 @@ def scaled_overrides(factor: Fraction) -> str:
     overrides = []
     for key, *texts in re.findall(r"^\| `(\S+)` \| (\S+) \| (\S+) to (\S+) \|", table, re.M):
         default, low, high = map(number, texts)
-        if default is not None and low is not None and high is not None and "timeouts." not in key:
+        if default is not None and low is not None and high is not None:
             overrides.append(f"{key}={int(min(max(default * factor, low), high))}")
-    assert len(overrides) > 20
+    assert len(overrides) > 5
     return ",".join(overrides)
 
 
@@ -42,19 +42,21 @@ def test_no_setting_changes_the_bytes_of_a_result(factor, tmp_path, new_cluster)
 
 
 def test_an_override_reaches_local_nodes_and_is_shown(tmp_path):
-    """One input chunk has 84 MiB. The override shrinks the memory pool from 120 MiB to 80."""
-    job = (synthetic("2019..2019", "4700x4700"), "--isel", "time=0:1", "--reduce", "max")
-    job += ("--chunks", "lat=250,lon=250", "--nodes", "1", "--memory", "160MiB")
-    assert "tuning" not in gridshift("run", job[0], tmp_path / "usual", *job[1:]).stderr
+    """Without quantile bounds, readers send every value."""
+    job = (synthetic("2019..2019", "40x50"), "--by=year", "--reduce=quantile:0.9", "--nodes=2")
+    job += ("--chunks=lat=20,lon=25",)
+    usual = gridshift("run", job[0], tmp_path / "usual", *job[1:])
+    assert "tuning" not in usual.stderr
 
-    override = "memory.base_headroom_bytes=1GiB"
-    env = {"GRIDSHIFT_TUNING": override}
-    refused = gridshift("run", job[0], tmp_path / "tuned", *job[1:], env=env, status=2)
-    assert override in refused.stderr
-    assert "--memory" in refused["error"]
+    override = "min_inputs_for_feedback=10000"
+    tuned = gridshift(
+        "run", job[0], tmp_path / "tuned", *job[1:], env={"GRIDSHIFT_TUNING": override}
+    )
+    assert override in tuned.stderr
+    assert tuned["bytes_sent"] > usual["bytes_sent"]
 
 
-@pytest.mark.parametrize("override", ["cpu.no_such_setting=1", "cpu.finish_wait_divisor=0", "fast"])
+@pytest.mark.parametrize("override", ["no_such_setting=1", "max_batch_inputs=0", "fast"])
 def test_a_bad_override_is_refused_before_anything_is_written(override, tmp_path):
     command = ("run", synthetic("2019..2019", "8x10"), tmp_path / "out", *YEARLY)
     outcome = gridshift(*command, env={"GRIDSHIFT_TUNING": override}, status=2)
@@ -62,16 +64,10 @@ def test_a_bad_override_is_refused_before_anything_is_written(override, tmp_path
     assert not (tmp_path / "out").exists()
 
 
-def test_nodes_with_different_tuning_do_not_work_together(tmp_path, new_cluster):
-    source, override = synthetic("2011..2020", "8x10"), "gang.late_read_factor=7"
+def test_nodes_with_different_tuning_work_together(tmp_path, new_cluster):
+    sources = write_sources(tmp_path / "sources")
     cluster = new_cluster(1)
-    cluster.add(1, env={"GRIDSHIFT_TUNING": override})
-    assert override in cluster.logs()
-
-    error = cluster.run(source, tmp_path / "out", *YEARLY, status=1)["error"]
-    assert "GRIDSHIFT_TUNING" in error
-    assert override in error
-
-    cluster.nodes[1].terminate()
-    cluster.nodes[1].wait()
-    assert cluster.run(source, tmp_path / "out", *YEARLY)["state"] == "committed"
+    cluster.add(1, env={"GRIDSHIFT_TUNING": scaled_overrides(Fraction(1, 3))})
+    assert "tuning is overridden" in cluster.logs()
+    for case in ["main_job", "rechunk_synthetic"]:
+        assert run(case, sources, cluster, tmp_path / case) == recorded()[case], case

@@ -19,6 +19,7 @@ mod signals;
 use std::{process::ExitCode, time::Duration};
 
 use clap::{Parser, Subcommand, ValueEnum};
+use gridshift_tuning::{TUNING_VARIABLE, Tuning, TuningError};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
@@ -105,7 +106,9 @@ fn main() -> ExitCode {
     start_logging(&cli);
     let output = cli.output;
     if let Err(error) = show_tuning(&cli) {
-        return output.error(&output::UsageError(error.to_string()).into()).into();
+        return output
+            .error(&output::UsageError(format!("{TUNING_VARIABLE}: {error}")).into())
+            .into();
     }
     execute(cli.command, output).unwrap_or_else(|error| output.error(&error)).into()
 }
@@ -151,8 +154,8 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
 }
 
 /// Checks the overrides in `GRIDSHIFT_TUNING`, and says which there are.
-fn show_tuning(cli: &Cli) -> Result<(), &'static gridshift_tuning::TuningError> {
-    let overrides = gridshift_tuning::try_tuning()?.overrides();
+fn show_tuning(cli: &Cli) -> Result<(), TuningError> {
+    let overrides = Tuning::from_env()?.overrides();
     match cli.command {
         _ if overrides.is_empty() => {}
         // The child's stderr is kept for a crash report, and its node has logged this already.

@@ -7,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridshift_runtime::{AttemptId, Buffer, Priority, Rpc, Scope};
 use gridshift_shuffle::{Attempt, CopyContext, Outcome, StagingWrites, WorkerContext};
 use gridshift_storage::{Cache, CacheEntry, Claim, Destination, ResultFile, Staged, VersionDigest};
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +28,15 @@ impl Rpc for CopyShards {
     /// `None` if the node could not stage them all, for any reason.
     type Response = Option<CopiedShards>;
 }
+
+/// A copy from the cache is given to its nodes in batches of at most this many files. A node works
+/// on two batches at once, as memory allows.
+pub const COPY_BATCH_FILES: usize = 64;
+/// Such a batch has at most this size before compression, unless one shard is larger.
+pub const COPY_BATCH_BYTES: u64 = 32 << 20;
+/// A cached file up to this size is checksummed on the async thread, since the compute threads may
+/// all be busy.
+const MAX_INLINE_CHECKSUM_BYTES: u64 = 256 << 10;
 
 /// Consecutive shards that have been staged from the cache.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -103,7 +111,7 @@ impl ShardCopier {
                 };
                 let numbers =
                     stream::iter(shards.start as usize * arrays..shards.end as usize * arrays);
-                let files = numbers.map(copy).buffered(tuning().gang.copy_batch_files);
+                let files = numbers.map(copy).buffered(COPY_BATCH_FILES);
                 copied.files = files.try_collect().await?;
             }
             CachedEntries::Containing(derivation) => {
@@ -126,12 +134,11 @@ impl ShardCopier {
 
     /// The shards of the attempt, in the batches in which they are given to nodes.
     pub fn batches(&self) -> impl Iterator<Item = Range<u32>> + use<> {
-        let (task, settings) = (&self.attempt.task, &tuning().gang);
+        let task = &self.attempt.task;
         let shards = task.sub_shuffle.shards();
         let shard_bytes = task.max_result_bytes().div_ceil(shards.into());
         let arrays = task.result_files() / u64::from(shards);
-        let len = (settings.copy_batch_bytes / shard_bytes)
-            .min(settings.copy_batch_files as u64 / arrays);
+        let len = (COPY_BATCH_BYTES / shard_bytes).min(COPY_BATCH_FILES as u64 / arrays);
         split(0..shards, len.max(1) as u32)
     }
 
@@ -154,7 +161,7 @@ impl ShardCopier {
         let bytes = Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation });
         let key =
             task.encoder.key(number % arrays, &task.sub_shuffle.shard((number / arrays) as u32));
-        let file = if len <= tuning().gang.max_inline_checksum_bytes {
+        let file = if len <= MAX_INLINE_CHECKSUM_BYTES {
             ResultFile::new(key, bytes)
         } else {
             self.scope.blocking(|| ResultFile::new(key, bytes)).await

@@ -21,7 +21,6 @@ use gridshift_reduce::{OutputArray, output_arrays};
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Reservation, size_class};
 use gridshift_shuffle::{Outcome, ShardBuffers, Task};
 use gridshift_storage::{CacheEntry, ResultFile};
-use gridshift_tuning::tuning;
 
 use crate::{
     ResultDescription,
@@ -29,6 +28,12 @@ use crate::{
     description::{ELEMENT_BYTES, Layer, Overlap},
 };
 
+/// Shards that are derived from other cached results are made in groups of this decoded size, which
+/// read each cached file once.
+const DERIVE_GROUP_BYTES: u64 = 8 << 20;
+/// The groups of one batch take at most the memory pool's size divided by this, unless one shard
+/// needs more.
+const DERIVE_MEMORY_DIVISOR: u64 = 8;
 /// The most cached files that one group reads at once.
 const MAX_FILES_IN_FLIGHT: u64 = 16;
 /// What the lists of a shard's tiles are taken to allocate, for each tile.
@@ -153,8 +158,8 @@ impl Derivation {
         };
         let sources = cached.into_iter().map(check).collect::<Result<_, _>>()?;
 
-        let share_bytes = pool_bytes / tuning().gang.derive_memory_divisor;
-        let group_bytes = tuning().gang.derive_group_bytes.min(share_bytes / 2);
+        let share_bytes = pool_bytes / DERIVE_MEMORY_DIVISOR;
+        let group_bytes = DERIVE_GROUP_BYTES.min(share_bytes / 2);
         let mut shards = (group_bytes / memory.shard_bytes).clamp(1, u32::MAX.into());
         let mut files = (group_bytes / memory.file_bytes).clamp(1, MAX_FILES_IN_FLIGHT);
         if memory.bytes(shards, files) > pool_bytes {

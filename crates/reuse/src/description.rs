@@ -11,7 +11,6 @@ use gridshift_reduce::{OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
 use gridshift_storage::{Cache, CacheKey, RESULT_FORMAT};
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::derive::DeriveMemory;
@@ -73,8 +72,7 @@ impl ResultDescription {
         // No `..` here: whoever adds a field must decide whether it changes a cell's values.
         let Task { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
             task;
-        if !tuning().scheduler.serves_contained
-            || reduce.is_empty()
+        if reduce.is_empty()
             || !encoder.can_decode()
             || sub_shuffle.max_groups() > MAX_GROUPS_PER_AXIS
             || product(sub_shuffle.largest_tile().chunk_shape) > u32::MAX.into()

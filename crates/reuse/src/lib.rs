@@ -29,4 +29,8 @@ mod entries;
 mod restore;
 mod service;
 
-pub use self::{description::ResultDescription, service::CacheService};
+pub use self::{
+    copier::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
+    description::ResultDescription,
+    service::CacheService,
+};

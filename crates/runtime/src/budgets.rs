@@ -14,10 +14,9 @@
 //! Untracked memory cannot be counted beforehand, so it is measured as the resident set size (RSS)
 //! less the buffers. What outgrows the headroom is withheld from borrowers (journal 025).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridshift_events::Event;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -25,6 +24,14 @@ use crate::{
     Buffer, BufferPool, Capacity, CpuPermits, MemoryPool, MemoryQueue, PriorityGate, Reservation,
     ScratchPool, sandbox::subprocess_headroom_bytes, size_class,
 };
+
+/// Optional buffers leave the pool's size divided by this free, so that reading and finishing stay
+/// parallel.
+const FREE_AFTER_OPTIONAL_DIVISOR: u64 = 10;
+/// Optional buffers leave at least this much free, or a quarter of a small pool.
+const MIN_FREE_AFTER_OPTIONAL_BYTES: u64 = 64 << 20;
+/// How long a scratch disk that has failed is left unused.
+const SCRATCH_QUARANTINE: Duration = Duration::from_mins(1);
 
 /// The pools and semaphores that hand out one node's memory, scratch space and cores.
 pub struct Budgets {
@@ -92,8 +99,8 @@ impl Budgets {
     /// reading and finishing to stay parallel.
     pub fn optional_reservation(&self, bytes: u64) -> Option<Reservation> {
         let pool_bytes = self.memory.capacity();
-        let min_free_bytes = (pool_bytes / tuning().memory.free_after_optional_divisor)
-            .max(tuning().memory.min_free_after_optional_bytes);
+        let min_free_bytes =
+            (pool_bytes / FREE_AFTER_OPTIONAL_DIVISOR).max(MIN_FREE_AFTER_OPTIONAL_BYTES);
         self.memory.try_borrow(bytes, min_free_bytes.min(pool_bytes / 4))
     }
 
@@ -124,7 +131,7 @@ impl Budgets {
     pub fn scratch_fault(&self) -> Option<String> {
         let fault = self.scratch_fault.lock();
         let (since, why) = fault.as_ref()?;
-        (since.elapsed() < tuning().memory.scratch_quarantine).then(|| why.clone())
+        (since.elapsed() < SCRATCH_QUARANTINE).then(|| why.clone())
     }
 }
 

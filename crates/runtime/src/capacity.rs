@@ -1,11 +1,30 @@
 //! The size of a node, and the limits that follow from it.
 
 use gridshift_storage::FetchLimits;
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::Priority;
 
+/// The fixed part of the headroom: the memory that is not handed out in reservations, because
+/// sockets, stacks and libraries use it untracked (journal 021).
+const BASE_HEADROOM_BYTES: u64 = 24 << 20;
+/// The headroom also grows by the memory budget divided by this (journal 021).
+const HEADROOM_DIVISOR: u64 = 10;
+/// The most headroom that a node keeps, however large its budget.
+const MAX_HEADROOM_BYTES: u64 = 512 << 20;
+/// Long-lived reservations leave the pool's size divided by this free if they can, so that a short
+/// job can start beside them (journal 049).
+const SHORT_JOB_DIVISOR: u64 = 16;
+/// The most memory that is left free for a short job (journal 049).
+const MAX_SHORT_JOB_BYTES: u64 = 128 << 20;
+/// The fixed part of a node's send window: the frames that it may have sent and not had
+/// acknowledged. A longer window gained nothing (journal 039).
+const BASE_SEND_WINDOW_FRAMES: usize = 32;
+/// The send window grows by this many frames for each thread.
+const SEND_WINDOW_FRAMES_PER_THREAD: usize = 2;
+/// A node has one more CPU permit than threads for every this many threads, which hides the wait
+/// for the store.
+const THREADS_PER_SPARE_PERMIT: u32 = 8;
 /// The smallest headroom, for budgets so small that half of them would be less.
 const MIN_HEADROOM_BYTES: u64 = 12 << 20;
 
@@ -32,23 +51,21 @@ impl Capacity {
     /// The memory that is kept out of the pool, for what is not tracked by reservations: sockets,
     /// stacks, libraries' allocations, the coordinator and subprocesses.
     pub fn headroom_bytes(&self) -> u64 {
-        let memory = &tuning().memory;
-        (memory.base_headroom_bytes + self.memory_bytes / memory.headroom_divisor)
+        (BASE_HEADROOM_BYTES + self.memory_bytes / HEADROOM_DIVISOR)
             .min(self.memory_bytes / 2)
-            .clamp(MIN_HEADROOM_BYTES, memory.max_headroom_bytes)
+            .clamp(MIN_HEADROOM_BYTES, MAX_HEADROOM_BYTES)
     }
 
     /// The memory that long-lived reservations leave free if they can, so that a short job can
     /// start beside them (journal 049).
     pub fn short_job_bytes(&self) -> u64 {
-        let memory = &tuning().memory;
-        (self.usable_bytes() / memory.short_job_divisor).min(memory.max_short_job_bytes)
+        (self.usable_bytes() / SHORT_JOB_DIVISOR).min(MAX_SHORT_JOB_BYTES)
     }
 
     /// How many batches or shards are worked on at once. It is a little more than the threads, to
     /// hide the wait for the store.
     pub fn cpu_permits(&self) -> u32 {
-        self.threads + self.threads.div_ceil(tuning().cpu.threads_per_spare_permit)
+        self.threads + self.threads.div_ceil(THREADS_PER_SPARE_PERMIT)
     }
 
     /// How many batches a reader may have in flight: those being read, and those whose frames are
@@ -66,8 +83,6 @@ impl Capacity {
 
     /// How many frames the node may have sent and not had acknowledged.
     pub(crate) fn send_window_frames(&self) -> usize {
-        let memory = &tuning().memory;
-        memory.base_send_window_frames
-            + memory.send_window_frames_per_thread * self.threads as usize
+        BASE_SEND_WINDOW_FRAMES + SEND_WINDOW_FRAMES_PER_THREAD * self.threads as usize
     }
 }

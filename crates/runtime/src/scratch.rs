@@ -22,12 +22,16 @@ use std::{
     time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 
 use crate::SpillFile;
 
+/// A node sweeps its scratch disk for dead nodes' folders after about one second for each node on
+/// that disk, and at least this long.
+const MIN_SCRATCH_SWEEP_INTERVAL: Duration = Duration::from_secs(4);
+/// The longest time between two such sweeps.
+const MAX_SCRATCH_SWEEP_INTERVAL: Duration = Duration::from_mins(5);
 const PREFIX: &str = "gridshift-";
 const LOCK: &str = "lock";
 /// How often a node tries a new name after a sweeper has removed its folder.
@@ -128,10 +132,9 @@ impl SpillFile for ScratchFile {
 
 /// The more nodes share a disk, the less often each sweeps it: together, every second or so.
 async fn keep_sweeping(dir: PathBuf, mut neighbours: u64, scratch: Weak<ScratchDir>) {
-    let memory = &tuning().memory;
     loop {
         let pause = Duration::from_secs(neighbours)
-            .clamp(memory.min_scratch_sweep_interval, memory.max_scratch_sweep_interval);
+            .clamp(MIN_SCRATCH_SWEEP_INTERVAL, MAX_SCRATCH_SWEEP_INTERVAL);
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
         if scratch.strong_count() == 0 {
             return;

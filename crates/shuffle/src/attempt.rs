@@ -11,6 +11,7 @@ use gridshift_reduce::{
 };
 use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
+use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::Sizing;
@@ -169,8 +170,8 @@ pub struct Attempt {
     pub sizing: Sizing,
     /// The nodes that cache input chunks, in the gang or outside it. `None` if there are none.
     pub local_cache: Option<Arc<CachePlacement>>,
-    /// The coordinator's tuning overrides. A node whose own differ takes no part (journal 058).
-    pub tuning_overrides: String,
+    /// The coordinator's settings, which hold for the whole gang.
+    pub tuning: Tuning,
 }
 
 /// The part of an attempt that the coordinator may change while it runs.

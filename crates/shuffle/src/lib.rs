@@ -59,6 +59,7 @@ pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,
 };
+pub use health::MIN_FAILURES_FOR_MARKERS;
 pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
 pub use owner::{ShardBuffers, StagingWrites};
 pub use reader::CacheHits;

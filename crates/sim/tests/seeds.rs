@@ -114,6 +114,12 @@ fn every_promise_is_kept_when_jobs_share_scans() {
 }
 
 #[test]
+fn every_promise_is_kept_under_random_settings() {
+    let first = Scenario::FIRST_SEED_WITH_TUNING;
+    assert_passed_and_covered(&sweep(first..first + 200, Scenario::draw, &input_mechanisms()));
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {
         let scenario = Scenario::draw(seed);

@@ -20,7 +20,6 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,6 +30,17 @@ use crate::{
     Counts, Manifest, Version, VersionDigest, commit::records::envelope, fs::NoSync, is_full,
 };
 
+/// How long a write to the result cache may take, apart from its transfer. It is short, because it
+/// delays a job that gains nothing by it.
+const CACHE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a read from the result cache may take, apart from its transfer, before it counts as a
+/// miss.
+const CACHE_READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// The slowest transfer to or from the result cache that does not time out.
+const MIN_CACHE_BYTES_PER_S: u64 = 16 << 20;
+/// How long a node adds nothing to the result cache after it has found the volume full (journal
+/// 047).
+pub const CACHE_PAUSE_WHEN_FULL: Duration = Duration::from_mins(1);
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
@@ -171,7 +181,7 @@ impl Cache {
     }
 
     fn is_paused(&self) -> bool {
-        self.found_full.lock().is_some_and(|at| at.elapsed() < tuning().store.cache_pause_when_full)
+        self.found_full.lock().is_some_and(|at| at.elapsed() < CACHE_PAUSE_WHEN_FULL)
     }
 
     async fn write(&self, path: &Path, bytes: Bytes) -> Option<()> {
@@ -180,12 +190,12 @@ impl Cache {
         }
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
-        let deadline = tuning().store.cache_write_timeout + transfer_time(bytes.len() as u64);
+        let deadline = CACHE_WRITE_TIMEOUT + transfer_time(bytes.len() as u64);
         let written = timeout(deadline, self.store.put_opts(path, bytes.into(), options)).await;
         let written = ok_or_log(written)?;
         if written.as_ref().is_err_and(is_full) && !self.is_paused() {
             tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
-            timeout(tuning().store.cache_write_timeout, self.shrink()).await.ok();
+            timeout(CACHE_WRITE_TIMEOUT, self.shrink()).await.ok();
         }
         ok_or_log(written).map(drop)
     }
@@ -196,9 +206,7 @@ impl Cache {
             let object = Some(object).filter(|object| object.meta.size <= max_bytes)?;
             ok_or_log(object.bytes().await)
         };
-        ok_or_log(
-            timeout(tuning().store.cache_read_timeout + transfer_time(max_bytes), read).await,
-        )?
+        ok_or_log(timeout(CACHE_READ_TIMEOUT + transfer_time(max_bytes), read).await)?
     }
 }
 
@@ -212,7 +220,7 @@ fn description_checksum(key: CacheKey, description: &[u8]) -> [u8; 8] {
 }
 
 fn transfer_time(bytes: u64) -> Duration {
-    Duration::from_secs(bytes / tuning().store.min_cache_bytes_per_s)
+    Duration::from_secs(bytes / MIN_CACHE_BYTES_PER_S)
 }
 
 /// Logs an error, which to the cache is only a miss.

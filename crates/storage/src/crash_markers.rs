@@ -9,14 +9,18 @@
 //! each read, and remove it afterwards. The next leader reads first the inputs that remaining
 //! markers name. A lost marker costs one more crash (journals 034 and 045).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use tokio::time::timeout;
 
 use crate::{commit::records::envelope, fs::NoSync};
+
+/// How long writing, removing or counting crash markers may take before it is skipped.
+const CRASH_MARKER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many crash markers a leader reads at once.
+const CONCURRENT_MARKER_READS: usize = 32;
 
 /// The crash markers of one cluster.
 #[derive(Clone, Debug)]
@@ -44,9 +48,9 @@ impl CrashMarkers {
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
         let writing = self.0.put_opts(&key, envelope::encode(&inputs).into(), options);
-        timeout(tuning().store.crash_marker_timeout, writing).await.ok();
+        timeout(CRASH_MARKER_TIMEOUT, writing).await.ok();
         let outcome = reading.await;
-        timeout(tuning().store.crash_marker_timeout, self.0.delete(&key)).await.ok();
+        timeout(CRASH_MARKER_TIMEOUT, self.0.delete(&key)).await.ok();
         outcome
     }
 
@@ -55,16 +59,15 @@ impl CrashMarkers {
         let (prefix, mut readers) = (prefix(id), BTreeMap::new());
         let counting = async {
             let keys = self.keys().await.filter(|key| key.as_ref().starts_with(&prefix));
-            let mut markers = stream::iter(keys)
-                .map(|key| self.read(key))
-                .buffered(tuning().store.concurrent_marker_reads);
+            let mut markers =
+                stream::iter(keys).map(|key| self.read(key)).buffered(CONCURRENT_MARKER_READS);
             while let Some(inputs) = markers.next().await {
                 for input in inputs.into_iter().flatten() {
                     *readers.entry(input).or_default() += 1;
                 }
             }
         };
-        timeout(tuning().store.crash_marker_timeout, counting).await.ok();
+        timeout(CRASH_MARKER_TIMEOUT, counting).await.ok();
         readers
     }
 

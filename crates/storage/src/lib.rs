@@ -26,7 +26,7 @@ mod read;
 mod remote;
 mod retry;
 
-pub use cache::{Cache, CacheEntry, CacheKey};
+pub use cache::{CACHE_PAUSE_WHEN_FULL, Cache, CacheEntry, CacheKey};
 pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Manifest, ManifestLimits,
     ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile,

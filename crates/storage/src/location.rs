@@ -6,9 +6,9 @@ use std::{
     path::{Component, Path, PathBuf},
     str::FromStr,
     sync::Arc,
+    time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -24,6 +24,12 @@ use crate::{
     remote::{BucketTraffic, HedgingConnector},
 };
 
+/// The longest pause between the S3 client's own retries of one request.
+const S3_MAX_BACKOFF: Duration = Duration::from_secs(3);
+/// How often the S3 client retries one request by itself.
+const S3_MAX_RETRIES: usize = 10;
+/// How long the S3 client retries one request by itself.
+const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const S3: &str = "s3://";
 const SYNTH: &str = "synth://";
 /// The prefix that marks a confined location in messages and records.
@@ -118,12 +124,9 @@ fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
         return Ok(Arc::clone(client));
     }
     let retry = RetryConfig {
-        backoff: BackoffConfig {
-            max_backoff: tuning().store.s3_max_backoff,
-            ..BackoffConfig::default()
-        },
-        max_retries: tuning().store.s3_max_retries,
-        retry_timeout: tuning().store.s3_retry_timeout,
+        backoff: BackoffConfig { max_backoff: S3_MAX_BACKOFF, ..BackoffConfig::default() },
+        max_retries: S3_MAX_RETRIES,
+        retry_timeout: S3_RETRY_TIMEOUT,
     };
     let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
         .with_bucket_name(name)

@@ -7,11 +7,12 @@ use std::{hash::Hasher, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
-use gridshift_tuning::tuning;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 
 use crate::commit::with_deadline;
 
+/// How many parts of one multipart upload are sent at once.
+pub(crate) const CONCURRENT_UPLOAD_PARTS: usize = 4;
 /// S3's minimum for each part of a multipart upload but the last.
 /// <https://docs.aws.amazon.com/AmazonS3/latest/userguide/qfacts.html>
 const MIN_PART_BYTES: u64 = 5 << 20;
@@ -86,7 +87,7 @@ async fn send_all(
         tokio::select! {
             biased;
             Some(sent) = sending.next() => sent?,
-            part = parts.next(), if sending.len() < tuning().store.concurrent_upload_parts => match part {
+            part = parts.next(), if sending.len() < CONCURRENT_UPLOAD_PARTS => match part {
                 Some(FilePart::Data(bytes)) => {
                     len += bytes.len() as u64;
                     sending.push(with_deadline(timeout, upload.put_part(bytes.into())));

@@ -5,7 +5,16 @@
 
 use std::{fmt::Display, time::Duration};
 
-use gridshift_tuning::tuning;
+/// How often a read of a source is retried after a transient error.
+const MAX_READ_RETRIES: u32 = 4;
+/// The delay before the first retry of a read. It doubles with each.
+const FIRST_READ_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The delay before the first retry of a request to DEST. It doubles with each.
+const FIRST_COMMIT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The longest delay between two retries.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// No retry of a request to DEST starts later than this after the first attempt.
+const COMMIT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// An error that says whether another attempt may succeed. Implement it for an error type that
 /// wraps this crate's, and pass the question on:
@@ -45,15 +54,13 @@ impl Backoff {
     /// For reading a source, or streaming a file: a few retries, however long each attempt takes.
     /// One attempt can take minutes, and another node can take over if this one gives up.
     pub fn for_transfers() -> Self {
-        let store = &tuning().store;
-        Self::new(store.first_read_retry_delay, store.max_read_retries, Duration::MAX)
+        Self::new(FIRST_READ_RETRY_DELAY, MAX_READ_RETRIES, Duration::MAX)
     }
 
     /// For the commit protocol: any number of retries, for a limited time. Giving up there discards
     /// finished work, so a short outage is waited out.
     pub(crate) fn for_commits() -> Self {
-        let store = &tuning().store;
-        Self::new(store.first_commit_retry_delay, u32::MAX, store.commit_retry_timeout)
+        Self::new(FIRST_COMMIT_RETRY_DELAY, u32::MAX, COMMIT_RETRY_TIMEOUT)
     }
 
     fn new(delay: Duration, retries_left: u32, max_wait: Duration) -> Self {
@@ -71,7 +78,7 @@ impl Backoff {
         tokio::time::sleep(self.delay).await;
         self.retries_left -= 1;
         self.waited += self.delay;
-        self.delay = (2 * self.delay).min(tuning().store.max_retry_delay);
+        self.delay = (2 * self.delay).min(MAX_RETRY_DELAY);
         Ok(())
     }
 }

@@ -1,12 +1,11 @@
 //! `gridshift node`
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
 use clap::Args;
 use gridshift_cluster::{NodeOptions, run_node};
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::{
@@ -15,6 +14,10 @@ use crate::{
     output::ExitState,
     signals::stop_requested,
 };
+
+/// How long a stopping node tries to deregister. It must exit even if the network or the store is
+/// down.
+const DEREGISTER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct NodeCommand {
@@ -58,7 +61,7 @@ impl NodeCommand {
         }
         let overdue = async {
             leave.cancelled().await;
-            tokio::time::sleep(tuning().client.deregister_timeout).await;
+            tokio::time::sleep(DEREGISTER_TIMEOUT).await;
         };
         let serve = async {
             if let Some(launch) = &self.launch {

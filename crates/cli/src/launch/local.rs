@@ -7,12 +7,12 @@ use std::{
     os::unix::{fs::PermissionsExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use gridshift_cluster::{Client, ClusterStatus, NodeOptions};
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -21,6 +21,15 @@ use super::{
     watch::{PollBackoff, when_ready},
 };
 use crate::{options::NodeArgs, output::UsageError};
+
+/// How long local nodes have to join their cluster.
+const LOCAL_START_TIMEOUT: Duration = Duration::from_mins(2);
+/// How long the private nodes of a `run` have to exit before they are killed.
+const LOCAL_STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a `run` checks whether all its private nodes have exited.
+const LOCAL_EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a starting local node is checked for having exited.
+const LOCAL_START_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts nodes that outlive this command. If one cannot start, none is left.
 pub async fn up(cluster: &Location, nodes: usize, options: &NodeArgs) -> Result<ClusterStatus> {
@@ -93,7 +102,7 @@ impl PrivateCluster {
             if let Some(end) = ends.and_then(|ends| ends.into_iter().next()) {
                 return anyhow!("no nodes are left: {end}");
             }
-            sleep(tuning().client.local_exit_poll_interval).await;
+            sleep(LOCAL_EXIT_POLL_INTERVAL).await;
         }
     }
 
@@ -108,9 +117,9 @@ impl PrivateCluster {
                 backoff.pause().await;
             }
         };
-        let _ = timeout(tuning().client.local_stop_timeout, left).await;
+        let _ = timeout(LOCAL_STOP_TIMEOUT, left).await;
         drop((processes, keep_folder));
-        let _ = timeout(tuning().client.local_stop_timeout, cleanup.wait()).await;
+        let _ = timeout(LOCAL_STOP_TIMEOUT, cleanup.wait()).await;
     }
 }
 
@@ -158,7 +167,7 @@ impl NodeProcesses {
         };
         let one_failed = async {
             loop {
-                sleep(tuning().client.local_start_poll_interval).await;
+                sleep(LOCAL_START_POLL_INTERVAL).await;
                 if let Some(end) = self.0.iter_mut().find_map(NodeProcess::why_ended) {
                     return end;
                 }
@@ -167,10 +176,10 @@ impl NodeProcesses {
         tokio::select! {
             ready = when_ready(cluster, all_joined) => Ok(ready),
             end = one_failed => bail!("the nodes did not start: {end}"),
-            () = sleep(tuning().client.local_start_timeout) => bail!(
+            () = sleep(LOCAL_START_TIMEOUT) => bail!(
                 "the nodes did not all join {cluster} within {:?}; the first one's \
                  log ends:{}",
-                tuning().client.local_start_timeout,
+                LOCAL_START_TIMEOUT,
                 logs::last_lines(&self.0[0].log)
             ),
         }

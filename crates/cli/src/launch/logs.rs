@@ -5,11 +5,11 @@ use std::{
     env, fs, io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 
 use super::{Launch, host_name::host_name};
 use crate::output::{
@@ -17,6 +17,8 @@ use crate::output::{
     escape::{escape, indent_continuation},
 };
 
+/// How often a node checks whether its log is due for rotation.
+const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The size at which a node's own log is rotated.
 const MAX_LOG_BYTES: u64 = 16 << 20;
 /// The most that a node writes to a log that Slurm or Dask keeps, which it cannot rotate.
@@ -68,7 +70,7 @@ pub async fn rotate(log: PathBuf) {
     loop {
         // A failure is not logged, because that would only lengthen the log.
         rotate_if_large().await.ok();
-        tokio::time::sleep(tuning().client.log_check_interval).await;
+        tokio::time::sleep(LOG_CHECK_INTERVAL).await;
     }
 }
 
@@ -84,7 +86,7 @@ pub async fn leave_launcher_log_when_large(cluster: Location, launch: Launch) {
         Ok(log)
     };
     loop {
-        tokio::time::sleep(tuning().client.log_check_interval).await;
+        tokio::time::sleep(LOG_CHECK_INTERVAL).await;
         if LOGGED_BYTES.load(Relaxed) > MAX_LAUNCHER_LOG_BYTES
             && let Ok(log) = switch_log().await
         {

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use gridshift_cluster::{Client, ClusterStatus, NodeStatus};
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
 
 use super::host_name::host_name;
+
+/// How long `down` tries to connect to a remote node before it takes the node for stopped.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns when the node's process has ended or, on another machine, no longer listens.
 pub async fn wait_until_stopped(node: &NodeStatus) {
@@ -20,8 +22,7 @@ pub async fn wait_until_stopped(node: &NodeStatus) {
         let alive = if is_local {
             is_running(node.pid)
         } else {
-            let connected =
-                timeout(tuning().client.probe_timeout, TcpStream::connect(&node.address));
+            let connected = timeout(PROBE_TIMEOUT, TcpStream::connect(&node.address));
             matches!(connected.await, Ok(Ok(_)))
         };
         if !alive {

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 use bytesize::ByteSize;
 use clap::Args;
 use gridshift_cluster::{NodeOptions, Queueing, Sharing};
+use gridshift_tuning::Tuning;
 
 #[derive(Args, Clone, Default, PartialEq)]
 #[command(next_help_heading = "Each node")]
@@ -77,6 +78,7 @@ impl NodeArgs {
                     Queueing::Fair
                 },
                 cache_bytes: self.cache.map_or(default.sharing.cache_bytes, |size| size.0),
+                tuning: Tuning::from_env().expect("main has checked the overrides"),
             },
         }
     }

@@ -7,7 +7,6 @@ use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 use gridshift_runtime::{Host, Rpc};
 use gridshift_storage::Location;
 use gridshift_timing::TracePage;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,6 +20,18 @@ use crate::{
     transport::MAX_USER_MESSAGE_BYTES,
 };
 
+/// The deadline of a client's call. It must exceed `max_request_wait`.
+const CLIENT_RPC_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first pause before a client repeats a call. It doubles each time.
+const MIN_CLIENT_BACKOFF: Duration = Duration::from_millis(2);
+/// The longest pause before a client repeats a call.
+const MAX_CLIENT_BACKOFF: Duration = Duration::from_millis(200);
+/// A client concludes that no node runs once the lease has not changed for this long.
+const STALE_LEASE_AGE: Duration = Duration::from_secs(5);
+/// How often a client reads the lease while it waits for that.
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The deadline for a page of a timeline, which may share a slow link with the job's frames.
+const TRACE_TIMEOUT: Duration = Duration::from_secs(20);
 const STORE_TIMED_OUT: &str = "its folder does not answer";
 
 /// A submission that the cluster has accepted.
@@ -98,9 +109,9 @@ impl Client {
     /// Cancels `job` outright, or withdraws one `submission` of it.
     async fn end(&self, job: JobId, submission: Option<JobId>) -> Result<JobStatus, Error> {
         let no_nodes = async {
-            sleep(tuning().cluster.lease_poll_interval).await;
+            sleep(LEASE_POLL_INTERVAL).await;
             while !self.is_deserted().await.unwrap_or(false) {
-                sleep(tuning().cluster.lease_poll_interval).await;
+                sleep(LEASE_POLL_INTERVAL).await;
             }
         };
         let request = submission.map_or(ClientRequest::Cancel(job), |submission| {
@@ -158,7 +169,7 @@ impl Client {
     /// frees the earlier events. `None` if it does not answer. Another user's job has no events.
     pub async fn trace(&self, node: &NodeStatus, job: JobId, from: u64) -> Option<TracePage> {
         let request = FetchTrace { node: node.id, job, from };
-        request.call(&*self.host, &node.address, tuning().cluster.trace_timeout).await.ok()?
+        request.call(&*self.host, &node.address, TRACE_TIMEOUT).await.ok()?
     }
 
     /// Tells every node to leave. Jobs stay recorded, and go on when nodes come back.
@@ -186,8 +197,8 @@ impl Client {
         if first.is_none() || self.is_shut_down().await? {
             return Ok(true);
         }
-        while since.elapsed() < tuning().cluster.stale_lease_age {
-            sleep(tuning().cluster.lease_poll_interval).await;
+        while since.elapsed() < STALE_LEASE_AGE {
+            sleep(LEASE_POLL_INTERVAL).await;
             if look().await? != first {
                 return Ok(false);
             }
@@ -197,7 +208,7 @@ impl Client {
 
     /// The deadline for requests to a store.
     fn store_deadline(&self) -> Duration {
-        self.patience.max(tuning().cluster.client_rpc_timeout)
+        self.patience.max(CLIENT_RPC_TIMEOUT)
     }
 
     /// Puts a deadline on `work` that needs only CLUSTER, and no node.
@@ -222,13 +233,10 @@ impl Client {
 
     /// Calls the coordinator, with retries and exponential backoff.
     async fn call(&self, request: ClientRequest) -> Result<ClientResponse, Error> {
-        let (mut since, mut backoff) = (Instant::now(), tuning().cluster.min_client_backoff);
+        let (mut since, mut backoff) = (Instant::now(), MIN_CLIENT_BACKOFF);
         let mut watcher = UnusableLeaseWatcher::default();
         loop {
-            let left = self
-                .patience
-                .saturating_sub(since.elapsed())
-                .max(tuning().cluster.client_rpc_timeout);
+            let left = self.patience.saturating_sub(since.elapsed()).max(CLIENT_RPC_TIMEOUT);
             let error = match timeout(left, self.call_once(&request, &mut watcher)).await {
                 // Giving up on a submission that is being planned would leave a job that nobody
                 // watches.
@@ -245,7 +253,7 @@ impl Client {
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(error @ Error::NoCoordinator { .. })) => {
                     if let Ok(Some(status)) =
-                        timeout(tuning().cluster.client_rpc_timeout, self.ending(&request)).await
+                        timeout(CLIENT_RPC_TIMEOUT, self.ending(&request)).await
                     {
                         return Ok(ClientResponse::Job(status.into()));
                     }
@@ -258,7 +266,7 @@ impl Client {
                 return Err(error);
             }
             sleep(backoff).await;
-            backoff = (2 * backoff).min(tuning().cluster.max_client_backoff);
+            backoff = (2 * backoff).min(MAX_CLIENT_BACKOFF);
         }
     }
 
@@ -284,7 +292,7 @@ impl Client {
             Some(address) => address,
             None => self.find_coordinator(watcher).await?,
         };
-        match request.call(&*self.host, &address, tuning().cluster.client_rpc_timeout).await {
+        match request.call(&*self.host, &address, CLIENT_RPC_TIMEOUT).await {
             Ok(Some(response)) => {
                 *self.coordinator.lock() = Some(address);
                 Ok(response)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridshift_runtime::Scope;
 use gridshift_storage::{Destination, Location};
-use gridshift_tuning::Timeouts;
+use gridshift_tuning::{Timeouts, Tuning};
 use tokio::time::{Instant, sleep};
 
 use super::scheduler::SchedulerHandle;
@@ -20,13 +20,15 @@ pub(crate) struct CoordinatorContext {
     pub scope: Scope,
     pub store: MetaStore,
     pub timeouts: Timeouts,
+    pub tuning: Tuning,
     pub lease: LeaseHolder,
     pub scheduler: SchedulerHandle,
 }
 
 impl CoordinatorContext {
     pub fn destination(&self, dest: &Location) -> gridshift_storage::Result<Destination> {
-        Ok(Destination::new(self.scope.host().store(dest)?, dest.clone()))
+        Ok(Destination::new(self.scope.host().store(dest)?, dest.clone())
+            .with_max_server_copy(self.tuning.max_server_copy_bytes))
     }
 
     /// Repeats a `request` to CLUSTER until it succeeds. This needs no deadline: a coordinator that

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use crate::Caller;
+
+/// How many faults `status` shows.
+const RECENT_FAULTS: usize = 50;
 
 /// Who may see a fault. The operator sees all of them.
 #[derive(Clone, Debug)]
@@ -37,7 +39,7 @@ impl FaultLog {
     /// Logs a fault, and keeps it for `status`.
     pub fn add(&mut self, at: Instant, audience: Audience, message: String) {
         tracing::warn!("{message}");
-        if self.recent.len() == tuning().cluster.recent_faults {
+        if self.recent.len() == RECENT_FAULTS {
             self.recent.pop_front();
         }
         self.recent.push_back(FaultEntry { at, message, audience });

@@ -38,7 +38,7 @@ use gridshift_formats::SourceOpener;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
 use gridshift_storage::{CacheKey, panics};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::api::ClusterSnapshot;
@@ -50,7 +50,10 @@ use self::{
         OutputObserver, Planner, Quota, records,
     },
     membership::Departure,
-    scheduler::{MergeSearch, Scheduler, SchedulerAction, SchedulerHandle, SizingRequest},
+    scheduler::{
+        DESCRIPTION_INDEX_BYTES, MergeSearch, Scheduler, SchedulerAction, SchedulerHandle,
+        SizingRequest,
+    },
 };
 use crate::{
     Caller, JobId, Sharing,
@@ -101,6 +104,7 @@ impl Coordinator {
                 scope,
                 store,
                 timeouts,
+                tuning: sharing.tuning,
             });
             let directory = Arc::new(JobDirectory::new(context.clone()));
             Self {
@@ -264,7 +268,7 @@ impl Coordinator {
         let cache = &self.context.store.cache;
         let read = |key| async move { (key, ResultDescription::load(cache, key).await) };
         let all = stream::iter(keys).map(read).buffered(MAX_DESCRIPTIONS_IN_FLIGHT);
-        let mut left_bytes = Some(tuning().scheduler.description_index_bytes);
+        let mut left_bytes = Some(DESCRIPTION_INDEX_BYTES);
         let fitting = all.take_while(move |(_, description)| {
             let bytes = description.as_ref().map_or(0, ResultDescription::memory_bytes);
             left_bytes = left_bytes.and_then(|left| left.checked_sub(bytes));

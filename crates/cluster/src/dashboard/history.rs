@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gridshift_timing::Breakdown;
-use gridshift_tuning::tuning;
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::{JobId, JobState, JobStatus, coordinator::ClusterSnapshot};
 
+/// How many samples the throughput chart shows.
+const DASHBOARD_SAMPLES: usize = 600;
 /// The states in which a job can end.
 pub(super) const FINAL_STATES: [JobState; 3] =
     [JobState::Committed, JobState::Failed, JobState::Cancelled];
@@ -63,7 +64,7 @@ impl ClusterHistory {
                 time_s += job.time_s;
             }
         }
-        if samples.len() == tuning().cluster.dashboard_samples {
+        if samples.len() == DASHBOARD_SAMPLES {
             samples.pop_front();
         }
         samples.push_back((sampled_at, traffic));

@@ -1,11 +1,10 @@
 //! The HTTP routes. Each connection serves one small GET. The listener limits their number and
 //! lifetime.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
 use gridshift_runtime::Stream;
-use gridshift_tuning::tuning;
 use http::{HeaderValue, Method, StatusCode, header, request::Parts};
 use http_body_util::Full;
 use hyper::service::service_fn;
@@ -15,6 +14,8 @@ use serde_json::json;
 use super::{Dashboard, metrics, view::DashboardView};
 use crate::{Caller, JobId};
 
+/// How long the status page waits for the headers of a request.
+const HTTP_HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// Only the page's own files may run or load, so no user's text can become a script.
@@ -43,7 +44,7 @@ pub(super) async fn serve(dashboard: &Dashboard, link: Box<dyn Stream>) {
     });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(tuning().cluster.http_header_timeout)
+        .header_read_timeout(HTTP_HEADER_TIMEOUT)
         .max_buf_size(MAX_REQUEST_BYTES)
         .keep_alive(false)
         .serve_connection(TokioIo::new(link), service);

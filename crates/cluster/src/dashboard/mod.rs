@@ -16,13 +16,12 @@ mod metrics;
 pub(crate) mod thumbnails;
 mod view;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_runtime::{Rpc, Stream};
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +34,9 @@ use crate::{
     auth::ViewKeys,
     protocol::{ClientRequest, ClientResponse},
 };
+
+/// How often the status page and the metrics sample the coordinator (journal 015).
+const DASHBOARD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Wraps a [`Node`], and adds the status page and the metrics to what it serves.
 pub(crate) struct Dashboard {
@@ -64,7 +66,7 @@ impl Dashboard {
             let next =
                 snapshot.map(|it| ClusterHistory::after(last.as_deref(), Instant::now(), it));
             *self.history.lock() = next.map(Arc::new);
-            sleep(tuning().cluster.dashboard_sample_interval).await;
+            sleep(DASHBOARD_SAMPLE_INTERVAL).await;
         }
     }
 }

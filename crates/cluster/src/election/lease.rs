@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridshift_runtime::{Capacity, NodeId, Peer};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -15,6 +15,8 @@ use crate::{
     protocol::versions::{LEASE_FORMAT, PROTOCOL_VERSION, RELEASE},
 };
 
+/// How many old leases are kept, so that a slow candidate cannot create one again.
+const KEPT_LEASE_TERMS: u64 = 8;
 /// The folder of CLUSTER that holds the unreachability votes.
 const VOTES: &str = "pleas";
 
@@ -164,7 +166,7 @@ impl Lease {
 
     /// Removes the votes of earlier terms, and all but their last few leases.
     pub async fn clean_up(&self, store: &MetaStore) -> Result<(), Error> {
-        let oldest_kept = self.term.saturating_sub(tuning().cluster.kept_lease_terms);
+        let oldest_kept = self.term.saturating_sub(KEPT_LEASE_TERMS);
         for (&term, _) in list_terms(store).await?.range(..oldest_kept) {
             store.remove(&lease_key(term)).await;
         }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use gridshift_formats::ACCESS_PROBE_KEY;
 use gridshift_runtime::{Host, Peer, Rpc};
 use gridshift_storage::Location;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use object_store::{
     Error::{NotFound, PermissionDenied, Unauthenticated},
     ObjectStoreExt,
@@ -16,6 +16,10 @@ use object_store::{
 use tokio::time::timeout;
 
 use crate::protocol::CheckStoreAccess;
+
+/// How many other nodes a coordinator asks whether a store that denies it admits them (journal
+/// 026).
+const STORE_ACCESS_SAMPLE_NODES: usize = 8;
 
 /// Whether the store at `location` lets this node read. `None` if that cannot be told.
 pub(crate) async fn has_store_access(host: &dyn Host, location: &Location) -> Option<bool> {
@@ -38,7 +42,7 @@ pub(crate) async fn is_denied_only_here(
         return false;
     }
     let (check, others) = (CheckStoreAccess(location.clone()), other_nodes());
-    let sample = others.iter().take(tuning().cluster.store_access_sample_nodes);
+    let sample = others.iter().take(STORE_ACCESS_SAMPLE_NODES);
     let answers =
         join_all(sample.map(|peer| check.call(host, &peer.address, timeouts.rpc()))).await;
     answers.iter().any(|answer| matches!(answer, Ok(Some(true))))

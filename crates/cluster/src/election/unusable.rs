@@ -6,7 +6,6 @@
 
 use gridshift_runtime::Peer;
 use gridshift_tuning::Timeouts;
-use gridshift_tuning::tuning;
 use object_store::ObjectMeta;
 use tokio::time::Instant;
 
@@ -17,6 +16,9 @@ use crate::{
     protocol::versions::PROTOCOL_VERSION,
 };
 
+/// A lease that is damaged, or of another version, expires after this many missed renewals. It is
+/// the longest wait, so that nodes which can read it take over first.
+const MISSED_RENEWALS_IF_UNUSABLE: u32 = 12;
 /// A holder that is leaving changes its lease once more, so one change does not show that it stays.
 const MIN_CHANGES_OF_LIVE_HOLDER: u32 = 2;
 
@@ -99,7 +101,7 @@ impl UnusableLeaseWatcher {
 
     /// Whether the lease has been unchanged for so long that its holder is taken to be gone.
     pub fn has_expired(&self, timeouts: Timeouts) -> bool {
-        let wait = tuning().cluster.missed_renewals_if_unusable * timeouts.lease_renewal_interval();
+        let wait = MISSED_RENEWALS_IF_UNUSABLE * timeouts.lease_renewal_interval();
         self.seen.as_ref().is_some_and(|(_, since)| since.elapsed() > wait)
     }
 }

@@ -3,11 +3,20 @@
 use std::io;
 
 use gridshift_runtime::NodeId;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{Lease, LeaseState};
 use crate::{Error, meta_store::MetaStore};
+
+/// A lease expires after this many missed renewals if its holder's port is closed.
+const MISSED_RENEWALS_IF_REFUSED: u32 = 2;
+/// A lease expires after this many missed renewals if its holder's machine is unreachable (journal
+/// 026).
+const MISSED_RENEWALS_IF_UNREACHABLE: u32 = 4;
+/// A lease expires after this many missed renewals if its holder only does not respond (journal
+/// 026).
+const MISSED_RENEWALS_IF_SILENT: u32 = 6;
 
 /// How a coordinator has failed to answer. The less that overload could explain it, the sooner its
 /// lease counts as expired.
@@ -54,11 +63,10 @@ impl LeaseWatcher {
 
     /// Whether `lease`, which was just read, is released or has missed too many renewals.
     pub fn has_expired(&mut self, lease: &Lease, timeouts: Timeouts) -> bool {
-        let settings = &tuning().cluster;
         let missed_renewals = match self.failure(lease) {
-            Some(ContactFailure::Refused) => settings.missed_renewals_if_refused,
-            Some(ContactFailure::Unreachable) => settings.missed_renewals_if_unreachable,
-            Some(ContactFailure::NoResponse) | None => settings.missed_renewals_if_silent,
+            Some(ContactFailure::Refused) => MISSED_RENEWALS_IF_REFUSED,
+            Some(ContactFailure::Unreachable) => MISSED_RENEWALS_IF_UNREACHABLE,
+            Some(ContactFailure::NoResponse) | None => MISSED_RENEWALS_IF_SILENT,
         };
         self.unchanged_since.take_if(|(seen, _)| seen != lease);
         let (_, since) =

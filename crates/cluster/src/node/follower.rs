@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use gridshift_runtime::{LongPolls, Probe, Rpc};
-use gridshift_tuning::tuning;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
@@ -17,6 +16,10 @@ use crate::{
     },
     protocol::{CoordinatorCommand, PollCoordinator},
 };
+
+/// No node votes against a coordinator until that has renewed its lease more often than this.
+/// Before then it may still be busy with the nodes' handshakes.
+const RENEWALS_BEFORE_VOTING: u64 = 2;
 
 /// Follows one coordinator after another, on behalf of a [`Node`].
 pub(super) struct Follower<'a> {
@@ -112,9 +115,7 @@ impl<'a> Follower<'a> {
         match &lease {
             Some(last) if last.state == LeaseState::ShutDown && !self.is_new => {}
             Some(last) if !self.watcher.has_expired(last, node.timeouts) => {
-                if self.suspects_coordinator()
-                    && last.renewals > tuning().cluster.renewals_before_voting
-                {
+                if self.suspects_coordinator() && last.renewals > RENEWALS_BEFORE_VOTING {
                     self.watcher.vote(store, last, me.id).await?;
                 }
             }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use gridshift_runtime::Capacity;
+use gridshift_tuning::Tuning;
 
 use crate::Error;
 
@@ -50,11 +51,13 @@ pub struct Sharing {
     pub queueing: Queueing,
     /// The size limit of the result cache in CLUSTER.
     pub cache_bytes: u64,
+    /// The settings that tests and benchmarks change.
+    pub tuning: Tuning,
 }
 
 impl Default for Sharing {
     fn default() -> Self {
-        Self { queueing: Queueing::Fair, cache_bytes: 32 << 30 }
+        Self { queueing: Queueing::Fair, cache_bytes: 32 << 30, tuning: Tuning::default() }
     }
 }
 

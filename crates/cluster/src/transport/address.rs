@@ -1,8 +1,12 @@
 //! The address that a node tells others to dial.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
+    time::Duration,
+};
 
-use gridshift_tuning::tuning;
+/// How long a node waits for its own host name to be resolved.
+const NAME_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The address from `--advertise`, or else the one that is `bound`. If that is a wildcard, the
 /// address by which other machines most likely know this one.
@@ -28,10 +32,8 @@ fn with_port(host: &str, port: u16) -> String {
 /// have no default route. Elsewhere the name often resolves only to loopback.
 async fn this_host(bound: SocketAddr) -> String {
     let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let lookup = tokio::time::timeout(
-        tuning().cluster.name_lookup_timeout,
-        tokio::net::lookup_host((name.clone(), 0)),
-    );
+    let lookup =
+        tokio::time::timeout(NAME_LOOKUP_TIMEOUT, tokio::net::lookup_host((name.clone(), 0)));
     let named = lookup.await.into_iter().flatten().flatten().map(|address| address.ip());
     let reachable = |ip: &IpAddr| match ip {
         IpAddr::V4(ip) => !ip.is_loopback(),

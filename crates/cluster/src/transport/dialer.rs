@@ -5,12 +5,12 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use gridshift_runtime::Stream;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -24,6 +24,16 @@ use crate::{
     Token,
     auth::{Credentials, Identity},
 };
+
+/// The deadline of a TCP connect. TCP repeats its first packet after 1 s and 3 s, and then not
+/// until 7 s, so it is better to start afresh.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// A connection for calls is closed when it has not been used for this long.
+pub(crate) const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(30);
+/// How much is encrypted for one system call. Each write wakes the peer (journal 036).
+const TLS_WRITE_BYTES: usize = 256 << 10;
+/// How long either side of a connection waits for the other to authenticate.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Dialer {
     calls: TlsConnector,
@@ -93,11 +103,9 @@ impl CachedChannel {
 /// Drops idle channels. Each connection closes once its last call has ended.
 async fn close_idle(channels: Weak<Channels>) {
     loop {
-        tokio::time::sleep(tuning().cluster.idle_connection_lifetime / 3).await;
+        tokio::time::sleep(IDLE_CONNECTION_LIFETIME / 3).await;
         let Some(channels) = channels.upgrade() else { return };
-        channels
-            .lock()
-            .retain(|_, cached| cached.used.elapsed() < tuning().cluster.idle_connection_lifetime);
+        channels.lock().retain(|_, cached| cached.used.elapsed() < IDLE_CONNECTION_LIFETIME);
     }
 }
 
@@ -113,14 +121,12 @@ async fn dial(
     address: &str,
     protocol: AlpnProtocol,
 ) -> io::Result<Box<dyn Stream>> {
-    let socket = Socket::new(
-        timeout(tuning().cluster.connect_timeout, TcpStream::connect(address)).await??,
-    )?;
+    let socket = Socket::new(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??)?;
     socket.set_timeouts(protocol)?;
     let name = ServerName::try_from(Identity::NAME).map_err(io::Error::other)?;
-    match timeout(tuning().cluster.handshake_timeout, connector.connect(name, socket)).await? {
+    match timeout(HANDSHAKE_TIMEOUT, connector.connect(name, socket)).await? {
         Ok(mut link) => {
-            link.get_mut().1.set_buffer_limit(Some(tuning().cluster.tls_write_bytes));
+            link.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES));
             Ok(Box::new(link))
         }
         // Another program has the port now, so the node that was meant is gone.

@@ -5,11 +5,11 @@
 use std::{
     io::{self, ErrorKind},
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use bytes::{Buf, BufMut, Bytes};
 use gridshift_runtime::Stream;
-use gridshift_tuning::tuning;
 use http::uri::{PathAndQuery, Uri};
 use hyper::{body::Incoming, client::conn::http2::SendRequest};
 use hyper_util::{
@@ -30,6 +30,13 @@ use crate::{
     protocol::versions::{PROTOCOL_VERSION, RELEASE},
 };
 
+/// The HTTP/2 flow-control window of a call between nodes.
+const RPC_WINDOW_BYTES: u32 = 4 << 20;
+/// How long a waiting call is silent before it sends an HTTP/2 ping, by which the kernel can notice
+/// a partition. It is longer than any heartbeat interval (journal 009).
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+/// The deadline of a ping. Only a paused process takes this long (journal 009).
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const ORIGIN: &str = "https://gridshift";
 /// The path of the one gRPC method. Its package names the protocol's version, as is usual in gRPC.
 static METHOD: LazyLock<String> =
@@ -53,8 +60,8 @@ impl Channel {
     pub(super) async fn over(link: Box<dyn Stream>) -> io::Result<(Self, impl Future + Send)> {
         let (sender, connection) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
-            .keep_alive_interval(tuning().cluster.ping_interval)
-            .keep_alive_timeout(tuning().cluster.ping_timeout)
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
             .handshake(TokioIo::new(link))
             .await
             .map_err(io::Error::other)?;
@@ -117,7 +124,7 @@ where
         }
     });
     let (window_bytes, max_calls) = if is_operator {
-        (tuning().cluster.rpc_window_bytes, MAX_OPERATOR_STREAMS)
+        (RPC_WINDOW_BYTES, MAX_OPERATOR_STREAMS)
     } else {
         (USER_WINDOW_BYTES, MAX_USER_STREAMS)
     };

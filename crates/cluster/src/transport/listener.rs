@@ -5,9 +5,9 @@ use std::{
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
@@ -21,6 +21,7 @@ use tonic::Status;
 
 use super::{
     AlpnProtocol, Service, address,
+    dialer::HANDSHAKE_TIMEOUT,
     grpc::{self, AdmittedCall},
     limiter::{ConnectionLimiter, ConnectionSlot},
     socket::Socket,
@@ -28,6 +29,10 @@ use super::{
 };
 use crate::{Caller, Error, NodeOptions, Token, Tokens, auth::Identity};
 
+/// The pause after a connection could not be accepted.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// A connection to the status page is closed after this long.
+const MAX_HTTP_CONNECTION_LIFETIME: Duration = Duration::from_mins(1);
 /// Enough for every node of the largest cluster to connect to a new coordinator at once.
 pub(super) const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -91,7 +96,7 @@ impl Listener {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
-                    sleep(tuning().cluster.accept_backoff).await;
+                    sleep(ACCEPT_BACKOFF).await;
                 }
             }
         }
@@ -148,7 +153,7 @@ impl Connection {
 
     async fn run(self: Arc<Self>, tcp: TcpStream, service: Arc<dyn Service>) {
         let handshake_expired = async {
-            sleep(tuning().cluster.handshake_timeout).await;
+            sleep(HANDSHAKE_TIMEOUT).await;
             if self.unauthenticated.lock().is_none() {
                 std::future::pending::<()>().await;
             }
@@ -171,11 +176,7 @@ impl Connection {
             b'A'..=b'Z' => {
                 let _slot = self.state.http.admit(self.peer, &self.disconnect);
                 self.unauthenticated.lock().take();
-                Ok(timeout(
-                    tuning().cluster.max_http_connection_lifetime,
-                    service.serve_http(Box::new(tcp)),
-                )
-                .await?)
+                Ok(timeout(MAX_HTTP_CONNECTION_LIFETIME, service.serve_http(Box::new(tcp))).await?)
             }
             _ => Err(io::Error::other("it speaks neither TLS nor HTTP")),
         }

@@ -4,9 +4,9 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -14,6 +14,17 @@ use tokio::{
 };
 
 use super::AlpnProtocol;
+
+/// How much is read from a socket at once. rustls asks for only 4 KiB (journal 009).
+const SOCKET_READ_BYTES: usize = 64 << 10;
+/// `TCP_USER_TIMEOUT` for calls: how long sent data may go unacknowledged (journal 009).
+const RPC_ACK_TIMEOUT: Duration = Duration::from_secs(5);
+/// `TCP_USER_TIMEOUT` for frames: how long sent data may go unacknowledged (journal 009).
+const FRAME_ACK_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a connection is idle before TCP sends keepalive probes.
+const TCP_KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
+/// The time between TCP keepalive probes.
+const TCP_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A socket that reads ahead, because rustls asks for only 4 KiB at a time.
 ///
@@ -38,14 +49,12 @@ impl Socket {
     /// busy is safe, because its kernel answers for it, unless it leaves its socket full until the
     /// timeout.
     pub(super) fn set_timeouts(&self, protocol: AlpnProtocol) -> io::Result<()> {
-        let settings = &tuning().cluster;
         let ack_timeout = match protocol {
-            AlpnProtocol::Calls => settings.rpc_ack_timeout,
-            AlpnProtocol::Frames => settings.frame_ack_timeout,
+            AlpnProtocol::Calls => RPC_ACK_TIMEOUT,
+            AlpnProtocol::Frames => FRAME_ACK_TIMEOUT,
         };
-        let probes = TcpKeepalive::new()
-            .with_time(settings.tcp_keepalive_idle)
-            .with_interval(settings.tcp_keepalive_interval);
+        let probes =
+            TcpKeepalive::new().with_time(TCP_KEEPALIVE_IDLE).with_interval(TCP_KEEPALIVE_INTERVAL);
         let socket = SockRef::from(&self.tcp);
         socket.set_tcp_keepalive(&probes)?;
         socket.set_tcp_user_timeout(Some(ack_timeout))
@@ -61,7 +70,7 @@ impl AsyncRead for Socket {
         let Self { tcp, ahead, taken } = self.get_mut();
         if ahead.is_empty() {
             ready!(tcp.poll_read_ready(context))?;
-            let mut buffer = Vec::with_capacity(tuning().cluster.socket_read_bytes);
+            let mut buffer = Vec::with_capacity(SOCKET_READ_BYTES);
             ready!(tokio_util::io::poll_read_buf(Pin::new(tcp), context, &mut buffer))?;
             *ahead = buffer;
         }

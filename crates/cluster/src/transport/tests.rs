@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::*;
+use super::{dialer::IDLE_CONNECTION_LIFETIME, *};
 use crate::{
     NodeOptions, OsHost, Tokens,
     auth::{Credentials, Identity},
@@ -283,14 +283,12 @@ async fn calls_share_a_connection_which_closes_when_idle() {
         let calls = (0..300).map(|_| operator.call(&address, Bytes::new()));
         futures::future::try_join_all(calls).await.unwrap();
         tokio::time::pause();
-        tokio::time::advance(gridshift_tuning::tuning().cluster.idle_connection_lifetime).await;
+        tokio::time::advance(IDLE_CONNECTION_LIFETIME).await;
         tokio::time::resume();
     };
-    timeout(gridshift_tuning::tuning().cluster.idle_connection_lifetime + EVENTUALLY, async {
-        tokio::join!(relay_one, calls)
-    })
-    .await
-    .unwrap();
+    timeout(IDLE_CONNECTION_LIFETIME + EVENTUALLY, async { tokio::join!(relay_one, calls) })
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

@@ -16,7 +16,6 @@ use gridshift_storage::{
     Backoff, FetchLimits, ObjectBody, ObjectReader, Version, panics, requests_for,
 };
 use gridshift_timing::{Activity, during};
-use gridshift_tuning::tuning;
 use tokio::runtime::Handle;
 
 use crate::{
@@ -24,6 +23,9 @@ use crate::{
     codec::{CodecPipeline, Decompressors, StoredChunk},
 };
 
+/// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
+/// one.
+const MAX_FETCH_HEAP_BYTES: u64 = 32 << 20;
 /// The most that the HTTP client holds of one response: two of its largest buffers, and TLS records.
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 /// An upper bound on the keys, paths and futures of one read.
@@ -99,8 +101,7 @@ impl<R: ChunkResolver> ChunkSource<R> {
         let stored_bytes = self.resolver.codecs().max_stored_bytes(self.resolver.max_chunk_bytes());
         let request_bytes = CONNECTION_BYTES + (2 * stored_bytes).min(MAX_RESPONSE_BYTES);
         let chunk_bytes = READ_STATE_BYTES + self.resolver.lookup_bytes();
-        let affordable =
-            (tuning().store.max_fetch_heap_bytes / (request_bytes + chunk_bytes)).max(1);
+        let affordable = (MAX_FETCH_HEAP_BYTES / (request_bytes + chunk_bytes)).max(1);
         let ranges = requests_for(stored_bytes).min(affordable);
         let chunks = (affordable / ranges).min(inputs as u64).max(1);
         (chunks, ranges, chunks * (chunk_bytes + ranges * request_bytes))

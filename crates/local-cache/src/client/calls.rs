@@ -10,7 +10,6 @@ use std::{
 
 use gridshift_runtime::{Buffer, Stream};
 use gridshift_storage::Version;
-use gridshift_tuning::tuning;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, timeout, timeout_at},
@@ -24,6 +23,8 @@ use crate::{
     },
 };
 
+/// A cache that moves fewer bytes than this in a second, in one call, is skipped.
+const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
 /// The most bytes that are copied or checksummed at once, on a thread that also serves the network.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
 
@@ -40,7 +41,7 @@ pub(super) trait CacheCall: Send {
 
 /// The longest that moving so many `bytes` may take.
 pub(super) fn transfer_time(bytes: u64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / tuning().local_cache.min_bytes_per_second as f64)
+    Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND as f64)
 }
 
 /// A chunk that is asked for, the place for its bytes, and what has come of it.

@@ -4,11 +4,12 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io::{self, ErrorKind},
     sync::Arc,
+    time::Duration,
 };
 
 use gridshift_events::Event;
 use gridshift_runtime::{NodeId, Peer, Scope, Stream};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
@@ -19,6 +20,12 @@ use tokio::{
 use super::calls::CacheCall;
 use crate::{PREFACE, holder::Holder};
 
+/// How many gets a node has under way at once, and how many puts.
+const MAX_CALLS: usize = 16;
+/// How many idle links to caches a node keeps.
+const MAX_IDLE_LINKS: usize = 96;
+/// A link that has not been used for this long is closed.
+const IDLE_LINK_LIFETIME: Duration = Duration::from_secs(20);
 /// The buffer of the pipe through which a node reaches its own cache.
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -51,7 +58,7 @@ pub(super) struct HomeLinks {
 
 impl HomeLinks {
     pub fn new(scope: Scope, me: NodeId, timeouts: Timeouts, holder: Option<Arc<Holder>>) -> Self {
-        let permits = [(); 2].map(|()| Semaphore::new(tuning().local_cache.max_calls));
+        let permits = [(); 2].map(|()| Semaphore::new(MAX_CALLS));
         let (idle, skipped) = Default::default();
         Self { scope, me, timeouts, holder, permits, idle, skipped }
     }
@@ -115,7 +122,7 @@ impl HomeLinks {
         if home != self.me {
             let mut idle = self.idle.lock();
             idle.push_back(IdleLink { home, since: Instant::now(), link });
-            if idle.len() > tuning().local_cache.max_idle_links {
+            if idle.len() > MAX_IDLE_LINKS {
                 idle.pop_front();
             }
         }
@@ -123,7 +130,7 @@ impl HomeLinks {
 
     /// Closes the links that have been idle for a while, and forgets old failures.
     pub fn trim(&self) {
-        let lifetime = tuning().shuffle.idle_link_lifetime;
+        let lifetime = IDLE_LINK_LIFETIME;
         self.idle.lock().retain(|it| it.since.elapsed() < lifetime);
         self.skipped.lock().retain(|_, until| Instant::now() < *until);
     }

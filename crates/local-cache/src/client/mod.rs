@@ -9,7 +9,7 @@ use futures::future::join_all;
 use gridshift_events::Event;
 use gridshift_runtime::{Budgets, Buffer, NodeId, Peer, Scope, Stream, size_class};
 use gridshift_storage::Version;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -23,6 +23,9 @@ use crate::{
     holder::Holder,
     wire::{ChunkAccess, MAX_REQUEST_CHUNKS, RECORD_OVERHEAD_BYTES, RecordLabel},
 };
+
+/// The memory pool divided by this may be borrowed for chunks on the way to a cache.
+const WRITE_BEHIND_MEMORY_DIVISOR: u64 = 8;
 
 /// What a get has found of one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,7 +178,7 @@ impl LocalCache {
     /// Borrows `len` bytes for copies. One put may exceed the limit, or large chunks were never cached.
     fn borrow(self: &Arc<Self>, len: usize) -> Option<(WriteBehindShare, Buffer)> {
         let Budgets { memory, buffer_pool, .. } = &*self.budgets;
-        let max_bytes = memory.capacity() / tuning().local_cache.write_behind_memory_divisor;
+        let max_bytes = memory.capacity() / WRITE_BEHIND_MEMORY_DIVISOR;
         let (bytes, mut borrowed_bytes) = (size_class(len as u64), self.write_behind_bytes.lock());
         if *borrowed_bytes > 0 && *borrowed_bytes + bytes > max_bytes {
             return None;

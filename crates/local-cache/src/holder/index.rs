@@ -7,7 +7,6 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
-use gridshift_tuning::tuning;
 use lru::LruCache;
 
 use crate::{
@@ -15,6 +14,9 @@ use crate::{
     wire::{ChunkAccess, RecordLabel},
 };
 
+/// The chunks' popularity is halved whenever short jobs have read this many times what a cache
+/// holds. TinyLFU has 10 (journal 069).
+const AGEING_CAPACITIES: u64 = 10;
 /// An upper bound on the memory for one entry, and for one chunk of the history.
 pub(super) const ENTRY_BYTES: u64 = 320;
 /// A file is charged in whole blocks of this size.
@@ -195,7 +197,7 @@ impl ChunkIndex {
     fn age_if_due(&mut self) {
         let usual_len = (self.used_bytes / self.entries.len().max(1) as u64).max(BLOCK_BYTES);
         let capacity = (self.budget_bytes / usual_len).min(self.max_entries as u64);
-        if self.uses_since_ageing <= tuning().local_cache.ageing_capacities * capacity {
+        if self.uses_since_ageing <= AGEING_CAPACITIES * capacity {
             return;
         }
         self.uses_since_ageing = 0;

@@ -13,11 +13,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use gridshift_events::Event;
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Scope, Stream};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -34,6 +35,12 @@ use crate::{
     wire::{CacheRequest, ChunkAccess, RecordLabel, presence},
 };
 
+/// A node's memory divided by this is the most that its cache's index takes, at 320 bytes a chunk.
+const INDEX_MEMORY_DIVISOR: u64 = 32;
+/// A node's memory divided by this is for its cache's disk buffers, up to 16 MiB.
+const BUFFER_MEMORY_DIVISOR: u64 = 64;
+/// A link that has not been used for this long is closed.
+const IDLE_LINK_LIFETIME: Duration = Duration::from_secs(20);
 /// How many buffers a holder has, and so how many threads can wait for its disk. Puts may use half.
 const BUFFERS: u64 = 16;
 const MIN_BUFFER_BYTES: u64 = 16 << 10;
@@ -51,9 +58,8 @@ pub struct LocalCacheGrant {
 impl LocalCacheGrant {
     /// A cache of `budget_bytes` on `disk`, for a node whose memory budget is `node_memory_bytes`.
     pub fn new(disk: Arc<dyn CacheDisk>, budget_bytes: u64, node_memory_bytes: u64) -> Self {
-        let settings = &tuning().local_cache;
-        let affordable = node_memory_bytes / settings.index_memory_divisor / ENTRY_BYTES;
-        let buffer_bytes = (node_memory_bytes / settings.buffer_memory_divisor / BUFFERS)
+        let affordable = node_memory_bytes / INDEX_MEMORY_DIVISOR / ENTRY_BYTES;
+        let buffer_bytes = (node_memory_bytes / BUFFER_MEMORY_DIVISOR / BUFFERS)
             .clamp(MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
         let max_entries = affordable.min(budget_bytes / BLOCK_BYTES);
         Self { disk, budget_bytes, max_entries, buffer_bytes: 1 << buffer_bytes.ilog2() }
@@ -143,7 +149,7 @@ impl Holder {
 
     /// Answers the requests on `link` until it closes or fails.
     pub async fn serve(self: Arc<Self>, mut link: Box<dyn Stream>) {
-        let max_idle_time = 3 * tuning().shuffle.idle_link_lifetime;
+        let max_idle_time = 3 * IDLE_LINK_LIFETIME;
         let served: io::Result<()> = async {
             loop {
                 match timeout(max_idle_time, CacheRequest::read(&mut link)).await?? {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use gridshift_grid::Tile;
-use gridshift_tuning::tuning;
 
 use super::{Aggregates, PartialAggregate};
 use crate::{
@@ -22,6 +21,10 @@ use crate::{
     output::ResultWriter,
     values::decode::ValueDecoder,
 };
+
+/// The least memory that an owner works on a tile in, unless the tile needs less. With less it
+/// would take a pass over the blocks for every few cells.
+const MIN_WORK_BYTES: usize = 2 << 20;
 
 /// Readers send partial aggregates, or else values that the owners aggregate.
 #[derive(Debug)]
@@ -50,8 +53,7 @@ impl PartialAggregation {
         let Self { aggregates, decoder, .. } = self;
         let cell_bytes = aggregates.cell_bytes(decoder).encoded;
         let memory_bytes = aggregates.memory_bytes(decoder, cells.count);
-        let work_bytes =
-            with_check(memory_bytes.min(tuning().quantile.min_work_bytes)..memory_bytes);
+        let work_bytes = with_check(memory_bytes.min(MIN_WORK_BYTES)..memory_bytes);
         let partial = || PartialCosts {
             memory_bytes: memory_bytes as u64,
             block_bytes: max_partial_bytes(cells, cell_bytes, number_words),

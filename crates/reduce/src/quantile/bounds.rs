@@ -19,10 +19,11 @@
 //! The estimate only saves time. A result is accepted only if it lies between its cell's last
 //! bounds. That proves it: bounds only tighten, so every value between them was sent.
 
-use gridshift_tuning::tuning;
-
 use crate::{Error, block::coverage::BoundsHistory};
 
+/// An upper bound costs every block a second bitmap, so it is used only if at least this share of
+/// the values lies above the quantile (journal 038).
+const MIN_SHARE_ABOVE_UPPER_BOUND: f64 = 0.075;
 /// Each bound misses with a probability of at most `exp(-23)`, or 1e-10.
 const NEGATIVE_LOG_MISS_PROBABILITY: f64 = 23.0;
 
@@ -37,10 +38,7 @@ pub(super) struct QuantileBand {
 
 impl QuantileBand {
     pub fn new(top: f64, bottom: f64) -> Self {
-        QuantileBand {
-            top: (top >= tuning().quantile.min_share_above_upper_bound).then_some(top),
-            bottom,
-        }
+        QuantileBand { top: (top >= MIN_SHARE_ABOVE_UPPER_BOUND).then_some(top), bottom }
     }
 
     /// The number of bounds that a cell has: 1 or 2.

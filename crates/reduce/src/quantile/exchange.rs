@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use gridshift_grid::Tile;
-use gridshift_tuning::tuning;
 
 use super::{
     Quantiles,
@@ -28,6 +27,10 @@ use crate::{
     output::ResultWriter,
     values::decode::ValueDecoder,
 };
+
+/// The share of the input's bytes that plans and sizing expect to be sent for each pair of bounds
+/// (journal 004).
+const EXPECTED_SHARE_SENT: f64 = 0.3;
 
 /// Owners send sampled bounds as feedback, and readers send only the values between them.
 #[derive(Debug)]
@@ -56,7 +59,7 @@ impl OrderStatistics {
             state_bytes: self.state_bytes(cells) as u64,
             message_bytes: self.message_bytes(cells) as u64,
             scratch: LinearBytes::fixed(self.state_bytes(cells) as u64),
-            expected_share_sent: tuning().quantile.expected_share_sent,
+            expected_share_sent: EXPECTED_SHARE_SENT,
         };
         let shrinks = |&cell_bytes: &usize| cell_bytes < cells.max_rows() * decoder.element_bytes();
         let top_k_bytes = select::top_k_cell_bytes(quantiles, decoder, cells).filter(shrinks);

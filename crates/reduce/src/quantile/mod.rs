@@ -19,11 +19,13 @@ pub(crate) mod schedule;
 mod select;
 mod top_k;
 
-use gridshift_tuning::tuning;
-
 use self::bounds::QuantileBand;
 pub(crate) use self::exchange::OrderStatistics;
 use crate::{ExchangeOptions, QuantileMethod};
+
+/// Quantiles whose levels differ by at most this share their bounds. Bounds of their own cost about
+/// as much as sending the values in between (journal 064).
+const MAX_SHARED_GAP: f64 = 0.12;
 
 /// One quantile to select in each cell, and where its result goes.
 #[derive(Clone, Debug)]
@@ -65,7 +67,7 @@ impl Quantiles {
     /// between two levels through, so with feedback a wide gap starts a new group.
     pub fn groups(mut statistics: Vec<Statistic>, options: ExchangeOptions) -> Vec<Self> {
         statistics.sort_by(|a, b| a.level.total_cmp(&b.level));
-        let max_gap = if options.uses_feedback { tuning().quantile.max_shared_gap } else { 1.0 };
+        let max_gap = if options.uses_feedback { MAX_SHARED_GAP } else { 1.0 };
         let groups = statistics.chunk_by(|low, high| high.level - low.level <= max_gap);
         // Several groups must send little even without a network, or they spill (journal 064).
         let may_send_tail = options.is_on_one_machine && groups.clone().count() == 1;

@@ -4,11 +4,18 @@
 //! or tightened. Bounds from a small sample filter most of the tile, but loosely. Those from a large
 //! one filter little of it, but tightly.
 
-use gridshift_tuning::tuning;
-
 use super::{OrderStatistics, bounds::safe_share};
 use crate::{ExchangeOptions, layout::cells::Cells};
 
+/// Bounds are not used if they would still send more than this share of the bytes (journal 004).
+const MAX_WORTHWHILE_SHARE: f64 = 0.7;
+/// The cost of sending lower or upper bounds to all readers once, as a share of the tile's bytes
+/// (journal 038).
+const MESSAGE_COST: f64 = 0.004;
+/// The cost of selecting bounds from a sample, as a share of the sample's bytes (journal 038).
+const SAMPLE_COST: f64 = 0.05;
+/// The cost of selecting bounds from a sample if all nodes share a machine (journal 063).
+const LOCAL_SAMPLE_COST: f64 = 0.25;
 /// The sample shares to choose from. `BoundsHistory` has room for this many versions.
 const SAMPLE_SHARES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
 
@@ -20,15 +27,15 @@ pub(crate) fn sample_shares(
     draws: u64,
     options: ExchangeOptions,
 ) -> Vec<f64> {
-    let (tuning, rows) = (&tuning().quantile, cells.all_rows() as f64);
+    let rows = cells.all_rows() as f64;
     let cell_draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
     let passing = SAMPLE_SHARES.map(|sample_share| {
         groups.iter().map(|it| share_passing(it, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
     let sample_cost = match groups.len() {
-        1 if options.is_on_one_machine => tuning.local_sample_cost,
-        count => count as f64 * tuning.sample_cost,
+        1 if options.is_on_one_machine => LOCAL_SAMPLE_COST,
+        count => count as f64 * SAMPLE_COST,
     };
 
     // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
@@ -38,13 +45,13 @@ pub(crate) fn sample_shares(
         for index in members(set) {
             let sample_share = SAMPLE_SHARES[index];
             let saved = (passed - passing[index]) * (1.0 - sample_share);
-            cost += sides as f64 * tuning.message_cost + sample_share * sample_cost - saved;
+            cost += sides as f64 * MESSAGE_COST + sample_share * sample_cost - saved;
             passed = passing[index];
         }
         cost
     };
     // Several groups must beat what they would send as separate requests, so any saving counts.
-    let max_cost = if groups.len() > 1 { 1.0 } else { tuning.max_worthwhile_share };
+    let max_cost = if groups.len() > 1 { 1.0 } else { MAX_WORTHWHILE_SHARE };
     let best = (0..1 << SAMPLE_SHARES.len()).min_by(|a, b| f64::total_cmp(&cost(a), &cost(b)));
     let best = best.filter(|set| options.uses_feedback && cost(set) <= max_cost);
     members(best.unwrap_or(0)).map(|index| SAMPLE_SHARES[index]).collect()

@@ -4,24 +4,29 @@
 //! copy from the cache are each dozens of short steps, and at equal priority every step would wait
 //! for a time slice (journal 013).
 
-use std::{panic, sync::LazyLock};
+use std::{panic, sync::LazyLock, time::Duration};
 
-use gridshift_tuning::tuning;
 use tokio::runtime::{Builder, Handle, Runtime};
+
+/// The niceness of the compute threads. Under Linux, 10 leaves them a tenth of the weight of the
+/// threads that serve requests and commit (journal 013).
+const COMPUTE_NICENESS: i32 = 10;
+/// How long an idle compute thread is kept.
+const IDLE_THREAD_LIFETIME: Duration = Duration::from_secs(3);
 
 /// Only this runtime's blocking threads are used. A thread cannot raise its priority again, so they
 /// are kept apart from those of the main runtime, which write manifests and leases.
 static POOL: LazyLock<Runtime> = LazyLock::new(|| {
     let mut pool = Builder::new_current_thread();
     pool.thread_name("compute").thread_stack_size(1 << 20);
-    pool.thread_keep_alive(tuning().cpu.idle_thread_lifetime).on_thread_start(lower_priority);
+    pool.thread_keep_alive(IDLE_THREAD_LIFETIME).on_thread_start(lower_priority);
     pool.build().expect("a runtime without drivers asks nothing of the system")
 });
 
 /// Only Linux has a niceness for each thread. Elsewhere it belongs to the whole process.
 fn lower_priority() {
     if cfg!(target_os = "linux") {
-        rustix::process::nice(tuning().cpu.compute_niceness).ok();
+        rustix::process::nice(COMPUTE_NICENESS).ok();
     }
 }
 

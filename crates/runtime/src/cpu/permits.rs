@@ -4,13 +4,16 @@
 //! lower priority takes it over, and the two share a core until that work ends or
 //! [pauses](CpuPermits::is_preempted).
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::Priority;
+
+/// How long a job waits for a CPU permit held by a job of lower priority before it takes the permit
+/// over. Most work ends sooner (journal 049).
+const PREEMPT_AFTER: Duration = Duration::from_millis(100);
 
 /// A semaphore that serves the highest priority first, and equal ones in order of arrival.
 #[derive(Clone)]
@@ -49,7 +52,7 @@ impl CpuPermits {
             self.grant_free_permits(&mut queue);
         }
         loop {
-            match timeout(tuning().cpu.preempt_after, &mut granted).await {
+            match timeout(PREEMPT_AFTER, &mut granted).await {
                 Ok(permit) => return permit.expect("the queue outlives its waiters"),
                 Err(_) => self.preempt_for(priority),
             }
@@ -139,7 +142,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_another_job_that_goes_first_takes_over_a_permit() {
-        let (permits, wait) = (CpuPermits::new(1), 10 * tuning().cpu.preempt_after);
+        let (permits, wait) = (CpuPermits::new(1), 10 * PREEMPT_AFTER);
         let held = permits.acquire(&Priority::new(1, 5)).await;
         for priority in [Priority::new(1, 0), Priority::new(2, 9)] {
             assert!(timeout(wait, permits.acquire(&priority)).await.is_err());

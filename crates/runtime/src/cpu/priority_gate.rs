@@ -13,13 +13,16 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_tuning::tuning;
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
 
 use crate::{AttemptId, Priority};
+
+/// Other jobs wait for an attempt to finish its tiles for at most the time that its reading took,
+/// divided by this. A slower finish is waiting for something else (journal 035).
+const FINISH_WAIT_DIVISOR: u32 = 3;
 
 /// Holds an attempt's reads back while an attempt of higher priority still needs the node.
 #[derive(Default)]
@@ -55,7 +58,7 @@ impl PriorityGate {
         self.0.send_if_modified(|entries| {
             let Some(GateEntry { phase, .. }) = entries.get_mut(&attempt) else { return false };
             let GatePhase::Reading { since } = *phase else { return false };
-            let max_wait = since.elapsed() / tuning().cpu.finish_wait_divisor;
+            let max_wait = since.elapsed() / FINISH_WAIT_DIVISOR;
             *phase = GatePhase::Finishing { until: Instant::now() + max_wait };
             true
         });

@@ -8,15 +8,19 @@ use std::{
     collections::VecDeque,
     ops::{Deref, DerefMut},
     sync::Arc,
+    time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 use crate::Reservation;
 
+/// How long the buffer pool keeps a free buffer.
+const IDLE_BUFFER_LIFETIME: Duration = Duration::from_mins(1);
+/// How far freed small buffers may take the heap over budget before `malloc_trim` is called.
+const MAX_HEAP_FRAGMENTATION_BYTES: u64 = 2 << 20;
 /// Smaller buffers come from the heap, and are not pooled. This is no tuning setting, because the
 /// coordinator and all nodes must agree on [`size_class`].
 const MIN_MAPPING_BYTES: u64 = 64 << 10;
@@ -126,8 +130,7 @@ impl BufferPool {
         let budget_bytes = self.budget_bytes.saturating_sub(state.withheld_bytes);
         let evicted = state.shrink_to(budget_bytes);
         let spare_bytes = budget_bytes.saturating_sub(state.resident_bytes);
-        let is_fragmented =
-            state.fragmented_bytes > spare_bytes + tuning().memory.max_heap_fragmentation_bytes;
+        let is_fragmented = state.fragmented_bytes > spare_bytes + MAX_HEAP_FRAGMENTATION_BYTES;
         if is_fragmented {
             state.fragmented_bytes = 0;
         }
@@ -169,7 +172,7 @@ impl BufferPool {
 
     /// Gives buffers that have long been free back to the system.
     pub fn trim(&self) {
-        let (mut state, lifetime) = (self.state.lock(), tuning().memory.idle_buffer_lifetime);
+        let (mut state, lifetime) = (self.state.lock(), IDLE_BUFFER_LIFETIME);
         let expired = state.free_list.partition_point(|(since, _)| since.elapsed() > lifetime);
         let evicted: Vec<_> = (0..expired).map(|_| state.remove(0)).collect();
         drop(state);

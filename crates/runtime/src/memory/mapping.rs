@@ -1,8 +1,10 @@
 //! Anonymous memory mappings on transparent huge pages, for large buffers.
 
-use gridshift_tuning::tuning;
 use memmap2::{MmapMut, UncheckedAdvice::DontNeed};
 
+/// A large pooled buffer is reused for a size that differs by up to that size divided by this, so
+/// that a leap year's chunks fit the buffers of the year before (journal 019).
+const BUFFER_RESIZE_DIVISOR: u64 = 16;
 /// The size of a transparent huge page on x86-64, and on ARM with 4 KiB pages.
 pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
@@ -17,7 +19,7 @@ pub(super) struct Mapping {
 impl Mapping {
     /// Maps a little more than `bytes`, to grow into. Pages cost nothing until they are touched.
     pub fn new(bytes: u64) -> Self {
-        let len = (bytes + bytes / tuning().memory.buffer_resize_divisor) as usize;
+        let len = (bytes + bytes / BUFFER_RESIZE_DIVISOR) as usize;
         // The padding that aligns the mapping to a huge page is never touched, so never resident.
         let padding = if bytes >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES as usize } else { 0 };
         let map = MmapMut::map_anon(len + padding).expect("reserved memory can be mapped");
@@ -51,7 +53,7 @@ impl Mapping {
     pub fn can_resize_to(&self, bytes: u64) -> bool {
         let is_whole_pages = (self.bytes | bytes).is_multiple_of(HUGE_PAGE_BYTES);
         is_whole_pages
-            && self.bytes.abs_diff(bytes) <= bytes / tuning().memory.buffer_resize_divisor
+            && self.bytes.abs_diff(bytes) <= bytes / BUFFER_RESIZE_DIVISOR
             && self.start + bytes as usize <= self.map.len()
     }
 

@@ -9,11 +9,13 @@ use std::{
     time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{MemoryPool, Priority, Reservation};
+
+/// How often a waiting reservation checks whether it is first. Priorities change without notice.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A priority queue in front of a node's memory pool.
 pub struct MemoryQueue {
@@ -57,7 +59,7 @@ impl MemoryQueue {
         self.waiting.lock().insert(queued.1, request);
         let until_first_is = |is_first: bool| async move {
             while self.any(|other| other.priority.preempts(priority)) == is_first {
-                sleep(tuning().memory.queue_poll_interval).await;
+                sleep(QUEUE_POLL_INTERVAL).await;
             }
         };
         loop {
@@ -94,7 +96,7 @@ impl MemoryQueue {
     /// Returns once [`Self::is_starving_ahead_of`] holds.
     pub async fn starvation_ahead_of(&self, priority: &Priority, min_wait: Duration) {
         while !self.is_starving_ahead_of(priority, min_wait) {
-            sleep(tuning().memory.queue_poll_interval).await;
+            sleep(QUEUE_POLL_INTERVAL).await;
         }
     }
 

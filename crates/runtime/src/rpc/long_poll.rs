@@ -1,9 +1,8 @@
 //! Long polling ([RFC 6202](https://www.rfc-editor.org/rfc/rfc6202#section-2)): how a leader or a
 //! coordinator tells nodes to report now, without ever calling them.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -11,6 +10,11 @@ use tokio::{
 };
 
 use crate::{Host, NodeId, Rpc};
+
+/// How long a leader or a coordinator keeps a long poll open.
+const LONG_POLL_DURATION: Duration = Duration::from_secs(30);
+/// The longest pause before a failed long poll is opened again.
+const MAX_LONG_POLL_BACKOFF: Duration = Duration::from_millis(200);
 
 /// The server's side of one long poll for each node.
 ///
@@ -33,7 +37,7 @@ impl LongPolls {
         let notify = self.of(node);
         // An earlier poll has lost its client, and must not consume the next notification.
         notify.notify_waiters();
-        timeout(tuning().gang.long_poll_duration, notify.notified()).await.is_ok()
+        timeout(LONG_POLL_DURATION, notify.notified()).await.is_ok()
     }
 
     /// Forgets the nodes that are gone.
@@ -51,10 +55,10 @@ impl LongPolls {
         request: R,
         report_now: &Notify,
     ) -> Infallible {
-        let max_backoff = tuning().gang.max_long_poll_backoff;
+        let max_backoff = MAX_LONG_POLL_BACKOFF;
         let (mut was_failing, mut backoff) = (false, max_backoff / 64);
         loop {
-            let response = request.call(host, address, tuning().gang.long_poll_duration * 2).await;
+            let response = request.call(host, address, LONG_POLL_DURATION * 2).await;
             // A server that responds without having the role may be about to learn of it.
             backoff = if response.is_ok() { backoff } else { max_backoff };
             let is_notified = response.ok().flatten();

@@ -6,14 +6,20 @@
 
 use std::time::Duration;
 
-use gridshift_tuning::tuning;
 use tokio::time::{sleep, timeout};
 
 use crate::{Budgets, Capacity, Priority, Reservation};
 
+/// The memory limit of a subprocess at its first try, which doubles whenever it runs out. Planning
+/// 45 hourly years takes up to 13.6 MiB (journal 032).
+pub(crate) const INITIAL_SUBPROCESS_BYTES: u64 = 16 << 20;
+/// How long a subprocess waits for the headroom before it reserves from the pool, which makes
+/// owners spill.
+const SUBPROCESS_HEADROOM_WAIT: Duration = Duration::from_secs(1);
+
 /// The part of a `node`'s headroom that subprocesses may use: a third, and enough for one.
 pub(crate) fn subprocess_headroom_bytes(node: Capacity) -> u64 {
-    let initial_bytes = tuning().memory.initial_subprocess_bytes;
+    let initial_bytes = INITIAL_SUBPROCESS_BYTES;
     (node.headroom_bytes() / 3 / initial_bytes).max(1) * initial_bytes
 }
 
@@ -32,14 +38,14 @@ pub(super) async fn reserve(
     bytes: u64,
     max_wait: Duration,
 ) -> Option<SubprocessReservation<'_>> {
-    let (initial_bytes, highest) = (tuning().memory.initial_subprocess_bytes, Priority::default());
+    let (initial_bytes, highest) = (INITIAL_SUBPROCESS_BYTES, Priority::default());
     let extra = budgets.memory_queue.reserve(bytes - initial_bytes, &highest);
     let extra = timeout(max_wait, extra).await.ok()?;
     let from_pool = async {
         if let Some(reservation) = budgets.optional_reservation(initial_bytes) {
             return reservation;
         }
-        sleep(tuning().memory.subprocess_headroom_wait).await;
+        sleep(SUBPROCESS_HEADROOM_WAIT).await;
         budgets.memory.reserve(initial_bytes).await
     };
     let (initial, headroom_bytes) = tokio::select! {

@@ -17,15 +17,18 @@ mod crash;
 mod memory;
 pub mod subprocess;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use gridshift_storage::StoreProvider;
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
+use self::memory::INITIAL_SUBPROCESS_BYTES;
 pub(crate) use self::memory::subprocess_headroom_bytes;
 use crate::{Budgets, Host, Rpc};
 
+/// How long a subprocess waits for more than its initial memory. Running attempts may hold theirs
+/// for hours, and a leader's attempt waits for the subprocess.
+const SUBPROCESS_MEMORY_WAIT: Duration = Duration::from_secs(10);
 /// The most memory for a call on behalf of a token's holder. The operator's may have the whole pool.
 const MAX_CONFINED_BYTES: u64 = 256 << 20;
 /// The most CPU time for a call on behalf of a token's holder. The operator's has no limit.
@@ -120,12 +123,12 @@ impl Sandbox {
         host: &dyn Host,
         call: &C,
     ) -> Result<C::Response, SandboxError> {
-        let (memory, is_confined) = (&tuning().memory, call.is_confined());
-        let max_bytes = memory.initial_subprocess_bytes + self.budgets.memory.capacity();
+        let is_confined = call.is_confined();
+        let max_bytes = INITIAL_SUBPROCESS_BYTES + self.budgets.memory.capacity();
         let max_bytes = if is_confined { max_bytes.min(MAX_CONFINED_BYTES) } else { max_bytes };
         let cpu_s = is_confined.then_some(MAX_CONFINED_CPU_S);
-        let (mut memory_bytes, mut unconfirmed) = (memory.initial_subprocess_bytes, None);
-        let reserve = |bytes| memory::reserve(&self.budgets, bytes, memory.subprocess_memory_wait);
+        let (mut memory_bytes, mut unconfirmed) = (INITIAL_SUBPROCESS_BYTES, None);
+        let reserve = |bytes| memory::reserve(&self.budgets, bytes, SUBPROCESS_MEMORY_WAIT);
         while let Some(_reservation) = reserve(memory_bytes).await {
             let (limits, is_last) =
                 (ProcessLimits { memory_bytes, cpu_s }, memory_bytes == max_bytes);

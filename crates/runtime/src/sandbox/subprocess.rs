@@ -6,16 +6,18 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     process::Stdio,
+    time::Duration,
 };
 
 use bytes::Bytes;
-use gridshift_tuning::tuning;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 use super::crash;
 use crate::{PROTOCOL_VERSION, ProcessLimits, SandboxCall};
 
+/// How long a subprocess may take to respond.
+const SUBPROCESS_TIMEOUT: Duration = Duration::from_mins(1);
 /// The exit status of a subprocess with another version of the protocol: `EX_PROTOCOL` of sysexits.h.
 const EXIT_OTHER_PROTOCOL: i32 = 76;
 
@@ -28,7 +30,7 @@ pub async fn call(request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
     let mut child = command()?.spawn()?;
     let input = postcard::to_extend(&(limits, request), PROTOCOL_VERSION.to_le_bytes().to_vec());
     let input = input.map_err(io::Error::other)?;
-    let output = tokio::time::timeout(tuning().cpu.subprocess_timeout, async {
+    let output = tokio::time::timeout(SUBPROCESS_TIMEOUT, async {
         child.stdin.take().expect("it was piped").write_all(&input).await?;
         let stderr = crash::read_tail(child.stderr.take().expect("it was piped"));
         tokio::try_join!(child.wait_with_output(), stderr)

@@ -15,7 +15,6 @@ use gridshift_local_cache::ArrayKey;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::BlockSet;
 use gridshift_runtime::{NodeId, Scope};
-use gridshift_tuning::tuning;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Serialize};
 
@@ -156,9 +155,7 @@ impl Batches {
             order.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(attempt.id.0));
         }
         let (task, batching) = (&attempt.task, attempt.sizing.batching);
-        let Some(placement) =
-            attempt.local_cache.as_ref().filter(|_| tuning().local_cache.prefers_holders)
-        else {
+        let Some(placement) = &attempt.local_cache else {
             return Self::in_order(order, batching);
         };
         let array = ArrayKey::new(&task.source.identity());

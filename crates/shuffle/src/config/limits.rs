@@ -3,10 +3,16 @@
 use gridshift_grid::Tile;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::{Exchange, TileCosts};
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use crate::owner::{PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes};
+
+/// A tile is compacted when its blocks take this many times the compacted size, so that a
+/// compaction frees twice what it keeps (journal 063).
+const COMPACTION_MULTIPLE: u64 = 3;
+/// The multiple at which a tile is compacted where room is so short that it saves a pass over the
+/// inputs (journal 024).
+const EAGER_COMPACTION_MULTIPLE: u64 = 2;
 
 /// Whether and when an owner compacts a tile's blocks into one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,8 +73,8 @@ impl BlockLimits {
             + pieces.min(self.max_partials) * costs.partial.map_or(0, |it| it.block_bytes);
         let Some(compacted_bytes) = compaction.compacted_bytes(costs) else { return uncompacted };
         let multiple = match compaction {
-            Compaction::Eager => tuning().shuffle.eager_compaction_multiple,
-            _ => tuning().shuffle.compaction_multiple,
+            Compaction::Eager => EAGER_COMPACTION_MULTIPLE,
+            _ => COMPACTION_MULTIPLE,
         };
         let next_block = self.block_bytes(tile, costs) + RECORD_OVERHEAD_BYTES;
         uncompacted.min(multiple * (compacted_bytes + RECORD_OVERHEAD_BYTES) + next_block)

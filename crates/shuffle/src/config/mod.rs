@@ -18,11 +18,13 @@ mod sizer;
 use gridshift_formats::Source;
 use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{Capacity, size_class};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batches::{Batches, Round};
-use self::sizer::Sizer;
+use self::sizer::{
+    BATCHES_PER_PERMIT, MIN_INPUT_PER_OWNER_BYTES, Sizer, WIDE_BATCH_MEMORY_DIVISOR,
+};
 pub use self::{
     batches::{Batching, Rounds},
     limits::{BlockLimits, Compaction},
@@ -55,6 +57,8 @@ pub struct Gang {
     pub allows_long_batches: bool,
     /// Whether all nodes share a machine, so that no network lies between them.
     pub is_on_one_machine: bool,
+    /// The coordinator's settings.
+    pub tuning: Tuning,
 }
 
 /// The physical configuration of one attempt, which all its members share.
@@ -128,14 +132,12 @@ impl Sizing {
 
     /// The widest gang of such nodes whose frames are still worth their messages (journal 030).
     pub fn max_owners(inputs: u64, chunk_bytes: u64, node: Capacity) -> u64 {
-        let tuning = &tuning().shuffle;
-        let per_owner_bytes = tuning.min_input_per_owner_bytes;
-        let batch_bytes = (node.usable_bytes() / tuning.wide_batch_memory_divisor).max(chunk_bytes);
+        let per_owner_bytes = MIN_INPUT_PER_OWNER_BYTES;
+        let batch_bytes = (node.usable_bytes() / WIDE_BATCH_MEMORY_DIVISOR).max(chunk_bytes);
         // Each further member both shortens the batches and divides them among more owners, so a
         // frame's size falls with the square of the gang's width.
         let frames = inputs * chunk_bytes / per_owner_bytes;
-        let balanced =
-            (frames / (tuning.batches_per_permit * u64::from(node.cpu_permits()))).isqrt();
+        let balanced = (frames / (BATCHES_PER_PERMIT * u64::from(node.cpu_permits()))).isqrt();
         (batch_bytes / per_owner_bytes).min(balanced.max(chunk_bytes / per_owner_bytes))
     }
 

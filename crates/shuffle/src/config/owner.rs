@@ -2,7 +2,6 @@
 
 use gridshift_reduce::output_arrays;
 use gridshift_runtime::size_class;
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -13,6 +12,19 @@ use crate::owner::{
     PAGE_BYTES, RECORD_OVERHEAD_BYTES, ShardBuffers, StreamMemory, spill_range_bytes,
 };
 
+/// Tiles are compacted only if they then need less than this share of the room.
+const MAX_COMPACTED_SHARE: f64 = 0.75;
+/// Unless compaction is eager, it may take at most a node's memory divided by this (journal 024).
+const COMPACTION_MEMORY_DIVISOR: u64 = 2;
+/// The memory that is set aside for loading a whole tile is at most a node's memory divided by
+/// this. Larger tiles are streamed, unless more can be borrowed.
+const FINISHING_MEMORY_DIVISOR: u64 = 4;
+/// An owner buffers a tile's blocks in runs of about the tile's size divided by this.
+const RUNS_PER_TILE: u64 = 8;
+/// The last, partly filled runs of all tiles take at most a node's memory divided by this.
+const RUN_MEMORY_DIVISOR: u64 = 2;
+/// The longest run in which an owner buffers blocks: one huge page.
+const MAX_RUN_BYTES: u64 = 2 << 20;
 /// An owner's bookkeeping for one tile, without its block numbers, runs and feedback.
 const TILE_ENTRY_BYTES: u64 = 512;
 /// An owner's bookkeeping for one run of blocks.
@@ -60,13 +72,11 @@ impl OwnerSizing {
         memory_bytes: u64,
         compaction: Compaction,
     ) -> Self {
-        let tuning = &tuning().shuffle;
         let [kept, compacted] =
             [Compaction::Never, compaction].map(|it| TileSizes::new(sizer, flow, memory_bytes, it));
-        let saves =
-            (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * tuning.max_compacted_share;
+        let saves = (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * MAX_COMPACTED_SHARE;
         let fits = compaction == Compaction::Eager
-            || compacted.compacting_bytes <= memory_bytes / tuning.compaction_memory_divisor;
+            || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
         let tile = if saves && fits { compacted } else { kept };
         Self {
             compaction: tile.compaction,
@@ -79,12 +89,12 @@ impl OwnerSizing {
 
 impl TileSizes {
     fn new(sizer: &Sizer, flow: &Flow, memory_bytes: u64, compaction: Compaction) -> Self {
-        let (tuning, costs) = (&tuning().shuffle, &flow.candidate.costs);
+        let costs = &flow.candidate.costs;
         let tile_bytes =
             flow.blocks.tile_bytes(&sizer.largest_tile, costs, sizer.max_tile_inputs, compaction);
-        let run_bytes = (tile_bytes / tuning.runs_per_tile)
-            .min(memory_bytes / (tuning.run_memory_divisor * max_owned_tiles(sizer)));
-        let run_bytes: u64 = 1 << run_bytes.clamp(PAGE_BYTES, tuning.max_run_bytes).ilog2();
+        let run_bytes = (tile_bytes / RUNS_PER_TILE)
+            .min(memory_bytes / (RUN_MEMORY_DIVISOR * max_owned_tiles(sizer)));
+        let run_bytes: u64 = 1 << run_bytes.clamp(PAGE_BYTES, MAX_RUN_BYTES).ilog2();
         // A block that is too long for a run makes a run by itself.
         let compacted_bytes = compaction.compacted_bytes(costs);
         let longest_run_bytes = run_bytes
@@ -114,8 +124,8 @@ fn max_owned_tiles(sizer: &Sizer) -> u64 {
 
 fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u64) -> u64 {
     let (task, costs, largest) = (sizer.task, &flow.candidate.costs, &sizer.largest_tile);
-    let optional_bytes = memory_bytes / tuning().shuffle.finishing_memory_divisor;
-    if StreamMemory::suits(task, &*flow.candidate.exchange) {
+    let optional_bytes = memory_bytes / FINISHING_MEMORY_DIVISOR;
+    if StreamMemory::suits(task, &*flow.candidate.exchange, &sizer.gang.tuning) {
         return StreamMemory::min(task, largest, tile.streaming_bytes)
             .reservation_bytes(optional_bytes);
     }

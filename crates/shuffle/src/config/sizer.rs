@@ -5,12 +5,58 @@ use std::sync::Arc;
 use gridshift_formats::Source;
 use gridshift_grid::Tile;
 use gridshift_reduce::{Exchange, ExchangeOptions, MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts};
-use gridshift_tuning::tuning;
 
 use super::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds, Sizing,
 };
 use crate::{Task, wire::frame};
+
+/// Readers that aggregate take batches long enough to send this many times less than they read, as
+/// long as every reader still gets one (journal 054).
+const PARTIAL_AGGREGATION_GAIN: u64 = 32;
+/// Readers that aggregate read at least this many input chunks at once, if memory is ample, so that
+/// one pass over their accumulators serves them all (journal 054).
+const MIN_ROUND_INPUTS: u64 = 4;
+/// The input that a batch should have for each owner in a wide gang, and the target length of its
+/// frames if there is no feedback (journal 028).
+const WIDE_FRAME_TARGET_BYTES: u64 = 3 << 20;
+/// A gang with more members than this is wide: its messages cost enough to enlarge batches and
+/// frames on their account (journal 028).
+const MAX_NARROW_GANG: u64 = 8;
+/// The target length of a frame is at most a node's memory divided by this.
+const FRAME_MEMORY_DIVISOR: u64 = 128;
+/// The least target length of a frame, however small the memory.
+const MIN_FRAME_TARGET_BYTES: u64 = 64 << 10;
+/// Blocks are compressed only if a frame is at most a node's memory divided by this, since each
+/// reader needs a second one for it (journal 028).
+const COMPRESSION_MEMORY_DIVISOR: u64 = 32;
+/// The least input that a batch should have for each owner. A message costs as much as 100 KB of
+/// payload, and feedback shrinks this much to three times that (journal 030).
+pub(crate) const MIN_INPUT_PER_OWNER_BYTES: u64 = 1280 << 10;
+/// The size that batches aim for in the widest gang.
+const WIDEST_BATCH_BYTES: u64 = 512 << 20;
+/// The size of the first and the last batches, which are kept small (journal 022).
+const RAMP_BATCH_BYTES: u64 = 1 << 20;
+/// A batch may be this large however small the memory.
+const MIN_BATCH_BYTES: u64 = 256 << 10;
+/// A batch takes at most a node's memory divided by this, and by its CPU permits up to
+/// `max_batches_sharing_memory`.
+const BATCH_MEMORY_DIVISOR: u64 = 8;
+/// More CPU permits than this do not shrink a node's batches further.
+const MAX_BATCHES_SHARING_MEMORY: u64 = 4;
+/// In a wide gang, a node's batches may take its memory divided by this (journal 030).
+pub(crate) const WIDE_BATCH_MEMORY_DIVISOR: u64 = 4;
+/// There are at least this many batches for each CPU permit, so that all readers end together.
+/// Readers with partial results get at most this many.
+pub(crate) const BATCHES_PER_PERMIT: u64 = 4;
+/// Readers keep partial results only if those of all tiles take at most a node's memory divided by
+/// this (journal 049).
+const PARTIAL_MEMORY_DIVISOR: u64 = 3;
+/// Readers keep partial results only if one tile's block takes at most a node's memory divided by
+/// this.
+const PARTIAL_BLOCK_DIVISOR: u64 = 24;
+/// Readers keep partial results only if sending them takes at most this share of the input's bytes.
+const MAX_PARTIAL_SHARE_SENT: f64 = 0.5;
 
 /// The facts about a task and its gang that a [`Sizing`] is worked out from.
 pub(super) struct Sizer<'a> {
@@ -127,45 +173,41 @@ impl<'a> Sizer<'a> {
     }
 
     fn is_wide(&self) -> bool {
-        u64::from(self.gang.width) > tuning().shuffle.max_narrow_gang
+        u64::from(self.gang.width) > MAX_NARROW_GANG
     }
 
     /// The input that a batch should have for each owner, before feedback and compression.
     fn input_per_owner_bytes(&self, costs: &TileCosts) -> u64 {
-        let tuning = &tuning().shuffle;
         if costs.values.is_some() && self.is_wide() {
-            tuning.wide_frame_target_bytes
+            WIDE_FRAME_TARGET_BYTES
         } else {
-            tuning.frame_target_bytes
+            self.gang.tuning.frame_target_bytes
         }
     }
 
     /// Batches that are read in one round. Each should fill a frame for every owner, fit in memory,
     /// and leave enough batches for every reader.
     fn short_batches(&self, costs: &TileCosts, memory_bytes: u64) -> Batching {
-        let tuning = &tuning().shuffle;
         let (width, permits) =
             (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
         let filling_frames = (width * self.input_per_owner_bytes(costs))
-            .clamp(tuning.narrow_batch_bytes, tuning.widest_batch_bytes);
-        let balanced = (self.inputs * self.chunk_bytes
-            / (width * permits * tuning.batches_per_permit))
-            .max(tuning.ramp_batch_bytes);
-        let sharing = permits.min(tuning.max_batches_sharing_memory);
-        let mut affordable =
-            (memory_bytes / (tuning.batch_memory_divisor * sharing)).max(tuning.min_batch_bytes);
+            .clamp(self.gang.tuning.narrow_batch_bytes, WIDEST_BATCH_BYTES);
+        let balanced = (self.inputs * self.chunk_bytes / (width * permits * BATCHES_PER_PERMIT))
+            .max(RAMP_BATCH_BYTES);
+        let sharing = permits.min(MAX_BATCHES_SHARING_MEMORY);
+        let mut affordable = (memory_bytes / (BATCH_MEMORY_DIVISOR * sharing)).max(MIN_BATCH_BYTES);
         if self.is_wide() {
             // The batches that a node reads at once, one for each CPU permit, share this memory. If
             // frames would be too small, one batch may take it all.
-            let shared_bytes = memory_bytes / tuning.wide_batch_memory_divisor;
-            let needed_bytes = width * tuning.min_input_per_owner_bytes + self.chunk_bytes / 2;
+            let shared_bytes = memory_bytes / WIDE_BATCH_MEMORY_DIVISOR;
+            let needed_bytes = width * MIN_INPUT_PER_OWNER_BYTES + self.chunk_bytes / 2;
             affordable = affordable.max(shared_bytes / permits).max(needed_bytes.min(shared_bytes));
         }
         let batch_bytes = filling_frames.min(balanced).min(affordable);
-        let inputs =
-            (batch_bytes / self.chunk_bytes).clamp(1, self.inputs.min(tuning.max_batch_inputs));
+        let inputs = (batch_bytes / self.chunk_bytes)
+            .clamp(1, self.inputs.min(self.gang.tuning.max_batch_inputs));
         Batching {
-            min_inputs: (tuning.ramp_batch_bytes / self.chunk_bytes).clamp(1, inputs) as u32,
+            min_inputs: (RAMP_BATCH_BYTES / self.chunk_bytes).clamp(1, inputs) as u32,
             max_inputs: inputs as u32,
             batches_in_flight: self.gang.width * self.gang.node.batches_in_flight(),
             ramps_up: costs.feedback.is_some(),
@@ -183,23 +225,21 @@ impl<'a> Sizer<'a> {
         partial: PartialCosts,
         memory_bytes: u64,
     ) -> Option<(Batching, u64)> {
-        let (aggregation, tuning) = (&tuning().reduce, &tuning().shuffle);
         let (width, permits) =
             (u64::from(self.gang.width), u64::from(self.gang.node.cpu_permits()));
         let per_batch_bytes = partial.expected_block_bytes * self.tiles;
-        let wanted = self.selected_bytes / aggregation.gain / per_batch_bytes.max(1);
+        let wanted = self.selected_bytes / PARTIAL_AGGREGATION_GAIN / per_batch_bytes.max(1);
         // A last wave of batches that used only some of the CPU permits would leave the others idle.
         let wave = width * permits;
         let batches = if wanted > wave {
-            (wanted / wave).min(tuning.batches_per_permit) * wave
+            (wanted / wave).min(BATCHES_PER_PERMIT) * wave
         } else {
             wanted.max(width)
         };
         let mut inputs = self.inputs.div_ceil(batches).max(short.max_inputs.into());
         // Each round is a pass over all partial results, which are several times as large as an input.
-        let affordable = memory_bytes / (tuning.batch_memory_divisor * permits) / self.chunk_bytes;
-        let round =
-            aggregation.round_inputs.min(affordable).min(inputs).max(short.max_inputs.into());
+        let affordable = memory_bytes / (BATCH_MEMORY_DIVISOR * permits) / self.chunk_bytes;
+        let round = MIN_ROUND_INPUTS.min(affordable).min(inputs).max(short.max_inputs.into());
         let rounds = if costs.values.is_some() {
             // Half of the blocks are left for the first rounds, which are shorter.
             inputs = inputs.min(round * u64::from(MAX_BLOCKS_PER_BATCH / 2));
@@ -209,9 +249,9 @@ impl<'a> Sizer<'a> {
         };
         let sent_bytes = batches.max(self.inputs.div_ceil(inputs)) * per_batch_bytes;
         let fits = partial.memory_bytes.checked_mul(self.tiles)?
-            <= memory_bytes / tuning.partial_memory_divisor
-            && partial.block_bytes <= memory_bytes / tuning.partial_block_divisor;
-        let pays = sent_bytes as f64 <= self.selected_bytes as f64 * tuning.max_partial_share_sent;
+            <= memory_bytes / PARTIAL_MEMORY_DIVISOR
+            && partial.block_bytes <= memory_bytes / PARTIAL_BLOCK_DIVISOR;
+        let pays = sent_bytes as f64 <= self.selected_bytes as f64 * MAX_PARTIAL_SHARE_SENT;
         let inputs = inputs as u32;
         let batching =
             Batching { min_inputs: inputs, max_inputs: inputs, ramps_up: false, rounds, ..short };
@@ -219,17 +259,16 @@ impl<'a> Sizer<'a> {
     }
 
     fn frames(&self, costs: &TileCosts, blocks: &BlockLimits, memory_bytes: u64) -> FrameSizing {
-        let tuning = &tuning().shuffle;
         let full_bytes = match costs.feedback {
-            Some(_) => tuning.frame_target_bytes,
+            Some(_) => self.gang.tuning.frame_target_bytes,
             None => self.input_per_owner_bytes(costs),
         };
-        let target_bytes = (memory_bytes / tuning.frame_memory_divisor)
-            .clamp(tuning.min_frame_target_bytes, full_bytes)
+        let target_bytes = (memory_bytes / FRAME_MEMORY_DIVISOR)
+            .clamp(MIN_FRAME_TARGET_BYTES, full_bytes)
             .min(blocks.max_pieces * self.chunk_bytes);
         let max_bytes = frame::max_len(target_bytes, blocks.block_bytes(&self.largest_tile, costs));
         let may_compress =
-            costs.values.is_some() && max_bytes <= memory_bytes / tuning.compression_memory_divisor;
+            costs.values.is_some() && max_bytes <= memory_bytes / COMPRESSION_MEMORY_DIVISOR;
         FrameSizing { target_bytes, max_bytes, may_compress }
     }
 }
@@ -241,7 +280,7 @@ fn candidates(
     largest_tile: &Tile,
     max_tile_inputs: u64,
 ) -> Vec<Candidate> {
-    let min_inputs = tuning().shuffle.min_inputs_for_feedback * u64::from(gang.width);
+    let min_inputs = gang.tuning.min_inputs_for_feedback * u64::from(gang.width);
     let first_tile = task.sub_shuffle.tile(0);
     let feedback_pays = |exchange: &dyn Exchange| {
         gang.allows_feedback

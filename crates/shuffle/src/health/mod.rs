@@ -7,6 +7,7 @@ mod poison;
 mod stragglers;
 mod throughput;
 
+pub use self::poison::MIN_FAILURES_FOR_MARKERS;
 pub(crate) use self::{
     poison::{PoisonTracker, poison_error},
     stragglers::StragglerDetector,

@@ -7,8 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_events::Event;
-use gridshift_tuning::tuning;
 
+/// A batch that this many readers crashed with is taken to hold a poison input (journal 034).
+const POISON_CRASHES: u32 = 6;
+/// Readers write crash markers once a sub-shuffle has spent this much of its retry budget, or one
+/// batch has seen this many crashes. Each costs two requests (journal 034).
+pub const MIN_FAILURES_FOR_MARKERS: u32 = 2;
 /// The error names no more input chunks than this.
 const MAX_NAMED_CHUNKS: usize = 10;
 
@@ -22,7 +26,7 @@ pub(crate) struct PoisonTracker {
 impl PoisonTracker {
     /// A tracker for a sub-shuffle that has spent `retries_spent` of its retry budget.
     pub fn after(retries_spent: u32) -> Self {
-        let needs_crash_markers = retries_spent >= tuning().gang.min_failures_for_markers;
+        let needs_crash_markers = retries_spent >= MIN_FAILURES_FOR_MARKERS;
         Self { needs_crash_markers, crashes: BTreeMap::new() }
     }
 
@@ -36,14 +40,13 @@ impl PoisonTracker {
     pub fn record_crash(&mut self, batch: u32) {
         let crashes = self.crashes.entry(batch).or_default();
         *crashes += 1;
-        self.needs_crash_markers |= *crashes >= tuning().gang.min_failures_for_markers;
+        self.needs_crash_markers |= *crashes >= MIN_FAILURES_FOR_MARKERS;
     }
 
     /// The batches with the most crashes, once one of them must hold a poison input. Those that
     /// are read together cannot be told apart.
     pub fn poisoned(&self) -> Option<Vec<u32>> {
-        let most =
-            self.crashes.values().max().filter(|&&most| most >= tuning().gang.poison_crashes)?;
+        let most = self.crashes.values().max().filter(|&&most| most >= POISON_CRASHES)?;
         let worst = self.crashes.iter().filter(|&(_, crashes)| crashes == most);
         Some(worst.map(|(&batch, _)| batch).collect())
     }

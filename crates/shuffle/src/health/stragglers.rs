@@ -19,9 +19,21 @@ use std::{
 };
 
 use gridshift_runtime::NodeId;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+/// An owner is a suspected straggler if a node's readers are blocked on it for this share of the
+/// time. Without it they would be up to four times as fast (journal 022).
+const STRAGGLER_BLOCKED_SHARE: f64 = 0.75;
+/// A straggler is cleared only below this share, for hysteresis. Readers must also wait for nobody
+/// but suspects for this share of the time (journal 033).
+const STRAGGLER_CLEARED_SHARE: f64 = 0.5;
+/// A window of straggler detection is at least this many times as long as the median owner takes to
+/// acknowledge a frame (journal 068).
+const STRAGGLER_WINDOW_LATENCIES: u32 = 2;
+/// Idle time is divided by this in straggler detection, so that a pause between sub-shuffles clears
+/// nobody, but a long rest does.
+const STRAGGLER_IDLE_DIVISOR: u32 = 32;
 
 /// Measures which owners a node's readers wait for, over all of its attempts.
 pub(crate) struct StragglerDetector(Mutex<DetectorState>);
@@ -110,8 +122,7 @@ impl DetectorState {
         let now = Instant::now();
         let passed = now - std::mem::replace(&mut self.last_change, now);
         if self.working == 0 && self.unacknowledged.is_empty() {
-            self.window_began +=
-                passed.saturating_sub(passed / tuning().gang.straggler_idle_divisor);
+            self.window_began += passed.saturating_sub(passed / STRAGGLER_IDLE_DIVISOR);
         } else if self.working == 0 && self.unacknowledged.len() <= self.owners.len().div_ceil(4) {
             for &owner in self.unacknowledged.keys() {
                 self.owners.entry(owner).or_default().waited += passed;
@@ -121,7 +132,7 @@ impl DetectorState {
             }
         }
         if now - self.window_began >= self.window {
-            let latency = self.median_latency() * tuning().gang.straggler_window_latencies;
+            let latency = self.median_latency() * STRAGGLER_WINDOW_LATENCIES;
             self.window = self.window.max(latency);
         }
         if now - self.window_began >= self.window {
@@ -147,16 +158,16 @@ impl DetectorState {
         // busy.
         let is_suspect = |id, &OwnerTraffic { sent_bytes, waited, .. }| {
             let share = if self.stragglers.contains(id) {
-                tuning().gang.straggler_cleared_share
+                STRAGGLER_CLEARED_SHARE
             } else {
-                tuning().gang.straggler_blocked_share
+                STRAGGLER_BLOCKED_SHARE
             };
             waited > length.mul_f64(share) && owners.len() >= 3 && sent_bytes <= 2 * mean_bytes
         };
         let suspects =
             owners.iter().filter(|(id, seen)| is_suspect(*id, seen)).map(|(&id, _)| id).collect();
-        let is_blocked = std::mem::take(&mut self.blocked)
-            > length.mul_f64(tuning().gang.straggler_cleared_share);
+        let is_blocked =
+            std::mem::take(&mut self.blocked) > length.mul_f64(STRAGGLER_CLEARED_SHARE);
         self.stragglers = if is_blocked { &suspects & &self.suspects } else { BTreeSet::new() };
         self.suspects = suspects;
         // The wait for one owner may outlast a window, so keep a decaying record of the others.

@@ -11,10 +11,17 @@
 //!   read   ██          ███       ████
 //! ```
 
-use gridshift_tuning::tuning;
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+
+/// The lowest throughput that a node is credited with, in percent of its gang's mean. At 100,
+/// shards are assigned by cores alone.
+const MIN_THROUGHPUT_PERCENT: u8 = 33;
+/// How long a node's throughput estimate is used.
+const ESTIMATE_LIFETIME: Duration = Duration::from_mins(10);
 
 /// Throughput for each core, in percent of the gang's mean. It is capped at 100, so that chance
 /// gives no owner much more than its share.
@@ -35,7 +42,7 @@ impl RelativeThroughput {
     }
 
     fn bounded(self) -> Self {
-        Self(self.0.clamp(tuning().gang.min_throughput_percent, Self::AVERAGE.0))
+        Self(self.0.clamp(MIN_THROUGHPUT_PERCENT, Self::AVERAGE.0))
     }
 }
 
@@ -50,8 +57,7 @@ impl ThroughputEstimate {
 
     /// The last estimate, or the average if that is old: the node may have recovered since.
     pub fn get(&self) -> RelativeThroughput {
-        let recent =
-            self.0.lock().filter(|(since, _)| since.elapsed() < tuning().gang.estimate_lifetime);
+        let recent = self.0.lock().filter(|(since, _)| since.elapsed() < ESTIMATE_LIFETIME);
         recent.map_or(RelativeThroughput::AVERAGE, |(_, speed)| speed)
     }
 }
@@ -76,7 +82,7 @@ mod tests {
         let estimate = ThroughputEstimate::default();
         estimate.set(RelativeThroughput::of(1.0, 0.0, 0.0));
         assert_eq!(estimate.get(), RelativeThroughput(33));
-        tokio::time::advance(tuning().gang.estimate_lifetime).await;
+        tokio::time::advance(ESTIMATE_LIFETIME).await;
         assert_eq!(estimate.get(), RelativeThroughput::AVERAGE);
     }
 }

@@ -179,6 +179,7 @@ impl LeaderDriver {
         };
         let mut committing = timer.waiting(Activity::Committing);
         let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone())
+            .with_max_server_copy(attempt.tuning.max_server_copy_bytes)
             .copying_within(self.worker.copy_budget.clone());
         let index = sub_shuffle.index;
         let open = |dest: Destination| async move { dest.open(claim, index).await };

@@ -6,10 +6,16 @@ use gridshift_formats::Source;
 use gridshift_plan::SubShuffle;
 use gridshift_runtime::{Budgets, Buffer};
 use gridshift_storage::{Version, VersionDigest};
-use gridshift_tuning::tuning;
 
 use super::Outcome;
 
+/// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
+/// bytes.
+const UNRESERVED_VERSION_LOOKUPS: u32 = 1024;
+/// How many it looks up at once if the store lists them in bulk and memory is free.
+const MAX_VERSION_LOOKUPS: u32 = 16_384;
+/// Such a listing takes at most the memory pool's size divided by this.
+const LISTING_MEMORY_DIVISOR: u64 = 4;
 /// The memory that a bulk listing takes for each input, with its share of the listing's pages.
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
 
@@ -31,7 +37,7 @@ impl Inputs<'_> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
         let reservation = self.reserve_for_listing();
         let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
-        let at_once = reserved as usize + tuning().gang.unreserved_version_lookups as usize;
+        let at_once = reserved as usize + UNRESERVED_VERSION_LOOKUPS as usize;
         for first in (0..count).step_by(at_once) {
             let some = (first..count).take(at_once);
             let some: Vec<_> = some.map(|input| self.sub_shuffle.input(input)).collect();
@@ -43,12 +49,12 @@ impl Inputs<'_> {
     /// Borrows memory for a bulk listing of the inputs' versions. `None` if the store cannot list
     /// them, they are few enough to need no reservation, or no memory is free.
     fn reserve_for_listing(&self) -> Option<Buffer> {
-        let listed = self.sub_shuffle.inputs().min(tuning().gang.max_version_lookups);
+        let listed = self.sub_shuffle.inputs().min(MAX_VERSION_LOOKUPS);
         let more = listed
-            .checked_sub(tuning().gang.unreserved_version_lookups)
+            .checked_sub(UNRESERVED_VERSION_LOOKUPS)
             .filter(|_| self.source.lists_versions())?;
         let Budgets { memory, buffer_pool, .. } = self.budgets;
-        let max_bytes = memory.capacity() / tuning().gang.listing_memory_divisor;
+        let max_bytes = memory.capacity() / LISTING_MEMORY_DIVISOR;
         let reservation =
             memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)?;
         // The store allocates the memory. An empty buffer holds the reservation, so that the buffer

@@ -31,7 +31,6 @@ use gridshift_events::Event;
 use gridshift_grid::Shard;
 use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
-use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
@@ -54,6 +53,9 @@ use crate::{
     wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
     worker::AttemptContext,
 };
+
+/// A scratch disk is taken out of use when an owner has lost spill more often than this.
+const MAX_SPILL_LOSSES: u32 = 2;
 
 pub(crate) struct Owner {
     context: Arc<AttemptContext>,
@@ -248,9 +250,7 @@ impl Owner {
             ShardError::Spill(error) => {
                 state.shards.retain(|_, other| other.ownership != held.ownership);
                 state.spill_losses += 1;
-                if matches!(error, SpillError::Disk(_))
-                    || state.spill_losses > tuning().shuffle.max_spill_losses
-                {
+                if matches!(error, SpillError::Disk(_)) || state.spill_losses > MAX_SPILL_LOSSES {
                     context.budgets.quarantine_scratch(error.to_string());
                 }
             }

@@ -19,12 +19,19 @@ use gridshift_reduce::{BandAssembler, Exchange, TileCounts};
 use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
 use gridshift_storage::{Backoff, FilePart, PartHasher, part_bytes};
 use gridshift_timing::Activity;
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 use tokio::sync::mpsc;
 
 use super::{OwnedShard, error::ShardError, staging::StagingWrites, tile::OwnedTile};
 use crate::{Task, Wait, receipts::Receipt, worker::AttemptContext};
 
+/// The shortest band of a streamed chunk, rounded up to a power of two (journal 055).
+const MIN_BAND_BYTES: u64 = 1 << 20;
+/// A band is this many times as long as the range of the chunk that a block, or a spilled run,
+/// touches. About one in this many is then unpacked twice (journal 055).
+const RANGES_PER_BAND: u64 = 4;
+/// The parts of one streamed file that are being filled or written at once (journal 055).
+const MAX_PARTS_IN_FLIGHT: u64 = 3;
 /// What a [`BandAssembler`] is taken to allocate.
 const ASSEMBLER_BYTES: u64 = 256 << 10;
 
@@ -45,11 +52,11 @@ pub(crate) struct StreamMemory {
 impl StreamMemory {
     /// Whether the tiles of `task` may be streamed: its exchange and its format allow it, and they
     /// are large enough to gain by it.
-    pub fn suits(task: &Task, exchange: &dyn Exchange) -> bool {
+    pub fn suits(task: &Task, exchange: &dyn Exchange, tuning: &Tuning) -> bool {
         exchange.bands().is_some()
             && task.encoder.can_stream()
             && chunk_bytes(task, &task.sub_shuffle.largest_tile())
-                >= tuning().shuffle.min_streamed_chunk_bytes
+                >= tuning.min_streamed_chunk_bytes
     }
 
     /// The least memory that streams `tile`.
@@ -59,7 +66,7 @@ impl StreamMemory {
             chunk_bytes,
             heap_bytes: task.encoder.overhead_bytes(chunk_bytes) + ASSEMBLER_BYTES,
             workspace_bytes,
-            band_bytes: tuning().shuffle.min_band_bytes.next_power_of_two(),
+            band_bytes: MIN_BAND_BYTES.next_power_of_two(),
             part_bytes: part_bytes(task.encoder.encoded_bound(chunk_bytes)),
             parts: 1,
         }
@@ -68,7 +75,7 @@ impl StreamMemory {
     /// What a member reserves for streaming: the least, and up to `extra_bytes` for a band that is
     /// as long as the chunk and for more parts.
     pub fn reservation_bytes(self, extra_bytes: u64) -> u64 {
-        let parts = tuning().shuffle.max_parts_in_flight;
+        let parts = MAX_PARTS_IN_FLIGHT;
         let ample = Self { band_bytes: self.whole_band_bytes(), parts, ..self };
         ample.bytes().min(self.bytes() + extra_bytes).max(self.bytes())
     }
@@ -88,15 +95,15 @@ impl StreamMemory {
     /// unpacked twice, and read twice if it is spilled, so a band is several times as long as the
     /// longest such range.
     fn ideal(context: &AttemptContext, tile: &OwnedTile) -> Self {
-        let (task, buffer, settings) = (&context.attempt.task, tile.buffer(), &tuning().shuffle);
+        let (task, buffer) = (&context.attempt.task, tile.buffer());
         // Lengths are rounded so that one tile's buffers fit the next.
         let workspace_bytes = size_class(buffer.streaming_bytes());
         let min = Self::min(task, tile.tile(), workspace_bytes);
         let range_bytes = buffer.longest_range() * task.encoding.dtype.bytes() as u64;
-        let band_bytes = (settings.ranges_per_band * range_bytes).next_power_of_two();
+        let band_bytes = (RANGES_PER_BAND * range_bytes).next_power_of_two();
         Self {
             band_bytes: band_bytes.max(min.band_bytes).min(min.whole_band_bytes()),
-            parts: settings.max_parts_in_flight,
+            parts: MAX_PARTS_IN_FLIGHT,
             ..min
         }
     }

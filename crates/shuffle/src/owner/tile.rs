@@ -7,13 +7,16 @@ use gridshift_events::Event;
 use gridshift_grid::Tile;
 use gridshift_reduce::{BandAssembler, BlockSet, Feedback, Received, TileCosts, TileCounts};
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use super::{error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
 use crate::{
     config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader, worker::AttemptContext,
 };
+
+/// Feedback is not renewed once more than this share of a tile has arrived: that would take nearly
+/// as long as finishing it, and save little (journal 038).
+const MAX_SHARE_FOR_NEW_FEEDBACK: f64 = 0.5;
 
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
@@ -223,8 +226,7 @@ impl OwnedTile {
         reservation: Reservation,
     ) -> Result<(), ShardError> {
         let share = self.summary.elements as f64 / self.tile.region.elements() as f64;
-        let is_too_late =
-            self.feedback.is_some() && share > tuning().shuffle.max_share_for_new_feedback;
+        let is_too_late = self.feedback.is_some() && share > MAX_SHARE_FOR_NEW_FEEDBACK;
         if self.is_complete() || is_too_late {
             return Ok(());
         }

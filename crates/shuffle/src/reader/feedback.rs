@@ -8,10 +8,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use gridshift_runtime::Buffer;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use crate::wire::link::FeedbackMessage;
+
+/// A reader tries a tile's feedback on this many pieces before it judges the saving. One hot hour
+/// may pass whole, but so many in a row do not by chance (journal 019).
+const FEEDBACK_TRIAL_PIECES: u64 = 24;
+/// A reader stops using feedback that saves less than the input's bytes divided by this (journal
+/// 019).
+const FEEDBACK_SAVING_DIVISOR: u64 = 6;
 
 /// The newest feedback for each tile.
 pub(super) struct FeedbackCache {
@@ -29,10 +35,8 @@ pub(super) struct FeedbackStats {
 
 impl FeedbackStats {
     fn may_pay(self) -> bool {
-        let tuning = &tuning().shuffle;
-        self.pieces < tuning.feedback_trial_pieces
-            || self.sent_bytes
-                < self.input_bytes - self.input_bytes / tuning.feedback_saving_divisor
+        self.pieces < FEEDBACK_TRIAL_PIECES
+            || self.sent_bytes < self.input_bytes - self.input_bytes / FEEDBACK_SAVING_DIVISOR
     }
 }
 
@@ -80,7 +84,7 @@ mod tests {
         let message = |tile| FeedbackMessage { tile, ownership: 1, bytes: Bytes::new() };
         let (rain, heat) = (0, 1);
         cache.insert(vec![message(rain), message(heat)]);
-        for hour in 0..tuning().shuffle.feedback_trial_pieces {
+        for hour in 0..FEEDBACK_TRIAL_PIECES {
             assert!(cache.get(rain, 1).is_some() && cache.get(heat, 1).is_some());
             let block = |sent_bytes| FeedbackStats { pieces: 1, input_bytes: 100, sent_bytes };
             cache.record(rain, block(103));

@@ -23,7 +23,6 @@ use std::{collections::BTreeSet, sync::Arc};
 use gridshift_events::Event;
 use gridshift_runtime::Peer;
 use gridshift_timing::Activity;
-use gridshift_tuning::tuning;
 use tokio::sync::{Semaphore, watch};
 
 pub use self::cached_fetch::CacheHits;
@@ -42,6 +41,10 @@ use crate::{
     },
     worker::AttemptContext,
 };
+
+/// A send buffer is flushed once its frames have this share of their target length on average
+/// (journal 038).
+const FLUSH_AT_SHARE_OF_TARGET: f64 = 0.5;
 
 pub(crate) struct Reader {
     context: Arc<AttemptContext>,
@@ -152,11 +155,8 @@ impl Reader {
     /// whether it has flushed.
     async fn flush_if_due(self: &Arc<Self>, in_flight: &Arc<InFlightBatch>) -> bool {
         let context = &self.context;
-        let share = if context.budgets.memory.is_under_pressure() {
-            0.0
-        } else {
-            tuning().shuffle.flush_at_share_of_target
-        };
+        let share =
+            if context.budgets.memory.is_under_pressure() { 0.0 } else { FLUSH_AT_SHARE_OF_TARGET };
         match self.send_buffer.decide((context.sizing().frames.target_bytes as f64 * share) as u64)
         {
             FlushDecision::Flush(frames) => {

@@ -15,7 +15,6 @@ use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
 use gridshift_timing::Activity;
-use gridshift_tuning::tuning;
 use tokio::{sync::SemaphorePermit, time::Instant};
 
 use super::{
@@ -31,6 +30,13 @@ use crate::{
     wire::{ReadRequest, RoutingTable},
     worker::AttemptContext,
 };
+
+/// How long a batch that has given its memory back waits for a job ahead of it to start. If that
+/// job still lacks memory, the batch goes on (journal 068).
+const MAX_YIELD_TIME: Duration = Duration::from_secs(5);
+/// How long a job with higher priority must have lacked memory before a batch that has just begun
+/// gives up its own. By then owners have spilled, which is cheaper (journal 049).
+const MIN_PREEMPTION_WAIT: Duration = Duration::from_millis(250);
 
 /// A batch's CPU permit, and its place among the batches in memory.
 pub(super) type Permits<'a> = (CpuPermit, SemaphorePermit<'a>);
@@ -107,7 +113,7 @@ impl Reader {
         Event::BatchPreempted { batch: read.batch }.emit();
         let (queue, began) = (&worker.budgets.memory_queue, Instant::now());
         while queue.is_starving_ahead_of(priority, min_wait()) {
-            if began.elapsed() > tuning().memory.max_yield_time {
+            if began.elapsed() > MAX_YIELD_TIME {
                 queue.stop_yielding(priority);
             }
             self.context.report_state.wait(Wait::OtherJobs, tokio::time::sleep(min_wait())).await;
@@ -256,7 +262,7 @@ impl Fetches {
 }
 
 fn min_wait() -> Duration {
-    tuning().shuffle.min_preemption_wait
+    MIN_PREEMPTION_WAIT
 }
 
 /// How long a job with higher priority must lack memory before `batch` gives up its own. A batch

@@ -13,11 +13,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::Peer;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{wire::frame::Frame, worker::ReportState};
+
+/// A send buffer holds frames for at most this share of the time since its first batch began, so
+/// that the first samples and their feedback are not delayed (journal 063).
+const LINGER_SHARE: f64 = 0.25;
 
 /// A batch is reported to the leader as being read for as long as this guard lives. Every frame
 /// that has blocks of the batch holds a reference to it.
@@ -127,7 +130,7 @@ impl SendBuffer {
         // Feedback is made from the first blocks, and comes back with acknowledgements. So the
         // timer is short at first. While it is shorter than a usual round, waiting would gain nothing.
         state.rounds += 1;
-        let share = tuning().shuffle.linger_share;
+        let share = LINGER_SHARE;
         let elapsed = state.first_batch_began.map_or(Duration::ZERO, |began| began.elapsed());
         let linger = elapsed.mul_f64(share).min(self.max_linger);
         let is_too_early = f64::from(state.rounds) * share <= 1.0;

@@ -13,7 +13,7 @@
 use std::{collections::BTreeMap, io, pin::pin, sync::Arc, time::Duration};
 
 use gridshift_runtime::{Host, NodeId, Peer, Stream};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -24,6 +24,8 @@ use tokio::{
 
 use crate::wire::frame::{CorruptFrame, Frame, FrameHeader, HEADER_LEN, checksum};
 
+/// A link that has not been used for this long is closed.
+const IDLE_LINK_LIFETIME: Duration = Duration::from_secs(20);
 /// The keep-alive that an owner sends while it works on a frame.
 const WORKING: u8 = 0;
 const DONE: u8 = 1;
@@ -108,7 +110,7 @@ impl Links {
     pub fn trim(&self) {
         self.peers.lock().retain(|_, links| {
             let mut idle = links.idle.lock();
-            idle.retain(|(since, _)| since.elapsed() < tuning().shuffle.idle_link_lifetime);
+            idle.retain(|(since, _)| since.elapsed() < IDLE_LINK_LIFETIME);
             !idle.is_empty() || Arc::strong_count(links) > 1
         });
     }
@@ -166,8 +168,7 @@ pub(crate) async fn serve(
     let served: io::Result<()> = async {
         loop {
             let mut header = [0; HEADER_LEN];
-            read_exact(&mut from_reader, &mut header, 3 * tuning().shuffle.idle_link_lifetime)
-                .await?;
+            read_exact(&mut from_reader, &mut header, 3 * IDLE_LINK_LIFETIME).await?;
             if header == gridshift_local_cache::PREFACE {
                 return Ok(());
             }

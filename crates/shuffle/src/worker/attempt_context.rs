@@ -8,7 +8,6 @@ use gridshift_reduce::{BandedFinish, Exchange, OutputArray, output_arrays};
 use gridshift_runtime::{Budgets, Buffer, CpuPermit, Peer, Priority, Reservation, Scope, SubPool};
 use gridshift_storage::Destination;
 use gridshift_timing::{Activity, Timer};
-use gridshift_tuning::tuning;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
@@ -18,6 +17,10 @@ use crate::{
     reader::CachedFetch,
     worker::{ReportState, WorkerContext},
 };
+
+/// An owner streams at most this many tiles at once for each of its CPU permits, so that some
+/// compute while others wait for the store.
+const STREAMS_PER_PERMIT: u32 = 2;
 
 /// One attempt on one node, like DataFusion's `TaskContext`. It exists only once the attempt's
 /// minimum memory is reserved.
@@ -92,8 +95,7 @@ impl AttemptContext {
         let short_job_bytes = worker.budgets.capacity.short_job_bytes();
         // A batch that is aggregated as it is read can give its memory back, so it need leave none
         // free.
-        let max_streams =
-            tuning().shuffle.streams_per_permit * worker.budgets.capacity.cpu_permits();
+        let max_streams = STREAMS_PER_PERMIT * worker.budgets.capacity.cpu_permits();
         let reading_free_bytes =
             if sizing.batching.has_long_batches() { 0 } else { short_job_bytes };
         let exchange = task.exchange(sizing.exchange);
@@ -107,7 +109,7 @@ impl AttemptContext {
                 finishing: sub_pool(sizing.owner.finishing_bytes).leaving_free(short_job_bytes),
             },
             _bookkeeping: worker.budgets.buffer_pool.buffer(minimum, 0),
-            streams_tiles: StreamMemory::suits(task, &*exchange),
+            streams_tiles: StreamMemory::suits(task, &*exchange, &attempt.tuning),
             open_streams: Semaphore::new(max_streams as usize),
             batches,
             is_single_pass: exchange.costs(&task.sub_shuffle.tile(0)).is_single_pass,

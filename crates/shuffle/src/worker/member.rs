@@ -12,11 +12,11 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use gridshift_runtime::{LongPolls, Peer, Priority, Probe, Rpc, Scope};
 use gridshift_timing::{Activity, Timer};
-use gridshift_tuning::tuning;
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
@@ -26,6 +26,9 @@ use crate::{
     wire::{Inventory, PollLeader, ReadState, Report, ReportResponse, RoutingTable},
     worker::{AttemptContext, ReportState, WorkerContext},
 };
+
+/// How often a member checks for memory pressure, under which it spills.
+const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A node's reader and owner in one attempt. It outlives changes of leader.
 pub(crate) struct Member {
@@ -127,7 +130,7 @@ impl Member {
             .get_or_init(|| (Arc::new(Reader::new(context, owner.clone())), owner.clone()));
         report_state.changed.notify_one();
         loop {
-            tokio::time::sleep(tuning().memory.pressure_poll_interval).await;
+            tokio::time::sleep(PRESSURE_POLL_INTERVAL).await;
             if worker.budgets.memory.is_under_pressure() {
                 reader.reclaim_memory();
                 let (owner, timer) = (owner.clone(), self.timer.clone());

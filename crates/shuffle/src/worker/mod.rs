@@ -20,7 +20,7 @@ use gridshift_local_cache::{LocalCacheGrant, LocalCacheStatus};
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
 use gridshift_storage::CrashMarkers;
 use gridshift_timing::Recorder;
-use gridshift_tuning::{TUNING_VARIABLE, Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
@@ -37,6 +37,9 @@ use crate::{
         link::{self, FeedbackMessage, FrameHandler, IncomingFrame},
     },
 };
+
+/// How often idle buffers, links and timelines are released.
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs a node's part of every attempt, as a Dask worker or a Spark executor does.
 pub struct Worker {
@@ -124,7 +127,7 @@ impl Worker {
         let shared = context.clone();
         scope.spawn(async move {
             loop {
-                tokio::time::sleep(tuning().memory.trim_interval).await;
+                tokio::time::sleep(TRIM_INTERVAL).await;
                 shared.budgets.buffer_pool.trim();
                 shared.links.trim();
                 shared.local_cache.trim();
@@ -194,18 +197,14 @@ impl Worker {
     /// Creates the attempt's panic boundary, and starts this node's member if the attempt has a
     /// gang.
     fn start_attempt(&self, attempt: &Arc<Attempt>, assignment: &Assignment) -> AttemptHandle {
-        let fatal_error =
-            Arc::new(self.tuning_error(attempt).map_or_else(OnceLock::new, OnceLock::from));
+        let fatal_error = Arc::new(OnceLock::new());
         let (worker, first_error) = (self.context.clone(), fatal_error.clone());
         let doing = format!("computing {}", attempt.task.sub_shuffle.label);
         let scope = self.scope.isolated_child(move |panic| {
             first_error.get_or_init(|| panic.into_error(&doing).to_string());
             worker.status_changed.notify_one();
         });
-        if fatal_error.get().is_some() {
-            self.context.status_changed.notify_one();
-        }
-        let is_member = !attempt.reuse.needs_no_gang() && fatal_error.get().is_none();
+        let is_member = !attempt.reuse.needs_no_gang();
         let member = is_member.then(|| {
             let (scope, guard) = scope.0.child();
             (Member::start(self.context.clone(), scope, attempt.clone(), assignment), guard)
@@ -219,18 +218,6 @@ impl Worker {
             scope,
             fatal_error,
         }
-    }
-
-    /// The error for an `attempt` that was sized under other tuning than this node's.
-    fn tuning_error(&self, attempt: &Attempt) -> Option<String> {
-        let (mine, theirs) = (tuning().overrides(), &attempt.tuning_overrides);
-        (mine != *theirs).then(|| {
-            format!(
-                "node {} runs with {TUNING_VARIABLE}={mine:?}, and the coordinator with {theirs:?}\n  \
-                 Start all nodes with the same value, and run the same command again.",
-                self.context.me.id
-            )
-        })
     }
 
     /// Records that the process's resident set size is `resident_bytes` above an idle node's.

@@ -1,15 +1,20 @@
 //! The state that a member's reader and owner want the leader to know.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridshift_runtime::NodeId;
 use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
-use gridshift_tuning::tuning;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{CacheHits, Wait, receipts::Receipt, wire::MemberError};
+
+/// How long a member must wait for something before the job's status shows it.
+const MIN_SHOWN_WAIT: Duration = Duration::from_millis(100);
 
 /// What goes into a member's next report. The reader and the owner write to it.
 #[derive(Default)]
@@ -82,8 +87,7 @@ impl PendingReport {
     /// The most significant of the waits that have lasted long enough to show. A wait for the cores
     /// counts only if the member `is_behind_another_job`, since otherwise its own job is at work.
     pub fn waiting_for(&self, is_behind_another_job: bool) -> Option<Wait> {
-        let long =
-            self.waits.values().filter(|(_, since)| since.elapsed() > tuning().gang.min_shown_wait);
+        let long = self.waits.values().filter(|(_, since)| since.elapsed() > MIN_SHOWN_WAIT);
         let waits = long.map(|&(wait, _)| wait);
         waits.filter(|&wait| wait != Wait::OtherJobs || is_behind_another_job).min()
     }

@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridshift_cluster::{Node, NodeInfo, Sharing};
+use gridshift_cluster::{Node, NodeInfo};
 use gridshift_formats::{Source, SourceArray, SourceOpener, Synthetic};
 use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
@@ -113,8 +113,14 @@ impl SimProcess {
         let peer = Peer { id, address: address.clone() };
         let info = NodeInfo { peer, host: address.to_string(), cores: size.threads, pid };
         let resources = process.resources();
-        let node =
-            Node::new(process.clone(), &cluster(), info, resources, SILENCE, Sharing::default());
+        let node = Node::new(
+            process.clone(),
+            &cluster(),
+            info,
+            resources,
+            SILENCE,
+            world.scenario.sharing(),
+        );
         let node = node.expect("the simulated store always opens");
         sim.network.listen(address, pid, node.clone());
         world.spawn(pid, async move {

@@ -2,13 +2,15 @@
 
 pub(crate) mod faults;
 pub(crate) mod random;
+mod tuning;
 pub(crate) mod workload;
 
 use std::time::Duration;
 
 use futures::executor::block_on;
-use gridshift_cluster::{Error, Estimate, NodeOptions, Submission, estimate};
+use gridshift_cluster::{Error, Estimate, NodeOptions, Sharing, Submission, estimate};
 use gridshift_runtime::Capacity;
+use gridshift_tuning::Tuning;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
@@ -43,6 +45,8 @@ pub struct Scenario {
     pub input_store: InputStore,
     /// Each node's local cache, if they have one.
     pub local_cache: Option<CacheSetup>,
+    /// The settings of every node.
+    pub tuning: Tuning,
     /// The requests that users may submit.
     pub workloads: Vec<Workload>,
     /// What each user does.
@@ -103,6 +107,8 @@ impl Scenario {
     /// Even seeds from this one on draw requests with several branches. Lower seeds keep the
     /// scenarios that they had before there were such requests.
     pub const FIRST_SEED_WITH_BRANCHES: u64 = 4000;
+    /// Seeds from this one on also vary the settings.
+    pub const FIRST_SEED_WITH_TUNING: u64 = 20_000;
 
     /// A scenario without faults, in which one user runs `workload` on six nodes that must spill.
     pub fn fault_free(seed: u64, workload: Workload) -> Self {
@@ -116,6 +122,7 @@ impl Scenario {
             store_ms: 5,
             input_store: InputStore::Files,
             local_cache: None,
+            tuning: Tuning::default(),
             workloads: vec![workload],
             users: vec![UserScript {
                 start: Duration::from_secs(1),
@@ -149,6 +156,11 @@ impl Scenario {
             store_ms: pick(rng, [1, 10, 40]),
             input_store: InputStore::Files,
             local_cache: None,
+            tuning: if seed < Self::FIRST_SEED_WITH_TUNING {
+                Tuning::default()
+            } else {
+                tuning::draw(rng)
+            },
             workloads,
             users,
             faults: (0..faults).map(|_| Fault::draw(rng)).collect(),
@@ -208,6 +220,11 @@ impl Scenario {
         Capacity { memory_bytes, ..size }
     }
 
+    /// How every node shares the cluster between jobs when it coordinates.
+    pub(crate) fn sharing(&self) -> Sharing {
+        Sharing { tuning: self.tuning, ..Sharing::default() }
+    }
+
     /// The size of each node at the start.
     pub(crate) fn sizes(&self) -> impl Iterator<Item = Capacity> {
         self.other_sizes.iter().copied().chain(std::iter::repeat(self.capacity)).take(self.nodes)
@@ -226,6 +243,7 @@ impl Scenario {
             memory_bytes,
             scratch_bytes,
             threads: threads as usize,
+            sharing: self.sharing(),
             ..NodeOptions::defaults(1)
         };
         let Submission { source, request, .. } = self.workloads[index].submission(index, "dest");

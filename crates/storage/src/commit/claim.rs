@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use futures::{TryFutureExt, try_join};
-use gridshift_tuning::tuning;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +14,7 @@ use super::{
         limits::{MAX_GENERATIONS, MAX_KEY_BYTES},
     },
 };
-use crate::{Error, Fence, Result, error::FailureKind};
+use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, error::FailureKind};
 
 /// A claim keeps at most this much of a job's description.
 const MAX_DESCRIPTION_CHARS: usize = 2048;
@@ -108,10 +107,8 @@ impl Destination {
         }
         if let Some((root, rest)) = staged.split_last() {
             let folder = layout::metadata_staging(id);
-            each(rest, tuning().store.concurrent_commit_requests, |file| {
-                self.move_into_place(&folder, file)
-            })
-            .await?;
+            each(rest, CONCURRENT_COMMIT_REQUESTS, |file| self.move_into_place(&folder, file))
+                .await?;
             self.move_into_place(&folder, root).await?;
             if !self.client.is_file_system() {
                 let copied = staged.iter().map(|file| layout::staged(&folder, file));
@@ -278,7 +275,7 @@ impl Destination {
                 self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await
             });
             let is_ours = |generation| read(generation).map_ok(|job| job.as_ref() == Some(ours));
-            let taken = each(&taken, tuning().store.concurrent_commit_requests, is_ours).await?;
+            let taken = each(&taken, CONCURRENT_COMMIT_REQUESTS, is_ours).await?;
             first = taken.iter().position(|&is_ours| is_ours).unwrap_or(taken.len()) as u32;
         }
         for generation in first..end {
@@ -304,13 +301,12 @@ impl Destination {
         let objects: Vec<_> = marker.iter().chain(&metadata.objects).collect();
 
         let folder = &layout::metadata_staging(id);
-        let staged =
-            each(&objects, tuning().store.concurrent_commit_requests, |(key, bytes)| async move {
-                if resumed && self.client.len(&self.final_key(key)?).await?.is_some() {
-                    return Ok(None);
-                }
-                self.stage_in(folder, job, ResultFile::new(key, bytes.clone())).await.map(Some)
-            });
+        let staged = each(&objects, CONCURRENT_COMMIT_REQUESTS, |(key, bytes)| async move {
+            if resumed && self.client.len(&self.final_key(key)?).await?.is_some() {
+                return Ok(None);
+            }
+            self.stage_in(folder, job, ResultFile::new(key, bytes.clone())).await.map(Some)
+        });
         Ok(staged.await?.into_iter().flatten().collect())
     }
 }

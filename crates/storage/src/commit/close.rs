@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{FutureExt, try_join};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use super::{
@@ -16,7 +15,7 @@ use super::{
         limits::MAX_GENERATIONS,
     },
 };
-use crate::Result;
+use crate::{Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
 /// The most folders of earlier claims that one job sweeps from a user's DEST.
 const MAX_SWEPT_CLAIMS: u64 = 64;
@@ -49,10 +48,8 @@ impl Destination {
         each(&aborted, self.sweeps_at_once(), |&&slot| self.sweep(slot)).await?;
 
         // One damaged sub-shuffle must not keep the others from being published.
-        let at_once = self
-            .closing
-            .fits(limits.max_manifest_bytes())
-            .min(tuning().store.concurrent_commit_requests);
+        let at_once =
+            self.closing.fits(limits.max_manifest_bytes()).min(CONCURRENT_COMMIT_REQUESTS);
         let concurrency = concurrency_share(slots.len().min(at_once));
         let first_damage = &Mutex::new(None);
         let finished = each(&slots, at_once, |slot| {
@@ -81,10 +78,8 @@ impl Destination {
         let FilledSlots { mut slots, surplus } =
             self.filled_slots(claim_record.id, &limits).await?;
         slots.extend(surplus);
-        let contents = each(&slots, tuning().store.concurrent_commit_requests, |&slot| {
-            self.read_slot(slot, &limits)
-        })
-        .await?;
+        let contents =
+            each(&slots, CONCURRENT_COMMIT_REQUESTS, |&slot| self.read_slot(slot, &limits)).await?;
         Ok(contents
             .into_iter()
             .filter_map(|content| Some(*content.committed()?.manifest))
@@ -94,12 +89,11 @@ impl Destination {
     /// The summaries of the manifests under `claim`. There are none if DEST has been deleted since.
     pub async fn manifests_of(&self, claim: Claim) -> Result<Vec<ManifestSummary>> {
         let (slots, limits) = (self.durable_slots(claim).await?, &claim.limits);
-        let summaries =
-            each(&slots, tuning().store.concurrent_commit_requests, |&slot| async move {
-                let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
-                let committed = self.read_slot(slot, limits).await?.committed();
-                Ok(committed.map(|committed| committed.manifest.summary()))
-            });
+        let summaries = each(&slots, CONCURRENT_COMMIT_REQUESTS, |&slot| async move {
+            let _room = self.closing.reserve(limits.max_manifest_bytes()).await;
+            let committed = self.read_slot(slot, limits).await?.committed();
+            Ok(committed.map(|committed| committed.manifest.summary()))
+        });
         Ok(summaries.await?.into_iter().flatten().collect())
     }
 
@@ -113,7 +107,7 @@ impl Destination {
     async fn durable_slots(&self, claim: Claim) -> Result<Vec<SlotId>> {
         let slots = self.filled_slots(claim.id, &claim.limits).await?.slots;
         let records: Vec<_> = slots.iter().map(|slot| slot.record()).collect();
-        self.client.make_durable(&records, tuning().store.concurrent_commit_requests).await?;
+        self.client.make_durable(&records, CONCURRENT_COMMIT_REQUESTS).await?;
         Ok(slots)
     }
 
@@ -156,7 +150,7 @@ impl Destination {
         // Each job cleans up when it ends, so only a forged DEST reaches this limit.
         let max_slots = 2 * sub_shuffles + u64::from(MAX_GENERATIONS);
         let slots = self.client.list(&folder, max_slots, open_slot).await?;
-        each(&slots, tuning().store.concurrent_commit_requests, |slot| async {
+        each(&slots, CONCURRENT_COMMIT_REQUESTS, |slot| async {
             self.client.create_empty(&slot.record()).await
         })
         .await?;
@@ -169,7 +163,7 @@ impl Destination {
     /// How many slots are cleaned up at once. Each holds a page of names in memory, and in a user's
     /// DEST every page may be full.
     fn sweeps_at_once(&self) -> usize {
-        if self.location().is_confined() { 2 } else { tuning().store.concurrent_commit_requests }
+        if self.location().is_confined() { 2 } else { CONCURRENT_COMMIT_REQUESTS }
     }
 
     /// Deletes a slot's staging, after checking that it holds an abort record. A listing is not

@@ -84,6 +84,14 @@ impl Destination {
         self
     }
 
+    /// The same, but a file of more than `bytes` is published in parts, and not by one copy inside
+    /// the store.
+    #[must_use]
+    pub fn with_max_server_copy(mut self, bytes: u64) -> Self {
+        self.client.max_server_copy_bytes = bytes;
+        self
+    }
+
     /// The location of DEST.
     pub fn location(&self) -> &Location {
         &self.client.location

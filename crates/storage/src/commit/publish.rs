@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use futures::try_join;
-use gridshift_tuning::tuning;
 use object_store::path::Path;
 
 use super::{
@@ -11,7 +10,7 @@ use super::{
     client::{each, listing::ListedChild},
     records::layout,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
 /// How many more names than its manifest has files a publisher lists in a staging folder. The folder
 /// also holds the empty `intent` file, by which a leader announces that it may commit, and any
@@ -22,7 +21,7 @@ impl Destination {
     /// Makes sure that every file of the manifest is durably at its final key, and then deletes
     /// the slot's staging. Any number of callers may do so, at once or one after another.
     pub async fn publish(&self, committed: &Committed) -> Result<()> {
-        self.publish_by(committed, 2 * tuning().store.concurrent_commit_requests).await
+        self.publish_by(committed, 2 * CONCURRENT_COMMIT_REQUESTS).await
     }
 
     /// Like [`Self::publish`], with `concurrency` requests in flight.

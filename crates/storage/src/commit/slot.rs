@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream, try_join};
-use gridshift_tuning::tuning;
 use object_store::path::Path;
 
 use super::{
@@ -12,6 +11,7 @@ use super::{
 };
 use crate::{
     Error, Fence, FilePart, Result,
+    commit::client::CONCURRENT_COMMIT_REQUESTS,
     multipart::{self, Uploaded},
 };
 
@@ -232,9 +232,8 @@ impl Destination {
             Ok::<_, Error>((earlier, self.read_slot(earlier, limits).await?))
         };
         // Both streams end at the first manifest, so no more than one is ever kept.
-        let mut contents = stream::iter(0..slot.generation)
-            .map(read)
-            .buffer_unordered(tuning().store.concurrent_commit_requests);
+        let mut contents =
+            stream::iter(0..slot.generation).map(read).buffer_unordered(CONCURRENT_COMMIT_REQUESTS);
         let mut unfilled = Vec::new();
         while let Some((earlier, content)) = contents.try_next().await? {
             match content {
@@ -244,7 +243,7 @@ impl Destination {
             }
         }
         let aborts = stream::iter(unfilled).map(|earlier| self.abort(earlier, limits));
-        let mut contents = aborts.buffer_unordered(tuning().store.concurrent_commit_requests);
+        let mut contents = aborts.buffer_unordered(CONCURRENT_COMMIT_REQUESTS);
         while let Some(content) = contents.try_next().await? {
             if let SlotContent::Manifest(committed) = content {
                 return Ok(Some(committed));

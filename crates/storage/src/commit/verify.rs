@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use gridshift_tuning::tuning;
 use serde::Serialize;
 
 use super::{
@@ -14,7 +13,7 @@ use super::{
         layout::{self, SlotId},
     },
 };
-use crate::{Error, Result};
+use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 
 /// The most labels or keys that one line of a printed report names.
 const MAX_LISTED: usize = 10;
@@ -108,7 +107,7 @@ impl Destination {
                 .map(|slot| Problem { key: slot.record().to_string(), kind: ProblemKind::Damaged }),
         );
         let concurrency = concurrency_share(slots.len());
-        let checks = each(&slots, tuning().store.concurrent_commit_requests, |&slot| {
+        let checks = each(&slots, CONCURRENT_COMMIT_REQUESTS, |&slot| {
             self.verify_slot(slot, &limits, deep, concurrency)
         })
         .await?;

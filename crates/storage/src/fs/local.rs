@@ -12,7 +12,6 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridshift_tuning::tuning;
 use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, Result,
@@ -22,6 +21,8 @@ use object_store::{
 use super::{MAX_KEY_DEPTH, NoSync, PathHandle, SyncBeforeRead, is_unfinished, store_error};
 use crate::error::io_kind;
 
+/// How many files one bulk delete removes from a folder at once.
+pub(crate) const CONCURRENT_DELETES: usize = 16;
 /// [`NoSync`] writes leave a volume's bytes and inodes, divided by this, free (journal 047).
 const HEADROOM_DIVISOR: u64 = 10;
 /// The most bytes that [`NoSync`] writes leave free.
@@ -131,9 +132,7 @@ impl ObjectStore for LocalFolder {
         keys: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let folder = self.clone();
-        keys.map(move |key| folder.clone().delete_entry(key))
-            .buffered(tuning().store.concurrent_deletes)
-            .boxed()
+        keys.map(move |key| folder.clone().delete_entry(key)).buffered(CONCURRENT_DELETES).boxed()
     }
 
     async fn put_opts(

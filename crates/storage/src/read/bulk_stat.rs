@@ -4,13 +4,19 @@
 //! the listing shows whether they do, so it continues for as long as it finds enough keys. It does
 //! not prove that a key is absent: the caller looks up the rest one by one (journal 013).
 
-use std::{collections::VecDeque, future::ready};
+use std::{collections::VecDeque, future::ready, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridshift_tuning::tuning;
 use object_store::{ObjectMeta, ObjectStore, path::Path};
 use tokio::time::sleep;
 
+/// A page of a listing is requested only if it should show this many wanted keys. It costs the
+/// store about as much as that many HEAD requests (journal 013).
+const MIN_KEYS_PER_LISTING: usize = 32;
+/// The most pages of listings that one lookup of versions has in flight (journal 013).
+const MAX_CONCURRENT_LISTINGS: usize = 16;
+/// If a page of a listing takes longer than this, its keys are looked up one by one.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most objects in one page of an S3 listing.
 const PAGE_OBJECTS: usize = 1000;
 /// How many keys one page is expected to cover. Among numbered chunks, a ninth more have shorter
@@ -38,17 +44,16 @@ pub(crate) async fn bulk_stat<T: Clone>(
 ) -> Vec<Option<T>> {
     let mut sorted: Vec<_> = keys.iter().zip(0..).collect();
     sorted.sort_unstable();
-    let at_once =
-        keys.len().div_ceil(KEYS_PER_PAGE_IN_FLIGHT).min(tuning().store.max_concurrent_listings);
+    let at_once = keys.len().div_ceil(KEYS_PER_PAGE_IN_FLIGHT).min(MAX_CONCURRENT_LISTINGS);
     let mut runs: VecDeque<SortedKeys> = sorted.chunks(RUN_KEYS).collect();
     let (mut pages, mut values) = (FuturesUnordered::new(), vec![None; keys.len()]);
     loop {
-        runs.retain(|run| run.len() >= tuning().store.min_keys_per_listing);
+        runs.retain(|run| run.len() >= MIN_KEYS_PER_LISTING);
         let more = runs.len().min(at_once - pages.len());
         pages.extend(runs.drain(..more).map(|run| list_page(store, run, extract)));
         let Some(ListingPage { found, beyond }) = pages.next().await else { return values };
         // The remaining keys are probably as sparse, so their pages can be requested at once.
-        if found.len() >= tuning().store.min_keys_per_listing {
+        if found.len() >= MIN_KEYS_PER_LISTING {
             runs.extend(beyond.chunks(found.len()));
         }
         for (place, value) in found {
@@ -67,7 +72,7 @@ async fn list_page<'a, T>(
         .list_with_offset(Some(&common_folder(first, last)), &just_before(first))
         .take(PAGE_OBJECTS)
         .take_while(|object| ready(object.as_ref().is_ok_and(|it| it.location <= *last)))
-        .take_until(Box::pin(sleep(tuning().store.listing_timeout)));
+        .take_until(Box::pin(sleep(LISTING_TIMEOUT)));
     let mut page = ListingPage { found: Vec::new(), beyond: run };
     while let Some(Ok(object)) = objects.next().await {
         if let Ok(at) = page.beyond.binary_search_by_key(&&object.location, |&(key, _)| key) {

@@ -10,7 +10,6 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use gridshift_tuning::tuning;
 use object_store::{
     GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt, Result, path::Path as Key,
 };
@@ -22,9 +21,13 @@ use crate::{
     remote::{BucketTraffic, RequestPermit},
 };
 
+/// An object of more than twice this size is fetched in concurrent ranges of this size. AWS advises
+/// 8 to 16 MB.
+const RANGE_BYTES: u64 = 8 << 20;
+
 /// How many requests a span of `bytes` is fetched by.
 pub fn requests_for(bytes: u64) -> u64 {
-    let range_bytes = tuning().store.range_bytes;
+    let range_bytes = RANGE_BYTES;
     if bytes > 2 * range_bytes { bytes.div_ceil(range_bytes) } else { 1 }
 }
 
@@ -98,7 +101,7 @@ impl RemoteReader {
         if reply.is_some() {
             return self.receive_range(&key, version, span.end, reply, into).await;
         }
-        let (mut ranges, range_bytes) = (Vec::new(), tuning().store.range_bytes);
+        let (mut ranges, range_bytes) = (Vec::new(), RANGE_BYTES);
         for (number, into) in (0..).zip(into.chunks_mut(range_bytes as usize)) {
             let end = span.start + number * range_bytes + into.len() as u64;
             ranges.push((end, into));

@@ -17,7 +17,6 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_tuning::tuning;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path as Key};
 
 use self::{
@@ -28,6 +27,9 @@ use crate::{
     Error, FetchLimits, Location, Result, Version, fs::PathHandle, remote::BucketTraffic,
     with_retries,
 };
+
+/// How many HEAD requests one lookup of versions has in flight.
+const CONCURRENT_HEADS: usize = 64;
 
 /// Reads the objects under one location. [`StoreProvider::reader`](crate::StoreProvider::reader)
 /// makes one.
@@ -191,7 +193,7 @@ impl ObjectReader {
     /// The version of each of `keys`, without blocking the runtime.
     pub async fn versions(&self, keys: Vec<String>) -> Result<Vec<Version>> {
         if self.are_remote() {
-            return self.look_up(keys, tuning().store.concurrent_heads).await;
+            return self.look_up(keys, CONCURRENT_HEADS).await;
         }
         let files = self.clone();
         let look_up = move || futures::executor::block_on(files.look_up(keys, 1));

@@ -1,9 +1,8 @@
 //! The HTTP client under `object_store`. It sees each response before `object_store` retries it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
-use gridshift_tuning::tuning;
 use http::{Method, StatusCode};
 use object_store::{
     ClientOptions,
@@ -16,6 +15,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::BucketTraffic;
+
+/// The longest random delay after a first "slow down" response. It doubles with each.
+const FIRST_THROTTLE_DELAY: Duration = Duration::from_millis(50);
+/// The longest delay after any "slow down" response.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
+/// A store that has served no read for this long is down, not busy. Its "slow down" responses then
+/// count as errors.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Makes clients that hedge reads, and back off with jitter when a read is throttled. Writes pass
 /// through unchanged.
@@ -46,7 +53,7 @@ impl HttpService for HedgingClient {
         let BucketTraffic { window, reads, listings } = &*self.traffic;
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
         let hedging = if is_listing { listings } else { reads };
-        let mut pause = tuning().store.first_throttle_delay;
+        let mut pause = FIRST_THROTTLE_DELAY;
         loop {
             let sent = Instant::now();
             let reply = hedging.race(|| self.inner.execute(request.clone())).await?;
@@ -55,16 +62,12 @@ impl HttpService for HedgingClient {
                 return Ok(reply);
             }
             window.slow_down(sent);
-            if self
-                .last_served
-                .lock()
-                .is_none_or(|at| at.elapsed() > tuning().store.throttle_timeout)
-            {
+            if self.last_served.lock().is_none_or(|at| at.elapsed() > THROTTLE_TIMEOUT) {
                 return Ok(reply);
             }
             drop(reply);
             sleep(pause.mul_f64(rand::random())).await;
-            pause = (2 * pause).min(tuning().store.max_throttle_delay);
+            pause = (2 * pause).min(MAX_THROTTLE_DELAY);
         }
     }
 }

@@ -7,9 +7,24 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+
+/// The share of requests that may be sent twice. The store should serve at most 1.05 times the
+/// input.
+const MAX_HEDGED_SHARE: f64 = 0.03;
+/// The size of the token bucket that hedged requests draw on.
+const MAX_HEDGE_TOKENS: f64 = 16.0;
+/// The hedged requests that a new process may send before it has earned any.
+const INITIAL_HEDGE_TOKENS: f64 = 4.0;
+/// Added to the delay after which a request is hedged, so that jitter or a busy CPU causes no
+/// hedges.
+const HEDGE_MARGIN: Duration = Duration::from_millis(100);
+/// The delay after which a request is hedged, until a response has been timed. It includes
+/// connecting.
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// The most copies of one hedged request that are in flight.
+const MAX_REQUEST_COPIES: usize = 3;
 
 /// The usual latency of one kind of request, and the token bucket for hedging it.
 #[derive(Debug)]
@@ -25,7 +40,7 @@ struct HedgingState {
 
 impl Default for Hedging {
     fn default() -> Self {
-        Self(Mutex::new(HedgingState { delay: None, hedges: tuning().store.initial_hedge_tokens }))
+        Self(Mutex::new(HedgingState { delay: None, hedges: INITIAL_HEDGE_TOKENS }))
     }
 }
 
@@ -39,7 +54,7 @@ impl Hedging {
         };
         let mut copies = FuturesUnordered::from_iter([timed()]);
         loop {
-            let may_hedge = copies.len() < tuning().store.max_request_copies;
+            let may_hedge = copies.len() < MAX_REQUEST_COPIES;
             tokio::select! {
                 biased;
                 Some((reply, delay)) = copies.next() => {
@@ -56,9 +71,10 @@ impl Hedging {
     pub async fn stall(&self) {
         loop {
             let delay = self.0.lock().delay;
-            sleep(delay.map_or(tuning().store.initial_hedge_delay, |(mean, spread)| {
-                mean + 4 * spread + tuning().store.hedge_margin
-            }))
+            sleep(
+                delay
+                    .map_or(INITIAL_HEDGE_DELAY, |(mean, spread)| mean + 4 * spread + HEDGE_MARGIN),
+            )
             .await;
             let mut state = self.0.lock();
             if state.hedges >= 1.0 {
@@ -70,8 +86,7 @@ impl Hedging {
 
     fn record(&self, delay: Duration) {
         let mut state = self.0.lock();
-        state.hedges =
-            (state.hedges + tuning().store.max_hedged_share).min(tuning().store.max_hedge_tokens);
+        state.hedges = (state.hedges + MAX_HEDGED_SHARE).min(MAX_HEDGE_TOKENS);
         let (mean, spread) = state.delay.unwrap_or((delay, delay / 2));
         state.delay = Some(((7 * mean + delay) / 8, (3 * spread + mean.abs_diff(delay)) / 4));
     }

@@ -23,12 +23,27 @@ use std::{
     time::Duration,
 };
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::BucketTraffic;
 use crate::FetchLimits;
+
+/// How many response bodies may be arriving at once for each core. S3 gives a connection about 80
+/// MB/s, and a core decodes about 500 MB/s of stored bytes.
+const TRANSFERS_PER_CORE: u32 = 6;
+/// A response that takes longer to begin has been queued, so the request window shrinks.
+const MAX_STORE_LATENCY: Duration = Duration::from_millis(500);
+/// If responses take this many times as long to begin as the fastest did, they are in a queue, so
+/// the request window shrinks (journal 053).
+const MAX_DELAY_FACTOR: f64 = 4.0;
+/// The share of the request window that is left after a "slow down" response.
+const THROTTLE_WINDOW_FACTOR: f64 = 0.7;
+/// For this long after a "slow down" response, the request window grows additively and may stay
+/// below its usual minimum.
+const THROTTLE_RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// A request window that has been idle for this long starts again from its minimum.
+const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Limits the requests in flight to one bucket, and serves those that wait by priority.
 #[derive(Debug, Default)]
@@ -113,9 +128,7 @@ impl BucketTraffic {
             state.waiting.push(&limits.priority, grant);
             state.limits = limits;
             if state.in_flight == 0
-                && state
-                    .last_used
-                    .is_none_or(|at| at.elapsed() > tuning().store.window_idle_timeout)
+                && state.last_used.is_none_or(|at| at.elapsed() > WINDOW_IDLE_TIMEOUT)
             {
                 state.size = if state.is_throttled() { state.size } else { 0.0 };
                 (state.last_trim, state.delays) = (None, None);
@@ -139,7 +152,7 @@ impl RequestWindow {
         // Requests that were already in flight at the last cut say nothing about the new window.
         if state.last_slow_down.is_none_or(|cut| cut <= sent) {
             state.last_slow_down = Some(Instant::now());
-            let change = (tuning().store.throttle_window_factor - 1.0) * state.size;
+            let change = (THROTTLE_WINDOW_FACTOR - 1.0) * state.size;
             state.resize(change);
         }
     }
@@ -147,7 +160,7 @@ impl RequestWindow {
 
 impl WindowState {
     fn max_transfers(&self) -> u32 {
-        tuning().store.transfers_per_core * self.limits.cores
+        TRANSFERS_PER_CORE * self.limits.cores
     }
 
     /// How much the window changes for a reply that has just begun, `delay` after its request.
@@ -184,15 +197,14 @@ impl WindowState {
     /// Records that a reply began after `delay`. Returns whether replies are held up by a queue,
     /// and not only by the store's distance.
     fn record_delay(&mut self, delay: Duration) -> bool {
-        let store = &tuning().store;
         let (min, mean) = self.delays.unwrap_or((delay, delay));
-        let (min, mean) = (min.min(delay), (15 * mean + delay.min(store.max_store_latency)) / 16);
+        let (min, mean) = (min.min(delay), (15 * mean + delay.min(MAX_STORE_LATENCY)) / 16);
         self.delays = Some((min, mean));
-        delay > store.max_store_latency || mean > min.mul_f64(store.max_delay_factor)
+        delay > MAX_STORE_LATENCY || mean > min.mul_f64(MAX_DELAY_FACTOR)
     }
 
     fn is_throttled(&self) -> bool {
-        self.last_slow_down.is_some_and(|at| at.elapsed() < tuning().store.throttle_recovery_time)
+        self.last_slow_down.is_some_and(|at| at.elapsed() < THROTTLE_RECOVERY_TIME)
     }
 
     fn resize(&mut self, change: f64) {
@@ -286,7 +298,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_window_stays_small_when_the_link_is_the_limit() {
         let (_, window) = fetch(Duration::from_millis(2), Duration::from_millis(30)).await;
-        assert!(window <= tuning().store.transfers_per_core + 2, "{window}");
+        assert!(window <= TRANSFERS_PER_CORE + 2, "{window}");
     }
 
     #[tokio::test(start_paused = true)]
@@ -300,7 +312,7 @@ mod tests {
             traffic.window.size()
         };
         let sizes: Vec<u32> = stream::iter(0..1000).map(request).buffered(500).collect().await;
-        assert_eq!(sizes[500], tuning().store.transfers_per_core);
+        assert_eq!(sizes[500], TRANSFERS_PER_CORE);
     }
 
     #[tokio::test(start_paused = true)]

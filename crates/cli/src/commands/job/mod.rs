@@ -4,13 +4,12 @@ mod progress;
 mod summary;
 mod trace;
 
-use std::{num::NonZeroUsize, path::PathBuf};
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::{Result, anyhow, bail};
 use clap::Args;
 use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
 use gridshift_storage::{Destination, Location, OsStores};
-use gridshift_tuning::tuning;
 use tokio_util::sync::CancellationToken;
 
 use self::{progress::ProgressDisplay, trace::TraceFile};
@@ -24,6 +23,12 @@ use crate::{
     output::{ExitState, Output, UsageError, explain},
     signals::stop_requested,
 };
+
+/// The timeout for looking up the status page's address, which is optional and must not add a whole
+/// `--patience` to a wait.
+const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a client that has lost its cluster reads DEST to say what is committed.
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 #[allow(clippy::struct_excessive_bools, reason = "they are flags")]
@@ -201,7 +206,7 @@ impl CancelCommand {
 }
 
 async fn announce(client: &Client, job: JobId, output: Output) {
-    let status = tokio::time::timeout(tuning().client.page_lookup_timeout, client.status()).await;
+    let status = tokio::time::timeout(PAGE_LOOKUP_TIMEOUT, client.status()).await;
     if let Some(page) = status.ok().and_then(|status| status.ok()?.page) {
         output.note(format_args!("job {job}; status page: {page}"));
     }
@@ -258,7 +263,7 @@ async fn with_what_is_committed(error: &anyhow::Error, dest: &Location) -> anyho
             .verify(false, gridshift_formats::metadata_format())
             .await
     };
-    let committed = match tokio::time::timeout(tuning().client.verify_timeout, report).await {
+    let committed = match tokio::time::timeout(VERIFY_TIMEOUT, report).await {
         Ok(Ok(report)) => report.to_string().trim_end().replace('\n', "\n  "),
         _ => format!("`gridshift verify {dest}` says what is committed."),
     };

@@ -4,12 +4,11 @@ mod allocation;
 mod job;
 mod request;
 
-use std::{collections::BTreeSet, net::Ipv4Addr, path::Path};
+use std::{collections::BTreeSet, net::Ipv4Addr, path::Path, time::Duration};
 
 use anyhow::{Result, anyhow};
 use gridshift_cluster::ClusterStatus;
 use gridshift_storage::Location;
-use gridshift_tuning::tuning;
 use tokio::time::{Instant, sleep};
 
 pub use self::{allocation::Allocation, job::cancel, request::SlurmArgs};
@@ -26,6 +25,14 @@ use crate::{
     output::{Output, UsageError},
     signals::stop_requested,
 };
+
+/// How long nodes have to join, from the start of their Slurm job. The wait in the queue has no
+/// limit.
+const SLURM_JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// The shortest pause between two queries to Slurm.
+const MIN_SLURM_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest pause between two queries to Slurm.
+const MAX_SLURM_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Starts the nodes and waits for them. If that fails or is interrupted, the job is cancelled.
 pub async fn up(
@@ -73,12 +80,7 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
     loop {
         // Back off, so as not to load a busy Slurm controller.
         let pause = began.elapsed() / 4;
-        sleep(
-            pause
-                .max(tuning().client.min_slurm_poll_interval)
-                .min(tuning().client.max_slurm_poll_interval),
-        )
-        .await;
+        sleep(pause.max(MIN_SLURM_POLL_INTERVAL).min(MAX_SLURM_POLL_INTERVAL)).await;
         let state = job.state().await;
         if let Some(error) = logs::fatal_error(log) {
             return anyhow!("a node did not start: {error}");
@@ -95,9 +97,7 @@ async fn failure(mut job: SlurmJob, log: &Path, output: Output) -> anyhow::Error
             }
             SlurmJobState::Running if a_task_has_ended(log) => return ended_early(log),
             SlurmJobState::Running => {
-                if Instant::now()
-                    > *deadline.get_or_insert(Instant::now() + tuning().client.slurm_join_timeout)
-                {
+                if Instant::now() > *deadline.get_or_insert(Instant::now() + SLURM_JOIN_TIMEOUT) {
                     return not_joined(log);
                 }
             }
@@ -128,7 +128,7 @@ fn not_joined(log: &Path) -> anyhow::Error {
         "the job runs, but its nodes did not all join within {:?}\n  \
          The machines must reach each other, and be reached from here, by their host names.\n  \
          {} ends:{}",
-        tuning().client.slurm_join_timeout,
+        SLURM_JOIN_TIMEOUT,
         log.display(),
         logs::last_lines(log)
     )

@@ -1,8 +1,7 @@
 //! Refuses a job that no node is large enough for (journal 045).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use gridshift_tuning::tuning;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -10,13 +9,17 @@ use crate::{
     coordinator::{context::CoordinatorContext, jobs::JobPlan, membership::largest_nodes},
 };
 
+/// A new coordinator refuses no job for its size for this long, since nodes that started with it
+/// may not have reported yet (journal 045).
+const NODE_DISCOVERY_WAIT: Duration = Duration::from_secs(1);
+
 /// Refuses `plan` if not even the largest nodes can take part in it. Nodes that have gone recently
 /// count, since they may only be restarting. A new coordinator first gives all nodes time to report.
 pub(super) async fn check_capacity(
     context: &CoordinatorContext,
     plan: &Arc<JobPlan>,
 ) -> Result<(), Error> {
-    let nodes_known_at = context.lease.acquired_at() + tuning().cluster.node_discovery_wait;
+    let nodes_known_at = context.lease.acquired_at() + NODE_DISCOVERY_WAIT;
     if Instant::now() < nodes_known_at {
         if check_known_nodes(context, plan).await.is_ok() {
             return Ok(());
@@ -37,9 +40,9 @@ async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) ->
             None => sleep(context.timeouts.coordinator_poll_interval()).await,
         }
     };
-    let plan = plan.clone();
+    let (plan, tuning) = (plan.clone(), context.tuning);
     let check = move || {
-        let fits = |node| plan.estimate(nodes.len(), node).map(drop);
+        let fits = |node| plan.estimate(nodes.len(), node, tuning).map(drop);
         largest_nodes(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
     };
     context.scope.blocking(check).await.map_err(|error| match error {

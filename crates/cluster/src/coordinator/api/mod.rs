@@ -9,10 +9,9 @@ mod keyed_mutex;
 mod open_job_limits;
 mod submit;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridshift_runtime::NodeId;
-use gridshift_tuning::tuning;
 use tokio::time::timeout;
 
 use self::submit::SubmissionPipeline;
@@ -25,6 +24,11 @@ use crate::{
     Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus,
     protocol::{ClientRequest, ClientResponse},
 };
+
+/// How long the coordinator holds a client's request before it tells the client to ask again.
+const MAX_REQUEST_WAIT: Duration = Duration::from_secs(1);
+/// How often a client that watches a running job gets its status.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The whole cluster at one moment, with nothing hidden.
 pub(crate) struct ClusterSnapshot {
@@ -90,7 +94,7 @@ impl ClientApi {
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }
         };
-        Some(match scope.within(timeout(tuning().cluster.max_request_wait, handling)).await? {
+        Some(match scope.within(timeout(MAX_REQUEST_WAIT, handling)).await? {
             Ok(response) => response.unwrap_or_else(ClientResponse::from),
             Err(_) if scheduler.is_ready() => ClientResponse::Pending,
             Err(_) => ClientResponse::Unavailable(
@@ -121,7 +125,7 @@ impl ClientApi {
 
     /// A long poll: answers when the job `id` ends, or else after a short wait.
     async fn watch(&self, caller: &Caller, id: JobId) -> Result<ClientResponse, Error> {
-        let end = timeout(tuning().cluster.watch_interval, self.directory.wait_for_end(id));
+        let end = timeout(WATCH_INTERVAL, self.directory.wait_for_end(id));
         let status = match end.await {
             Ok(status) => status?,
             Err(_) => self.directory.get(id).await?,

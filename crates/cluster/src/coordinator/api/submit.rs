@@ -14,7 +14,6 @@ use std::{
 use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_storage::{Destination, Location, panics};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -34,6 +33,9 @@ use crate::{
     },
     protocol::ClientResponse,
 };
+
+/// How many of the users' submissions are planned at once, and how many of the operator's.
+const CONCURRENT_SUBMISSIONS: usize = 8;
 
 /// A submission that the policy allows.
 struct AuthorizedSubmission {
@@ -79,8 +81,8 @@ impl SubmissionPipeline {
             dedup: SubmissionDeduplicator::default(),
             dest_locks: KeyedMutex::new(),
             user_locks: KeyedMutex::new(),
-            user_permits: Semaphore::new(tuning().cluster.concurrent_submissions),
-            operator_permits: Semaphore::new(tuning().cluster.concurrent_submissions),
+            user_permits: Semaphore::new(CONCURRENT_SUBMISSIONS),
+            operator_permits: Semaphore::new(CONCURRENT_SUBMISSIONS),
             reserved: Mutex::default(),
             arrivals: AtomicU64::default(),
         }

@@ -6,12 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{history::truncate_fairly, records};
 use crate::{Error, JobId, JobStatus, coordinator::context::CoordinatorContext};
+
+/// How many ended jobs `status` shows.
+const RECENT_ENDINGS: usize = 50;
 
 /// Finds any job by its id. It keeps the jobs that the scheduler does not know.
 pub(crate) struct JobDirectory {
@@ -43,7 +45,7 @@ impl JobDirectory {
     pub fn add_ended(&self, status: JobStatus) {
         let mut ended = self.ended.lock();
         ended.push_front(status);
-        truncate_fairly(&mut ended, tuning().cluster.recent_endings, |job| &job.user);
+        truncate_fairly(&mut ended, RECENT_ENDINGS, |job| &job.user);
         drop(ended);
         self.on_end.notify_waiters();
     }

@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, stream};
-use gridshift_tuning::tuning;
 
 use super::records;
 use crate::{Error, meta_store::MetaStore};
 
+/// How many endings are read at once, to decide which old ones to remove.
+const CONCURRENT_ENDING_READS: usize = 16;
 const MAX_STORED_ENDINGS: usize = 1000;
 const MAX_DAMAGED_RECORDS: usize = 1000;
 
@@ -47,8 +48,7 @@ pub(crate) async fn clean_up(store: &MetaStore) -> Result<(), Error> {
         (name, ending.map(|job| job.user).unwrap_or_default())
     };
     let endings = stream::iter(names.into_iter().rev()).map(with_user);
-    let mut endings: VecDeque<_> =
-        endings.buffered(tuning().cluster.concurrent_ending_reads).collect().await;
+    let mut endings: VecDeque<_> = endings.buffered(CONCURRENT_ENDING_READS).collect().await;
     for (name, _) in truncate_fairly(&mut endings, MAX_STORED_ENDINGS, |(_, user)| user) {
         store.remove(&format!("ended/{name}")).await;
     }

@@ -8,6 +8,7 @@ use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
 use gridshift_storage::{Location, StoreProvider};
+use gridshift_tuning::Tuning;
 use serde::Serialize;
 
 use crate::{
@@ -175,7 +176,12 @@ impl JobPlan {
 
     /// What the job would cost on so many `nodes` with the capacity of `node`. Refuses it if it
     /// cannot run on them.
-    pub fn estimate(&self, nodes: usize, node: Capacity) -> Result<Estimate, Error> {
+    pub fn estimate(
+        &self,
+        nodes: usize,
+        node: Capacity,
+        tuning: Tuning,
+    ) -> Result<Estimate, Error> {
         let plan = &self.physical;
         let (mut min_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
         let (mut read, mut sent, mut spilled, mut tiles) = (0, 0, 0, 0);
@@ -183,7 +189,7 @@ impl JobPlan {
             let sub_shuffles = plan.sub_shuffles();
             let demand =
                 GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
-            let width = demand.desired_width(&task).min(nodes as u32);
+            let width = demand.desired_width(&task, &tuning).min(nodes as u32);
             let (source, gang) = (
                 self.source(&task),
                 Gang {
@@ -192,6 +198,7 @@ impl JobPlan {
                     allows_feedback: true,
                     allows_long_batches: true,
                     is_on_one_machine: false,
+                    tuning,
                 },
             );
             let sizing = Sizing::new(&task, source, gang);
@@ -269,18 +276,20 @@ pub async fn estimate(
     let plan =
         JobPlan::new(&*open_catalog(stores, source, &request.into()).await?, request, stores)?;
     if let Some((nodes, options)) = budgets {
-        return plan.estimate(nodes.max(1), options.capacity());
+        return plan.estimate(nodes.max(1), options.capacity(), options.sharing.tuning);
     }
+    let tuning = Tuning::default();
     let node = Capacity { scratch_bytes: 1 << 60, ..NodeOptions::defaults(1).capacity() };
     let nodes = plan.largest().map(|task| {
         let bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
-        bytes.div_ceil(ASSUMED_NODE_BYTES).min(GangDemand::alone(node).desired_width(&task).into())
-            as usize
+        bytes
+            .div_ceil(ASSUMED_NODE_BYTES)
+            .min(GangDemand::alone(node).desired_width(&task, &tuning).into()) as usize
     });
     let nodes = nodes.max().unwrap_or(1).max(1);
-    match plan.estimate(nodes, node) {
+    match plan.estimate(nodes, node, tuning) {
         Err(Error::NoPlanFits { min_memory_bytes, .. }) => {
-            plan.estimate(nodes, Capacity { memory_bytes: min_memory_bytes, ..node })
+            plan.estimate(nodes, Capacity { memory_bytes: min_memory_bytes, ..node }, tuning)
         }
         estimate => estimate,
     }

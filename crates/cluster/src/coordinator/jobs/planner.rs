@@ -16,11 +16,14 @@ use gridshift_formats::{
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_storage::{Location, ResultMetadata, StoreProvider};
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 
 use super::{JobPlan, Quota};
 use crate::{Caller, Error, NodeOptions, Submission};
+
+/// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
+/// and must cost a user only time.
+const PLANNER_MEMORY_WAITS: u32 = 6;
 
 /// The call to a subprocess that plans one job.
 #[derive(Serialize, Deserialize)]
@@ -105,7 +108,7 @@ impl Planner {
         let quota = self.quota.share_of(caller);
         let call = PlanRequest { source: source.clone(), request: request.clone(), quota };
         let mut outcome = self.sandbox.run(host, &call).await;
-        for _ in 1..tuning().cluster.planner_memory_waits {
+        for _ in 1..PLANNER_MEMORY_WAITS {
             if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
                 outcome = self.sandbox.run(host, &call).await;
             }
@@ -143,7 +146,8 @@ impl PlanRequest {
         if source.is_confined() {
             // The coordinator will size this plan too. If that can kill a process, it should be
             // this one. The estimate is dropped, since only the coordinator knows the nodes.
-            plan.estimate(1, NodeOptions::defaults(1).capacity()).ok();
+            let options = NodeOptions::defaults(1);
+            plan.estimate(1, options.capacity(), options.sharing.tuning).ok();
         }
         let metadata = result_metadata(&*catalog, &plan.physical, source).await?;
         // The descriptors now also cover the coordinates that were copied into the result.

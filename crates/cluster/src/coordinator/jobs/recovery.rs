@@ -9,7 +9,6 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_storage::panics;
-use gridshift_tuning::tuning;
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -20,6 +19,9 @@ use crate::{
     Caller, Error, JobId, JobStatus, auth::OPERATOR, coordinator::context::CoordinatorContext,
     election::Lease, meta_store::UnreadableRecord, protocol::versions::RELEASE,
 };
+
+/// How many job records a new coordinator reads at once.
+const CONCURRENT_JOB_RECOVERIES: usize = 16;
 
 /// Turns the job records in CLUSTER back into open jobs.
 #[derive(Clone)]
@@ -46,7 +48,7 @@ impl JobRecovery {
         let stored = self.context.retry(|| records::list_jobs(&self.context.store)).await;
         let now = Instant::now();
         let jobs = stream::iter(stored).map(|(id, since)| self.recover_or_defer(now, id, since));
-        let jobs = jobs.buffered(tuning().cluster.concurrent_job_recoveries);
+        let jobs = jobs.buffered(CONCURRENT_JOB_RECOVERIES);
         let mut jobs: Vec<Job> = jobs.filter_map(future::ready).collect().await;
         jobs.sort_by_key(|job| job.record().arrival);
         jobs

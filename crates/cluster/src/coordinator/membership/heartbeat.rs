@@ -7,15 +7,20 @@
 
 use std::time::Duration;
 
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
+
+/// In a larger cluster than this, idle nodes' heartbeat interval grows with its size (journal 020).
+const IDLE_HEARTBEAT_NODES: usize = 125;
+/// In a larger cluster than this, busy nodes' heartbeat interval grows with its size (journal 020).
+const BUSY_HEARTBEAT_NODES: usize = 500;
+/// Heartbeat intervals grow no further beyond this many nodes (journal 020).
+const MAX_HEARTBEAT_SCALING_NODES: usize = 1000;
 
 /// How much longer than usual a node may wait between heartbeats, in a cluster of so many `nodes`.
 pub(super) fn extra_interval(timeouts: Timeouts, nodes: usize, is_busy: bool) -> Duration {
-    let settings = &tuning().cluster;
-    let threshold =
-        if is_busy { settings.busy_heartbeat_nodes } else { settings.idle_heartbeat_nodes };
-    let slowdown = nodes.min(settings.max_heartbeat_scaling_nodes) as f64 / threshold as f64;
+    let threshold = if is_busy { BUSY_HEARTBEAT_NODES } else { IDLE_HEARTBEAT_NODES };
+    let slowdown = nodes.min(MAX_HEARTBEAT_SCALING_NODES) as f64 / threshold as f64;
     timeouts.heartbeat_interval().mul_f64((slowdown - 1.0).max(0.0))
 }
 

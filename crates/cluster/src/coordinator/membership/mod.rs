@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gridshift_local_cache::CacheNode;
 use gridshift_runtime::{Capacity, NodeId, Peer};
 use gridshift_shuffle::WorkerStatus;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 pub(crate) use self::departures::{Departure, largest_nodes};
@@ -20,6 +20,19 @@ use self::{
     heartbeat::{SilenceTimer, extra_interval},
 };
 use crate::{Error, NodeInfo, NodeStatus};
+
+/// This many nodes keep the short heartbeat interval, so that even an idle cluster soon replaces a
+/// lost coordinator (journal 020).
+pub(crate) const FREQUENT_HEARTBEAT_NODES: usize = 4;
+/// In a cluster of this many nodes or more, the coordinator joins no gang (journal 020).
+const DEDICATED_COORDINATOR_NODES: usize = 200;
+/// The coordinator's whole machine then joins no gang, if it has at most the cluster's nodes
+/// divided by this (journal 020).
+const DEDICATED_MACHINE_DIVISOR: usize = 32;
+/// At most the cluster's nodes divided by this are in quarantine as stragglers.
+const QUARANTINE_DIVISOR: usize = 4;
+/// How often a straggler's quarantine may double in length.
+const MAX_QUARANTINE_DOUBLINGS: u32 = 4;
 
 struct LiveNode {
     info: NodeInfo,
@@ -144,7 +157,7 @@ impl Membership {
         nodes: usize,
         is_busy: bool,
     ) -> Duration {
-        let mut frequent = self.nodes.keys().take(tuning().cluster.frequent_heartbeat_nodes);
+        let mut frequent = self.nodes.keys().take(FREQUENT_HEARTBEAT_NODES);
         let is_frequent = frequent.any(|&other| other == id);
         let Some(node) = self.nodes.get_mut(&id).filter(|_| !is_frequent) else {
             return Duration::ZERO;
@@ -238,12 +251,11 @@ impl Membership {
     /// Leaves a straggler out of new gangs, for twice as long each time, and returns whether it
     /// did. It does not if many are left out already: then that is the cluster's usual speed.
     pub fn quarantine(&mut self, now: Instant, id: NodeId) -> bool {
-        let settings = &tuning().scheduler;
         let quarantined = self.nodes.values().filter(|it| it.quarantined_until.is_some()).count();
-        let has_room = quarantined < self.nodes.len().div_ceil(settings.quarantine_divisor);
+        let has_room = quarantined < self.nodes.len().div_ceil(QUARANTINE_DIVISOR);
         let node = self.nodes.get_mut(&id).filter(|it| has_room && it.quarantined_until.is_none());
         let Some(node) = node else { return false };
-        let factor = 1 << node.quarantines.min(settings.max_quarantine_doublings);
+        let factor = 1 << node.quarantines.min(MAX_QUARANTINE_DOUBLINGS);
         node.quarantined_until = Some(now + self.timeouts.straggler_quarantine() * factor);
         node.quarantines += 1;
         true
@@ -266,12 +278,11 @@ impl Membership {
     /// machine, because one busy owner slows all of its gang (journal 020). A node that is larger
     /// than all the rest is never left out for this, since a job may fit no other.
     pub fn eligible(&self, coordinator: NodeId) -> impl Iterator<Item = EligibleNode> {
-        let settings = &tuning().scheduler;
-        let is_large = self.nodes.len() >= settings.dedicated_coordinator_nodes;
+        let is_large = self.nodes.len() >= DEDICATED_COORDINATOR_NODES;
         let dedicated = self.nodes.get(&coordinator).filter(|_| is_large);
         let machine = dedicated.map(|node| node.machine).filter(|&machine| {
             let on_it = self.nodes.values().filter(|it| it.machine == machine).count();
-            settings.dedicated_machine_divisor * on_it <= self.nodes.len()
+            DEDICATED_MACHINE_DIVISOR * on_it <= self.nodes.len()
         });
         let is_dedicated = move |node: &LiveNode| {
             dedicated.is_some() && node.info.peer.id == coordinator || Some(node.machine) == machine

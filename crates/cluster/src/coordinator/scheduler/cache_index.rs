@@ -11,11 +11,18 @@ use std::{
 use gridshift_reuse::ResultDescription;
 use gridshift_shuffle::Task;
 use gridshift_storage::CacheKey;
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::description_index::DescriptionIndex;
 use crate::coordinator::jobs::CacheCandidate;
+use gridshift_storage::CACHE_PAUSE_WHEN_FULL;
+
+/// A shared scan's result may take the cache's size divided by this (journal 068).
+const RESULT_DIVISOR: u64 = 2;
+/// The most results that the cache holds, which bounds the memory of its index.
+const MAX_CACHED_RESULTS: u64 = 10_000;
+/// One result may take the cache's size divided by this.
+const CACHED_RESULT_DIVISOR: u64 = 4;
 
 struct CachedResult {
     bytes: u64,
@@ -49,12 +56,12 @@ impl CacheIndex {
 
     /// Larger results are not cached.
     pub fn max_result_bytes(&self) -> u64 {
-        self.limit_bytes / tuning().scheduler.cached_result_divisor
+        self.limit_bytes / CACHED_RESULT_DIVISOR
     }
 
     /// The results of shared scans may be larger, since each stands for several jobs' results.
     pub fn max_shared_result_bytes(&self) -> u64 {
-        self.limit_bytes / tuning().shared_scan.result_divisor
+        self.limit_bytes / RESULT_DIVISOR
     }
 
     /// How much could be reserved by evicting all results that are not `in_use`.
@@ -109,7 +116,7 @@ impl CacheIndex {
 
     /// Whether a write has failed so recently that the next will probably fail too.
     pub fn is_failing(&self, now: Instant) -> bool {
-        self.write_failed_at.is_some_and(|at| now - at < tuning().store.cache_pause_when_full)
+        self.write_failed_at.is_some_and(|at| now - at < CACHE_PAUSE_WHEN_FULL)
     }
 
     /// Marks a result as just used.
@@ -180,7 +187,7 @@ impl CacheIndex {
 
     /// Each result counts with a minimum size, which bounds their number.
     fn charged_bytes(&self, bytes: u64) -> u64 {
-        bytes.max(self.limit_bytes / tuning().scheduler.max_cached_results)
+        bytes.max(self.limit_bytes / MAX_CACHED_RESULTS)
     }
 
     fn insert_as_newest(&mut self, key: CacheKey, bytes: u64, is_valid: bool) {

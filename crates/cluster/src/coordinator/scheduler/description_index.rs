@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_reuse::ResultDescription;
 use gridshift_storage::CacheKey;
-use gridshift_tuning::tuning;
+
+/// The coordinator's memory for the descriptions of cached results. A usual one takes 3 KiB.
+pub(crate) const DESCRIPTION_INDEX_BYTES: u64 = 8 << 20;
+/// How many cached results that overlap a sub-shuffle are tried, newest first.
+const MAX_COVER_CANDIDATES: usize = 256;
 
 /// The most recently used descriptions, within a limit on their memory.
 #[derive(Default)]
@@ -26,7 +30,7 @@ struct DescribedResult {
 impl DescriptionIndex {
     /// Whether it is worth reading more descriptions of old results from the store.
     pub fn has_room(&self) -> bool {
-        self.used_bytes < tuning().scheduler.description_index_bytes / 8 * 7
+        self.used_bytes < DESCRIPTION_INDEX_BYTES / 8 * 7
     }
 
     /// The sequence number that the next description will get.
@@ -45,7 +49,7 @@ impl DescriptionIndex {
         self.described.insert(self.next_sequence, DescribedResult { key, description, bytes });
         self.sequence_of.insert(key, self.next_sequence);
         (self.next_sequence, self.used_bytes) = (self.next_sequence + 1, self.used_bytes + bytes);
-        while self.used_bytes > tuning().scheduler.description_index_bytes
+        while self.used_bytes > DESCRIPTION_INDEX_BYTES
             && let Some(oldest) = self.described.values().next().map(|it| it.key)
         {
             self.remove(oldest);
@@ -82,8 +86,7 @@ impl DescriptionIndex {
         usable: impl Fn(CacheKey, &ResultDescription) -> bool,
     ) -> Option<Vec<CacheKey>> {
         let candidates = self.overlapping(wanted, 0).filter(|&(key, it)| usable(key, it));
-        let (keys, candidates): (Vec<_>, Vec<_>) =
-            candidates.take(tuning().scheduler.max_cover_candidates).unzip();
+        let (keys, candidates): (Vec<_>, Vec<_>) = candidates.take(MAX_COVER_CANDIDATES).unzip();
         Some(wanted.cover(&candidates)?.into_iter().map(|at| keys[at]).collect())
     }
 }

@@ -8,12 +8,14 @@
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
+use std::time::Duration;
+
 use gridshift_local_cache::CachePlacement;
-use gridshift_reuse::ResultDescription;
+use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
 use gridshift_storage::CacheKey;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{
@@ -27,6 +29,27 @@ use crate::{
         CacheCandidate, CacheKeyRequest, CoverSearch, EndReason, Job, PendingReason,
     },
 };
+
+/// No gang is sought for a job behind this many that found none, so that a long queue costs little
+/// (journal 014).
+const MAX_BLOCKED_JOBS: usize = 8;
+/// A job is short if it has at most this many sub-shuffles left, and none running.
+pub(crate) const SHORT_JOB_SUB_SHUFFLES: u64 = 4;
+/// How long the free nodes are kept for a job whose sizing or cache key is being computed. Then
+/// later jobs may pass it (journal 045).
+pub(crate) const MAX_PREPARATION_WAIT: Duration = Duration::from_millis(500);
+/// How many copies from the cache may run at once, for each node.
+const COPIES_PER_NODE: usize = 4;
+/// How many further copies each node may make for jobs that would otherwise wait for the copies of
+/// a job behind them (journal 049).
+const EXTRA_COPIES_PER_NODE: usize = 4;
+/// The most nodes that one sub-shuffle is copied by. Each gets at least two batches.
+const MAX_COPY_NODES: usize = 64;
+/// A sub-shuffle waits for a running one that will contain it, if that reads at most this many
+/// times as many input chunks.
+pub(crate) const MAX_AWAITED_INPUT_FACTOR: u64 = 4;
+/// For how many jobs one thread computes cache keys at once.
+const CACHE_KEY_BATCH_JOBS: usize = 64;
 
 /// Starts attempts. It keeps the work that it has handed to compute threads.
 pub(super) struct Dispatcher {
@@ -49,7 +72,7 @@ impl Dispatcher {
         self.sizings.retain(|job| state.jobs.active(job).is_some());
         state.attempts.reset_positions();
         DispatchRound {
-            gang_searches_left: tuning().scheduler.max_blocked_jobs,
+            gang_searches_left: MAX_BLOCKED_JOBS,
             copies: state.attempts.iter().filter(|running| running.is_copy()).count(),
             dispatcher: self,
             state,
@@ -73,7 +96,7 @@ impl Dispatcher {
     pub fn take_actions(&mut self) -> Vec<SchedulerAction> {
         let sizings = self.sizings.take_requests().into_iter().map(SchedulerAction::Size);
         let requests = std::mem::take(&mut self.key_requests);
-        let batches = requests.chunks(tuning().scheduler.cache_key_batch_jobs);
+        let batches = requests.chunks(CACHE_KEY_BATCH_JOBS);
         sizings
             .chain(batches.map(|batch| SchedulerAction::ComputeCacheKeys(batch.into())))
             .collect()
@@ -238,7 +261,7 @@ impl DispatchRound<'_> {
                 None
             }
             _ => descriptions.cover(wanted, |key, _| cache.contains(key)).or_else(|| {
-                let factor = tuning().scheduler.max_awaited_input_factor;
+                let factor = MAX_AWAITED_INPUT_FACTOR;
                 descriptions.cover(wanted, |key, running| {
                     cache.contains(key)
                         || attempts.producer(key).is_some()
@@ -259,11 +282,12 @@ impl DispatchRound<'_> {
         if let Some(known) = self.job(next).cache_lookup(next.index) {
             return Ok(known.candidate());
         }
-        let (now, max_bytes) = (self.now, self.state.cache.max_result_bytes());
+        let (now, tuning) = (self.now, self.state.tuning);
+        let max_bytes = self.state.cache.max_result_bytes();
         let (request, requested_at) =
-            self.job_mut(next).request_cache_keys(now, next.index, max_bytes);
+            self.job_mut(next).request_cache_keys(now, next.index, max_bytes, tuning);
         self.dispatcher.key_requests.extend(request);
-        if now - requested_at < tuning().scheduler.max_preparation_wait {
+        if now - requested_at < MAX_PREPARATION_WAIT {
             self.gang_searches_left = 0;
         }
         Err(PendingReason::Priority)
@@ -277,15 +301,14 @@ impl DispatchRound<'_> {
         reuse: Reuse,
         min_bytes: u64,
     ) -> Result<(), PendingReason> {
-        let (ClusterState { members, attempts, .. }, settings) =
-            (&*self.state, &tuning().scheduler);
+        let ClusterState { members, attempts, .. } = &*self.state;
         let is_below = |per_node: usize| self.copies < per_node * members.len();
         let overtakes = || {
             attempts.of_job(next.job).next().is_none()
                 && attempts.iter().any(|it| it.is_copy() && it.position > next.position)
         };
-        let may_start = is_below(settings.copies_per_node)
-            || is_below(settings.copies_per_node + settings.extra_copies_per_node) && overtakes();
+        let may_start = is_below(COPIES_PER_NODE)
+            || is_below(COPIES_PER_NODE + EXTRA_COPIES_PER_NODE) && overtakes();
         if !may_start {
             return Err(PendingReason::Priority);
         }
@@ -339,7 +362,7 @@ impl DispatchRound<'_> {
         if !has_turn && !is_unschedulable || offers.is_empty() {
             return Err(PendingReason::Priority);
         }
-        let request = SizingRequest::new(job, next.index, offers.clone(), preferred);
+        let request = SizingRequest::new(job, next.index, offers.clone(), preferred, state.tuning);
         let sized = match self.dispatcher.sizings.get(self.now, request) {
             SizingState::Ready(sized) => sized,
             _ if is_unschedulable => return Err(PendingReason::NoNodeFits),
@@ -356,7 +379,7 @@ impl DispatchRound<'_> {
         offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
         // A shared scan that took over another job's gang has not used up this job's turn.
         let is_own_gang = |it: &RunningAttempt| !it.is_copy() && it.job() == next.job;
-        let is_long = job.uncommitted() > tuning().scheduler.short_job_sub_shuffles
+        let is_long = job.uncommitted() > SHORT_JOB_SUB_SHUFFLES
             || state.attempts.serving(next.job).any(|(_, running)| is_own_gang(running));
         gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
     }
@@ -403,7 +426,7 @@ impl DispatchRound<'_> {
             reuse,
             sizing,
             local_cache: local_cache.map(Into::into),
-            tuning_overrides: gridshift_tuning::tuning().overrides(),
+            tuning: self.state.tuning,
         };
         let ClusterState { coordinator, members, attempts, .. } = self.state;
         let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
@@ -417,7 +440,7 @@ impl DispatchRound<'_> {
     /// The cluster's local caches, as an attempt that starts now uses them.
     fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
         let sub_shuffles = self.job(next).plan().physical.sub_shuffles();
-        let is_long_job = sub_shuffles > tuning().scheduler.short_job_sub_shuffles;
+        let is_long_job = sub_shuffles > SHORT_JOB_SUB_SHUFFLES;
         CachePlacement::new(self.state.members.cache_nodes(), next.job.0, is_long_job)
     }
 
@@ -432,11 +455,10 @@ impl DispatchRound<'_> {
 
 /// How many nodes copy the result of `task` from the cache: one for every two batches of shards.
 fn copy_width(task: &Task) -> usize {
-    let settings = &tuning().gang;
-    let batches = (task.max_result_bytes() / settings.copy_batch_bytes)
-        .max(task.result_files() / settings.copy_batch_files as u64)
+    let batches = (task.max_result_bytes() / COPY_BATCH_BYTES)
+        .max(task.result_files() / COPY_BATCH_FILES as u64)
         .min(task.sub_shuffle.shards().into());
-    (batches as usize / 2).clamp(1, tuning().scheduler.max_copy_nodes)
+    (batches as usize / 2).clamp(1, MAX_COPY_NODES)
 }
 
 /// The `offers` of the nodes that have failed least often as leaders of sub-shuffle `index`. A node

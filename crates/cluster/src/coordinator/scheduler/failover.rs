@@ -89,7 +89,7 @@ pub(super) fn adopt_attempts(
         if is_known {
             attempts.set_leader(id, leader, epoch);
         } else {
-            let width = GangDemand::alone(capacity).desired_width(&attempt.task);
+            let width = GangDemand::alone(capacity).desired_width(&attempt.task, &attempt.tuning);
             let running = RunningAttempt::new(attempt, leader, width, 0);
             attempts.insert(RunningAttempt { epoch, priority, is_adopted: true, ..running });
             shared_scan::add_consumers(attempts, jobs, id, consumers);

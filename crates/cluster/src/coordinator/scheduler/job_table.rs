@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use gridshift_shuffle::Progress;
 use gridshift_timing::Activity;
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{
@@ -17,6 +16,10 @@ use crate::{
     JobId, Queueing,
     coordinator::jobs::{EndReason, Job},
 };
+
+/// The share of a sub-shuffle's work that counts as done once it is read. Finishing its tiles is
+/// the rest, so a long job does not pass short ones while it does that.
+const READING_SHARE: f64 = 0.75;
 
 /// The open jobs. A job is *active* until its end is decided, and then *ending* until that is
 /// recorded.
@@ -123,7 +126,7 @@ impl JobTable {
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
             let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
-            let remaining = job.uncommitted() as f64 - tuning().scheduler.reading_share * read;
+            let remaining = job.uncommitted() as f64 - READING_SHARE * read;
             let sub_shuffle_bytes = job.plan().mean_work_bytes();
             let remaining_bytes =
                 remaining * sub_shuffle_bytes * self.recent_inputs.work_share(job);

@@ -37,7 +37,7 @@ use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{Assignment, AttemptStatus};
 use gridshift_storage::CacheKey;
-use gridshift_tuning::Timeouts;
+use gridshift_tuning::{Timeouts, Tuning};
 use tokio::time::Instant;
 
 use self::{
@@ -51,6 +51,7 @@ use self::{
     supervisor::Supervisor,
 };
 pub(crate) use self::{
+    description_index::DESCRIPTION_INDEX_BYTES,
     gang::{GangDemand, SizingRequest},
     handle::SchedulerHandle,
     shared_scan::MergeSearch,
@@ -93,6 +94,7 @@ struct ClusterState {
     jobs: JobTable,
     cache: CacheIndex,
     faults: FaultLog,
+    tuning: Tuning,
 }
 
 /// Decides which nodes run which sub-shuffles. Each method named `on_...` takes one event.
@@ -124,6 +126,7 @@ impl Scheduler {
                 jobs: JobTable::new(term, sharing.queueing),
                 cache: CacheIndex::new(sharing.cache_bytes),
                 faults: FaultLog::default(),
+                tuning: sharing.tuning,
             },
             dispatcher: Dispatcher::new(timeouts, seed),
             merger: ScanMerger::default(),

@@ -13,9 +13,16 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_tuning::tuning;
-
 use crate::{JobId, Queueing};
+
+/// A job begins to move up the queue once others have been served this many times the work of one
+/// of its sub-shuffles.
+const AGEING_DELAY_SUB_SHUFFLES: f64 = 16.0;
+/// How fast an ageing job moves up, in bytes of its remaining work for each byte that others are
+/// served.
+const AGEING_RATE: f64 = 4.0;
+/// Only this many of a user's oldest jobs age, and win ties (journal 065).
+const MAX_AGEING_JOBS_PER_USER: usize = 3;
 
 /// The facts about a job that decide its place in the queue.
 pub(super) struct QueuedJob<'a> {
@@ -92,7 +99,7 @@ impl FairQueue {
         for job in jobs {
             let count = counts.entry(job.user).or_default();
             *count += 1;
-            if *count <= tuning().scheduler.max_ageing_jobs_per_user
+            if *count <= MAX_AGEING_JOBS_PER_USER
                 && let Some(QueueEntry { ageing: ageing @ None, .. }) =
                     self.entries.get_mut(&job.id)
             {
@@ -108,10 +115,9 @@ impl FairQueue {
         let Some(Ageing { sequence, since_bytes }) = self.entries[&job.id].ageing else {
             return (job.remaining_bytes as i64, u64::MAX);
         };
-        let settings = &tuning().scheduler;
-        let delay_bytes = settings.ageing_delay_sub_shuffles * job.sub_shuffle_bytes;
+        let delay_bytes = AGEING_DELAY_SUB_SHUFFLES * job.sub_shuffle_bytes;
         let overdue_bytes = (self.served_bytes - since_bytes - delay_bytes).max(0.0);
-        ((job.remaining_bytes - settings.ageing_rate * overdue_bytes) as i64, sequence)
+        ((job.remaining_bytes - AGEING_RATE * overdue_bytes) as i64, sequence)
     }
 }
 

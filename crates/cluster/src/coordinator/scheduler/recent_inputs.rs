@@ -8,9 +8,17 @@
 use std::collections::BTreeMap;
 
 use gridshift_local_cache::ChunkKey;
-use gridshift_tuning::tuning;
 
-use crate::{JobId, coordinator::jobs::Job};
+use crate::{
+    JobId,
+    coordinator::{jobs::Job, scheduler::dispatch::SHORT_JOB_SUB_SHUFFLES},
+};
+
+/// The work of a sub-shuffle whose input is probably in the local caches, as a share of its work if
+/// it is not (journal 070).
+const CACHED_WORK_SHARE: f64 = 0.2;
+/// For how many sub-shuffles' inputs the queue remembers that they are probably cached.
+const MAX_RECENT_INPUTS: usize = 1000;
 
 /// The input of one sub-shuffle, by its first and its last chunk.
 type InputKey = [ChunkKey; 2];
@@ -34,14 +42,14 @@ impl RecentInputs {
 
     /// The work of `job` as a share of its work if nothing were cached.
     pub fn work_share(&mut self, job: &Job) -> f64 {
-        let (settings, sub_shuffles) = (&tuning().scheduler, job.plan().physical.sub_shuffles());
-        if self.budget_bytes == 0 || sub_shuffles > settings.short_job_sub_shuffles {
+        let sub_shuffles = job.plan().physical.sub_shuffles();
+        if self.budget_bytes == 0 || sub_shuffles > SHORT_JOB_SUB_SHUFFLES {
             return 1.0;
         }
         let keys = || (0..sub_shuffles).filter_map(|index| job.plan().first_and_last_chunk(index));
         let inputs = self.of_job.entry(job.id()).or_insert_with(|| keys().collect());
         let cached = inputs.iter().filter(|&key| self.recent.contains_key(key)).count();
-        1.0 - (1.0 - settings.cached_work_share) * cached as f64 / sub_shuffles.max(1) as f64
+        1.0 - (1.0 - CACHED_WORK_SHARE) * cached as f64 / sub_shuffles.max(1) as f64
     }
 
     /// Forgets `job`. If it has committed everything, its inputs become the most recent.
@@ -52,8 +60,7 @@ impl RecentInputs {
             self.recent.insert(key, (self.last_sequence, job.plan().mean_input_bytes() as u64));
         }
         let mut used_bytes: u64 = self.recent.values().map(|&(_, bytes)| bytes).sum();
-        while (used_bytes > self.budget_bytes
-            || self.recent.len() > tuning().scheduler.max_recent_inputs)
+        while (used_bytes > self.budget_bytes || self.recent.len() > MAX_RECENT_INPUTS)
             && let Some((&oldest, &(_, bytes))) = self.recent.iter().min_by_key(|it| it.1)
         {
             self.recent.remove(&oldest);

@@ -4,7 +4,6 @@
 use gridshift_events::Event;
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{ClusterState, attempts::RunningAttempt, shared_scan};
@@ -15,6 +14,9 @@ use crate::{
         jobs::{EndReason, records::AttemptFailure},
     },
 };
+
+/// A shared scan fails if it needs a leader after this many.
+const MAX_LEADERS: u32 = 3;
 
 /// Applies one event that concerns leaders to the scheduler's tables.
 pub(super) struct Supervisor<'a> {
@@ -212,9 +214,7 @@ impl<'a> Supervisor<'a> {
     fn replace_leader(&mut self, id: AttemptId) {
         let ClusterState { coordinator, members, attempts, jobs, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
-        if running.is_shared()
-            && (running.gang.is_empty() || running.epoch + 1 >= tuning().shared_scan.max_leaders)
-        {
+        if running.is_shared() && (running.gang.is_empty() || running.epoch + 1 >= MAX_LEADERS) {
             return shared_scan::abandon(self.state, id, "its leaders were lost");
         }
         let job = jobs.get(running.job()).filter(|_| !running.is_shared());

@@ -10,12 +10,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_storage::panics;
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::index::{ThumbnailEntry, ThumbnailIndex};
 use crate::JobId;
+
+/// The memory for thumbnails that have been read.
+const THUMBNAIL_CACHE_BYTES: usize = 4 << 20;
+/// After reading a thumbnail, the node pauses this many times as long (journal 015).
+const THUMBNAIL_PAUSE_FACTOR: u32 = 4;
 
 /// A job, and the [number](ThumbnailEntry::number) of one of its thumbnails.
 type ThumbnailKey = (JobId, usize);
@@ -47,7 +51,7 @@ impl ThumbnailCache {
             let start = Instant::now();
             let read = panics::catch(|| entry.layout.read());
             let read = read.unwrap_or_else(|panic| Err(panic.into_error("drawing a map").into()));
-            let pause = tuning().cluster.thumbnail_pause_factor * start.elapsed();
+            let pause = THUMBNAIL_PAUSE_FACTOR * start.elapsed();
             *next_read = Some(Instant::now() + pause);
             let read = read.inspect_err(|error| tracing::debug!(%job, %error, "cannot read a map"));
             Some(this.insert(key, serde_json::to_vec(&read.ok()?).ok()?))
@@ -65,7 +69,7 @@ impl ThumbnailCache {
         let mut bytes = 0;
         cached.retain(|(_, json)| {
             bytes += json.len();
-            bytes <= tuning().cluster.thumbnail_cache_bytes
+            bytes <= THUMBNAIL_CACHE_BYTES
         });
         json
     }

@@ -12,7 +12,6 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Labels, Region, Variable};
 use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
-use gridshift_tuning::tuning;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use zarrs::array::{Array, ArrayBytes, ArrayCreateError, ArrayMetadata, ArraySubset};
@@ -31,6 +30,8 @@ use crate::{
     cf::{decode, labels},
 };
 
+/// How many coordinates the planner reads at once. Each is held in memory whole.
+const CONCURRENT_COORDINATE_READS: usize = 4;
 /// A dimension's coordinate is read whole, so a longer one is refused.
 const MAX_LABELS: u64 = 1 << 27;
 
@@ -167,7 +168,7 @@ impl ZarrCatalog {
                 Ok::<_, Error>(labels.map(|labels| (dim.clone(), labels)))
             });
         }
-        let mut reads = stream::iter(reads).buffered(tuning().store.concurrent_coordinate_reads);
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_COORDINATE_READS);
         while let Some(labels) = reads.try_next().await? {
             self.schema.dataset.labels.extend(labels);
         }

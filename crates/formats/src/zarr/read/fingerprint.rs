@@ -11,14 +11,13 @@
 //!   read again, do they say the same? ─────────────────────────────── yes ──► unchanged
 //! ```
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{
     TryFutureExt,
     future::{try_join, try_join_all},
 };
 use gridshift_storage::{ObjectReader, Version, with_retries};
-use gridshift_tuning::tuning;
 use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -32,6 +31,10 @@ use super::{
     metadata::{self, ArrayDescription, ZarrFormat},
 };
 use crate::{Error, Result, SourceError, cf::decode};
+
+/// A source that seems redefined is read again after this long, because an append may have left a
+/// file half written (journal 031).
+const SOURCE_RECHECK_DELAY: Duration = Duration::from_millis(500);
 
 /// The fingerprint of one variable or coordinate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +87,7 @@ impl SourceFingerprint {
             }
             // An append rewrites the metadata and the last chunk of labels, and the check may have
             // seen one of them half written. So look once more before failing the job (journal 031).
-            tokio::time::sleep(tuning().store.source_recheck_delay).await;
+            tokio::time::sleep(SOURCE_RECHECK_DELAY).await;
             if !fingerprint.still_matches(objects, store).await? {
                 return Err(SourceError::Redefined(objects.address(&fingerprint.folder)).into());
             }

@@ -9,7 +9,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_storage::{ByteSpan, Location, ObjectReader, Version, key_in, with_retries};
-use gridshift_tuning::tuning;
 use object_store::ObjectStore;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -18,6 +17,8 @@ use zarrs::array::{ArrayMetadata, ArrayMetadataV2, ArrayMetadataV3};
 use super::{chunk_grid, codecs};
 use crate::{Attributes, Error, Result, SourceError, json, zarr::data_type};
 
+/// How many arrays' metadata the planner reads at once.
+const CONCURRENT_METADATA_READS: usize = 32;
 /// A larger metadata document is reported as malformed without being read.
 const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
 
@@ -139,8 +140,7 @@ impl DocumentReader<'_> {
                 array => Ok(array.transpose().map(|array| (folder, array))),
             }
         });
-        let members: Vec<_> =
-            described.buffered(tuning().store.concurrent_metadata_reads).try_collect().await?;
+        let members: Vec<_> = described.buffered(CONCURRENT_METADATA_READS).try_collect().await?;
         Ok(members.into_iter().flatten().collect())
     }
 

@@ -15,7 +15,6 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
-use gridshift_tuning::tuning;
 
 use super::{
     Selection, quickselect,
@@ -29,6 +28,12 @@ use crate::{
     simd::{InstructionSet, LANES, Lanes, Simd, lanes_at, prefetch, prefetch_near, vectorised},
     values::key::SortKey,
 };
+
+/// The cells that are transposed at a time. More push the columns out of the cache, and fewer read
+/// too little of each row (journal 004).
+const SLAB_CELLS: usize = 192;
+/// Short columns are transposed in greater numbers, up to this much memory.
+const SLAB_BYTES: usize = 1 << 20;
 
 /// Rows of 16 cells, buffered until there are 16 of them to transpose.
 #[derive(Clone, Copy)]
@@ -130,12 +135,8 @@ pub(super) fn slab_cells(
 ) -> usize {
     let cell_bytes = cell_bytes(rows, key_bytes);
     let fitting = (work_bytes.saturating_sub(SCAN_BYTES) / cell_bytes).saturating_sub(1);
-    let cells = if is_streamed {
-        fitting
-    } else {
-        let tuning = &tuning().quantile;
-        fitting.min(tuning.slab_cells.max(tuning.slab_bytes / cell_bytes))
-    };
+    let cells =
+        if is_streamed { fitting } else { fitting.min(SLAB_CELLS.max(SLAB_BYTES / cell_bytes)) };
     if cells > LANES { cells / LANES * LANES } else { cells }
 }
 

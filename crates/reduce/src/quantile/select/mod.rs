@@ -17,8 +17,6 @@ mod tighten;
 
 use std::ops::Range;
 
-use gridshift_tuning::tuning;
-
 use super::{Quantiles, Statistic, bounds::Bounds, method::QuantilePosition, top_k};
 use crate::{
     Error,
@@ -32,6 +30,13 @@ use crate::{
     },
 };
 
+/// The least memory that an owner works on a tile in, unless the tile needs less. With less it
+/// would take a pass over the blocks for every few cells.
+const MIN_WORK_BYTES: usize = 2 << 20;
+/// A pass of radix selection is taken to cost as much as this many passes that fill columns from
+/// spill.
+const RADIX_PASS_COST: usize = 3;
+
 /// The most that one cell takes in a compacted block. `None` unless the quantiles lie in a tail,
 /// and a cell's whole column fits in the least memory that selection asks for.
 pub(super) fn top_k_cell_bytes(
@@ -41,7 +46,7 @@ pub(super) fn top_k_cell_bytes(
 ) -> Option<usize> {
     let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
     let k = top_k::k_for(quantiles.band.bottom, rows);
-    let compacts = quantiles.are_in_a_tail && rows * key_bytes <= tuning().quantile.min_work_bytes;
+    let compacts = quantiles.are_in_a_tail && rows * key_bytes <= MIN_WORK_BYTES;
     compacts.then(|| size_of::<top_k::TopKEntry>() + k * key_bytes)
 }
 
@@ -53,7 +58,7 @@ pub(super) fn work_bytes(
     is_streamed: bool,
 ) -> Range<usize> {
     let (rows, key_bytes) = (cells.max_rows(), decoder.key_bytes());
-    let min_work_bytes = tuning().quantile.min_work_bytes;
+    let min_work_bytes = MIN_WORK_BYTES;
     let in_columns = |count: usize| columns::memory_bytes(count, rows, key_bytes);
     let one_cell = if rows * key_bytes <= min_work_bytes {
         in_columns(1)
@@ -146,8 +151,7 @@ impl Selection<'_> {
         let column_cells =
             columns::slab_cells(rows, size_of::<K>(), checked.is_streamed(), self.work_bytes);
         let radix_cells = radix::slab_cells(queries.count(), self.work_bytes);
-        let radix_cost =
-            count.div_ceil(radix_cells) * size_of::<K>() * tuning().quantile.radix_pass_cost;
+        let radix_cost = count.div_ceil(radix_cells) * size_of::<K>() * RADIX_PASS_COST;
         if column_cells == 0 || checked.is_streamed() && radix_cost < count.div_ceil(column_cells) {
             return self.answer_by_radix(checked, radix_cells, queries);
         }

@@ -10,11 +10,21 @@ use std::{
 
 use gridshift_events::{Event, ExclusionCause};
 use gridshift_runtime::{NodeId, Peer};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::assign::OwnerCandidate;
 use crate::wire::{Inventory, Report};
+
+/// A leader with this many members for each of its cores is kept busy by their reports, and is
+/// assigned shards last (journal 020).
+const BUSY_LEADER_MEMBERS_PER_CORE: u32 = 24;
+/// A leader excludes at most its gang's size divided by this as stragglers. Beyond that, the
+/// detector is more likely wrong.
+const MAX_STRAGGLERS_DIVISOR: usize = 4;
+/// Other readers repeat a read that has taken this many times as long as usual, once no other reads
+/// are left: speculative execution.
+const LATE_READ_FACTOR: u32 = 5;
 
 /// Why a member that still reports is given no work.
 #[derive(Clone, Debug, PartialEq)]
@@ -134,7 +144,7 @@ impl Members {
     /// resort: as an owner it would hold up every reader, and its loss would cost a second read.
     pub fn candidate(&self, member: &MemberState, owned_elements: u64) -> Option<OwnerCandidate> {
         let &Report { space, threads, throughput, .. } = member.report.as_ref()?;
-        let is_busy = self.all.len() as u32 >= tuning().gang.busy_leader_members_per_core * threads;
+        let is_busy = self.all.len() as u32 >= BUSY_LEADER_MEMBERS_PER_CORE * threads;
         let is_last_resort = is_busy && member.peer.id == self.leader;
         let throughput = u64::from(threads) * throughput.percent();
         Some(OwnerCandidate { space: space?, throughput, owned_elements, is_last_resort })
@@ -254,7 +264,7 @@ impl Members {
     /// other readers repeat them. It is called once the queue is empty.
     pub fn speculate_on_late_reads(&mut self, now: Instant) {
         let Some(mean) = self.mean_read_time else { return };
-        let min_duration = self.timeouts.peer().max(tuning().gang.late_read_factor * mean);
+        let min_duration = self.timeouts.peer().max(LATE_READ_FACTOR * mean);
         let is_late = |member: &MemberState| {
             member.reading.values().any(|&assigned_at| now - assigned_at > min_duration)
         };
@@ -307,8 +317,7 @@ impl Members {
 
     /// Excludes a straggler, unless too much of the gang has been: then the detector is in doubt.
     pub fn exclude_straggler(&mut self, node: NodeId) {
-        if self.stragglers_excluded < self.all.len().div_ceil(tuning().gang.max_stragglers_divisor)
-        {
+        if self.stragglers_excluded < self.all.len().div_ceil(MAX_STRAGGLERS_DIVISOR) {
             self.stragglers_excluded += 1;
             self.exclude(node, ExclusionReason::Straggler);
         }

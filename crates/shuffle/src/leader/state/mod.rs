@@ -29,7 +29,7 @@ use gridshift_events::Event;
 use gridshift_runtime::{NodeId, Peer};
 use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 pub(super) use self::assign::ShardSize;
@@ -41,6 +41,16 @@ use crate::{
     receipts::Receipt,
     wire::{MissingBatches, Ownership, ReadState, Report, ReportResponse, RoutingTable},
 };
+
+/// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
+/// leaders before it. Then the gang is more likely at fault.
+const MAX_LEADER_RESIGNATIONS: u32 = 2;
+/// A straggler must be reported for the age of its pass divided by this before its shards move,
+/// because it may only be spilling (journal 022).
+const STRAGGLER_PATIENCE_DIVISOR: u32 = 4;
+/// A straggler's shards move only until this share of the sub-shuffle is done, because their inputs
+/// must be read again (journal 033).
+const MAX_REASSIGNED_PROGRESS_SHARE: f64 = 0.75;
 
 /// What the state machine asks its driver to do.
 #[derive(Debug, PartialEq)]
@@ -139,7 +149,7 @@ impl Leader {
         Self {
             term,
             timeouts,
-            may_resign: epoch < tuning().gang.max_leader_resignations,
+            may_resign: epoch < MAX_LEADER_RESIGNATIONS,
             shard_sizes,
             members: Members::new(now, me, timeouts),
             phase: LeaderPhase::Gathering { since: now },
@@ -245,12 +255,12 @@ impl Leader {
         // The more an owner holds, the longer it may straggle, because it may only be spilling.
         // Readers need up to a peer timeout to notice, and a short pass has no more time to spare.
         let min_duration = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
-            / tuning().gang.straggler_patience_divisor;
+            / STRAGGLER_PATIENCE_DIVISOR;
         if let Some(straggler) =
             self.members.persistent_straggler(self.members.reported_straggler(now), min_duration)
         {
             self.members.straggler = Some(straggler);
-            if self.progress().done < tuning().gang.max_reassigned_progress_share {
+            if self.progress().done < MAX_REASSIGNED_PROGRESS_SHARE {
                 self.members.exclude_straggler(straggler);
             }
         }

@@ -7,11 +7,23 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{Leader, LeaderAction, LeaderPhase, assign::assign_shards};
 use crate::{health::RelativeThroughput, receipts::Receipt, wire::Ownership};
+
+/// The last owners lose their shards once they have taken this many times as long as half of the
+/// owners did. Healthy owners differ by up to two (journal 033).
+const LATE_OWNER_FACTOR: u32 = 3;
+/// A member's throughput is estimated only from a pass with this many batches for each core. With
+/// fewer, who read how much is mostly chance (journal 039).
+const MIN_ESTIMATE_BATCHES_PER_CORE: u64 = 6;
+/// An estimate also needs this many batches for each member, because the first ones are assigned
+/// regardless of speed (journal 039).
+const MIN_ESTIMATE_BATCHES_PER_MEMBER: u64 = 2;
+/// Once feedback has failed for this many shards, no new ownership of the attempt uses any. One
+/// failure may be chance (journal 064).
+const MAX_FEEDBACK_FAILURES: usize = 2;
 
 /// One pass over the inputs, for the shards that fit. It begins whenever shards are assigned.
 pub(super) struct InputPass {
@@ -50,8 +62,8 @@ impl Leader {
         let members = reports().count() as u64;
         let is_significant = members > 1
             && batches as u64
-                >= tuning().gang.min_estimate_batches_per_core * cores
-                    + tuning().gang.min_estimate_batches_per_member * members
+                >= MIN_ESTIMATE_BATCHES_PER_CORE * cores
+                    + MIN_ESTIMATE_BATCHES_PER_MEMBER * members
             && (1..=batches / 4).contains(&queue.len());
         let own = reports().find(|report| is_significant && report.node == node)?;
         let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
@@ -141,8 +153,7 @@ impl Leader {
     /// Whether a new ownership of `shard` may use feedback. All tiles get their inputs in one order,
     /// so repeated failures show that it is no fair sample, and each of them can cost a pass.
     fn allows_feedback(&self, shard: u32) -> bool {
-        !self.feedback_failed.contains(&shard)
-            && self.feedback_failed.len() < tuning().shuffle.max_feedback_failures
+        !self.feedback_failed.contains(&shard) && self.feedback_failed.len() < MAX_FEEDBACK_FAILURES
     }
 
     /// Records the first receipt for each shard, whose ownership then ends.
@@ -175,7 +186,7 @@ impl Leader {
         if 2 * owners.len() <= *initial_owners {
             let half_done = *half_done.get_or_insert(now);
             let (half_took, waited) = (half_done - *began, now - half_done);
-            let max_wait = (tuning().gang.late_owner_factor - 1) * half_took;
+            let max_wait = (LATE_OWNER_FACTOR - 1) * half_took;
             if waited > self.timeouts.peer().max(max_wait) {
                 for &owner in owners {
                     self.members.exclude_straggler(owner);

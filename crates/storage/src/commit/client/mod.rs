@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
@@ -16,6 +16,12 @@ use tokio::time::{Instant, timeout};
 use super::{RecordBudget, records::envelope};
 use crate::{Backoff, Error, Location, Result, fs::SyncBeforeRead, read::bulk_stat::bulk_stat};
 
+/// How long one attempt at a request to DEST may take, apart from its transfer.
+const COMMIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The slowest transfer to or from DEST that does not time out.
+const MIN_COMMIT_BYTES_PER_S: u64 = 1 << 20;
+/// How many requests one step of the commit protocol keeps in flight to DEST.
+pub(crate) const CONCURRENT_COMMIT_REQUESTS: usize = 64;
 /// S3 deletes this many objects in one request.
 pub(crate) const DELETE_BATCH: usize = 1000;
 
@@ -28,6 +34,8 @@ pub(crate) struct DestClient {
     reading: Arc<RecordBudget>,
     /// For the parts of objects that are copied through this process.
     pub copying: Arc<RecordBudget>,
+    /// The largest object that the store is asked to copy by itself.
+    pub max_server_copy_bytes: u64,
 }
 
 impl DestClient {
@@ -36,7 +44,9 @@ impl DestClient {
         location: Location,
         reading: Arc<RecordBudget>,
     ) -> Self {
-        Self { store, location, reading, copying: RecordBudget::new(multipart::PART_BYTES as u32) }
+        let copying = RecordBudget::new(multipart::PART_BYTES as u32);
+        let max_server_copy_bytes = Tuning::default().max_server_copy_bytes;
+        Self { store, location, reading, copying, max_server_copy_bytes }
     }
 
     /// Whether DEST is on a file system, which can rename, keeps empty folders, and must be told to
@@ -245,8 +255,7 @@ pub(crate) async fn with_deadline<T>(
 
 /// How long one attempt at a request that moves `len` bytes may take.
 pub(crate) fn request_timeout(len: u64) -> Duration {
-    tuning().store.commit_request_timeout
-        + Duration::from_secs(len / tuning().store.min_commit_bytes_per_s)
+    COMMIT_REQUEST_TIMEOUT + Duration::from_secs(len / MIN_COMMIT_BYTES_PER_S)
 }
 
 /// Turns "not found" into `None`.
@@ -271,6 +280,5 @@ where
 
 /// How many requests each of `tasks` may keep in flight, when they run side by side.
 pub(crate) fn concurrency_share(tasks: usize) -> usize {
-    tuning().store.concurrent_commit_requests
-        / tasks.clamp(1, tuning().store.concurrent_commit_requests)
+    CONCURRENT_COMMIT_REQUESTS / tasks.clamp(1, CONCURRENT_COMMIT_REQUESTS)
 }

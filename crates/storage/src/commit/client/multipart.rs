@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream::FuturesUnordered};
-use gridshift_tuning::tuning;
 use object_store::{ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{DestClient, found};
-use crate::Result;
-use crate::multipart::MAX_PARTS;
+use crate::{
+    Result,
+    multipart::{CONCURRENT_UPLOAD_PARTS, MAX_PARTS},
+};
 
 /// A larger file is uploaded in parts. S3 takes up to 5 GiB at once, but a request must also end in
 /// time on a slow link.
@@ -24,22 +25,19 @@ impl DestClient {
     }
 
     pub fn needs_copy_in_parts(&self, len: u64) -> bool {
-        len > tuning().store.max_server_copy_bytes && !self.is_file_system()
+        len > self.max_server_copy_bytes && !self.is_file_system()
     }
 
     pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
         let len = bytes.len() as u64;
         let part = |at: Range<u64>| future::ok(bytes.slice(at.start as usize..at.end as usize));
-        self.retry("write", key, len, || {
-            self.upload(key, len, tuning().store.concurrent_upload_parts, part)
-        })
-        .await
+        self.retry("write", key, len, || self.upload(key, len, CONCURRENT_UPLOAD_PARTS, part)).await
     }
 
     /// The client has no server-side copy in parts, so the bytes pass through this process.
     pub async fn copy_in_parts(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
         let part_bytes = part_len(len);
-        let in_flight = self.copying.fits(part_bytes).min(tuning().store.concurrent_upload_parts);
+        let in_flight = self.copying.fits(part_bytes).min(CONCURRENT_UPLOAD_PARTS);
         let _memory = self.copying.reserve(in_flight as u64 * part_bytes).await;
         let copy = || async {
             let part = |range| self.store.get_range(from, range);

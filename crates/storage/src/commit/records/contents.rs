@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use gridshift_tuning::tuning;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout;
 use crate::{
     Destination, Error, ManifestLimits, MetadataFormat, Problem, ProblemKind, Result,
-    ResultMetadata, commit::client::each,
+    ResultMetadata,
+    commit::client::{CONCURRENT_COMMIT_REQUESTS, each},
 };
 
 /// The most that is read of a record or a document whose length no plan limits.
@@ -103,19 +103,15 @@ impl Destination {
     ) -> Result<Vec<Problem>> {
         let objects: Vec<_> = contents.objects.iter().collect();
         let hashes = &objects.iter().map(|(key, it)| (key.as_str(), it.hash())).collect();
-        let problems = each(
-            &objects,
-            tuning().store.concurrent_commit_requests,
-            |&(key, &expected)| async move {
-                let kind = match self.is_as_expected(hashes, key, expected, deep, format).await {
-                    Ok(None) => ProblemKind::Unpublished,
-                    Ok(Some(true)) => return Ok(None),
-                    Ok(Some(false)) | Err(Error::DamagedResult { .. }) => ProblemKind::Damaged,
-                    Err(error) => return Err(error),
-                };
-                Ok(Some(Problem { key: key.clone(), kind }))
-            },
-        );
+        let problems = each(&objects, CONCURRENT_COMMIT_REQUESTS, |&(key, &expected)| async move {
+            let kind = match self.is_as_expected(hashes, key, expected, deep, format).await {
+                Ok(None) => ProblemKind::Unpublished,
+                Ok(Some(true)) => return Ok(None),
+                Ok(Some(false)) | Err(Error::DamagedResult { .. }) => ProblemKind::Damaged,
+                Err(error) => return Err(error),
+            };
+            Ok(Some(Problem { key: key.clone(), kind }))
+        });
         Ok(problems.await?.into_iter().flatten().collect())
     }
 

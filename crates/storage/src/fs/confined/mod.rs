@@ -17,7 +17,6 @@ use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use gridshift_tuning::tuning;
 use object_store::{
     Attributes, CopyMode, CopyOptions, Error, Extensions, GetOptions, GetResult, GetResultPayload,
     ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
@@ -27,6 +26,7 @@ use object_store::{
 
 use self::upload::ConfinedUpload;
 use super::{PathHandle, SyncBeforeRead, store_error, walk::DirectoryWalk};
+use crate::fs::local::CONCURRENT_DELETES;
 
 /// How often a write is tried, because a cleanup may remove an empty folder between its creation
 /// and its use.
@@ -155,9 +155,7 @@ impl ObjectStore for ConfinedFolder {
         keys: BoxStream<'static, Result<Key>>,
     ) -> BoxStream<'static, Result<Key>> {
         let store = self.clone();
-        keys.map(move |key| store.clone().delete_entry(key))
-            .buffered(tuning().store.concurrent_deletes)
-            .boxed()
+        keys.map(move |key| store.clone().delete_entry(key)).buffered(CONCURRENT_DELETES).boxed()
     }
 
     fn list(&self, prefix: Option<&Key>) -> BoxStream<'static, Result<ObjectMeta>> {

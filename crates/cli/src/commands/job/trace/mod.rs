@@ -12,12 +12,11 @@
 mod chrome;
 mod clock;
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridshift_cluster::{Client, JobId, NodeId, NodeStatus};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
@@ -28,6 +27,13 @@ use tokio_util::sync::CancellationToken;
 pub use self::chrome::TraceFile;
 use self::clock::ClockOffset;
 use crate::output::{UsageError, print_stderr};
+
+/// How often `--trace` fetches each node's events.
+const TRACE_FETCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How often `--trace` looks for new nodes.
+const TRACE_LIST_INTERVAL: Duration = Duration::from_secs(1);
+/// How long `--trace` waits for the nodes' last events after the job has ended.
+const TRACE_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Creates the file, so that a path that cannot be written is refused before the job starts.
 pub fn create(path: &Path) -> Result<TraceFile, UsageError> {
@@ -108,9 +114,9 @@ impl TraceCollector<'_> {
             }
         };
         while self.job_ended.run_until_cancelled(list()).await.is_some() {
-            self.job_ended.run_until_cancelled(sleep(tuning().client.trace_list_interval)).await;
+            self.job_ended.run_until_cancelled(sleep(TRACE_LIST_INTERVAL)).await;
         }
-        timeout(tuning().client.trace_drain_timeout, list()).await.ok();
+        timeout(TRACE_DRAIN_TIMEOUT, list()).await.ok();
     }
 
     fn is_live(&self, id: NodeId) -> bool {
@@ -124,7 +130,7 @@ impl TraceCollector<'_> {
                 if self.is_live(node.id) {
                     self.fetch(&node, &mut cursor).await;
                 }
-                sleep(tuning().client.trace_fetch_interval).await;
+                sleep(TRACE_FETCH_INTERVAL).await;
             }
         };
         self.job_ended.run_until_cancelled(polling).await;
@@ -137,10 +143,10 @@ impl TraceCollector<'_> {
                 if cursor.is_complete {
                     return;
                 }
-                sleep(tuning().client.trace_fetch_interval / 10).await;
+                sleep(TRACE_FETCH_INTERVAL / 10).await;
             }
         };
-        timeout(tuning().client.trace_drain_timeout, draining).await.ok();
+        timeout(TRACE_DRAIN_TIMEOUT, draining).await.ok();
         if !cursor.is_complete {
             self.file.lock().note_lost_node(&node);
         }

@@ -9,10 +9,16 @@ use aws_lc_rs::digest::{SHA256, digest};
 use gridshift_reuse::ResultDescription;
 use gridshift_shuffle::Task;
 use gridshift_storage::{CacheKey, panics};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 
 use super::Job;
 use crate::{JobId, coordinator::jobs::JobPlan};
+
+/// A result is cached if it is at most its input divided by this, so that writing it twice costs
+/// little (journal 013).
+const CACHED_INPUT_DIVISOR: u64 = 16;
+/// For how many sub-shuffles of a running job the cache keys are computed at once.
+const CACHE_KEY_LOOKAHEAD: u64 = 16;
 
 /// A result that is worth caching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,28 +43,31 @@ impl CacheCandidate {
 /// Whether a sub-shuffle is shared with other jobs through the cache.
 #[derive(Clone, Copy)]
 pub(crate) enum Cacheability {
-    CachedChannel(CacheCandidate),
+    Cached(CacheCandidate),
     NotCached,
 }
 
 impl Cacheability {
     /// Writing a result twice costs little only if it is much smaller than its input, or small.
-    fn of(task: &Task, description: Option<&ResultDescription>, limit_bytes: u64) -> Self {
-        let settings = &tuning().scheduler;
+    fn of(
+        task: &Task,
+        description: Option<&ResultDescription>,
+        limit_bytes: u64,
+        tuning: &Tuning,
+    ) -> Self {
         let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
-        let worthwhile_bytes =
-            (input_bytes / settings.cached_input_divisor).max(settings.small_result_bytes);
+        let worthwhile_bytes = (input_bytes / CACHED_INPUT_DIVISOR).max(tuning.small_result_bytes);
         let result_bytes = task.max_result_bytes();
         let max_bytes = result_bytes + description.map_or(0, ResultDescription::stored_bytes);
         if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
             return Self::NotCached;
         }
-        Self::CachedChannel(CacheCandidate::new(task, description))
+        Self::Cached(CacheCandidate::new(task, description))
     }
 
     pub fn candidate(self) -> Option<CacheCandidate> {
         match self {
-            Self::CachedChannel(candidate) => Some(candidate),
+            Self::Cached(candidate) => Some(candidate),
             Self::NotCached => None,
         }
     }
@@ -103,15 +112,16 @@ pub(crate) struct CacheKeyRequest {
     indices: Range<u64>,
     /// Larger results are not cached.
     limit_bytes: u64,
+    tuning: Tuning,
 }
 
 impl CacheKeyRequest {
     /// A request for the keys from sub-shuffle `index` on. A queued job gets only one, since
     /// thousands of them may ask at once after a failover.
-    pub(super) fn new(job: &Job, index: u64, limit_bytes: u64) -> Self {
-        let count = if job.has_begun() { tuning().scheduler.cache_key_lookahead } else { 1 };
+    pub(super) fn new(job: &Job, index: u64, limit_bytes: u64, tuning: Tuning) -> Self {
+        let count = if job.has_begun() { CACHE_KEY_LOOKAHEAD } else { 1 };
         let indices = index..(index + count).min(job.plan().physical.sub_shuffles());
-        Self { job: job.id(), plan: job.plan().clone(), indices, limit_bytes }
+        Self { job: job.id(), plan: job.plan().clone(), indices, limit_bytes, tuning }
     }
 
     /// Computes the keys. A sub-shuffle on which that panics is not cached.
@@ -120,7 +130,7 @@ impl CacheKeyRequest {
             let task = self.plan.task_at(index);
             let description = ResultDescription::of(&task);
             (
-                Cacheability::of(&task, description.as_ref(), self.limit_bytes),
+                Cacheability::of(&task, description.as_ref(), self.limit_bytes, &self.tuning),
                 description.map(Arc::new),
             )
         };

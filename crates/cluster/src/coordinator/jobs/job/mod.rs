@@ -19,7 +19,7 @@ use gridshift_reuse::ResultDescription;
 use gridshift_runtime::NodeId;
 use gridshift_shuffle::{Attempt, CacheHits, Progress};
 use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 use tokio::time::Instant;
 
 use self::{
@@ -36,6 +36,9 @@ use super::{
 };
 use crate::{JobId, JobState, JobStatus, Limit};
 
+/// A sub-shuffle that has spent more of its retry budget than this runs alone, so that a job which
+/// crashes nodes cannot use up the budgets of others (journal 068).
+const MAX_RETRIES_SPENT: u32 = 2;
 /// The most sub-shuffles that [`JobStatus::strip`] shows.
 const MAX_STRIP_LEN: u64 = 200;
 
@@ -276,9 +279,10 @@ impl Job {
         now: Instant,
         index: u64,
         max_bytes: u64,
+        tuning: Tuning,
     ) -> (Option<CacheKeyRequest>, Instant) {
         let is_new = self.cache_keys_requested_at.is_none();
-        let request = is_new.then(|| CacheKeyRequest::new(self, index, max_bytes));
+        let request = is_new.then(|| CacheKeyRequest::new(self, index, max_bytes, tuning));
         (request, *self.cache_keys_requested_at.get_or_insert(now))
     }
 
@@ -304,7 +308,7 @@ impl Job {
             && submission.allows_feedback
             && !submission.trace
             && claim.is_some_and(|claim| claim.generation == 0)
-            && retries.spent(index) <= tuning().shared_scan.max_retries_spent
+            && retries.spent(index) <= MAX_RETRIES_SPENT
             && self.scans.allows(index)
             && !self.tally.contains(index)
             && !self.has_listed_manifest(index)

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use gridshift_tuning::tuning;
+/// A job runs alone once this many of its shared scans have come to nothing.
+const MAX_FAILURES_PER_JOB: u32 = 2;
 
 /// Each sub-shuffle gets one shared scan that runs to its end. If that comes to nothing it runs
 /// alone, so sharing can delay a job but never keep it from finishing.
@@ -25,7 +26,7 @@ impl ScanHistory {
 
     /// Whether sub-shuffle `index` may join a scan.
     pub fn allows(&self, index: u64) -> bool {
-        self.failures < tuning().shared_scan.max_failures_per_job && !self.excluded.contains(&index)
+        self.failures < MAX_FAILURES_PER_JOB && !self.excluded.contains(&index)
     }
 
     /// The sub-shuffles whose scans have finished, and that have yet to be copied.

@@ -7,10 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_runtime::{AttemptId, Capacity, NodeId};
 use gridshift_shuffle::Sizing;
-use gridshift_tuning::tuning;
 
 use super::machine_load::MachineLoad;
 use crate::coordinator::{jobs::PendingReason, membership::EligibleNode, scheduler::ClusterState};
+
+/// A node takes another sub-shuffle while its load is below this. Just under 2 lets one finish
+/// while the next reads; a third would only hold space.
+const MAX_NODE_LOAD: f64 = 1.999;
+/// A gang starts once this share of its nodes is free.
+const MIN_GANG_SHARE: f64 = 0.75;
+/// A busy node's space divided by this is kept for short jobs.
+const SHORT_JOB_SPACE_DIVISOR: u64 = 3;
 
 /// What attempts take on one node.
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,7 +79,7 @@ pub(crate) struct Offer {
 
 impl Offer {
     pub fn has_free_cores(&self) -> bool {
-        self.load_ahead < tuning().scheduler.max_node_load
+        self.load_ahead < MAX_NODE_LOAD
     }
 
     /// Whether the node can be added to a running gang of `width` nodes.
@@ -85,7 +92,7 @@ impl Offer {
     /// A job that `is_long` may not take the last of a busy node's space, which is kept for short
     /// jobs.
     pub fn has_space(&self, sizing: &Sizing, width: usize, is_long: bool) -> bool {
-        let parts = tuning().scheduler.short_job_space_divisor;
+        let parts = SHORT_JOB_SPACE_DIVISOR;
         let usable = |bytes: u64| if is_long { bytes / parts * (parts - 1) } else { bytes };
         let mut total = self.allocated;
         total += ResourceDemand::of(sizing, width, self.capacity);
@@ -160,7 +167,7 @@ pub(crate) fn choose(
     is_long: bool,
 ) -> Result<Vec<NodeId>, PendingReason> {
     let width = offers.len().min(desired_width as usize);
-    let min_share = tuning().scheduler.min_gang_share;
+    let min_share = MIN_GANG_SHARE;
     let min_width = ((width as f64 * min_share).ceil() as usize).max(1);
     // A little lower, to allow for rounding in the sums.
     let min_effective = effective_nodes(&offers).min(width as f64) * (min_share - 0.001);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridshift_formats::Source;
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
 
 use super::{GangDemand, Offer, placement::effective_nodes};
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
         membership::largest_nodes,
     },
 };
+use gridshift_shuffle::MIN_FAILURES_FOR_MARKERS;
 
 /// A sub-shuffle that has been sized, and waits for its gang.
 pub(crate) struct SizedSubShuffle {
@@ -41,21 +42,28 @@ pub(crate) struct SizingRequest {
     offers: Vec<Offer>,
     /// The nodes that have failed least often as this sub-shuffle's leaders.
     preferred: Vec<Offer>,
+    tuning: Tuning,
 }
 
 impl SizingRequest {
     /// Asks for sub-shuffle `index` to be sized for the `preferred` nodes, or else for all `offers`.
-    pub fn new(job: &Job, index: u64, offers: Vec<Offer>, preferred: Vec<Offer>) -> Self {
+    pub fn new(
+        job: &Job,
+        index: u64,
+        offers: Vec<Offer>,
+        preferred: Vec<Offer>,
+        tuning: Tuning,
+    ) -> Self {
         Self {
             job: job.id(),
             index,
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
-            prefers_short_batches: job.record().retries.spent(index)
-                >= tuning().gang.min_failures_for_markers,
+            prefers_short_batches: job.record().retries.spent(index) >= MIN_FAILURES_FOR_MARKERS,
             offers,
             preferred,
+            tuning,
         }
     }
 
@@ -102,14 +110,14 @@ impl SizingRequest {
     ) -> (u32, Option<Sizing>) {
         let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
         let (smallest, median) = (typical_node(&nodes, 0.0), typical_node(&nodes, 0.5));
-        let narrow_gang = tuning().scheduler.narrow_gang_width.min(nodes.len() as u64);
+        let narrow_gang = self.tuning.narrow_gang_width.min(nodes.len() as u64);
         let demand = GangDemand {
             nodes: (effective_nodes(offers).round() as u64).max(narrow_gang),
             node: smallest,
             sub_shuffles: self.plan.physical.sub_shuffles(),
             uncommitted: self.uncommitted,
         };
-        let mut desired_width = demand.desired_width(task);
+        let mut desired_width = demand.desired_width(task, &self.tuning);
         if demand.nodes < nodes.len() as u64 {
             // The nodes share cores, and a core with two owners would hold up those with one.
             desired_width = desired_width.min(demand.nodes as u32);
@@ -128,6 +136,7 @@ impl SizingRequest {
                     allows_feedback: self.allows_feedback,
                     allows_long_batches,
                     is_on_one_machine,
+                    tuning: self.tuning,
                 };
                 let sizing = Sizing::new(task, source, gang);
                 Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))

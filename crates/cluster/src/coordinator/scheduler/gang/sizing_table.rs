@@ -10,11 +10,13 @@ use std::{
 };
 
 use gridshift_runtime::Capacity;
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{SizedSubShuffle, SizingRequest};
-use crate::JobId;
+use crate::{JobId, coordinator::scheduler::dispatch::MAX_PREPARATION_WAIT};
+
+/// How many sub-shuffles are sized at once. Each takes a thread.
+const MAX_CONCURRENT_SIZINGS: usize = 8;
 
 /// Whether a compute thread has finished sizing a job's next sub-shuffle.
 pub(crate) enum SizingState<'a> {
@@ -60,14 +62,12 @@ impl SizingTable {
             return SizingState::Ready(&self.finished[&job].sized);
         }
         self.finished.remove(&job);
-        let settings = &tuning().scheduler;
-        if !self.pending.contains_key(&job) && self.pending.len() < settings.max_concurrent_sizings
-        {
+        if !self.pending.contains_key(&job) && self.pending.len() < MAX_CONCURRENT_SIZINGS {
             self.pending.insert(job, (now, fingerprint));
             self.requests.push(request);
         }
         match self.pending.get(&job) {
-            Some(&(since, _)) if now - since < settings.max_preparation_wait => SizingState::Soon,
+            Some(&(since, _)) if now - since < MAX_PREPARATION_WAIT => SizingState::Soon,
             _ => SizingState::Later,
         }
     }

@@ -12,7 +12,14 @@
 
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Sizing, Task};
-use gridshift_tuning::tuning;
+use gridshift_tuning::Tuning;
+
+/// The widest gang that is made for idle nodes (journal 020).
+const MAX_GANG_WIDTH: u64 = 300;
+/// Fetching even an empty chunk takes as long as reading this much.
+const FETCH_OVERHEAD_BYTES: u64 = 16 << 10;
+/// A member with less input than this is of no use.
+const MIN_MEMBER_INPUT_BYTES: u64 = 4 << 20;
 
 /// The nodes that a sub-shuffle can count on, and how many others of its job want them too.
 #[derive(Clone, Copy, Debug)]
@@ -35,24 +42,24 @@ impl GangDemand {
 
     /// How many nodes `task` should have. If that is more than there are, nodes that join the
     /// cluster later are added to its gang.
-    pub fn desired_width(self, task: &Task) -> u32 {
-        let (settings, sub_shuffle) = (&tuning().scheduler, &task.sub_shuffle);
-        let (narrow, wide) = (settings.narrow_gang_width, settings.wide_gang_width);
+    pub fn desired_width(self, task: &Task, tuning: &Tuning) -> u32 {
+        let sub_shuffle = &task.sub_shuffle;
+        let (narrow, wide) = (tuning.narrow_gang_width, tuning.wide_gang_width);
         let (inputs, shards) = (u64::from(sub_shuffle.inputs()), u64::from(sub_shuffle.shards()));
         let chunk_bytes = sub_shuffle.largest_input_elements() * task.encoding.dtype.bytes() as u64;
-        let bytes = inputs * (chunk_bytes + settings.fetch_overhead_bytes);
-        let portions = bytes.div_ceil(settings.min_member_input_bytes);
+        let bytes = inputs * (chunk_bytes + FETCH_OVERHEAD_BYTES);
+        let portions = bytes.div_ceil(MIN_MEMBER_INPUT_BYTES);
         // Each further member takes work from the others, but costs every one of them messages.
         let max_useful = portions.min(portions.isqrt().max(wide)).min(inputs.max(shards));
         // With fewer than two shards each, some owners would have twice the work of others.
         let efficient = Sizing::max_owners(inputs, chunk_bytes, self.node).min(shards / 2);
-        let by_input = bytes.div_ceil(settings.member_input_bytes);
+        let by_input = bytes.div_ceil(tuning.member_input_bytes);
         let usual = efficient.max(narrow).min(wide).min(by_input).max(1);
 
         let gangs = self.nodes.div_ceil(usual).max(1);
         let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
         let share = self.nodes.div_ceil(gangs.min(from_this_wave).min(self.uncommitted).max(1));
         let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
-        width.min(max_useful).clamp(1, settings.max_gang_width) as u32
+        width.min(max_useful).clamp(1, MAX_GANG_WIDTH) as u32
     }
 }

@@ -1,11 +1,13 @@
 //! Chooses the attempts that may become shared scans, and replaces them once a merge is planned.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridshift_events::Event;
 use gridshift_runtime::AttemptId;
 use gridshift_shuffle::{Attempt, Reuse};
-use gridshift_tuning::tuning;
 use tokio::time::Instant;
 
 use super::{
@@ -17,9 +19,30 @@ use crate::{
     JobId,
     coordinator::{
         jobs::Job,
-        scheduler::{ClusterState, attempts::RunningAttempt, dispatch::Dispatcher, gang},
+        scheduler::{
+            ClusterState,
+            attempts::RunningAttempt,
+            dispatch::{Dispatcher, MAX_AWAITED_INPUT_FACTOR, SHORT_JOB_SUB_SHUFFLES},
+            gang,
+        },
     },
 };
+
+/// How many of the jobs that read the same source are searched for one scan.
+const MAX_SEARCHED_JOBS: usize = 32;
+/// How many of each job's waiting sub-shuffles are searched.
+const MAX_SEARCHED_SUB_SHUFFLES: usize = 128;
+/// How long a new attempt may wait for its search to begin, and then again for it to end, if other
+/// jobs read its source (journal 068).
+const MAX_HOLD: Duration = Duration::from_secs(2);
+/// After this many of an attempt's merges were out of date, only a new job brings another search.
+const MAX_REJECTED_PLANS: u32 = 8;
+/// An attempt is restarted for more jobs only while it has read at most this share of its input,
+/// over all its restarts (journal 068).
+const MAX_DISCARDED_SHARE: f64 = 0.05;
+/// Nor is it restarted once it has been free to read for this long, over all its restarts (journal
+/// 068).
+const MAX_DISCARDED_TIME: Duration = Duration::from_millis(100);
 
 /// What is remembered about an attempt that may be replaced. Its replacement inherits it.
 #[derive(Default)]
@@ -71,7 +94,7 @@ impl ScanMerger {
 
     /// Asks for a search, if some attempt has not been searched against all jobs on its source.
     pub fn search(&mut self, now: Instant, state: &mut ClusterState) {
-        let is_enabled = tuning().scheduler.shares_scans && !state.cache.is_failing(now);
+        let is_enabled = state.tuning.shares_scans && !state.cache.is_failing(now);
         let hosts = state.attempts.iter().filter(|it| is_enabled && self.can_restart(it));
         let mut hosts: Vec<_> = hosts.collect();
         hosts.sort_by_key(|host| host.priority);
@@ -105,7 +128,7 @@ impl ScanMerger {
             if host.reading_since.is_none() && host.held_since.is_none() && is_free() {
                 host.reading_since = Some(now);
             }
-            let max_time = tuning().shared_scan.max_discarded_time;
+            let max_time = MAX_DISCARDED_TIME;
             host.has_begun = host.reading_since.is_some_and(|since| now - since > max_time);
             true
         });
@@ -121,8 +144,7 @@ impl ScanMerger {
     fn release_holds(&mut self, now: Instant, state: &mut ClusterState) {
         for (&id, host) in &mut self.hosts {
             let is_due = self.searching.is_some_and(|it| it == id || host.arrivals.is_none());
-            let is_over =
-                |since: &mut Instant| !is_due || now - *since > tuning().shared_scan.max_hold;
+            let is_over = |since: &mut Instant| !is_due || now - *since > MAX_HOLD;
             if host.held_since.take_if(is_over).is_some() {
                 let gang = state.attempts.get(id).map(|running| running.gang.clone());
                 state.attempts.wake(gang.unwrap_or_default());
@@ -147,7 +169,7 @@ impl ScanMerger {
             self.replace_host(state, dispatcher.new_attempt_id(), plan);
         } else if let Some(host) = self.hosts.get_mut(&plan.host) {
             host.rejected_plans += 1;
-            if host.rejected_plans < tuning().shared_scan.max_rejected_plans {
+            if host.rejected_plans < MAX_REJECTED_PLANS {
                 (host.arrivals, host.searched) = (None, BTreeSet::new());
             }
         }
@@ -166,7 +188,7 @@ impl ScanMerger {
         running.cache_key().is_some()
             && !running.is_adopted
             && !self.hosts.get(&running.attempt.id).is_some_and(|host| host.has_begun)
-            && self.discarded_share(running) <= tuning().shared_scan.max_discarded_share
+            && self.discarded_share(running) <= MAX_DISCARDED_SHARE
     }
 
     fn search_for(
@@ -187,7 +209,7 @@ impl ScanMerger {
         }
         let is_new = |job: &&Job| consumers.iter().all(|it| it.0.id() != job.id());
         let others = on_same_source(first, state).filter(is_new);
-        let others = others.take(tuning().shared_scan.max_searched_jobs);
+        let others = others.take(MAX_SEARCHED_JOBS);
         let partners: Vec<_> = others.filter_map(|job| self.partner(job, host, state)).collect();
         let HostState { searched, was_searched, held_since, .. } = self.hosts.get_mut(&id)?;
         if partners.iter().all(|partner| searched.contains(&partner.job)) {
@@ -223,7 +245,7 @@ impl ScanMerger {
         state: &ClusterState,
     ) -> Option<SearchedJob> {
         let started = state.attempts.serving(job.id()).map(|(index, _)| index);
-        let waiting = job.upcoming().take(tuning().shared_scan.max_searched_sub_shuffles);
+        let waiting = job.upcoming().take(MAX_SEARCHED_SUB_SHUFFLES);
         let indices = started.chain(waiting).filter(|&it| self.may_join(job, it, host, state));
         let indices: BTreeSet<_> = indices.collect();
         (!indices.is_empty()).then(|| SearchedJob::new(job, indices.into_iter().collect(), state))
@@ -331,7 +353,7 @@ fn exclude_served(state: &mut ClusterState, plan: &MergePlan) -> bool {
         plan.consumers.iter().filter_map(server).map(|it| it.attempt.id).collect();
     let mut found = false;
     for waiting in plan.consumers.iter().filter(|it| server(it).is_none()) {
-        let max_inputs = tuning().scheduler.max_awaited_input_factor * waiting.consumer.inputs;
+        let max_inputs = MAX_AWAITED_INPUT_FACTOR * waiting.consumer.inputs;
         let cover = cache.descriptions().cover(&waiting.description, |key, other| {
             cache.contains(key)
                 || attempts.producer(key).is_some_and(|id| !replaced.contains(&id))
@@ -374,7 +396,7 @@ fn gang_space<'a>(
     });
     GangSpace {
         offers,
-        is_long: first.uncommitted() > tuning().scheduler.short_job_sub_shuffles,
+        is_long: first.uncommitted() > SHORT_JOB_SUB_SHUFFLES,
         max_result_bytes: cache.max_shared_result_bytes().min(cache.reservable_bytes(in_use)),
     }
 }

@@ -8,7 +8,6 @@ use gridshift_reduce::output_arrays;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::AttemptId;
 use gridshift_shuffle::{Attempt, Consumer, Gang, Sizing, Task};
-use gridshift_tuning::tuning;
 
 use crate::{
     JobId,
@@ -16,10 +15,18 @@ use crate::{
         jobs::{CacheCandidate, Job, JobPlan},
         scheduler::{
             ClusterState,
+            dispatch::MAX_AWAITED_INPUT_FACTOR,
             gang::{Offer, typical_node},
         },
     },
 };
+
+/// The most jobs that share one scan.
+const MAX_CONSUMERS: usize = 16;
+/// A shared scan may take this many times the work of its first job's sub-shuffle (journal 068).
+const MAX_WORK_FACTOR: f64 = 3.0;
+/// The work of each further statistic, as a share of the work of shuffling the first.
+const STATISTIC_WORK_SHARE: f64 = 0.25;
 
 /// Some sub-shuffles of one job.
 pub(super) struct SearchedJob {
@@ -131,7 +138,7 @@ impl MergeSearch {
         let mut consumers: Vec<_> = present.collect::<Option<_>>()?;
         let present = consumers.len();
         for partner in &self.partners {
-            if consumers.len() >= tuning().shared_scan.max_consumers {
+            if consumers.len() >= MAX_CONSUMERS {
                 break;
             }
             for candidate in partner.near(host) {
@@ -168,6 +175,7 @@ impl MergeSearch {
             allows_feedback: true,
             allows_long_batches: true,
             is_on_one_machine: self.host.sizing.exchange.is_on_one_machine,
+            tuning: self.host.tuning,
         };
         let can_copy = |it: &PlannedConsumer| {
             it.description.min_derive_bytes(&[&description]) <= gang.node.usable_bytes()
@@ -189,12 +197,12 @@ fn worthwhile_union(consumers: &[PlannedConsumer]) -> Option<(Task, ResultDescri
     let union = Task::union(&tasks)?;
     let description = ResultDescription::of(&union)?;
     let serves = |it: &PlannedConsumer| {
-        let max_inputs = tuning().scheduler.max_awaited_input_factor * it.consumer.inputs;
+        let max_inputs = MAX_AWAITED_INPUT_FACTOR * it.consumer.inputs;
         u64::from(description.inputs()) <= max_inputs && description.contains(&it.description)
     };
     let apart: f64 = tasks.iter().map(|task| work(task)).sum();
     let first = consumers.iter().min_by_key(|it| it.position)?;
-    let limit = apart.min(tuning().shared_scan.max_work_factor * work(&first.task));
+    let limit = apart.min(MAX_WORK_FACTOR * work(&first.task));
     (work(&union) <= limit && consumers.iter().all(serves)).then_some((union, description))
 }
 
@@ -204,6 +212,6 @@ fn work(task: &Task) -> f64 {
     let read = f64::from(sub_shuffle.inputs()) * sub_shuffle.largest_input_elements() as f64;
     let layers: u64 = output_arrays(&task.reduce, &task.encoding).iter().map(|it| it.layers).sum();
     // The first statistic and the count are in the cost of shuffling.
-    let further = layers.saturating_sub(2) as f64 * tuning().shared_scan.statistic_work_share;
+    let further = layers.saturating_sub(2) as f64 * STATISTIC_WORK_SHARE;
     read + sub_shuffle.elements() as f64 * (1.0 + further)
 }

@@ -14,7 +14,7 @@ use gridshift_plan::RequestFlags;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{AttemptStatus, LeaderStatus, Outcome, Progress, Reuse, WorkerStatus};
 use gridshift_storage::{Claim, Costs, Counts, OsStores};
-use gridshift_tuning::{Timeouts, tuning};
+use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{Scheduler, SchedulerAction, SizedSubShuffle, SizingRequest, attempts::RunningAttempt};
@@ -25,7 +25,7 @@ use crate::{
             CacheKeyRequest, EndReason, Job, JobPlan, PendingReason,
             records::{AttemptFailure, JobRecord, RetryBudget, StoredJob, Subscribers},
         },
-        membership::Departure,
+        membership::{Departure, FREQUENT_HEARTBEAT_NODES},
     },
     protocol::{CoordinatorCommand, Heartbeat},
 };
@@ -381,7 +381,7 @@ async fn idle_nodes_are_woken_and_left_out_when_another_node_of_their_machine_is
     assert!(beats_per_s < 150.0);
     assert_eq!(
         scheduler.members().timed_out(now + 2 * PEER_TIMEOUT).len(),
-        tuning().cluster.frequent_heartbeat_nodes
+        FREQUENT_HEARTBEAT_NODES
     );
 
     scheduler.on_node_lost(now, NodeId(80), Departure::Gone);
@@ -391,7 +391,7 @@ async fn idle_nodes_are_woken_and_left_out_when_another_node_of_their_machine_is
     assert!((81..88).all(|id| woken.contains(&NodeId(id))));
     assert_eq!(
         scheduler.members().timed_out(now + 2 * PEER_TIMEOUT).len(),
-        tuning().cluster.frequent_heartbeat_nodes + 7
+        FREQUENT_HEARTBEAT_NODES + 7
     );
 }
 

@@ -8,11 +8,12 @@ use std::{collections::VecDeque, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Input};
 use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
-use gridshift_tuning::tuning;
 use parking_lot::Mutex;
 
 use crate::{Result, SourceError, codec::CodecPipeline};
 
+/// The memory in which a reader keeps the indexes of Zarr shards. It always keeps one.
+const SHARD_INDEX_CACHE_BYTES: u64 = 4 << 20;
 /// The most indexes that are cached, because the cache is searched linearly.
 const MAX_CACHED_INDEXES: u64 = 256;
 /// What a cached index takes beside its entries: chiefly its key.
@@ -102,7 +103,7 @@ impl Shards {
     }
 
     fn cache_capacity(&self) -> u64 {
-        (tuning().store.shard_index_cache_bytes / (self.index_bytes + BOOKKEEPING_BYTES))
+        (SHARD_INDEX_CACHE_BYTES / (self.index_bytes + BOOKKEEPING_BYTES))
             .clamp(1, MAX_CACHED_INDEXES)
     }
 
