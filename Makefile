@@ -85,16 +85,16 @@ fuzz: .tools/bin/cargo-bolero clang
 
 # Options go in BENCH: make bench BENCH='--jobs p90 --no-dask'
 bench: build probes .venv/.tested
-	.venv/bin/python bench/one_machine.py $(BENCH)
+	.venv/bin/python -m bench.speed.one_machine $(BENCH)
 
 bench-stores: build probes .venv/.tested .tools/bin/versitygw
-	.venv/bin/python bench/distant_store.py $(BENCH)
+	.venv/bin/python -m bench.stores.distant_store $(BENCH)
 
 bench-scenarios: build
-	.venv/bin/python bench/scenarios.py $(BENCH)
+	.venv/bin/python -m bench.speed.scenarios $(BENCH)
 
 bench-shapes: build .venv/.tested
-	.venv/bin/python bench/shapes.py $(BENCH)
+	.venv/bin/python -m bench.speed.shapes $(BENCH)
 
 probes:
 	cargo build --locked --release -p gridshift-probes

@@ -9,7 +9,7 @@
 //!    user enters the competition a few at a time (journal 065).
 //!
 //! Time is measured in bytes that the cluster has served, so the rules are the same at any scale.
-//! `bench/queue_model.py` compares them with others.
+//! `bench/sharing/queue_model.py` compares them with others.
 
 use std::collections::BTreeMap;
 

@@ -15,15 +15,12 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from shared_archive import traffic
-from shared_archive.session import Response, Session, add_options, open_session, parse_options
-from shared_archive.traffic import Request
+from bench.sharing import traffic
+from bench.sharing.session import Response, Session, add_options, open_session, parse_options
+from bench.sharing.traffic import Request
 
 LEGEND = """\
 all: the two-year requests' p50, p95 and longest. first: p50 and p95 of those with a cell that

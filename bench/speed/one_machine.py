@@ -22,11 +22,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import answers
-import fields
-from answers import QUANTILES, TILE, YEARS
+from bench.common import answers, fields
+from bench.common.answers import QUANTILES, TILE, YEARS
 from support import ROOT, Peak, binary, folder_bytes, gridshift
 
 REDUCTIONS = {

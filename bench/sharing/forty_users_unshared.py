@@ -15,7 +15,6 @@ import os
 import random
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
@@ -24,14 +23,12 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import workload
-from check_cells import check_cells, check_counts
+from bench.common.check_cells import check_cells, check_counts
+from bench.sharing import workload
+from bench.sharing.workload import KINDS, YEARS, Request
 from support import Cluster, gridshift
 from support.data.synthetic_reference import hours_of
 from support.servers.s3 import S3Server
-from workload import KINDS, YEARS, Request
 
 QUEUEING = {"fair": (), "first come": ("--first-come-first-served",)}
 SCALES = {

@@ -3,14 +3,11 @@
 import argparse
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from measures import cpu_s
+from bench.common.measures import cpu_s
 from support import Cluster, gridshift, wait_until
 
 TINY = ("synth://?years=2000&grid=4x4", "--reduce=max", "--no-reuse", "--user=bo")

@@ -7,16 +7,13 @@ import argparse
 import itertools
 import os
 import statistics
-import sys
 import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from measures import cpu_s, require_same_bytes
-from separate_machines import start
+from bench.common.measures import cpu_s, require_same_bytes
+from bench.scale.separate_machines import start
 from support import MAIN_JOB, Cluster, wait_until
 from support.faults.network import Network
 

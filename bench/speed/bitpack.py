@@ -1,10 +1,9 @@
 """The ratio and speed of bit-packing on real and awkward fields, beside Blosc's LZ4.
 
-cargo build --release -p gridshift-reduce --example bitpack && python bench/bitpack.py
+cargo build --release -p gridshift-reduce --example bitpack && python -m bench.speed.bitpack
 """
 
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -14,9 +13,8 @@ import numpy as np
 import xarray as xr
 from numcodecs import Blosc, blosc
 
-ROOT = Path(__file__).parents[1]
-sys.path.insert(0, str(ROOT / "tests"))
-from support.data import synthetic_reference  # noqa: E402
+from support import ROOT
+from support.data import synthetic_reference
 
 
 def in_tiles(field):

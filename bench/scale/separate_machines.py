@@ -8,13 +8,10 @@ import argparse
 import contextlib
 import os
 import statistics
-import sys
 import tempfile
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from measures import require_same_bytes
+from bench.common.measures import require_same_bytes
 from support import MAIN_JOB, Cluster
 from support.faults.network import Network
 

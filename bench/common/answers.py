@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 import zarr
 
-from fields import MIDDLE_K, STEP_K
+from bench.common.fields import MIDDLE_K, STEP_K
 
 YEARS = (2019, 2020)
 TILE = 75

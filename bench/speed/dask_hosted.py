@@ -10,7 +10,6 @@ import contextlib
 import json
 import random
 import statistics
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -20,10 +19,8 @@ import numpy as np
 import zarr
 from distributed import Client
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import dask_p2p
-from answers import TILE, YEARS
+from bench.common.answers import TILE, YEARS
+from bench.speed import dask_p2p
 from gridshift.dask import down, up
 from support import MAIN_JOB, gridshift
 

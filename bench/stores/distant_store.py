@@ -12,7 +12,6 @@ import os
 import random
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -21,11 +20,8 @@ from pathlib import Path
 import numpy as np
 import zarr
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import answers
-import fields
-from measures import cpu_s
+from bench.common import answers, fields
+from bench.common.measures import cpu_s
 from support import MAIN_JOB, ROOT, Cluster, S3Server, binary, folder_bytes
 
 STORES = {

@@ -7,7 +7,6 @@ import argparse
 import json
 import random
 import statistics
-import sys
 import tempfile
 import time
 import warnings
@@ -19,10 +18,8 @@ import numpy as np
 import psutil
 import xarray as xr
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import answers
-from measures import require_same_bytes
+from bench.common import answers
+from bench.common.measures import require_same_bytes
 from support import Cluster, Peak
 from support.data import archives
 

@@ -18,9 +18,9 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
-from shared_archive import store
-from shared_archive.archive import DEFAULT_GRID, QUANTILES, Archive, coordinates
-from shared_archive.traffic import Request
+from bench.sharing import store
+from bench.sharing.archive import DEFAULT_GRID, QUANTILES, Archive, coordinates
+from bench.sharing.traffic import Request
 from support import Cluster, binary, gridshift
 
 REQUEST_TIMEOUT_S = 3600
@@ -193,7 +193,7 @@ def open_session(options: argparse.Namespace, variant_name: str):
 @contextlib.contextmanager
 def local_store(archive: Archive, read_s: float):
     """Runs `store.py`, and points the AWS variables of this process and its children at it."""
-    command = [sys.executable, store.__file__, archive.folder, f"--read-s={read_s}"]
+    command = [sys.executable, "-m", store.__name__, archive.folder, f"--read-s={read_s}"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([*command, "--exit-with-stdin"], **pipes) as server:
         os.environ |= {

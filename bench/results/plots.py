@@ -6,7 +6,7 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-RESULTS, DOCS = Path(__file__).parent / "results", Path(__file__).parents[1] / "docs"
+RESULTS, DOCS = Path(__file__).parent, Path(__file__).parents[2] / "docs"
 JOBS = {"p90": "90th percentile", "median": "median", "rechunk": "rechunk"}
 # Each job and format of the input that is drawn beside Dask.
 CASES = {

@@ -9,7 +9,6 @@ import ctypes
 import functools
 import os
 import subprocess
-import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,8 +16,6 @@ from urllib.parse import parse_qsl, urlsplit
 
 import numpy as np
 import xarray as xr
-
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from support.data.synthetic_reference import hours_of, noise_keys, values
 

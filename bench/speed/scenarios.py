@@ -5,15 +5,12 @@ import os
 import random
 import resource
 import statistics
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from measures import cpu_s, require_same_bytes
+from bench.common.measures import cpu_s, require_same_bytes
 from support import MAIN_JOB, Cluster, gridshift
 from support.watch import resident_bytes
 

@@ -22,9 +22,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
 
-sys.path.insert(0, str(Path(__file__).parents[1]))
-
-from shared_archive.archive import DEFAULT_GRID, Archive
+from bench.sharing.archive import DEFAULT_GRID, Archive
 
 BUCKET = "archive"
 DEFAULT_READ_S = 1.75

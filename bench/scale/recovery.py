@@ -20,10 +20,8 @@ from typing import NamedTuple
 import numpy as np
 import zarr
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from answers import BAND_ROWS, QUANTILES, answer_band
-from measures import cpu_s
+from bench.common.answers import BAND_ROWS, QUANTILES, answer_band
+from bench.common.measures import cpu_s
 from support import MAIN_JOB, Cluster, Peak, binary, files, folder_bytes, gridshift, wait_until
 
 NODES, HOURS, HEIGHT, WIDTH = 16, 8760, 600, 150

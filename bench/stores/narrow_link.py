@@ -7,16 +7,12 @@ Too many transfers at once overflow the link's queue, and TCP then sends packets
 import argparse
 import itertools
 import random
-import sys
 import tempfile
 from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-import answers
-import fields
+from bench.common import answers, fields
 from support import MAIN_JOB, Cluster, S3Server, binary, folder_bytes
 from support.faults.network import Machine, Network
 

@@ -5,16 +5,12 @@ Prints the bytes that the store served over those of the input, and each wait ov
 
 import argparse
 import json
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from shared_archive.session import Session, add_options, open_session, parse_options
-from shared_archive.traffic import Request
-from workload import USERS
+from bench.sharing.session import Session, add_options, open_session, parse_options
+from bench.sharing.traffic import Request
+from bench.sharing.workload import USERS
 
 QUANTILES = ("p90", "p95", "p50", "p99", "p10", "p75")
 

@@ -15,7 +15,7 @@ import numpy as np
 import xarray as xr
 import zarr
 
-import fields
+from bench.common import fields
 
 YEARS = range(1980, 2025)
 VARIABLES = ("t2m", "d2m", "sst")

@@ -15,8 +15,8 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-import workload
-from hindsight import least_p95
+from bench.sharing import workload
+from bench.sharing.hindsight import least_p95
 
 STEP_YEARS = 0.04
 AGEING_RATE, AGEING_DELAY, MAX_AGEING_JOBS_PER_USER = 4, 16, 3

@@ -7,8 +7,8 @@ import itertools
 import random
 from dataclasses import dataclass, replace
 
-from shared_archive.archive import VARIABLES, YEARS, Archive
-from workload import LOAD, MEAN_GAP_IN_BURST, USERS, skewed
+from bench.sharing.archive import VARIABLES, YEARS, Archive
+from bench.sharing.workload import LOAD, MEAN_GAP_IN_BURST, USERS, skewed
 
 # Rows and columns of a grid of 30 by 60, from the north and from Greenwich. The likeliest is first.
 REGIONS = {

@@ -9,7 +9,6 @@ import contextlib
 import json
 import random
 import statistics
-import sys
 import tempfile
 import uuid
 from pathlib import Path
@@ -17,11 +16,9 @@ from pathlib import Path
 import numpy as np
 import xarray as xr
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from check_cells import check_counts
-from shared_archive.archive import QUANTILES
-from shared_archive.session import local_cluster, reduce_flags, select_statistic
+from bench.common.check_cells import check_counts
+from bench.sharing.archive import QUANTILES
+from bench.sharing.session import local_cluster, reduce_flags, select_statistic
 from support import MAIN_JOB, gridshift
 from support.data.synthetic_reference import hours_of, values
 

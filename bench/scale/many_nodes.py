@@ -15,9 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-
-from measures import cpu_s, require_same_bytes
+from bench.common.measures import cpu_s, require_same_bytes
 from support import MAIN_JOB, Cluster, S3Server, gridshift, wait_until
 from support.events import log_filter, read_events
 from support.watch import resident_bytes
@@ -132,7 +130,7 @@ def main():
             results = [s3.path(f"{root}/{name}") if s3 else home / name for name in names]
             require_same_bytes(results)
             cells = f"--cells={5000 if '2019' in source else 230}"
-            checker = (sys.executable, Path(__file__).with_name("check_cells.py"))
+            checker = (sys.executable, "-m", "bench.common.check_cells")
             subprocess.check_output([*checker, source, results[0], cells])
             print(f"{', '.join(names)}: equal bytes, and 10,000 cells exact")
 

@@ -1,0 +1,1 @@
+"""Input data, right answers and measurements that several benchmarks share."""
