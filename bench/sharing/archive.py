@@ -19,7 +19,8 @@ from bench.common import fields
 
 YEARS = range(1980, 2025)
 VARIABLES = ("t2m", "d2m", "sst")
-QUANTILES = {f"p{level:02}": level / 100 for level in (5, 10, 25, 50, 75, 90, 95, 99)}
+# The last three are percentiles that no archive precomputes.
+QUANTILES = {f"p{n:02}": n / 100 for n in (5, 10, 25, 50, 75, 90, 95, 99, 33, 67, 88)}
 HOURS_PER_CHUNK = 24
 DEFAULT_GRID = "30x60"
 
@@ -50,14 +51,31 @@ class Archive:
         """What the request that all times are compared with reads."""
         return self.stored_bytes(VARIABLES[0], YEARS[-2:])
 
-    def expected(self, variable: str, year: int) -> dict[str, np.ndarray]:
-        """Each statistic of this year, for the whole globe."""
-        with np.load(self.folder / f"answers/{variable}-{year}.npz") as answers:
-            return dict(answers)
+    def expected(self, variable: str, days: range) -> dict[str, np.ndarray]:
+        """Each statistic of these days, for the whole globe. Those of whole years are stored."""
+        if (path := answers_path(self.folder, variable, days)).exists():
+            with np.load(path) as answers:
+                return dict(answers)
+        chunks = (chunk_path(self.folder, variable, day).read_bytes() for day in days)
+        decoded = b"".join(numcodecs.Zstd().decode(chunk) for chunk in chunks)
+        return statistics_of(np.frombuffer(decoded, "f4").reshape(-1, *self.grid))
+
+
+def answers_path(folder: Path, variable: str, days: range) -> Path:
+    return folder / f"answers/{variable}-{days.start}-{days.stop}.npz"
+
+
+def chunk_path(folder: Path, variable: str, day: int) -> Path:
+    return folder / f"zarr/{variable}/c/{day}/0/0"
+
+
+def day_number(year: int, month: int = 1) -> int:
+    """The number of the month's first day in the archive. Month 13 is the next year's January."""
+    return (date(year + (month - 1) // 12, (month - 1) % 12 + 1, 1) - date(YEARS[0], 1, 1)).days
 
 
 def days_of(year: int) -> range:
-    return range(*((date(y, 1, 1) - date(YEARS[0], 1, 1)).days for y in (year, year + 1)))
+    return range(day_number(year), day_number(year + 1))
 
 
 def coordinates(grid: tuple[int, int]) -> dict[str, np.ndarray]:
@@ -105,10 +123,10 @@ def write_year(folder: Path, grid: tuple[int, int], variable: str, year: int) ->
         values[:, is_land] = np.nan
     stored_bytes = 0
     for day, chunk in zip(days, np.split(values, len(days)), strict=True):
-        path = folder / f"zarr/{variable}/c/{day}/0/0"
+        path = chunk_path(folder, variable, day)
         path.parent.mkdir(parents=True)
         stored_bytes += path.write_bytes(numcodecs.Zstd(0).encode(chunk))
-    np.savez(folder / f"answers/{variable}-{year}.npz", **statistics_of(values))
+    np.savez(answers_path(folder, variable, days), **statistics_of(values))
     return stored_bytes
 
 

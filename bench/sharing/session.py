@@ -19,7 +19,7 @@ import numpy as np
 import xarray as xr
 
 from bench.sharing import store
-from bench.sharing.archive import DEFAULT_GRID, QUANTILES, Archive, coordinates
+from bench.sharing.archive import DEFAULT_GRID, QUANTILES, VARIABLES, Archive, coordinates
 from bench.sharing.traffic import Request
 from support import Cluster, binary, gridshift
 
@@ -32,23 +32,19 @@ class Variant:
 
     # The share of the archive that all nodes' local caches hold together.
     cache_share: float = 0
-    # GRIDSHIFT_TUNING
-    tuning: str = ""
+    # Whether the archive is declared with `gridshift precompute`.
+    precomputes: bool = False
+    # Whether the nodes run the binary that is given as --baseline.
     is_baseline: bool = False
 
 
-CONTAINED_OFF, SHARED_OFF = "scheduler.serves_contained=false", "scheduler.shares_scans=false"
 VARIANTS = {
+    "neither": Variant(),
     "cache": Variant(0.25),
-    "no-cache": Variant(),
-    "cache-no-shared-scans": Variant(0.25, SHARED_OFF),
-    # Shared scans deliver their results by containment, so they are off too.
-    "cache-only": Variant(0.25, f"{CONTAINED_OFF},{SHARED_OFF}"),
-    "contained-only": Variant(0, SHARED_OFF),
-    "all-off": Variant(0, f"{CONTAINED_OFF},{SHARED_OFF}"),
-    # A year of this archive is so small that a long job gives each to one node.
-    "cache-wide-gangs": Variant(0.25, "scheduler.member_input_bytes=4MiB"),
+    "precompute": Variant(precomputes=True),
+    "both": Variant(0.25, precomputes=True),
     "baseline": Variant(is_baseline=True),
+    "baseline-cache": Variant(0.25, is_baseline=True),
 }
 
 
@@ -68,14 +64,29 @@ class Response:
 class Session:
     """A client of a running cluster, whose S3 endpoint is that of `store.py`."""
 
-    def __init__(self, archive: Archive, cluster: str, results: str):
+    def __init__(
+        self, archive: Archive, cluster: str, results: str, variant: Variant, add_node=None
+    ):
         self.archive, self.cluster, self.results = archive, cluster, results
+        self.variant = variant
+        # Starts one more node, unless the cluster is somebody else's.
+        self.add_node = add_node
         self._numbers = itertools.count()
         self.use_new_source()
 
     def use_new_source(self):
         """From now on, reads the archive under a name that nothing has been cached for."""
         self.source_name = uuid.uuid4().hex[:12]
+
+    @property
+    def source(self) -> str:
+        return f"s3://{store.BUCKET}/{self.source_name}"
+
+    def declare_source(self):
+        """Has the usual statistics of the present source precomputed, if the variant does that."""
+        if self.variant.precomputes:
+            variables = (f"--var={variable}" for variable in VARIABLES)
+            gridshift("precompute", self.cluster, self.source, *variables, "--by=year")
 
     def store_counts(self) -> dict:
         """What the store has served of the present source."""
@@ -90,22 +101,25 @@ class Session:
         dest = f"{self.results}/{self.source_name}-{next(self._numbers)}"
         (rows, columns), (tiles, codec) = request.slices(self.archive.grid), request.layout
         tile = self.archive.grid[0] // tiles
+        first, last = request.months
         began = time.time()
         status = gridshift(
-            *("run", f"s3://{store.BUCKET}/{self.source_name}", dest, f"--cluster={self.cluster}"),
+            *("run", self.source, dest, f"--cluster={self.cluster}"),
             *(f"--user={request.user}", f"--var={request.variable}", f"--codec={codec}"),
-            f"--sel=time={request.years[0]}..{request.years[-1]}",
+            f"--sel=time={request.years[0]}-{first:02}..{request.years[-1]}-{last:02}",
             *(f"--isel=lat={rows.start}:{rows.stop}", f"--isel=lon={columns.start}:{columns.stop}"),
-            *(f"--chunks=time=year,lat={tile},lon={tile}", "--by=year"),
+            *(f"--chunks=time=year,lat={tile},lon={tile}", f"--by={request.by}"),
             *reduce_flags(request.statistics),
             timeout_s=REQUEST_TIMEOUT_S,
         )
         return Response(request, dest, began, time.time(), status)
 
-    def time_cold_request(self) -> float:
+    def time_cold_request(self, is_declared=False) -> float:
         """The median time of the main job on input that nobody has read, after one to warm up."""
         waits_s = []
         for _ in range(4):
+            if is_declared:
+                self.declare_source()
             response = self.run(Request())
             self.check(response)
             waits_s.append(response.wait_s)
@@ -121,13 +135,14 @@ class Session:
             if not np.array_equal(found, expected, equal_nan=True):
                 raise AssertionError(f"wrong {what} in {response.dest}: {request}")
 
-        require(result["time"].dt.year, request.years, "years")
+        labels, periods = zip(*request.periods(), strict=True)
+        require(result["time"], np.array(labels, "datetime64[ns]"), "dates")
         for (dim, labels), part in zip(coordinates(self.archive.grid).items(), region, strict=True):
             require(result[dim], labels[part], dim)
-        years = [self.archive.expected(request.variable, year) for year in request.years]
+        answers = [self.archive.expected(request.variable, days) for days in periods]
         for name in (*request.statistics, "count"):
             found = select_statistic(result, request.variable, name)
-            require(found, [year[name][region] for year in years], name)
+            require(found, [answer[name][region] for answer in answers], name)
 
 
 def reduce_flags(names: tuple[str, ...]) -> list[str]:
@@ -148,9 +163,9 @@ def add_options(parser: argparse.ArgumentParser, variants: list[str]):
     add("archive", type=Path, help="a folder; the archive is written there if it is not yet")
     add("--grid", default=DEFAULT_GRID, help="of a new archive, which by default takes 6 GB")
     add("--json", type=Path, help="where to save the figures")
-    add = parser.add_argument_group("on local nodes").add_argument
     add("--variants", nargs="+", choices=VARIANTS, default=variants)
-    add("--baseline", type=Path, help="the older binary that the variant `baseline` runs")
+    add = parser.add_argument_group("on local nodes").add_argument
+    add("--baseline", type=Path, help="the older binary that the baseline variants run")
     add("--nodes", type=int, default=16)
     add("--read-s", type=float, default=store.DEFAULT_READ_S, help="the time to serve two years")
     add("--work", help="where the nodes keep their files")
@@ -163,10 +178,10 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
     options = parser.parse_args()
     if bool(options.cluster) != bool(options.results):
         parser.error("--cluster and --results go together")
-    if options.cluster:
-        options.variants = ["cluster"]
-    if "baseline" in options.variants and not options.baseline:
-        parser.error("the variant `baseline` needs --baseline")
+    if options.cluster and len(options.variants) > 1:
+        parser.error("--cluster needs one variant, which says how its nodes were started")
+    if not options.baseline and any(VARIANTS[name].is_baseline for name in options.variants):
+        parser.error("the baseline variants need --baseline")
     Archive.open_or_write(options.archive, options.grid)
     return options
 
@@ -174,11 +189,10 @@ def parse_options(parser: argparse.ArgumentParser) -> argparse.Namespace:
 @contextlib.contextmanager
 def open_session(options: argparse.Namespace, variant_name: str):
     """Yields a session on `--cluster`, or else on new local nodes with a store of their own."""
-    archive = Archive(options.archive)
+    archive, variant = Archive(options.archive), VARIANTS[variant_name]
     if options.cluster:
-        yield Session(archive, options.cluster, options.results)
+        yield Session(archive, options.cluster, options.results, variant)
         return
-    variant = VARIANTS[variant_name]
     with contextlib.ExitStack() as stack:
         stack.callback(setattr, binary, "BINARY", binary.BINARY)
         binary.BINARY = options.baseline.resolve() if variant.is_baseline else binary.BINARY
@@ -186,8 +200,14 @@ def open_session(options: argparse.Namespace, variant_name: str):
         stack.enter_context(local_store(archive, options.read_s))
         cache_bytes = int(variant.cache_share * archive.total_bytes / options.nodes)
         cache = [f"--local-cache={cache_bytes}"] if cache_bytes else []
-        cluster = stack.enter_context(local_cluster(home, options.nodes, variant.tuning, *cache))
-        yield Session(archive, str(cluster.location), f"{home}/results")
+        cluster = stack.enter_context(local_cluster(home, options.nodes, *cache))
+        yield Session(
+            archive,
+            str(cluster.location),
+            f"{home}/results",
+            variant,
+            lambda: add_node(cluster, *cache),
+        )
 
 
 @contextlib.contextmanager
@@ -207,12 +227,17 @@ def local_store(archive: Archive, read_s: float):
 
 
 @contextlib.contextmanager
-def local_cluster(home: Path, nodes: int, tuning: str, *node_options):
-    """One-thread nodes, each on its own loopback address, so that they count as machines apart."""
-    budgets = ("--threads=1", "--memory=1GiB", "--scratch-budget=4GiB", "--cache=32GiB")
-    with Cluster(home, env={"GRIDSHIFT_TUNING": tuning} if tuning else {}) as cluster:
-        for number in range(1, nodes + 1):
-            (scratch := cluster.scratch / str(number)).mkdir()
-            own = (f"--listen=127.0.1.{number}:0", f"--scratch={scratch}")
-            cluster.add(1, *budgets, *own, *node_options)
+def local_cluster(home: Path, nodes: int, *node_options):
+    with Cluster(home) as cluster:
+        for _ in range(nodes):
+            add_node(cluster, *node_options)
         yield cluster
+
+
+def add_node(cluster: Cluster, *node_options):
+    """Starts a one-thread node on its own loopback address, so that it counts as a machine."""
+    number = len(cluster.nodes) + 1
+    (scratch := cluster.scratch / str(number)).mkdir()
+    budgets = ("--threads=1", "--memory=1GiB", "--scratch-budget=4GiB", "--cache=32GiB")
+    own = (f"--listen=127.0.1.{number}:0", f"--scratch={scratch}")
+    cluster.add(1, *budgets, *own, *node_options)

@@ -17,6 +17,7 @@ QUANTILES = ("p90", "p95", "p50", "p99", "p10", "p75")
 
 def measure(session: Session, alone_s: float) -> dict:
     session.use_new_source()
+    session.declare_source()
     with ThreadPoolExecutor(len(QUANTILES)) as users:
         running = []
         for user, quantile in zip(USERS, QUANTILES, strict=False):
@@ -34,7 +35,7 @@ def measure(session: Session, alone_s: float) -> dict:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    add_options(parser, variants=["no-cache", "all-off"])
+    add_options(parser, variants=["neither", "cache", "precompute"])
     parser.add_argument("--repeats", type=int, default=3)
     options, runs = parse_options(parser), []
     for variant in options.variants:

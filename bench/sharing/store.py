@@ -25,7 +25,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 from bench.sharing.archive import DEFAULT_GRID, Archive
 
 BUCKET = "archive"
-DEFAULT_READ_S = 1.75
+DEFAULT_READ_S = 5.0
 CHUNK_KEY = re.compile(r"\w+/c/\d+/0/0")
 PAGE_OBJECTS = 1000
 # Added to every request to the archive.

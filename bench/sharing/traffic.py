@@ -6,8 +6,9 @@ Variables, years, regions and statistics are each drawn from a Zipf distribution
 import itertools
 import random
 from dataclasses import dataclass, replace
+from datetime import date
 
-from bench.sharing.archive import VARIABLES, YEARS, Archive
+from bench.sharing.archive import VARIABLES, YEARS, Archive, day_number
 from bench.sharing.workload import LOAD, MEAN_GAP_IN_BURST, USERS, skewed
 
 # Rows and columns of a grid of 30 by 60, from the north and from Greenwich. The likeliest is first.
@@ -43,6 +44,11 @@ MEAN_BURST = 2
 TWO_YEAR_REQUESTS = 150
 SEVERAL_YEARS = (3, 3, 4, 5, 5, 10)
 DECADES = (range(1991, 2021), YEARS, range(2005, 2025))
+# In mixed traffic, this share of the requests asks for what yearly statistics cannot answer.
+UNUSUAL_SHARE = 0.25
+UNUSUAL_STATISTICS = (("p33",), ("p67",), ("p88",))
+# The first month of the first year and the last month of the last year.
+PARTS_OF_YEARS = ((4, 9), (7, 6), (3, 11))
 
 
 @dataclass(frozen=True)
@@ -54,6 +60,20 @@ class Request:
     layout: tuple[int, str] = LAYOUTS[0]
     user: str = USERS[0]
     at: float = 0
+    by: str = "year"
+    # The first month of the first year, and the last month of the last year.
+    months: tuple[int, int] = (1, 12)
+
+    def periods(self) -> list[tuple[date, range]]:
+        """The label and the days of each year or month of the result."""
+        first = day_number(self.years[0], self.months[0])
+        end = day_number(self.years[-1], self.months[1] + 1)
+        length = 12 if self.by == "year" else 1
+        periods = []
+        for year, month in itertools.product(self.years, range(1, 13, length)):
+            start, stop = day_number(year, month), day_number(year, month + length)
+            periods.append((date(year, month, 1), range(max(start, first), min(stop, end))))
+        return periods
 
     def slices(self, grid: tuple[int, int]) -> tuple[slice, ...]:
         """The region's rows and columns on `grid`."""
@@ -93,6 +113,21 @@ def draw(seed: int, two_year_requests: int, archive: Archive) -> list[Request]:
     return in_bursts(chance, requests, sum(request.work(archive) for request in requests) / LOAD)
 
 
+def mix(seed: int, requests: list[Request]) -> list[Request]:
+    """The same requests at the same times, but `UNUSUAL_SHARE` of them ask for other quantiles,
+    parts of years, or months."""
+    chance, mixed = random.Random(f"mix {seed}"), list(requests)
+    unusual = chance.sample(range(len(requests)), round(UNUSUAL_SHARE * len(requests)))
+    for count, number in enumerate(unusual):
+        changes = (
+            {"statistics": skewed(chance, UNUSUAL_STATISTICS, STATISTIC_SKEW)},
+            {"months": skewed(chance, PARTS_OF_YEARS, STATISTIC_SKEW)},
+            {"by": "month"},
+        )
+        mixed[number] = replace(requests[number], **changes[count % len(changes)])
+    return mixed
+
+
 def in_bursts(chance: random.Random, requests: list[Request], duration: float) -> list[Request]:
     """Users take turns. Each sends a geometric number of requests, starting at a random time."""
     users, timed = itertools.cycle(chance.sample(USERS, len(USERS))), []
@@ -107,7 +142,7 @@ def in_bursts(chance: random.Random, requests: list[Request], duration: float) -
 def peak(requests: list[Request]) -> float:
     """When most two-year requests would be in a first-in, first-out queue that shares nothing.
 
-    The first fifth of the day is left out, to arrange a kill in.
+    The first fifth of the day is left out.
     """
     free_at, spans = 0.0, []
     for request in requests:
@@ -133,4 +168,5 @@ def input_years(request: Request):
 
 
 def result_cells(request: Request):
-    return itertools.product(input_years(request), request.statistics, *REGIONS[request.region])
+    periods = [(request.variable, days.start, days.stop) for _, days in request.periods()]
+    return itertools.product(periods, request.statistics, *REGIONS[request.region])

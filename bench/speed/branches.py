@@ -92,7 +92,7 @@ def main():
     with contextlib.ExitStack() as stack:
         if not options.cluster:
             home = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.work)))
-            options.cluster = stack.enter_context(local_cluster(home, options.nodes, "")).location
+            options.cluster = stack.enter_context(local_cluster(home, options.nodes)).location
             options.results = home / "results"
         runs = compare(options)
     if options.json:
