@@ -10,6 +10,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
+use gridshift_events::Event;
 use gridshift_runtime::Capacity;
 use gridshift_storage::Manifest;
 use rayon::prelude::*;
@@ -28,7 +29,7 @@ use crate::{
     world::{condition::SIMULATOR, log},
 };
 
-/// Faults that have not been triggered by this time are dropped.
+/// Faults that have not been triggered by this time, or by the last user's start, are dropped.
 const FAULT_PERIOD: Duration = Duration::from_mins(2);
 /// Every job must end within this time after the last fault has ended.
 const MAX_RECOVERY_TIME: Duration = Duration::from_mins(5);
@@ -60,6 +61,25 @@ impl RunReport {
     /// The number of events that match `pattern`.
     pub fn count(&self, pattern: &EventPattern) -> usize {
         self.times_s(pattern).len()
+    }
+
+    /// The seconds from the acceptance of each job to its end, in the order of their ends.
+    pub fn waits_s(&self) -> Vec<f64> {
+        let (mut accepted, mut waits_s) = (BTreeMap::new(), Vec::new());
+        for (time, event) in &self.events {
+            match event {
+                SimEvent::Engine(Event::JobAccepted { job, .. }) => {
+                    accepted.insert(job, time);
+                }
+                SimEvent::Engine(Event::JobEnded { job, .. }) => {
+                    waits_s.extend(
+                        accepted.get(job).map(|start| time.abs_diff(**start).as_secs_f64()),
+                    );
+                }
+                _ => {}
+            }
+        }
+        waits_s
     }
 
     /// Whether any event matches `pattern`.
@@ -146,7 +166,8 @@ async fn drive(sim: Arc<SimCluster>) {
         }
     };
     let inject_all = async {
-        let disarm = timeout(FAULT_PERIOD, done.cancelled()).map(|_| world.triggers.disarm());
+        let period = scenario.users.iter().map(|user| user.start).fold(FAULT_PERIOD, Duration::max);
+        let disarm = timeout(period, done.cancelled()).map(|_| world.triggers.disarm());
         futures::join!(faults, sequential_faults, disarm);
         faults_over.cancel();
         sleep(MAX_RECOVERY_TIME).await;

@@ -29,8 +29,6 @@ const SATURATED_CHUNK_TIME: Duration = Duration::from_millis(20);
 pub(crate) struct InputData {
     pub workload: Workload,
     state: Mutex<InputState>,
-    /// Held while a saturated store serves a chunk.
-    link: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Default)]
@@ -47,7 +45,7 @@ impl InputData {
         let is_poison =
             matches!(workload.chunk_fault, Some(ChunkFault::Poison | ChunkFault::Panics));
         let state = InputState { is_poison, ..InputState::default() };
-        Arc::new(Self { workload, state: Mutex::new(state), link: tokio::sync::Mutex::default() })
+        Arc::new(Self { workload, state: Mutex::new(state) })
     }
 
     /// A copy for `workload` that never changes, with the faulty chunk as it was before or after it
@@ -58,7 +56,7 @@ impl InputData {
         if let SourceFormat::Zarr(change) = &mut workload.format {
             *change = None;
         }
-        Arc::new(Self { workload, state: Mutex::new(state), link: tokio::sync::Mutex::default() })
+        Arc::new(Self { workload, state: Mutex::new(state) })
     }
 
     /// Rewrites and restores the faulty chunk at the times that the workload gives.
@@ -164,7 +162,7 @@ impl Source for SimSource {
         self.reach()?;
         if world.scenario.input_store == InputStore::SaturatedObjects {
             for _ in inputs {
-                let _turn = data.link.lock().await;
+                let _turn = world.store_link.lock().await;
                 tokio::time::sleep(SATURATED_CHUNK_TIME).await;
                 data.state.lock().reads += 1;
             }

@@ -49,6 +49,8 @@ pub(crate) struct World {
     small_nodes: Mutex<Vec<Vec<Pid>>>,
     /// For each workload, the failures that the faults so far justify.
     pub excuses: Mutex<Vec<Excuses>>,
+    /// Held while a saturated store serves a chunk, of whichever source.
+    pub store_link: tokio::sync::Mutex<()>,
     began: Instant,
     rng: Mutex<Xoshiro256PlusPlus>,
     /// The number of active faults that cause each condition. A past condition stays, with zero.
@@ -62,6 +64,7 @@ impl World {
     pub fn new(scenario: Scenario) -> Arc<Self> {
         Arc::new(Self {
             rng: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(!scenario.seed)),
+            store_link: tokio::sync::Mutex::default(),
             began: Instant::now(),
             executor: Executor::default(),
             triggers: Triggers::default(),
