@@ -79,30 +79,6 @@ define_events! {
         cause: RetryCause,
     } => DEBUG, "retry_charged", "a failure was charged to a job's retry budget";
 
-    /// Sub-shuffles of several jobs were merged into one scan of their input.
-    SharedScanStarted {
-        /// The label of the first of them, such as its year.
-        label: String,
-        /// The number of jobs.
-        consumers: usize,
-    } => INFO, "shared_scan_started", "several jobs share one scan";
-
-    /// A shared scan has put its result into the cache, from which its jobs now copy theirs.
-    SharedScanFinished {
-        /// The scan's label.
-        label: String,
-        /// The number of jobs that still wanted it.
-        consumers: usize,
-    } => DEBUG, "shared_scan_finished", "a shared scan has finished";
-
-    /// A shared scan has failed, so each of its jobs computes its sub-shuffle alone.
-    SharedScanFailed {
-        /// The scan's label.
-        label: String,
-        /// What went wrong. No user is shown it.
-        error: String,
-    } => WARN, "shared_scan_failed", "a shared scan has failed, and its jobs go on alone";
-
     /// A write to CLUSTER failed for lack of space, so cached results were deleted.
     ClusterFull {} => WARN, "cluster_full", "CLUSTER is full, so results were evicted from its cache";
 

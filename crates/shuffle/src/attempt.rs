@@ -49,24 +49,6 @@ impl Task {
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
     }
 
-    /// One task that reads the inputs of all `tasks` once, and computes all their reductions over the
-    /// hull of their regions. Its result is for the cache only (journal 068).
-    ///
-    /// This looks only at their geometry. Whether the result can serve each of them, as it can if
-    /// they read the same array in the same way, is for their descriptions to say.
-    pub fn union(tasks: &[&Self]) -> Option<Self> {
-        let parts: Vec<_> = tasks.iter().map(|task| &task.sub_shuffle).collect();
-        let (sub_shuffle, model) = SubShuffle::hull(&parts)?;
-        let mut reduce = Vec::new();
-        for reduction in tasks.iter().flat_map(|task| &task.reduce) {
-            if !reduce.contains(reduction) {
-                reduce.push(reduction.clone());
-            }
-        }
-        let encoder = tasks[model].encoder.for_cache(&output_arrays(&reduce, &tasks[0].encoding));
-        Some(Self { sub_shuffle, reduce, encoder, ..tasks[0].clone() })
-    }
-
     /// The most that the task's result files can take, with a line of a manifest for each.
     pub fn max_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
@@ -131,36 +113,19 @@ impl Reuse {
     }
 }
 
-/// A job's sub-shuffle that will be copied from the result of a shared scan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Consumer {
-    /// The job's id.
-    pub job: u64,
-    /// The index of the sub-shuffle in the job's plan.
-    pub index: u64,
-    /// How many input chunks it would read alone. The scan's reading is charged in proportion.
-    pub inputs: u64,
-    /// How many elements it selects. The scan's sending and spilling are charged in proportion.
-    pub elements: u64,
-}
-
 /// The fixed part of an attempt at a sub-shuffle. [`Assignment`] is the part that changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
     /// Identifies the attempt in all messages.
     pub id: AttemptId,
-    /// The id of the job that the attempt belongs to. For a shared scan it is that of the first
-    /// consumer, and is only a name: the scan goes on without that job.
+    /// The id of the job that the attempt belongs to.
     pub job: u64,
-    /// Empty, unless the attempt is a shared scan, which computes a [union](Task::union) for these
-    /// consumers. Only coordinators use the list.
-    pub consumers: Vec<Consumer>,
     /// What to compute.
     pub task: Task,
     /// The DEST that the result is committed to.
     pub dest: Location,
     /// The job's fencing token for DEST. A `--sink` job has none, so it cannot write there: its
-    /// files are checksummed and discarded. Nor has a shared scan, whose files go only to the cache.
+    /// files are checksummed and discarded.
     pub claim: Option<Claim>,
     /// The user who may fetch the attempt's timeline, if one is to be recorded.
     pub traced_for: Option<String>,

@@ -54,7 +54,7 @@ mod result_cache;
 mod wire;
 mod worker;
 
-pub use attempt::{Assignment, Attempt, Consumer, Reuse, Task};
+pub use attempt::{Assignment, Attempt, Reuse, Task};
 pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,

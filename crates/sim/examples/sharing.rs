@@ -53,9 +53,10 @@ fn zipf(rng: &mut impl Rng, len: usize) -> usize {
 fn day(seed: u64, alone_s: f64) -> Traffic {
     let (rng, mut at_s) = (&mut Xoshiro256PlusPlus::seed_from_u64(seed), 0.0);
     let ask = |_| {
-        at_s = match rng.random() {
-            true => rng.random::<f64>() * REQUESTS_PER_DAY as f64 * alone_s / LOAD,
-            false => at_s + rng.random::<f64>() * alone_s / 2.0,
+        at_s = if rng.random() {
+            rng.random::<f64>() * REQUESTS_PER_DAY as f64 * alone_s / LOAD
+        } else {
+            at_s + rng.random::<f64>() * alone_s / 2.0
         };
         let rows = [None, Some(0..12), Some(3..9), Some(8..24)][zipf(rng, 4)].clone();
         let statistic = STATISTICS[zipf(rng, STATISTICS.len())];

@@ -14,7 +14,7 @@ struct Options {
     /// Count the runs that have an event with this text in its debug form, such as `term: 2`.
     #[arg(long)]
     count: Vec<String>,
-    /// Draw users who read one source, and so may share scans.
+    /// Draw users who read one source.
     #[arg(long)]
     shared_source: bool,
 }

@@ -102,14 +102,8 @@ fn every_promise_is_kept_by_requests_with_several_branches() {
 }
 
 #[test]
-fn every_promise_is_kept_when_jobs_share_scans() {
-    let patterns = [
-        pattern!(Engine(SharedScanFinished { consumers: 3.., .. })),
-        pattern!(Engine(SharedScanFinished { consumers: 1, .. })),
-        pattern!(Engine(SharedScanFailed { error, .. }) if error.contains("has changed since")),
-        pattern!(Engine(SharedScanFailed { error, .. }) if error.contains("leaders were lost")),
-        pattern!(Engine(CachedResultRejected { .. })),
-    ];
+fn every_promise_is_kept_when_jobs_read_one_source() {
+    let patterns = [pattern!(Engine(CopyStarted { is_derived: true, .. }))];
     assert_passed_and_covered(&sweep(7000..7300, Scenario::draw_with_shared_source, &patterns));
 }
 

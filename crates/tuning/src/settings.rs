@@ -128,7 +128,4 @@ settings! {
     max_server_copy_bytes: u64 = 5 * GIB, 8 * MIB, 5 * GIB;
     /// A result of at most this size is cached however small its input is (journal 013).
     small_result_bytes: u64 = 16 * MIB, 0, 64 * GIB;
-    /// Whether the sub-shuffles of several jobs are merged into one scan of their input
-    /// (journal 068).
-    shares_scans: bool = true, false, true;
 }

@@ -51,8 +51,7 @@ use self::{
     },
     membership::Departure,
     scheduler::{
-        DESCRIPTION_INDEX_BYTES, MergeSearch, Scheduler, SchedulerAction, SchedulerHandle,
-        SizingRequest,
+        DESCRIPTION_INDEX_BYTES, Scheduler, SchedulerAction, SchedulerHandle, SizingRequest,
     },
 };
 use crate::{
@@ -180,7 +179,6 @@ impl Coordinator {
             SchedulerAction::SaveRecord(job) => scope.spawn(context.clone().save_record(job)),
             SchedulerAction::Size(request) => scope.spawn(self.size(request)),
             SchedulerAction::ComputeCacheKeys(batch) => scope.spawn(self.compute_cache_keys(batch)),
-            SchedulerAction::PlanMerge(search) => scope.spawn(self.plan_merge(search)),
             SchedulerAction::Evict(key) => {
                 scope.spawn(async move { self.context.store.cache.evict(key).await });
             }
@@ -195,15 +193,6 @@ impl Coordinator {
         let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
         let sized = sized.map_err(|error| error.to_string());
         self.context.scheduler.update(|it, now| it.on_sized(now, job, sized));
-    }
-
-    /// Looks for sub-shuffles that can share a scan on a compute thread, and gives the scheduler the
-    /// plan. If the search panics, they run alone.
-    async fn plan_merge(self: Arc<Self>, search: MergeSearch) {
-        let sources = self.sources.clone();
-        let plan = move || search.run(|task| sources.source(&task.source, task.absent_chunks));
-        let plan = self.context.scope.blocking(|| panics::catch(plan)).await;
-        self.context.scheduler.update(|it, now| it.on_merge_planned(now, plan.ok().flatten()));
     }
 
     /// Hashes the next sub-shuffles of some jobs on a compute thread, and gives the scheduler the keys.

@@ -137,7 +137,7 @@ impl AxisSlice {
     }
 
     /// The numbers of its input chunks on the source's axis.
-    pub(super) fn input_numbers(&self) -> Range<u64> {
+    fn input_numbers(&self) -> Range<u64> {
         self.first_input..self.first_input + self.inputs.count()
     }
 

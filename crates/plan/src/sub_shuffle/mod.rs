@@ -2,7 +2,6 @@
 
 mod axis_slice;
 mod cells;
-mod hull;
 
 use std::ops::Range;
 

@@ -162,7 +162,7 @@ pub(super) async fn stage(
         );
         receipt.files = context.report_state.wait(Wait::Store, storing).await.0?;
     } else if let Reuse::Keep(_) = context.attempt.reuse {
-        // A shared scan has no DEST. Its receipts list the files for the cache's entry.
+        // These files go only to the cache. The receipts list the files for the cache's entry.
         let _waiting = context.timer.waiting(Activity::Committing);
         context.report_state.wait(Wait::Store, keep(context, receipt.shard, &files)).await;
         let listed = files.into_iter().map(|ResultFile { key, bytes, checksum }| Staged {

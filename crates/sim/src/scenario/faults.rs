@@ -51,7 +51,7 @@ pub enum FaultTarget {
     Actor,
     /// The node that last opened a slot.
     Leader,
-    /// The node that last began to lead a gang. That of a shared scan opens no slot.
+    /// The node that last began to lead a gang. That of a job without a DEST opens no slot.
     GangLeader,
     /// The node that holds the newest lease.
     Coordinator,

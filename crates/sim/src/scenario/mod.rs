@@ -179,7 +179,7 @@ impl Scenario {
     }
 
     /// Generates the random scenario of `seed`, but with several users who ask for different things
-    /// from one source, and so may share scans.
+    /// from one source.
     pub fn draw_with_shared_source(seed: u64) -> Self {
         let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
         let (source, window_ms) = (scenario.workloads[0].clone(), pick(rng, [1, 300, 3000]));

@@ -6,8 +6,8 @@ use std::{
 };
 
 use gridshift_runtime::{AttemptId, NodeId, Peer};
-use gridshift_shuffle::{Attempt, CacheHits, Consumer, Progress, Reuse};
-use gridshift_storage::{CacheKey, Costs};
+use gridshift_shuffle::{Attempt, Progress, Reuse};
+use gridshift_storage::CacheKey;
 
 use crate::JobId;
 
@@ -25,28 +25,16 @@ pub(super) struct RunningAttempt {
     /// Its priority on each node of its gang. Lower goes first.
     pub priority: u32,
     pub progress: Progress,
-    /// Whether an earlier coordinator started it, and its leader has yet to report its progress.
-    pub is_adopted: bool,
 }
 
 impl RunningAttempt {
     /// An attempt with no gang yet, and no progress.
     pub fn new(attempt: Arc<Attempt>, leader: Peer, desired_width: u32, position: usize) -> Self {
         let (gang, progress) = (Vec::new(), Progress::default());
-        Self {
-            attempt,
-            gang,
-            desired_width,
-            leader,
-            epoch: 0,
-            position,
-            priority: 0,
-            progress,
-            is_adopted: false,
-        }
+        Self { attempt, gang, desired_width, leader, epoch: 0, position, priority: 0, progress }
     }
 
-    /// The job that it belongs to, or whose gang it took over if it [is shared](Self::is_shared).
+    /// The job that it belongs to.
     pub fn job(&self) -> JobId {
         JobId(self.attempt.job)
     }
@@ -59,48 +47,6 @@ impl RunningAttempt {
     /// Whether it only copies from the cache, or confirms one that is in DEST already.
     pub fn is_copy(&self) -> bool {
         self.attempt.reuse.needs_no_gang()
-    }
-
-    /// Whether it is a shared scan, which belongs to no one job.
-    pub fn is_shared(&self) -> bool {
-        !self.attempt.consumers.is_empty()
-    }
-
-    /// The key under which its result will be cached.
-    pub fn cache_key(&self) -> Option<CacheKey> {
-        if let Reuse::Keep(key) = self.attempt.reuse { Some(key) } else { None }
-    }
-
-    /// Its progress as `job` sees it.
-    pub fn progress_for(&self, job: JobId) -> Progress {
-        self.share_of(self.progress, job)
-    }
-
-    /// The part of its `progress` that `job` is charged for. A shared scan's costs are divided among
-    /// all its consumers, so that no byte is counted twice. What it writes is charged to none of them.
-    pub fn share_of(&self, progress: Progress, job: JobId) -> Progress {
-        let (consumers, all) = (&self.attempt.consumers, progress.costs);
-        let Some(at) = consumers.iter().position(|it| it.job == job.0) else {
-            return progress;
-        };
-        // The differences of rounded running sums add up to the total exactly.
-        let share = |total: u64, weight: fn(&Consumer) -> u64| {
-            let sum = |count| consumers[..count].iter().map(weight).map(u128::from).sum::<u128>();
-            let up_to = |count| u128::from(total) * sum(count) / sum(consumers.len()).max(1);
-            (up_to(at + 1) - up_to(at)) as u64
-        };
-        let costs = Costs {
-            input_chunks: share(all.input_chunks, |it| it.inputs),
-            bytes_read: share(all.bytes_read, |it| it.inputs),
-            bytes_sent: share(all.bytes_sent, |it| it.elements),
-            bytes_spilled: share(all.bytes_spilled, |it| it.elements),
-            bytes_written: 0,
-        };
-        let cache_hits = CacheHits {
-            chunks: share(progress.cache_hits.chunks, |it| it.inputs),
-            bytes: share(progress.cache_hits.bytes, |it| it.inputs),
-        };
-        Progress { costs, cache_hits, ..progress }
     }
 }
 
@@ -116,10 +62,7 @@ struct NodeAttempts {
 #[derive(Default)]
 pub(super) struct AttemptTable {
     running: BTreeMap<AttemptId, RunningAttempt>,
-    /// All attempts but the shared scans.
     by_job: BTreeSet<(JobId, AttemptId)>,
-    /// The shared scan that computes each job's sub-shuffle with this index.
-    by_consumer: BTreeMap<(JobId, u64), AttemptId>,
     by_node: BTreeMap<NodeId, NodeAttempts>,
     /// The attempts that will write their results to the cache.
     producers: BTreeMap<CacheKey, AttemptId>,
@@ -137,31 +80,10 @@ impl AttemptTable {
         self.running.values()
     }
 
-    /// The job's own attempts.
+    /// The job's attempts.
     pub fn of_job(&self, job: JobId) -> impl Iterator<Item = &RunningAttempt> {
         let ids = self.by_job.range((job, AttemptId(0))..=(job, AttemptId(u64::MAX)));
         ids.map(|(_, id)| &self.running[id])
-    }
-
-    /// The job's own attempts and its shared scans, each with the index of the job's sub-shuffle.
-    pub fn serving(&self, job: JobId) -> impl Iterator<Item = (u64, &RunningAttempt)> {
-        let shared = self.by_consumer.range((job, 0)..=(job, u64::MAX));
-        let shared = shared.map(|(&(_, index), id)| (index, &self.running[id]));
-        self.of_job(job).map(|running| (running.index(), running)).chain(shared)
-    }
-
-    /// The attempt that works on sub-shuffle `index` of `job`: its own, or a shared scan.
-    pub fn server_of(&self, job: JobId, index: u64) -> Option<&RunningAttempt> {
-        self.serving(job).find(|&(served, _)| served == index).map(|(_, running)| running)
-    }
-
-    /// The jobs that `running` works for, each with the index of its sub-shuffle: its own job, or
-    /// the consumers that a shared scan has left.
-    pub fn served_by(&self, running: &RunningAttempt) -> impl Iterator<Item = (JobId, u64)> {
-        let own = (!running.is_shared()).then(|| (running.job(), running.index()));
-        let listed = running.attempt.consumers.iter().map(|it| (JobId(it.job), it.index));
-        let left = listed.filter(|it| self.by_consumer.get(it) == Some(&running.attempt.id));
-        own.into_iter().chain(left)
     }
 
     /// Whether `running` goes before all other gangs on some node. If not, it only waits.
@@ -209,24 +131,8 @@ impl AttemptTable {
         if let Reuse::Keep(key) = running.attempt.reuse {
             self.producers.insert(key, id);
         }
-        if !running.is_shared() {
-            self.by_job.insert((running.job(), id));
-        }
+        self.by_job.insert((running.job(), id));
         self.running.insert(id, running);
-    }
-
-    /// Has the shared scan `id` compute sub-shuffle `index` of `job`, which is among its consumers.
-    pub fn add_consumer(&mut self, id: AttemptId, job: JobId, index: u64) {
-        self.by_consumer.insert((job, index), id);
-    }
-
-    /// Stops the work on sub-shuffle `index` of `job`. A shared scan goes on for its other consumers.
-    /// Returns the attempt, if that has ended it.
-    pub fn withdraw(&mut self, job: JobId, index: u64) -> Option<RunningAttempt> {
-        let running = self.server_of(job, index)?;
-        let (id, has_others) = (running.attempt.id, self.served_by(running).count() > 1);
-        self.by_consumer.remove(&(job, index));
-        if has_others { None } else { self.remove(id) }
     }
 
     /// Adds a live `node` to the gang of the attempt `id`, unless it is in it.
@@ -245,7 +151,6 @@ impl AttemptTable {
     pub fn remove(&mut self, id: AttemptId) -> Option<RunningAttempt> {
         let running = self.running.remove(&id)?;
         self.by_job.remove(&(running.job(), id));
-        self.by_consumer.retain(|_, scan| *scan != id);
         self.producers.retain(|_, producer| *producer != id);
         for node in &running.gang {
             if let Some(on_node) = self.by_node.get_mut(node) {
@@ -276,7 +181,7 @@ impl AttemptTable {
 
     pub fn set_progress(&mut self, id: AttemptId, progress: Progress) {
         if let Some(running) = self.running.get_mut(&id) {
-            (running.progress, running.is_adopted) = (progress, false);
+            running.progress = progress;
         }
     }
 

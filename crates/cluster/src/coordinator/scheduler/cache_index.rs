@@ -3,22 +3,15 @@
 //! Space is reserved before a result is written. The index is only a hint: leaders check what they
 //! find, so a wrong entry costs one failed copy or one needless shuffle (journal 013).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_reuse::ResultDescription;
 use gridshift_shuffle::Task;
 use gridshift_storage::CacheKey;
-use tokio::time::Instant;
 
 use super::description_index::DescriptionIndex;
 use crate::coordinator::jobs::CacheCandidate;
-use gridshift_storage::CACHE_PAUSE_WHEN_FULL;
 
-/// A shared scan's result may take the cache's size divided by this (journal 068).
-const RESULT_DIVISOR: u64 = 2;
 /// The most results that the cache holds, which bounds the memory of its index.
 const MAX_CACHED_RESULTS: u64 = 10_000;
 /// One result may take the cache's size divided by this.
@@ -45,8 +38,6 @@ pub(super) struct CacheIndex {
     /// Removed from the index, and still to be deleted from the store.
     evicted: Vec<CacheKey>,
     descriptions: DescriptionIndex,
-    /// When the result of a shared scan last could not be written.
-    write_failed_at: Option<Instant>,
 }
 
 impl CacheIndex {
@@ -57,24 +48,6 @@ impl CacheIndex {
     /// Larger results are not cached.
     pub fn max_result_bytes(&self) -> u64 {
         self.limit_bytes / CACHED_RESULT_DIVISOR
-    }
-
-    /// The results of shared scans may be larger, since each stands for several jobs' results.
-    pub fn max_shared_result_bytes(&self) -> u64 {
-        self.limit_bytes / RESULT_DIVISOR
-    }
-
-    /// How much could be reserved by evicting all results that are not `in_use`.
-    pub fn reservable_bytes(&self, in_use: impl IntoIterator<Item = CacheKey>) -> u64 {
-        let in_use: BTreeSet<_> = in_use.into_iter().collect();
-        let results = in_use.iter().filter_map(|key| self.results.get(key));
-        self.limit_bytes.saturating_sub(results.map(|it| self.charged_bytes(it.bytes)).sum())
-    }
-
-    /// Frees the space that was reserved for a result which will not be written after all.
-    pub fn release(&mut self, key: CacheKey) {
-        self.remove(key);
-        self.evicted.push(key);
     }
 
     /// Whether a result can be copied from the cache.
@@ -107,16 +80,6 @@ impl CacheIndex {
     pub fn on_written(&mut self, key: CacheKey, bytes: u64) {
         self.remove(key);
         self.insert_as_newest(key, bytes, true);
-    }
-
-    /// The result of a shared scan could not be written, perhaps because the cache's volume is full.
-    pub fn on_write_failed(&mut self, now: Instant) {
-        self.write_failed_at = Some(now);
-    }
-
-    /// Whether a write has failed so recently that the next will probably fail too.
-    pub fn is_failing(&self, now: Instant) -> bool {
-        self.write_failed_at.is_some_and(|at| now - at < CACHE_PAUSE_WHEN_FULL)
     }
 
     /// Marks a result as just used.

@@ -47,7 +47,7 @@ const EXTRA_COPIES_PER_NODE: usize = 4;
 const MAX_COPY_NODES: usize = 64;
 /// A sub-shuffle waits for a running one that will contain it, if that reads at most this many
 /// times as many input chunks.
-pub(crate) const MAX_AWAITED_INPUT_FACTOR: u64 = 4;
+const MAX_AWAITED_INPUT_FACTOR: u64 = 4;
 /// For how many jobs one thread computes cache keys at once.
 const CACHE_KEY_BATCH_JOBS: usize = 64;
 
@@ -136,7 +136,7 @@ impl DispatchRound<'_> {
             let pending = self.start_sub_shuffles(id, position);
             // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
             // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
-            let is_running = self.state.attempts.serving(id).next().is_some();
+            let is_running = self.state.attempts.of_job(id).next().is_some();
             if pending == Some(PendingReason::Resources)
                 && !(is_running && self.state.jobs.allows_backfill())
             {
@@ -377,10 +377,8 @@ impl DispatchRound<'_> {
             return Err(PendingReason::Priority);
         }
         offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
-        // A shared scan that took over another job's gang has not used up this job's turn.
-        let is_own_gang = |it: &RunningAttempt| !it.is_copy() && it.job() == next.job;
         let is_long = job.uncommitted() > SHORT_JOB_SUB_SHUFFLES
-            || state.attempts.serving(next.job).any(|(_, running)| is_own_gang(running));
+            || state.attempts.of_job(next.job).any(|running| !running.is_copy());
         gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
     }
 
@@ -418,7 +416,6 @@ impl DispatchRound<'_> {
         let attempt = Attempt {
             id,
             job: next.job.0,
-            consumers: Vec::new(),
             task,
             dest: record.submission.dest.clone(),
             claim: record.claim,

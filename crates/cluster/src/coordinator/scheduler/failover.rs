@@ -8,7 +8,7 @@ use gridshift_shuffle::{Assignment, Attempt};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
-use super::{ClusterState, attempts::RunningAttempt, gang::GangDemand, shared_scan};
+use super::{ClusterState, attempts::RunningAttempt, gang::GangDemand};
 use crate::JobId;
 
 /// The grace period in which a new coordinator starts nothing, because the nodes may be running
@@ -70,19 +70,8 @@ pub(super) fn adopt_attempts(
     for (attempt, Assignment { leader, epoch, priority, .. }) in inherited {
         let (id, job, index) = (attempt.id, JobId(attempt.job), attempt.task.sub_shuffle.index);
         let is_known = attempts.get(id).is_some();
-        let is_open =
-            |job, index| attempts.server_of(job, index).is_none_or(|it| it.attempt.id == id);
-        let mut consumers: Vec<_> =
-            attempt.consumers.iter().map(|it| (JobId(it.job), it.index)).collect();
-        let is_wanted = if consumers.is_empty() {
-            jobs.active(job).is_some_and(|job| job.record().claim == attempt.claim)
-                && is_open(job, index)
-        } else {
-            consumers.retain(|&(job, index)| {
-                jobs.active(job).is_some_and(|it| it.may_share(index)) && is_open(job, index)
-            });
-            !consumers.is_empty()
-        };
+        let is_wanted = jobs.active(job).is_some_and(|job| job.record().claim == attempt.claim)
+            && attempts.of_job(job).all(|other| other.index() != index || other.attempt.id == id);
         if !is_wanted || !(is_known || window.is_open()) {
             continue;
         }
@@ -91,8 +80,7 @@ pub(super) fn adopt_attempts(
         } else {
             let width = GangDemand::alone(capacity).desired_width(&attempt.task, &attempt.tuning);
             let running = RunningAttempt::new(attempt, leader, width, 0);
-            attempts.insert(RunningAttempt { epoch, priority, is_adopted: true, ..running });
-            shared_scan::add_consumers(attempts, jobs, id, consumers);
+            attempts.insert(RunningAttempt { epoch, priority, ..running });
         }
         attempts.add_member(id, node);
     }

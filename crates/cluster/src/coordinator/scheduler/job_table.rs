@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::{
     SchedulerAction,
-    attempts::{AttemptTable, RunningAttempt},
+    attempts::AttemptTable,
     queue::{FairQueue, QueuedJob},
     recent_inputs::RecentInputs,
 };
@@ -31,8 +31,6 @@ pub(crate) struct JobTable {
     recent_inputs: RecentInputs,
     /// The active jobs, first to last.
     order: Vec<JobId>,
-    /// How many jobs have been added.
-    arrivals: u64,
     actions: Vec<SchedulerAction>,
 }
 
@@ -45,7 +43,6 @@ impl JobTable {
             queue,
             recent_inputs: RecentInputs::default(),
             order: Vec::new(),
-            arrivals: 0,
             actions: Vec::new(),
         }
     }
@@ -68,11 +65,6 @@ impl JobTable {
         &self.order
     }
 
-    /// How many jobs have been added so far.
-    pub(super) fn arrivals(&self) -> u64 {
-        self.arrivals
-    }
-
     pub(super) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
         self.jobs.get_mut(&id)
     }
@@ -88,7 +80,6 @@ impl JobTable {
     }
 
     pub(super) fn add(&mut self, job: Job) {
-        self.arrivals += 1;
         self.queue.add(job.id());
         self.jobs.insert(job.id(), job);
     }
@@ -101,10 +92,9 @@ impl JobTable {
     pub(super) fn end(&mut self, id: JobId, reason: EndReason, attempts: &mut AttemptTable) {
         let Some(job) = self.active_mut(id) else { return };
         job.end(reason);
-        let spent = attempts.serving(id).map(|(index, it)| (index, it.progress_for(id).costs));
-        for (index, costs) in spent.collect::<Vec<_>>() {
-            attempts.withdraw(id, index);
-            job.requeue(index, costs);
+        let running: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
+        for stopped in running.into_iter().filter_map(|attempt| attempts.remove(attempt)) {
+            job.requeue(stopped.index(), stopped.progress.costs);
         }
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
@@ -158,10 +148,8 @@ impl JobTable {
     /// yields to others on all its nodes only waits, and cannot have caused a crash (journal 045).
     pub(super) fn mark_running_jobs(&mut self, attempts: &AttemptTable) {
         for running in attempts.iter().filter(|it| !it.is_copy()) {
-            for (id, _) in attempts.served_by(running) {
-                if !self.is_running(id) && attempts.has_turn(running) {
-                    self.mark_running(id);
-                }
+            if !self.is_running(running.job()) && attempts.has_turn(running) {
+                self.mark_running(running.job());
             }
         }
     }
@@ -169,7 +157,7 @@ impl JobTable {
     /// Tells each job's clock what the job is doing from `now` on.
     pub(super) fn update_clocks(&mut self, now: Instant, attempts: &AttemptTable) {
         for (&id, job) in &mut self.jobs {
-            let mut running = attempts.serving(id).map(|(_, running)| running).peekable();
+            let mut running = attempts.of_job(id).peekable();
             let phase = if running.peek().is_some() || job.is_ending() {
                 let is_committing = running.all(|it| it.is_copy() || it.progress.is_committing);
                 is_committing.then_some(Activity::Committing)
@@ -192,16 +180,7 @@ impl JobTable {
     }
 }
 
-/// The progress of the sub-shuffles of `job` that are under way, by their indices. One whose shared
-/// scan has finished counts as read while it is copied.
+/// The progress of the sub-shuffles of `job` that are under way, by their indices.
 pub(super) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
-    let id = job.id();
-    let serving = attempts.serving(id).map(|(index, running)| (index, running.progress_for(id)));
-    let mut progress: BTreeMap<_, _> = serving.collect();
-    for index in job.scans().scanned() {
-        if attempts.server_of(id, index).is_some_and(RunningAttempt::is_copy) {
-            progress.entry(index).or_default().done = 1.0;
-        }
-    }
-    progress
+    attempts.of_job(job.id()).map(|running| (running.index(), running.progress)).collect()
 }

@@ -3,10 +3,9 @@
 //! ```text
 //!   event ─► update the tables ─► reconcile ─► commands for nodes, and actions
 //!                                    │
-//!      1. end the jobs that are complete      5. look for scans to merge (shared_scan)
-//!      2. order the jobs (queue)              6. mark the jobs that now run
-//!      3. replace lost leaders (supervisor)   7. update the jobs' clocks
-//!      4. start what fits, in order (dispatch)
+//!      1. end the jobs that are complete      4. start what fits, in order (dispatch)
+//!      2. order the jobs (queue)              5. mark the jobs that now run
+//!      3. replace lost leaders (supervisor)   6. update the jobs' clocks
 //! ```
 //!
 //! [`Scheduler::reconcile`] is a level-triggered reconciliation loop, as in a Kubernetes
@@ -25,7 +24,6 @@ mod handle;
 mod job_table;
 mod queue;
 mod recent_inputs;
-mod shared_scan;
 mod supervisor;
 #[cfg(test)]
 mod tests;
@@ -47,14 +45,12 @@ use self::{
     failover::{RecoveryWindow, adopt_attempts},
     gang::SizedSubShuffle,
     job_table::{JobTable, progress_of},
-    shared_scan::{MergePlan, ScanMerger},
     supervisor::Supervisor,
 };
 pub(crate) use self::{
     description_index::DESCRIPTION_INDEX_BYTES,
     gang::{GangDemand, SizingRequest},
     handle::SchedulerHandle,
-    shared_scan::MergeSearch,
 };
 use super::{
     faults::{Audience, FaultLog},
@@ -79,8 +75,6 @@ pub(crate) enum SchedulerAction {
     Size(SizingRequest),
     /// Compute cache keys, and call [`Scheduler::on_cache_keys`].
     ComputeCacheKeys(Vec<CacheKeyRequest>),
-    /// Look for sub-shuffles that can share a scan, and call [`Scheduler::on_merge_planned`].
-    PlanMerge(MergeSearch),
     /// Delete a result from the cache.
     Evict(CacheKey),
 }
@@ -101,7 +95,6 @@ struct ClusterState {
 pub(crate) struct Scheduler {
     state: ClusterState,
     dispatcher: Dispatcher,
-    merger: ScanMerger,
     /// Open after a failover, until the nodes have reported what they are running.
     recovery_window: RecoveryWindow,
     is_shutting_down: bool,
@@ -129,7 +122,6 @@ impl Scheduler {
                 tuning: sharing.tuning,
             },
             dispatcher: Dispatcher::new(timeouts, seed),
-            merger: ScanMerger::default(),
             recovery_window: RecoveryWindow::closed(timeouts),
             is_shutting_down: false,
             to_probe: Vec::new(),
@@ -226,7 +218,8 @@ impl Scheduler {
     pub fn on_saved_as_running(&mut self, id: JobId) {
         let ClusterState { jobs, attempts, .. } = &mut self.state;
         if jobs.get_mut(id).is_some_and(Job::on_saved_as_running) {
-            let gangs: Vec<_> = attempts.serving(id).flat_map(|(_, it)| it.gang.clone()).collect();
+            let gangs: Vec<_> =
+                attempts.of_job(id).flat_map(|running| running.gang.clone()).collect();
             attempts.wake(gangs);
         }
     }
@@ -261,14 +254,6 @@ impl Scheduler {
                 job.set_cache_keys(keys);
             }
         }
-        self.reconcile(now);
-    }
-
-    /// A compute thread has ended a [`MergeSearch`], with a `plan` if it found one.
-    pub fn on_merge_planned(&mut self, now: Instant, plan: Option<MergePlan>) {
-        let plan = plan.filter(|_| !self.is_shutting_down);
-        self.merger.update_hosts(now, &self.state);
-        self.merger.on_planned(&mut self.state, &mut self.dispatcher, plan);
         self.reconcile(now);
     }
 
@@ -333,14 +318,12 @@ impl Scheduler {
     fn assignments(&self, id: NodeId, known: &BTreeSet<AttemptId>) -> CoordinatorCommand {
         let ClusterState { members, attempts, jobs, .. } = &self.state;
         let assigned = attempts.on_node(id).filter(|running| {
-            let awaits_save = |(job, _)| jobs.get(job).is_some_and(Job::awaits_save);
-            let must_wait = attempts.served_by(running).any(awaits_save)
-                || self.merger.holds(running.attempt.id);
+            let must_wait = jobs.get(running.job()).is_some_and(Job::awaits_save);
             !must_wait || running.is_copy() || known.contains(&running.attempt.id)
         });
         let assignments = assigned.clone().map(|running| {
             let gang = running.gang.iter().filter(|_| running.leader.id == id);
-            let job = jobs.get(running.job()).filter(|_| !running.is_shared());
+            let job = jobs.get(running.job());
             let retries = job.map(|job| &job.record().retries);
             Assignment {
                 attempt: running.attempt.id,
@@ -415,9 +398,7 @@ impl Scheduler {
             return;
         }
         Supervisor::new(state, now).replace_lost_leaders();
-        self.merger.stop_useless_scans(now, state);
         self.dispatcher.dispatch(now, state);
-        self.merger.search(now, state);
         state.jobs.mark_running_jobs(&state.attempts);
         state.jobs.update_clocks(now, &state.attempts);
     }
@@ -433,7 +414,6 @@ impl Scheduler {
         let probes = self.to_probe.drain(..).map(SchedulerAction::Probe);
         let evictions = self.state.cache.take_evicted().into_iter().map(SchedulerAction::Evict);
         let others = self.state.jobs.take_actions().into_iter();
-        let others = others.chain(self.merger.take_search().map(SchedulerAction::PlanMerge));
         probes.chain(others).chain(self.dispatcher.take_actions()).chain(evictions).collect()
     }
 }

@@ -6,7 +6,7 @@ use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
 use tokio::time::Instant;
 
-use super::{ClusterState, attempts::RunningAttempt, shared_scan};
+use super::{ClusterState, attempts::RunningAttempt};
 use crate::{
     JobId,
     coordinator::{
@@ -14,9 +14,6 @@ use crate::{
         jobs::{EndReason, records::AttemptFailure},
     },
 };
-
-/// A shared scan fails if it needs a leader after this many.
-const MAX_LEADERS: u32 = 3;
 
 /// Applies one event that concerns leaders to the scheduler's tables.
 pub(super) struct Supervisor<'a> {
@@ -40,16 +37,13 @@ impl<'a> Supervisor<'a> {
         if after.cache_hits.chunks < before.cache_hits.chunks {
             after.cache_hits = before.cache_hits;
         }
-        for (job, _) in attempts.served_by(running) {
-            let hits = [before, after].map(|it| running.share_of(it, job).cache_hits);
-            if let Some(job) = jobs.get_mut(job) {
-                job.add_cache_hits(hits[0], hits[1]);
-                job.clock_mut().update(&before.core_s, &after.core_s);
-            }
-            // A gang with a low priority still reads whenever those ahead of it have nothing to read.
-            if !running.is_copy() && before.done > 0.0 && after.done > before.done {
-                jobs.mark_running(job);
-            }
+        if let Some(job) = jobs.get_mut(running.job()) {
+            job.add_cache_hits(before.cache_hits, after.cache_hits);
+            job.clock_mut().update(&before.core_s, &after.core_s);
+        }
+        // A gang with a low priority still reads whenever those ahead of it have nothing to read.
+        if !running.is_copy() && before.done > 0.0 && after.done > before.done {
+            jobs.mark_running(running.job());
         }
         attempts.set_progress(id, after);
         if let Some(slow) = after.slow.filter(|&slow| before.slow != Some(slow))
@@ -70,18 +64,15 @@ impl<'a> Supervisor<'a> {
     /// node, so there is no retry.
     pub fn on_fatal_error(&mut self, id: AttemptId, error: &str) {
         let ClusterState { attempts, jobs, .. } = self.state;
-        match attempts.get(id) {
-            Some(running) if running.is_shared() => shared_scan::fail(self.state, id, error),
-            Some(running) => jobs.end(running.job(), EndReason::failed(error), attempts),
-            None => {}
+        if let Some(running) = attempts.get(id) {
+            jobs.end(running.job(), EndReason::failed(error), attempts);
         }
     }
 
-    /// Charges the sub-shuffles that `node` was leading when it crashed. A shared scan has a limit on
-    /// its leaders instead, since it is not known which of its jobs is to blame.
+    /// Charges the sub-shuffles that `node` was leading when it crashed.
     pub fn charge_for_crash(&mut self, node: NodeId) {
         let ClusterState { attempts, jobs, .. } = &*self.state;
-        let led = attempts.iter().filter(|it| it.leader.id == node && !it.is_shared());
+        let led = attempts.iter().filter(|it| it.leader.id == node);
         let working = led.filter(|it| it.is_copy() || jobs.is_running(it.job()));
         for (id, index) in working.map(|it| (it.job(), it.index())).collect::<Vec<_>>() {
             let job = self.state.jobs.get(id);
@@ -103,9 +94,6 @@ impl<'a> Supervisor<'a> {
     fn on_outcome(&mut self, id: AttemptId, outcome: Outcome) {
         let ClusterState { attempts, jobs, cache, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
-        if running.is_shared() {
-            return self.on_shared_outcome(id, outcome);
-        }
         let (job_id, index, reuse) =
             (running.job(), running.index(), running.attempt.reuse.clone());
         match outcome {
@@ -154,34 +142,6 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Ends the shared scan `id`. If it has failed, its jobs run alone, and so an error reaches only
-    /// those whose own inputs cause it.
-    fn on_shared_outcome(&mut self, id: AttemptId, outcome: Outcome) {
-        match outcome {
-            Outcome::Committed { costs, kept_bytes: Some(bytes), .. } => {
-                shared_scan::finish(self.state, id, costs, bytes);
-            }
-            Outcome::Committed { .. } | Outcome::CacheMiss | Outcome::BadCacheEntry(_) => {
-                self.state.cache.on_write_failed(self.now);
-                shared_scan::fail(self.state, id, "its result could not be written to the cache");
-            }
-            Outcome::Denied(error) | Outcome::Failed(error) => {
-                shared_scan::fail(self.state, id, &error);
-            }
-            // Giving up takes half a minute, and is no job's fault. It is charged as it would have
-            // been to each alone, so that a job which cannot finish still says so in time.
-            Outcome::Resigned(error) | Outcome::Stalled(error) => {
-                let attempts = &self.state.attempts;
-                let served = attempts.get(id).into_iter().flat_map(|it| attempts.served_by(it));
-                let served: Vec<_> = served.collect();
-                shared_scan::fail(self.state, id, &error);
-                for (job, index) in served {
-                    self.charge(job, index, AttemptFailure::GaveUp, "a shared scan gave up");
-                }
-            }
-        }
-    }
-
     /// Applies a `remedy` for a `failure` that the leader of the attempt `id` has reported, and
     /// charges that failure.
     fn retry(
@@ -214,10 +174,7 @@ impl<'a> Supervisor<'a> {
     fn replace_leader(&mut self, id: AttemptId) {
         let ClusterState { coordinator, members, attempts, jobs, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
-        if running.is_shared() && (running.gang.is_empty() || running.epoch + 1 >= MAX_LEADERS) {
-            return shared_scan::abandon(self.state, id, "its leaders were lost");
-        }
-        let job = jobs.get(running.job()).filter(|_| !running.is_shared());
+        let job = jobs.get(running.job());
         let has_failed = |node| job.is_some_and(|it| it.leader_failures(running.index(), node) > 0);
         let untried: Vec<_> = running.gang.iter().copied().filter(|&it| !has_failed(it)).collect();
         match attempts.best_leader(&untried, *coordinator).and_then(|node| members.peer(node)) {

@@ -37,11 +37,6 @@ impl Backlog {
         self.requeued.first().copied().or(Some(self.cursor).filter(|&index| index < len))
     }
 
-    /// Those of `len` sub-shuffles that must be started again, and then those from the cursor on.
-    pub fn upcoming(&self, len: u64) -> impl Iterator<Item = u64> {
-        self.requeued.range(..self.cursor).copied().chain(self.cursor..len)
-    }
-
     pub fn requeue(&mut self, index: u64) {
         self.requeued.insert(index);
     }

@@ -5,7 +5,6 @@ mod backlog;
 mod cache_keys;
 mod clock;
 mod ending;
-mod scan_history;
 mod tally;
 
 use std::{
@@ -22,10 +21,7 @@ use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
 use gridshift_tuning::Tuning;
 use tokio::time::Instant;
 
-use self::{
-    backlog::Backlog, cache_keys::Cacheability, clock::JobClock, scan_history::ScanHistory,
-    tally::CommitTally,
-};
+use self::{backlog::Backlog, cache_keys::Cacheability, clock::JobClock, tally::CommitTally};
 pub(crate) use self::{
     cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch},
     ending::{EndReason, FenceResult},
@@ -36,9 +32,6 @@ use super::{
 };
 use crate::{JobId, JobState, JobStatus, Limit};
 
-/// A sub-shuffle that has spent more of its retry budget than this runs alone, so that a job which
-/// crashes nodes cannot use up the budgets of others (journal 068).
-const MAX_RETRIES_SPENT: u32 = 2;
 /// The most sub-shuffles that [`JobStatus::strip`] shows.
 const MAX_STRIP_LEN: u64 = 200;
 
@@ -88,7 +81,6 @@ pub(crate) struct Job {
     /// Set while a compute thread works out more cache keys.
     cache_keys_requested_at: Option<Instant>,
     cover_search: Option<CoverSearch>,
-    scans: ScanHistory,
     /// How often each node has failed as the leader of each uncommitted sub-shuffle.
     leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     clock: JobClock,
@@ -116,7 +108,6 @@ impl Job {
             cache_keys: CacheKeys::default(),
             cache_keys_requested_at: None,
             cover_search: None,
-            scans: ScanHistory::default(),
             leader_failures: BTreeMap::new(),
             clock: JobClock::new(now),
             pending: None,
@@ -188,7 +179,7 @@ impl Job {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.backlog.has_begun() || self.scans.has_joined()
+        self.backlog.has_begun()
     }
 
     /// The first sub-shuffle that is neither committed nor running, for this job or for another.
@@ -225,7 +216,6 @@ impl Job {
     /// An attempt at sub-shuffle `index` has ended without a manifest, after spending `costs`.
     pub fn requeue(&mut self, index: u64, costs: Costs) {
         self.backlog.requeue(index);
-        self.scans.on_requeued(index);
         Arc::make_mut(&mut self.tally).add_costs(costs);
     }
 
@@ -233,7 +223,6 @@ impl Job {
     pub fn commit(&mut self, index: u64, counts: Counts, valid: &[u64], costs: Option<Costs>) {
         Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
         self.leader_failures.remove(&index);
-        self.scans.on_committed(index);
         self.backlog.unlist(index);
     }
 
@@ -288,46 +277,6 @@ impl Job {
 
     pub fn set_cache_keys(&mut self, keys: CacheKeys) {
         (self.cache_keys, self.cache_keys_requested_at) = (keys, None);
-    }
-
-    // Shared scans.
-
-    pub fn scans(&self) -> &ScanHistory {
-        &self.scans
-    }
-
-    pub fn scans_mut(&mut self) -> &mut ScanHistory {
-        &mut self.scans
-    }
-
-    /// Whether sub-shuffle `index` may be computed by a shared scan. That of a resumed job may not:
-    /// only its own leader finds out whether DEST has it already.
-    pub fn may_share(&self, index: u64) -> bool {
-        let JobRecord { submission, claim, retries, .. } = &self.record;
-        submission.reuse
-            && submission.allows_feedback
-            && !submission.trace
-            && claim.is_some_and(|claim| claim.generation == 0)
-            && retries.spent(index) <= MAX_RETRIES_SPENT
-            && self.scans.allows(index)
-            && !self.tally.contains(index)
-            && !self.has_listed_manifest(index)
-    }
-
-    /// The sub-shuffles that come next, in order. A few of them may be running or committed.
-    pub fn upcoming(&self) -> impl Iterator<Item = u64> {
-        self.backlog.upcoming(self.plan.physical.sub_shuffles())
-    }
-
-    /// Whether sub-shuffle `index` waits for a shared scan, or for another job's attempt.
-    pub fn is_awaited(&self, index: u64) -> bool {
-        self.backlog.is_awaited(index)
-    }
-
-    /// Leaves sub-shuffle `index` to the shared scan whose result will have this `key`.
-    pub fn join_scan(&mut self, index: u64, key: CacheKey) {
-        self.scans.on_joined();
-        self.await_other_job(index, key);
     }
 
     // Waiting.

@@ -14,8 +14,7 @@ mod sizing_table;
 mod width;
 
 pub(super) use self::{
-    placement::{Offer, choose, least_loaded, offers, offers_without},
-    sizing::typical_node,
+    placement::{Offer, choose, least_loaded, offers},
     sizing_table::{SizingState, SizingTable},
 };
 pub(crate) use self::{

@@ -3,9 +3,9 @@
 //! Nodes enforce their budgets themselves. Admission only avoids promising the same space twice,
 //! so that a sub-shuffle waits at the coordinator, where it holds nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use gridshift_runtime::{AttemptId, Capacity, NodeId};
+use gridshift_runtime::{Capacity, NodeId};
 use gridshift_shuffle::Sizing;
 
 use super::machine_load::MachineLoad;
@@ -108,22 +108,13 @@ pub(in crate::coordinator::scheduler) fn offers(
     state: &ClusterState,
     position: usize,
 ) -> Vec<Offer> {
-    offers_without(state, position, &BTreeSet::new())
-}
-
-/// The [`offers`] as they would be if the `replaced` attempts were stopped.
-pub(in crate::coordinator::scheduler) fn offers_without(
-    state: &ClusterState,
-    position: usize,
-    replaced: &BTreeSet<AttemptId>,
-) -> Vec<Offer> {
     let mut machines: BTreeMap<usize, MachineLoad> = BTreeMap::new();
     let offer = |EligibleNode { id, capacity, machine, core_share }| {
         let machine_load = machines.entry(machine).or_default();
         machine_load.add_node(core_share);
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
         for running in state.attempts.on_node(id) {
-            if running.is_copy() || replaced.contains(&running.attempt.id) {
+            if running.is_copy() {
                 continue;
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);

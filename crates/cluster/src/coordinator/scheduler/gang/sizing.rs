@@ -155,7 +155,7 @@ impl SizingRequest {
 }
 
 /// A node with this quantile of the memory of `nodes`, and their median scratch and threads.
-pub(crate) fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
+fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
     let quantile = |of: fn(&Capacity) -> u64, quantile: f64| {
         let mut values: Vec<u64> = nodes.iter().map(of).collect();
         values.sort_unstable();

@@ -2,7 +2,6 @@
 
 mod cached_inputs;
 mod retries;
-mod shared_scans;
 mod unequal_nodes;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -158,10 +157,6 @@ impl TestCluster {
             SchedulerAction::ComputeCacheKeys(batch) => {
                 let keys = batch.iter().map(CacheKeyRequest::run).collect();
                 self.scheduler.on_cache_keys(Instant::now(), keys);
-            }
-            SchedulerAction::PlanMerge(search) => {
-                let plan = search.run(|task| task.source.open(&OsStores, task.absent_chunks));
-                self.scheduler.on_merge_planned(Instant::now(), plan);
             }
             SchedulerAction::Finalize(id) => {
                 self.scheduler.on_finalized(id);
