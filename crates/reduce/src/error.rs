@@ -50,6 +50,12 @@ pub enum Error {
         /// The result's type.
         dtype: gridshift_grid::Dtype,
     },
+    /// An integer in an expression has no exact value. No other node would do better.
+    #[error(
+        "an integer in the expression overflows its type, lies beyond 2^53, or comes from NaN or a \
+         division by zero. Convert the operands to floats first"
+    )]
+    IntegerRange,
     /// The exchange cannot compact this tile, or not into the space given.
     #[error("the tile's blocks cannot be compacted into the space given")]
     CannotCompact,

@@ -14,6 +14,8 @@
 //! | Folder | What it has |
 //! |---|---|
 //! | `exchange` | The traits, the choice among their implementations, and the composite of several. |
+//! | `expr` | Elementwise expressions, and their evaluation. |
+//! | `program` | What a task computes: its branches, and the operations on the finished tile. |
 //! | `gather`, `aggregate`, `quantile` | Rechunking, partial aggregation and order statistics. |
 //! | `block` | Their block format, its bit-packing, and the exactly-once check. |
 //! | `layout`, `values`, `simd` | Where elements lie, how they are decoded, and vector instructions. |
@@ -30,9 +32,11 @@ mod aggregate;
 mod block;
 mod error;
 mod exchange;
+mod expr;
 mod gather;
 mod layout;
 mod output;
+mod program;
 mod quantile;
 mod registry;
 mod simd;
@@ -48,8 +52,10 @@ pub use exchange::{
     Exchange, ExchangeOptions, Feedback, FeedbackCosts, LinearBytes, MAX_BLOCKS_PER_BATCH,
     PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
 };
+pub use expr::{Evaluator, Expr, Registers, Store};
 pub use layout::inputs::Chunk;
 pub use output::{MinCount, OutputArray, output_arrays};
+pub use program::{Aggregation, Program, TileArray, TileOp};
 pub use registry::{
     EXAMPLE_REDUCTION, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS,
     Reduction, ReductionSpec, ResultType, StatisticKey,

@@ -114,7 +114,17 @@ pub(crate) fn encoding(
     if attributes.get(MISSING_VALUE).is_some_and(Value::is_null) && !is_packed {
         attributes.remove(MISSING_VALUE);
     }
-    Ok(Encoding { dtype, fill, missing, scale, offset, decoded, unsigned, extreme_type })
+    Ok(Encoding {
+        dtype,
+        fill,
+        missing,
+        scale,
+        offset,
+        decoded,
+        unsigned,
+        extreme_type,
+        is_boolean: false,
+    })
 }
 
 /// The numbers in `missing_value`. Text masks nothing in xarray, not even `"-9999"`, and it turns

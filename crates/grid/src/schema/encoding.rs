@@ -74,6 +74,9 @@ pub struct Encoding {
     /// The type in which `min` and `max` are written: `float64`, or for values that it cannot
     /// hold, a 64-bit integer type (journal 042).
     pub extreme_type: Dtype,
+    /// Whether the values, which are 0 and 1, are booleans in xarray. Only computed arrays are.
+    #[serde(default)]
+    pub is_boolean: bool,
 }
 
 impl Encoding {
@@ -88,6 +91,16 @@ impl Encoding {
         let extreme_type = if dtype.is_wide_integer() { dtype } else { Dtype::F64 };
         let (missing, decoded) = (Vec::new(), dtype);
         let (scale, offset, unsigned) = (None, None, None);
-        Self { dtype, fill, missing, scale, offset, decoded, unsigned, extreme_type }
+        Self {
+            dtype,
+            fill,
+            missing,
+            scale,
+            offset,
+            decoded,
+            unsigned,
+            extreme_type,
+            is_boolean: false,
+        }
     }
 }

@@ -7,14 +7,14 @@ use gridshift_grid::Tile;
 use super::{Aggregates, PartialAggregate};
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Blocks, Chunk, Error, Exchange,
-    PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
+    LinearBytes, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{
         BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
         coverage::BoundsHistory,
         max_compacted_bytes, max_partial_bytes,
-        writer::{max_values_bytes, write_plain},
+        writer::{max_values_bytes, write_pairs, write_plain},
     },
     exchange::{ForTile, outputs::Outputs},
     layout::{cells::Cells, inputs::TileInputs},
@@ -63,7 +63,10 @@ impl PartialAggregation {
                 as u64,
         };
         TileCosts {
-            values: (!self.at_readers).then(|| max_values_bytes(decoder, 0)),
+            values: (!self.at_readers).then(|| LinearBytes {
+                per_64_elements_bytes: 64 * self.element_bytes() as u64,
+                ..max_values_bytes(decoder, 0)
+            }),
             partial: self.at_readers.then(partial),
             compacted_bytes: Some(max_compacted_bytes(cells, cell_bytes)),
             resident_work_bytes: work_bytes.clone(),
@@ -72,8 +75,16 @@ impl PartialAggregation {
         }
     }
 
+    /// The size of one element of all the reductions' arguments together.
+    fn element_bytes(&self) -> usize {
+        self.aggregates.inputs() * self.decoder.element_bytes()
+    }
+
     /// Writes a block of all of the round's values, for the owner to aggregate.
     pub fn write_plain(&self, cells: &Cells, round: &BlockInputs, out: &mut [u8]) -> WrittenBlock {
+        if self.aggregates.inputs() > 1 {
+            return write_pairs(&self.decoder, cells, round, out);
+        }
         // Pieces that are stacked share one entry, and so lose their positions.
         let inputs =
             if self.aggregates.use_positions() { TileInputs::unstacked } else { TileInputs::new };
@@ -95,7 +106,7 @@ impl PartialAggregation {
     ) -> Result<usize, Error> {
         let Self { aggregates, decoder, .. } = self;
         let mut checked =
-            CheckedBlocks::new(Blocks::Resident(blocks), cells, decoder.element_bytes(), None);
+            CheckedBlocks::new(Blocks::Resident(blocks), cells, self.element_bytes(), None);
         let (numbers, coverage) = checked.totals()?;
         let mut builder = BlockBuilder::new(out, numbers.words()).ok_or(Error::CannotCompact)?;
         // The two sections of top-k keys stay empty.
@@ -126,7 +137,7 @@ impl PartialAggregation {
     ) -> Result<u64, Error> {
         let Self { aggregates, decoder, .. } = self;
         let expected = Some((expected, BoundsHistory::default()));
-        let mut checked = CheckedBlocks::new(blocks, cells, decoder.element_bytes(), expected);
+        let mut checked = CheckedBlocks::new(blocks, cells, self.element_bytes(), expected);
         aggregates.for_each_slab(
             decoder,
             cells,

@@ -109,20 +109,21 @@ impl Accumulators {
         block: &[u8],
     ) -> Result<(), Error> {
         let width = decoder.element_bytes();
-        match Block::parse(block, width)?.body {
-            BlockBody::Plain { .. } if self.inputs > 1 => {
-                Err(Error::Malformed("it holds the values of one variable, and several are needed"))
-            }
+        match Block::parse(block, self.inputs * width)?.body {
             BlockBody::Plain { pieces, elements } => {
-                let mut buffers = [DecodeBuffer::ZERO];
+                let mut buffers = SmallVec::<[_; 1]>::from_elem(DecodeBuffer::ZERO, self.inputs);
+                let input_bytes = elements.len() / self.inputs;
                 pieces.for_each_span(cells, &self.range.clone(), |span| {
-                    let stored = &elements[span.start * width..][..span.len * width];
+                    let of_input = |input| {
+                        &elements[input * input_bytes + span.start * width..][..span.len * width]
+                    };
+                    let stored: SmallVec<[_; 2]> = (0..self.inputs).map(of_input).collect();
                     let start = RunStart {
                         cell: span.cell,
                         direction: span.direction,
                         position: span.position,
                     };
-                    self.add_run(decoder, &[stored], start, &mut buffers);
+                    self.add_run(decoder, &stored, start, &mut buffers);
                 })
             }
             BlockBody::Partial { records, .. } => self.merge(records),

@@ -42,6 +42,26 @@ impl Blocks<'_> {
             Self::Streamed(replay) => replay(visit),
         }
     }
+
+    /// Calls `work` with the `part` of each block that has one.
+    pub(crate) fn with_parts<T>(
+        &mut self,
+        part: impl Fn(&[u8]) -> Result<Option<&[u8]>, Error>,
+        work: impl FnOnce(Blocks) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        match self {
+            Self::Resident(blocks) => {
+                let mut parts = Vec::with_capacity(blocks.len());
+                for block in *blocks {
+                    parts.extend(part(block)?);
+                }
+                work(Blocks::Resident(&parts))
+            }
+            Self::Streamed(replay) => work(Blocks::Streamed(&mut |visit: BlockVisitor| {
+                replay(&mut |block| part(block)?.map_or(Ok(()), &mut *visit))
+            })),
+        }
+    }
 }
 
 /// A tile's blocks, with the exactly-once check. It runs during the first pass over them, so that

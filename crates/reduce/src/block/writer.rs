@@ -3,12 +3,12 @@
 use bytemuck::bytes_of;
 
 use super::{
-    BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES, PieceEntry, RANK_STEP, append,
+    BlockBuilder, BlockKind, NUMBER_WORD_BYTES, PREAMBLE_BYTES, PieceEntry, RANK_STEP, RUN, append,
     coverage::Coverage, sparse_bit_set::word_of,
 };
 use crate::{
-    LinearBytes, WrittenBlock,
-    layout::inputs::TileInputs,
+    BlockInputs, Chunk, LinearBytes, WrittenBlock,
+    layout::{cells::Cells, inputs::TileInputs},
     simd::{LANES, WRITE_AHEAD_BYTES, prefetch},
     values::decode::ValueDecoder,
 };
@@ -95,6 +95,41 @@ pub(crate) fn write_plain(
         elements: coverage.elements,
         valid,
     }
+}
+
+/// Writes a plain block for chunks of two variables: all elements of the first, and then all of the
+/// second. An element is valid where both are.
+pub(crate) fn write_pairs(
+    decoder: &ValueDecoder,
+    cells: &Cells,
+    round: &BlockInputs,
+    out: &mut [u8],
+) -> WrittenBlock {
+    let inputs = TileInputs::new(cells, round.chunks);
+    let (mut builder, coverage) = begin(&inputs, round.number, out).expect(OUTPUT_FITS);
+    builder.skip_sections(2);
+    let (width, out, mut len) = (decoder.element_bytes(), builder.rest(), 0);
+    for variable in 0..2 {
+        let halves = round.chunks.iter().map(|chunk| Chunk {
+            bytes: &chunk.bytes[variable * chunk.bytes.len() / 2..],
+            ..*chunk
+        });
+        TileInputs::new(cells, &halves.collect::<Vec<_>>()).for_each_run(width, |run| {
+            run.copy(width, &mut out[len..len + run.len * width]);
+            len += run.len * width;
+        });
+    }
+    let ((first, second), mut valid) = (out[..len].split_at(len / 2), 0);
+    let (mut xs, mut ys) = ([0.0; RUN], [0.0; RUN]);
+    for (first, second) in first.chunks(RUN * width).zip(second.chunks(RUN * width)) {
+        decoder.values(first, &mut xs[..first.len() / width]);
+        decoder.values(second, &mut ys[..first.len() / width]);
+        let pairs = xs[..first.len() / width].iter().zip(&ys);
+        valid += pairs.filter(|(x, y)| !x.is_nan() && !y.is_nan()).count() as u64;
+    }
+    builder.close_section(len).expect(OUTPUT_FITS);
+    let len = builder.seal(BlockKind::Plain, coverage);
+    WrittenBlock { len, elements: coverage.elements, valid }
 }
 
 pub(crate) const OUTPUT_FITS: &str = "the output is as long as the exchange's costs ask for";

@@ -13,6 +13,7 @@
 mod bands;
 mod composite;
 mod computation;
+pub(crate) mod container;
 mod costs;
 #[cfg(test)]
 mod fuzz;

@@ -281,6 +281,16 @@ impl Cells {
         (starts.sum(), self.walk_kept(piece, |axis| axis.chunk_stride))
     }
 
+    /// An iterator over the runs of cells in the result chunk, which leaves out its padding.
+    pub fn walk_padded(&self) -> StridedIter {
+        let step = |axis: &CellAxis| Stride {
+            len: axis.cells(),
+            from: axis.chunk_stride,
+            to: axis.chunk_stride,
+        };
+        StridedIter::new(self.axes.iter().rev().map(step))
+    }
+
     fn walk_kept(&self, extent: &TileBox, stride: impl Fn(&CellAxis) -> usize) -> StridedIter {
         let mut dense = 1;
         let kept = self.axes.iter().zip(extent).rev().filter(|(axis, _)| axis.ends.is_none());

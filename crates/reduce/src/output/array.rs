@@ -1,6 +1,6 @@
 //! The arrays that a request makes of one variable.
 
-use gridshift_grid::{Dtype, Encoding, NumericLabels};
+use gridshift_grid::{Dtype, Encoding, NumericLabels, Tile};
 
 use crate::{Reduction, ResultType};
 
@@ -15,17 +15,27 @@ pub struct OutputArray {
     pub layers: u64,
     /// The bits of its fill value, which for a reduction is never a plausible result.
     pub fill: u64,
+    /// The type that xarray would give the values, which may be narrower than `dtype`. Comparisons
+    /// depend on it. `None` for booleans.
+    pub numpy_type: Option<Dtype>,
 }
 
 impl OutputArray {
     /// The count of valid values, which is the last array of every request that reduces.
-    pub const COUNT: Self =
-        OutputArray { suffix: "count", dtype: Dtype::I64, layers: 1, fill: -1_i64 as u64 };
+    pub const COUNT: Self = OutputArray {
+        suffix: "count",
+        dtype: Dtype::I64,
+        layers: 1,
+        fill: -1_i64 as u64,
+        numpy_type: Some(Dtype::I64),
+    };
 
     /// The array that `reduction` writes for a variable of this `encoding`.
     pub fn of(reduction: &Reduction, encoding: &Encoding) -> Self {
+        let is_sum = reduction.name() == "sum";
         let dtype = match reduction.spec().result {
             ResultType::ValidCount => return Self::COUNT,
+            ResultType::Float if is_sum && encoding.is_boolean => Dtype::I64,
             ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
             ResultType::Integer => Dtype::I64,
             ResultType::InputValue => encoding.extreme_type,
@@ -42,7 +52,42 @@ impl OutputArray {
             _ => (Dtype::F64, f64::NAN.to_bits()),
         };
         let layers = reduction.quantile_levels().map_or(1, |levels| levels.len() as u64);
-        OutputArray { suffix: reduction.name(), dtype, layers, fill }
+        let numpy_type = match reduction.spec().result {
+            ResultType::InputValue => (!encoding.is_boolean).then_some(encoding.decoded),
+            ResultType::Float if is_sum && !encoding.decoded.is_float() => Some(Dtype::I64),
+            ResultType::Float | ResultType::SquaredFloat
+                if encoding.decoded.is_float() && reduction.quantile_levels().is_none() =>
+            {
+                Some(encoding.decoded)
+            }
+            _ => Some(dtype),
+        };
+        OutputArray { suffix: reduction.name(), dtype, layers, fill, numpy_type }
+    }
+
+    /// The array that holds elements of this `encoding` as they are.
+    pub fn holding(encoding: &Encoding) -> Self {
+        let Encoding { dtype, fill, decoded, is_boolean, .. } = *encoding;
+        Self { suffix: "", dtype, layers: 1, fill, numpy_type: (!is_boolean).then_some(decoded) }
+    }
+
+    /// How a later operation reads the elements of a computed array.
+    pub fn encoding(&self) -> Encoding {
+        let decoded = self.numpy_type.unwrap_or(Dtype::I8);
+        let is_wide = self.dtype.is_wide_integer() && decoded.is_wide_integer();
+        Encoding {
+            fill: self.fill,
+            missing: if self.dtype.is_float() { Vec::new() } else { vec![self.fill] },
+            decoded,
+            extreme_type: if is_wide { self.dtype } else { Dtype::F64 },
+            is_boolean: self.numpy_type.is_none(),
+            ..Encoding::plain(self.dtype)
+        }
+    }
+
+    /// The size of the array's chunk for `tile`.
+    pub fn chunk_bytes(&self, tile: &Tile) -> u64 {
+        tile.chunk_shape.iter().product::<u64>() * self.cell_bytes()
     }
 
     /// The size of one cell, with all its layers.
@@ -55,8 +100,7 @@ impl OutputArray {
 /// for each of `reductions` in order, except that the count is always there, and last.
 pub fn output_arrays(reductions: &[Reduction], encoding: &Encoding) -> Vec<OutputArray> {
     if reductions.is_empty() {
-        let Encoding { dtype, fill, .. } = *encoding;
-        return vec![OutputArray { suffix: "", dtype, layers: 1, fill }];
+        return vec![OutputArray::holding(encoding)];
     }
     let arrays = reductions.iter().map(|reduction| OutputArray::of(reduction, encoding));
     arrays.filter(|array| *array != OutputArray::COUNT).chain([OutputArray::COUNT]).collect()

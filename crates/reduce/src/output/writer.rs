@@ -24,10 +24,14 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         ResultWriter { cells, arrays, chunks, valid: 0 }
     }
 
-    /// Writes a float. Any NaN becomes the array's fill value, and an integer array takes no other.
+    /// Writes a float. Any NaN becomes the array's fill value. An integer array takes no other
+    /// float but a sum of booleans.
     pub fn set(&mut self, array: usize, layer: usize, cell: usize, value: f64) {
-        debug_assert!(value.is_nan() || self.arrays[array].dtype == Dtype::F64);
-        let bits = if value.is_nan() { self.arrays[array].fill } else { value.to_bits() };
+        let bits = match self.arrays[array] {
+            OutputArray { fill, .. } if value.is_nan() => fill,
+            OutputArray { dtype: Dtype::F64, .. } => value.to_bits(),
+            _ => value as u64,
+        };
         *self.slot(array, layer, cell) = bits.to_ne_bytes();
     }
 

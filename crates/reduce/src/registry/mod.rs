@@ -42,7 +42,7 @@ register! {
     sum: MEAN, SUM;
     count: COUNT;
     min_max: MIN, MAX;
-    variance: VAR, STD, COV;
+    variance: VAR, STD, COV, CORR;
     idxmax: IDXMAX, IDXMIN;
 }
 

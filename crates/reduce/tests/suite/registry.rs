@@ -2,8 +2,7 @@
 
 use gridshift_grid::{Dtype, Encoding, Labels, NumericLabels};
 use gridshift_reduce::{
-    EXAMPLE_REDUCTION, Error, MinCount, OutputArray, REDUCTIONS, Reduction, ReductionSpec,
-    ResultType,
+    EXAMPLE_REDUCTION, MinCount, OutputArray, REDUCTIONS, Reduction, ReductionSpec, ResultType,
 };
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
@@ -59,21 +58,6 @@ fn in_one_batch(case: &Case) -> Run<'_> {
     run
 }
 
-/// Like [`at_random`], for reductions of several variables, which readers must aggregate.
-fn aggregated_at_random<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
-    let (mut run, mut inputs) = (Run::new(case), (0..case.inputs.len()).collect::<Vec<_>>());
-    inputs.shuffle(rng);
-    for batch in inputs.chunks(rng.random_range(1..=8) * inputs.len().div_ceil(20)) {
-        run.move_to_random_machine(rng);
-        run.send_partial(batch);
-        run.blocks.shuffle(rng);
-        if rng.random_ratio(1, 3) {
-            run.compact(rng.random_range(1..=run.blocks.len())).unwrap();
-        }
-    }
-    run
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
@@ -82,9 +66,8 @@ proptest! {
         let rng = &mut StdRng::seed_from_u64(seed);
         for spec in REDUCTIONS.iter().chain([&EXAMPLE_REDUCTION]) {
             let case = case_for(spec, rng);
-            let shuffled = if spec.inputs == 1 { at_random } else { aggregated_at_random };
             let expected = in_one_batch(&case).finish().unwrap();
-            assert!(shuffled(&case, rng).finish().unwrap() == expected, "{}", spec.name);
+            assert!(at_random(&case, rng).finish().unwrap() == expected, "{}", spec.name);
         }
     }
 
@@ -128,10 +111,9 @@ fn a_covariance_takes_two_inputs_and_a_parameter_and_skips_incomplete_pairs() {
 }
 
 #[test]
-fn the_values_of_one_variable_are_no_input_for_a_reduction_of_two() {
-    let one = bits_of(1.0, Dtype::F32);
-    let case = Case::cell(Encoding::plain(Dtype::F32), &[Reduction::of("cov")], &[one]);
-    assert!(matches!(Run::plain(&case).finish(), Err(Error::Malformed(_))));
+fn a_correlation_takes_the_variances_of_the_complete_pairs_only() {
+    assert_eq!(of_pairs("corr", &[(1.0, 8.0), (f64::NAN, 99.0), (3.0, 4.0)]), (-1.0, 2));
+    assert!(of_pairs("corr", &[(1.0, 8.0), (1.0, 4.0)]).0.is_nan());
 }
 
 /// The results and the valid counts of the guide's `count_above`, for two periods of two cells. The

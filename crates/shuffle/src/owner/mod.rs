@@ -257,7 +257,10 @@ impl Owner {
             ShardError::Exchange(gridshift_reduce::Error::FeedbackFailed) => {
                 context.report_state.pending().feedback_failed.push(held.index);
             }
-            ShardError::Exchange(error @ gridshift_reduce::Error::Inexact { .. }) => {
+            ShardError::Exchange(
+                error @ (gridshift_reduce::Error::Inexact { .. }
+                | gridshift_reduce::Error::IntegerRange),
+            ) => {
                 context.report_state.fail(MemberError { message: error.to_string(), local: false });
             }
             ShardError::Exchange(error) => {

@@ -12,7 +12,6 @@
 //! values are the same for all children, so they are sent once, as part 0. Each child checks by
 //! itself that it has seen every element exactly once.
 
-mod container;
 mod receiver;
 mod sender;
 
@@ -20,8 +19,8 @@ use std::{ops::Range, sync::Arc};
 
 use gridshift_grid::Tile;
 
-use self::{container::ContainerFormat, sender::CompositeSender};
-use super::{ForTile, outputs::Outputs};
+use self::sender::CompositeSender;
+use super::{ForTile, container::ContainerFormat, outputs::Outputs};
 use crate::{
     BlockCodec, BlockReceiver, BlockSender, Exchange, ExchangeOptions, FeedbackCosts, LinearBytes,
     MAX_BLOCKS_PER_BATCH, PartialCosts, TileCosts,

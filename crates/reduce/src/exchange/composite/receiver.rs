@@ -2,8 +2,8 @@
 
 use super::{CompositeExchange, SHARED_PART};
 use crate::{
-    BlockReceiver, BlockSet, BlockVisitor, Blocks, Error, Feedback, Received, TileCounts,
-    exchange::ForTile, quantile::OrderStatistics,
+    BlockReceiver, BlockSet, Blocks, Error, Feedback, Received, TileCounts, exchange::ForTile,
+    quantile::OrderStatistics,
 };
 
 impl CompositeExchange {
@@ -32,12 +32,7 @@ impl CompositeExchange {
         index: usize,
         work: impl FnOnce(Blocks) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        match blocks {
-            Blocks::Resident(blocks) => work(Blocks::Resident(&self.parts_of(blocks, index)?)),
-            Blocks::Streamed(replay) => work(Blocks::Streamed(&mut |visit: BlockVisitor| {
-                replay(&mut |block| self.part_of(block, index)?.map_or(Ok(()), &mut *visit))
-            })),
-        }
+        blocks.with_parts(|block| self.part_of(block, index), work)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{CompositeExchange, SHARED_PART, container::ContainerWriter};
+use super::{CompositeExchange, SHARED_PART};
+use crate::exchange::container::ContainerWriter;
 use crate::{
     BlockInputs, BlockSender, BlockSet, WrittenBlock, aggregate::PartialAggregate,
     block::writer::OUTPUT_FITS, layout::cells::Cells,

@@ -1,4 +1,4 @@
-//! `var`, `std` and `cov`, from exact sums: (n Σxy - Σx Σy) / n², where a variance has y = x.
+//! `var`, `std`, `cov` and `corr`, from exact sums: (n Σxy - Σx Σy) / n², where a variance has y = x.
 //!
 //! In floats that formula cancels ruinously. In integers it is exact.
 
@@ -26,7 +26,7 @@ pub(crate) static VAR: ReductionSpec = ReductionSpec {
     uses_position: false,
     result: ResultType::SquaredFloat,
     cell_method: "variance",
-    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, false))),
+    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Covariance))),
 };
 
 pub(crate) static STD: ReductionSpec = ReductionSpec {
@@ -34,7 +34,7 @@ pub(crate) static STD: ReductionSpec = ReductionSpec {
     help: "The standard deviation.",
     result: ResultType::Float,
     cell_method: "standard_deviation",
-    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, true))),
+    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Deviation))),
     ..VAR
 };
 
@@ -46,65 +46,95 @@ pub(crate) static COV: ReductionSpec = ReductionSpec {
     ..VAR
 };
 
+pub(crate) static CORR: ReductionSpec = ReductionSpec {
+    name: "corr",
+    help: "Pearson's correlation of two variables, over the elements in which both are valid.",
+    parameters: &[],
+    result: ResultType::Dimensionless,
+    cell_method: "correlation",
+    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Correlation))),
+    ..COV
+};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Statistic {
+    Covariance,
+    Deviation,
+    Correlation,
+}
+
 struct Covariance {
     /// The sums of each input: one for a variance, and two for a covariance.
     sums: Vec<Superaccumulators>,
-    /// The sums of the first input times the last.
-    products: Superaccumulators,
+    /// Pairs of inputs, and the sums of their products. A correlation also needs both squares.
+    products: Vec<([usize; 2], Superaccumulators)>,
     ddof: u64,
-    takes_root: bool,
+    statistic: Statistic,
 }
 
 impl Covariance {
-    fn new(args: &AccumulatorArgs, takes_root: bool) -> Self {
+    fn new(args: &AccumulatorArgs, statistic: Statistic) -> Self {
         let AccumulatorArgs { reduction, range, cells, .. } = *args;
-        let sums = (0..reduction.spec().inputs).map(|_| Superaccumulators::new(range, cells));
-        let products = Superaccumulators::new(range.times(range), cells);
-        Covariance { sums: sums.collect(), products, ddof: reduction.get("ddof"), takes_root }
+        let inputs = reduction.spec().inputs;
+        let sums = (0..inputs).map(|_| Superaccumulators::new(range, cells)).collect();
+        let (pairs, ddof) = match statistic {
+            Statistic::Correlation => (&[[0, 1], [0, 0], [1, 1]][..], 0),
+            _ => (&[[0, inputs - 1]][..], reduction.get("ddof")),
+        };
+        let products = pairs.iter().map(|&pair| (pair, Superaccumulators::new(range.times(range), cells)));
+        Covariance { sums, products: products.collect(), ddof, statistic }
     }
 
-    /// The covariance with no degrees of freedom removed. `None` if a value was infinite.
-    fn of_population(&self, cell: usize, count: u64) -> Option<f64> {
+    /// The covariance of one `pair`, with no degrees of freedom removed. `None` if a value was infinite.
+    fn of_population(&self, pair: usize, cell: usize, count: u64) -> Option<f64> {
         // The first of the two divisions truncates, so it gets bits to spare.
         const SPARE_BITS: i32 = 128;
-        let (x, y) = (self.sums.first()?.total(cell), self.sums.last()?.total(cell));
-        let products = self.products.total(cell);
+        let (inputs, products) = &self.products[pair];
+        let ([x, y], products) = (inputs.map(|input| self.sums[input].total(cell)), products.total(cell));
         let exponent = products.exponent.min(x.exponent + y.exponent) - SPARE_BITS;
         let numerator = ((products.integer()? * count) << (products.exponent - exponent))
             - ((x.integer()? * y.integer()?) << (x.exponent + y.exponent - exponent));
         Some(ExactSum::from_integer(&(numerator / count), exponent).divided_by(count))
     }
+
+    fn all_sums(&self) -> impl Iterator<Item = &Superaccumulators> {
+        self.sums.iter().chain(self.products.iter().map(|(_, sums)| sums))
+    }
 }
 
 impl Accumulator for Covariance {
     fn cell_bytes(&self) -> CellBytes {
-        self.sums.iter().fold(self.products.cell_bytes(), |bytes, sums| bytes + sums.cell_bytes())
+        self.all_sums().fold(CellBytes::words(0), |bytes, sums| bytes + sums.cell_bytes())
     }
 
     fn update(&mut self, inputs: &[Values]) {
         self.sums.iter_mut().zip(inputs).for_each(|(sums, values)| sums.add(values));
-        self.products.add_products(&inputs[0], &inputs[inputs.len() - 1]);
+        for ([x, y], products) in &mut self.products {
+            products.add_products(&inputs[*x], &inputs[*y]);
+        }
     }
 
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
-        self.sums.iter().for_each(|sums| sums.encode(cells.clone(), page));
-        self.products.encode(cells, page);
+        self.all_sums().for_each(|sums| sums.encode(cells.clone(), page));
     }
 
     fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
-        self.sums.iter_mut().try_for_each(|sums| sums.merge(cells.clone(), page))?;
-        self.products.merge(cells, page)
+        let products = self.products.iter_mut().map(|(_, sums)| sums);
+        self.sums.iter_mut().chain(products).try_for_each(|sums| sums.merge(cells.clone(), page))
     }
 
     fn finish(&self, cell: usize, count: u64) -> Scalar {
-        let Some(population) = self.of_population(cell, count).filter(|_| count > self.ddof) else {
+        if count <= self.ddof {
             return Scalar::NONE;
-        };
+        }
+        let population = |pair| self.of_population(pair, cell, count).unwrap_or(f64::NAN);
         let correction = count as f64 / (count - self.ddof) as f64;
-        Scalar::Float(if self.takes_root {
-            population.sqrt() * correction.sqrt()
-        } else {
-            population * correction
+        Scalar::Float(match self.statistic {
+            Statistic::Covariance => population(0) * correction,
+            Statistic::Deviation => population(0).sqrt() * correction.sqrt(),
+            Statistic::Correlation => {
+                (population(0) / population(1).sqrt() / population(2).sqrt()).clamp(-1.0, 1.0)
+            }
         })
     }
 }

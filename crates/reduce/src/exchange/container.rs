@@ -15,7 +15,7 @@ const MALFORMED: Error = Error::Malformed("its parts do not match its table of l
 
 /// The format of a container with a given number of parts. As a codec, it compresses each part.
 #[derive(Debug)]
-pub(super) struct ContainerFormat {
+pub(crate) struct ContainerFormat {
     pub parts: usize,
     pub codec: BitPacking,
 }
@@ -41,7 +41,7 @@ impl ContainerFormat {
 }
 
 /// Writes the parts of a container, in ascending order.
-pub(super) struct ContainerWriter<'a> {
+pub(crate) struct ContainerWriter<'a> {
     out: &'a mut [u8],
     /// The container's length so far.
     pub len: usize,

@@ -1,0 +1,117 @@
+//! What a task computes from the elements that its readers have (journal 097).
+//!
+//! ```text
+//!               exchange                     at the tile's owner
+//!   elements ─┬─ branch 0 ─► arrays 0, 1 ─┬─► tile operation ─► array 4 ─► outputs
+//!             └─ branch 1 ─► arrays 2, 3 ─┘
+//! ```
+//!
+//! The arrays of a tile are numbered in the order in which branches and operations make them. To the
+//! shuffle a whole program is one [`Exchange`].
+
+mod branches;
+mod ops;
+mod tile_ops;
+
+use std::sync::Arc;
+
+use gridshift_grid::Encoding;
+use serde::{Deserialize, Serialize};
+
+pub use self::ops::TileOp;
+use self::{branches::Branches, tile_ops::WithTileOps};
+use crate::{
+    Computation, Exchange, ExchangeOptions, MinCount, OutputArray, Reduction, output_arrays,
+};
+
+/// One of a tile's arrays, and the number of the [grouping](gridshift_grid::Tile::grouping) that
+/// gives its shape.
+pub type TileArray = (OutputArray, usize);
+
+/// The exchange of a task, the operations on each tile after it, and the arrays that are written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// The aggregations of the elements, which all take the same number of arguments. With none,
+    /// the elements are gathered, and each argument is an array.
+    pub branches: Vec<Aggregation>,
+    /// The operations on the tile at its owner, in order.
+    pub tile_ops: Vec<TileOp>,
+    /// The numbers of the arrays that become files.
+    pub outputs: Vec<usize>,
+}
+
+/// Some reductions over one grouping. It makes their [`output_arrays`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregation {
+    /// The number of the tile's [grouping](gridshift_grid::Tile::grouping).
+    pub grouping: usize,
+    /// The reductions, which all take the same number of arguments. There is at least one.
+    pub reductions: Vec<Reduction>,
+    /// How many valid values a cell needs to have a result.
+    pub min_count: MinCount,
+}
+
+impl Aggregation {
+    fn arrays(&self, encoding: &Encoding) -> Vec<TileArray> {
+        let arrays = output_arrays(&self.reductions, encoding);
+        arrays.into_iter().map(|array| (array, self.grouping)).collect()
+    }
+
+    fn exchange(&self, encoding: &Encoding, options: ExchangeOptions) -> Arc<dyn Exchange> {
+        let computation = Computation::new(encoding, &self.reductions);
+        Computation { min_count: self.min_count, ..computation }.exchange(options)
+    }
+}
+
+impl Program {
+    /// A program that writes these `reductions` and their count, or with none, a rechunk.
+    pub fn new(reductions: Vec<Reduction>, min_count: MinCount) -> Self {
+        let any_encoding = Encoding::plain(gridshift_grid::Dtype::F64);
+        let outputs = (0..output_arrays(&reductions, &any_encoding).len()).collect();
+        let branch =
+            (!reductions.is_empty()).then_some(Aggregation { grouping: 0, reductions, min_count });
+        Self { branches: branch.into_iter().collect(), tile_ops: Vec::new(), outputs }
+    }
+
+    /// How many variables each input chunk holds, one after the other: two for a covariance.
+    pub fn arguments(&self) -> usize {
+        let reductions = self.branches.iter().flat_map(|branch| &branch.reductions);
+        reductions.map(|reduction| reduction.spec().inputs).max().unwrap_or(1)
+    }
+
+    /// All arrays of a tile, for elements of this `encoding`. Panics if the types of a map are wrong.
+    pub fn arrays(&self, encoding: &Encoding) -> Vec<TileArray> {
+        let mut arrays = self.exchanged_arrays(encoding);
+        for op in &self.tile_ops {
+            arrays.extend(op.bind(&arrays).arrays());
+        }
+        arrays
+    }
+
+    /// The arrays that become files.
+    pub fn outputs(&self, encoding: &Encoding) -> Vec<TileArray> {
+        let arrays = self.arrays(encoding);
+        self.outputs.iter().map(|&number| arrays[number]).collect()
+    }
+
+    /// The exchange that sends least within `options`, and whose receivers write the outputs.
+    pub fn exchange(&self, encoding: &Encoding, options: ExchangeOptions) -> Arc<dyn Exchange> {
+        let exchange = match &self.branches[..] {
+            [] => Computation::new(encoding, &[]).exchange(options),
+            [only] if only.grouping == 0 => only.exchange(encoding, options),
+            several => Arc::new(Branches::new(several, encoding, options)),
+        };
+        let arrays = self.exchanged_arrays(encoding);
+        if self.tile_ops.is_empty() && self.outputs.iter().copied().eq(0..arrays.len()) {
+            return exchange;
+        }
+        Arc::new(WithTileOps::new(exchange, arrays, self))
+    }
+
+    fn exchanged_arrays(&self, encoding: &Encoding) -> Vec<TileArray> {
+        if self.branches.is_empty() {
+            return vec![(OutputArray::holding(encoding), 0)];
+        }
+        self.branches.iter().flat_map(|branch| branch.arrays(encoding)).collect()
+    }
+}
