@@ -19,9 +19,13 @@ ifeq ($(CI),true)
 export PROPTEST_RNG_SEED := 7
 endif
 
-# zarr reads rectilinear grids only on Python 3.12 or newer, so those tests get an environment of
-# their own. uv takes such a Python from the PATH or from pyenv, and downloads one if it must.
+# The newest xarray and zarr need Python 3.12 or newer, so the tests that compare with them get an
+# environment of their own. uv takes such a Python from the PATH or from pyenv, or downloads one.
 RECENT := .tools/recent
+DIFFERENTIAL_TESTS := tests/api tests/formats tests/results
+# These run in both environments, since the Python package supports the older xarray and zarr too.
+COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py tests/formats/test_masks.py
+OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
 .PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes probes tools slurm chromium clang clean
@@ -48,9 +52,9 @@ test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace
 
 test-python: build .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
-	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not rectilinear'
+	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
 	$(call install-gridshift,$(RECENT))
-	$(RECENT)/bin/pytest -m rectilinear
+	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal $(DIFFERENTIAL_TESTS)
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
 # For users who read one source: make simulate SEEDS='7159 --shared-source'

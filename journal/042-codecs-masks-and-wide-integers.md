@@ -44,6 +44,10 @@ were rounded to float64 first. Quantiles are defined on float64 values, and stay
 
 ## Masks
 
+**Correction: the next two paragraphs describe a mistake.** Our first assumption was right. We copied a fault of
+xarray 2026.9, which 2026.12 has fixed, and so version 0.2.0 averaged fill values. A mask is now compared at the
+precision of the stored type, and a number given as text masks. See [071](071-conventions-before-peers.md).
+
 The rule is xarray's, quirks included. We had assumed that a mask is rounded to the array's type. It is
 not: xarray compares in float64, so `missing_value: 1e20` masks nothing in a float32 array.
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import textwrap
+import warnings
 from collections.abc import Iterable
 from typing import Any
 
@@ -69,6 +70,8 @@ class GridshiftBackend(BackendEntrypoint):
 
 def _check(location: str, partial: bool) -> None:
     report = engine.call("verify", location, "--quick")
+    for warning in report["warnings"]:
+        warnings.warn(f"{location}: {warning}", stacklevel=2)
     if report["complete"] or partial:
         return
     missing = [one["label"] for one in report["sub_shuffles"] if not one["published"]]

@@ -6,6 +6,7 @@ import warnings
 
 import numpy as np
 import pytest
+import xarray as xr
 import xxhash
 import zarr
 
@@ -154,10 +155,14 @@ def test_a_dest_in_another_format_is_refused_before_it_is_parsed(tmp_path, clust
     claim = dest / "__gridshift/claim.json"
     stored = json.loads(claim.read_text())
 
-    record = stored["record"] | {"result_format": 1}
+    assert not gridshift("verify", dest)["warnings"]
+    record = stored["record"] | {"result_format": 4}
     checksum = xxhash.xxh3_64_intdigest(json.dumps(record).encode())
     claim.write_text(json.dumps(stored | {"checksum": checksum, "record": record}))
-    assert "result format 1" in cluster.run(SOURCE, dest, *MEDIAN, status=2)["error"]
+    assert "result format 4" in cluster.run(SOURCE, dest, *MEDIAN, status=2)["error"]
+    assert "missing values as data" in gridshift("verify", dest)["warnings"][0]
+    with pytest.warns(UserWarning, match="0.2.0 or older"):
+        xr.open_dataset(dest, engine="gridshift")
 
     claim.write_text(json.dumps({"format": 999, "fields": "of the future"}))
     assert "record format 999" in cluster.run(SOURCE, dest, *MEDIAN, status=2)["error"]

@@ -246,7 +246,7 @@ def test_the_groups_layout_has_a_group_for_each_year(tmp_path, cluster):
     assert open_zarr(tmp_path / "out", group="2020")["t2m"].encoding["chunks"] == (366, 4, 5)
 
 
-@pytest.mark.rectilinear
+@pytest.mark.recent
 @pytest.mark.parametrize("period", ["year", "month"])
 def test_the_rectilinear_layout_is_one_array(tmp_path, cluster, period):
     source = write(weather(), tmp_path / "in", {"time": 31})

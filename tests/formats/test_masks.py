@@ -1,4 +1,4 @@
-"""Masks, fill values and packing, against xarray's reading of the same store."""
+"""Masks, fill values and packing, against the CF conventions and xarray's reading of the store."""
 
 import base64
 import os
@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
@@ -41,30 +42,98 @@ def store(path: Path, values: np.ndarray, attributes: dict, zarr_format=3, fill=
     return path
 
 
-def check(cluster, source: Path):
-    """A rechunk, that rechunk read as a source, and reductions all agree with xarray."""
+def check(cluster, source: Path, reference: Path | None = None):
+    """A rechunk, that rechunk read as a source, and reductions all agree with xarray's reading of
+    `reference`, which is the source unless xarray misreads that."""
     copy, again, reduced = (source.with_name(name) for name in ("copy", "again", "reduced"))
-    request = Request(reduce=("min", "max", "count"))
+    request, reference = Request(reduce=("min", "max", "count")), reference or source
     cluster.run(source, copy, "--chunks=time=all,lat=5")
     cluster.run(source, reduced, *request)
     cluster.run(copy, again, *request)
-    expected = open_zarr(source)["t2m"]
+    expected = open_zarr(reference)["t2m"]
     assert_same(
         open_zarr(copy)["t2m"], expected.astype("f8") if expected.dtype == "O" else expected, 0
     )
-    request.check(source, reduced)
-    request.check(source, again)
+    request.check(reference, reduced)
+    request.check(reference, again)
 
 
 @pytest.mark.parametrize(
-    "missing_value",
-    [np.inf, [-np.inf, 1.0, np.nan], "1", "Infinity", [1, "2"], True, 1e20, [1.0] * 100_000],
+    ("missing_value", "masked"),
+    [
+        (np.inf, [np.inf]),
+        ([-np.inf, 1.0, np.nan], [-np.inf, 1]),
+        ("1", [1]),
+        ("Infinity", [np.inf]),
+        ([1, "2"], [1, 2]),
+        ("none", []),
+        (True, [1]),
+        (1e20, [1e20]),
+        (10**20, [1e20]),
+        ("1.e+20", [1e20]),
+        (-99.9, [-99.9]),
+        (3.4028235e38, [np.finfo("f4").max]),
+        (1e39, []),
+        ([1.0] * 100_000, [1]),
+    ],
     ids=lambda value: repr(value)[:20],
 )
-def test_missing_value_masks_what_it_does_in_xarray(tmp_path, cluster, missing_value):
-    values = np.array([[1, 2, np.inf, -np.inf, 1e20]] * 3, "f4")
-    check(cluster, store(tmp_path / "in", values, {"missing_value": missing_value}))
+def test_missing_value_is_compared_as_it_is_stored(tmp_path, cluster, missing_value, masked):
+    values = np.array([[1, 2, np.inf, -np.inf, 1e20, -99.9, np.finfo("f4").max]] * 3, "f4")
+    with_nan = np.where(np.isin(values, np.array(masked, "f4")), np.nan, values)
+    source = store(tmp_path / "in", values, {"missing_value": missing_value})
+    check(cluster, source, store(tmp_path / "reference", with_nan, {}))
     assert gridshift("verify", tmp_path / "copy")["complete"]
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_fill_value_attribute_is_compared_as_it_is_stored(tmp_path, cluster, zarr_format):
+    values = np.array([[1, 1e20], [1e20, 1e20], [3, 5]], "f4")
+    fill = 1e20 if zarr_format == 2 else base64.b64encode(struct.pack("<d", 1e20)).decode()
+    source = store(tmp_path / "in", values, {"_FillValue": fill}, zarr_format, fill=np.nan)
+    check(cluster, source, store(tmp_path / "nan", np.where(values > 9, np.nan, values), {}))
+
+
+@pytest.mark.recent
+def test_the_reference_is_an_xarray_that_masks_at_the_stored_precision(tmp_path):
+    source = store(tmp_path / "in", np.full((2, 1), 1e20, "f4"), {"missing_value": 1e20})
+    assert open_zarr(source)["t2m"].isnull().all(), xr.__version__
+
+
+@pytest.mark.parametrize("reduce", [("mean",), ("quantile:0.9",), ("median", "min", "max", "sum")])
+@pytest.mark.parametrize(
+    ("dtype", "attributes", "least", "greatest"),
+    [
+        ("f4", {"valid_range": [-20.1, 50.1]}, -20.1, 50.1),
+        ("f8", {"valid_min": 0}, 0, 127),
+        ("i2", {"valid_max": 50, "scale_factor": -0.5}, -128, 50),
+        ("i8", {"valid_range": [-3, 2**63 - 1]}, -3, 127),
+        ("i1", {"valid_range": [10, -56], "_Unsigned": "True"}, 10, 200),
+    ],
+)
+def test_values_outside_the_valid_range_are_missing(
+    tmp_path, cluster, dtype, attributes, least, greatest, reduce
+):
+    values = np.random.default_rng(0).integers(-128, 128, (400, 37)).astype(dtype)
+    values[:2], values[:, 0] = np.array([[least], [greatest]]).astype(dtype), -100
+    viewed = values.view("u1") if "_Unsigned" in attributes else values
+    is_valid = (viewed >= viewed.dtype.type(least)) & (viewed <= viewed.dtype.type(greatest))
+    scaled = viewed.astype("f8") * attributes.get("scale_factor", 1)
+    reference = store(tmp_path / "reference", np.where(is_valid, scaled, np.nan), {})
+    request = Request(reduce=reduce)
+    cluster.run(store(tmp_path / "in", values, attributes), tmp_path / "out", *request)
+    request.check(reference, tmp_path / "out")
+
+
+def test_a_mask_of_wide_integers_spares_its_neighbours(tmp_path, cluster):
+    values = 2**60 + np.array([[0, 0], [1, 0], [256, 0]])
+    source = store(tmp_path / "in", values, {"_FillValue": 2**60})
+    cluster.run(source, tmp_path / "out", "--reduce=max", "--reduce=median")
+    result = open_zarr(tmp_path / "out")
+    assert result["t2m_count"].values.tolist() == [2, 0]
+    np.testing.assert_array_equal(result["t2m_max"], [2**60 + 256, np.nan])
+    rounded = cluster.run(source, tmp_path / "min", "--reduce=min", status=1)
+    assert "cannot be written exactly as float64" in rounded["error"]
 
 
 @pytest.mark.parametrize("fill", [False, True, None])
@@ -84,6 +153,11 @@ def test_the_fill_value_of_v2_bytes_that_are_read_as_signed_masks(tmp_path, clus
         ({"missing_value": list(range(100_000))}, "more than 256 values"),
         ({"missing_value": 0, "dtype": "bool"}, "would read as True"),
         ({"_FillValue": 2.5}, "has a fraction"),
+        ({"missing_value": "-99 (land)"}, "is not a number"),
+        ({"scale_factor": [1.0, 2.0]}, "is not one number"),
+        ({"valid_range": [185.0, 331.0], "scale_factor": 0.01}, "is given in floats"),
+        ({"valid_range": [5, 0]}, "is empty"),
+        ({"valid_range": [0, 5], "valid_max": 7}, "contradicts"),
     ],
 )
 def test_masks_that_are_refused(tmp_path, cluster, attributes, reason):
@@ -99,6 +173,9 @@ def masked_arrays(draw) -> tuple:
     row = np.concatenate(
         [np.array(SPECIAL).astype(dtype), np.array([limits.min, limits.max], dtype)]
     )
+    if dtype.kind in "iu" and dtype.itemsize == 8:
+        # xarray rounds these to float64 if they have a mask, so only such are drawn as that holds.
+        row &= ~np.array(2047, dtype) | (np.abs(row.astype("f8")) < 2**53) * np.array(2047, dtype)
     values = np.stack([row, row, np.random.default_rng(draw(st.integers(0, 9))).permutation(row)])
     element = st.sampled_from(row.tolist())
     number = element | st.sampled_from([*SPECIAL, float(limits.max)])
@@ -118,16 +195,48 @@ def masked_arrays(draw) -> tuple:
     return values, attributes, zarr_format, draw(st.none() | element)
 
 
+def spelled_for_xarray(dtype: np.dtype, attributes: dict) -> dict:
+    """The same masks, in the forms that xarray reads as the conventions mean them."""
+    has_rounding_fault = tuple(map(int, xr.__version__.split(".")[:2])) < (2026, 12)
+
+    def spelled(mask):
+        mask = literal(mask) if isinstance(mask, str) else mask
+        if dtype.kind == "f":
+            is_rounded = has_rounding_fault or isinstance(mask, int)
+            fits = is_rounded and np.isfinite(dtype.type(mask))
+            return dtype.type(mask).item() if fits else mask
+        viewed = {"true": "u", "false": "i"}.get(attributes.get("_Unsigned"), dtype.kind)
+        is_stored = mask % 1 == 0 and np.iinfo(dtype).min <= mask <= np.iinfo(dtype).max
+        return dtype.type(mask).view(f"{viewed}{dtype.itemsize}").item() if is_stored else mask
+
+    attributes = dict(attributes)
+    if "missing_value" in attributes:
+        masks = attributes["missing_value"]
+        is_list = isinstance(masks, list)
+        attributes["missing_value"] = list(map(spelled, masks)) if is_list else spelled(masks)
+    if dtype.kind == "f" and "_FillValue" in attributes:
+        (fill,) = struct.unpack("<d", base64.b64decode(attributes["_FillValue"]))
+        attributes["_FillValue"] = base64.b64encode(struct.pack("<d", spelled(fill))).decode()
+    return attributes
+
+
+def literal(text: str) -> int | float:
+    return int(text) if text.lstrip("-").isdigit() else float(text)
+
+
 @settings(max_examples=EXAMPLES)
 @given(array=masked_arrays())
 def test_any_mask_and_packing(cluster, array):
+    values, attributes, *rest = array
     with tempfile.TemporaryDirectory() as home:
         source = store(Path(home, "in"), *array)
+        spelled = spelled_for_xarray(values.dtype, attributes)
+        reference = store(Path(home, "reference"), values, spelled, *rest)
         try:
-            decoded = open_zarr(source)["t2m"].values
+            decoded = open_zarr(reference)["t2m"].values
         except (ValueError, OverflowError, KeyError):
             reject()  # xarray itself cannot read it.
-        if decoded.dtype == "f2" and {"scale_factor", "add_offset"} & array[1].keys():
+        if decoded.dtype == "f2" and {"scale_factor", "add_offset"} & attributes.keys():
             assert "half precision" in cluster.run(source, Path(home, "out"), status=2)["error"]
         else:
-            check(cluster, source)
+            check(cluster, source, reference)

@@ -60,7 +60,7 @@ def test_unequal_years_are_groups(cluster, archive, dest):
             xr.testing.assert_identical(group["t2m"], expected)
 
 
-@pytest.mark.rectilinear
+@pytest.mark.recent
 def test_unequal_years_on_a_rectilinear_grid(cluster, archive, dest):
     cluster.run(archive, dest, "--var=t2m", "--chunks=time=year,lat=4", "--layout=rectilinear")
     with zarr.config.set({"array.rectilinear_chunks": True}):

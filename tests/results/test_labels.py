@@ -131,6 +131,38 @@ def test_dates_whose_absence_xarray_would_read_as_a_date_are_refused(cluster, tm
     assert open_zarr(tmp_path / "out")["onset"].isnull().values.tolist() == [False, True]
 
 
+@pytest.mark.parametrize(
+    ("units", "value", "status"),
+    [
+        ("days since 2300-01-01", 10, 2),
+        ("days since 1600-01-01", 150_000, 2),
+        ("d since 2000-01-01", 10, 2),
+        ("days since 2000-01-01", 100_000, 1),
+        ("days since 1700-01-01", -10_000, 1),
+        ("days since 1700-01-01", 110_000, 1),
+        ("days since 2000-01-01", 95_000, 0),
+        ("days since 1700-01-01", -8_000, 0),
+    ],
+)
+def test_an_empty_mean_of_far_dates_is_never_a_date(cluster, tmp_path, dest, units, value, status):
+    attrs = {"units": units, "calendar": "proleptic_gregorian"}
+    days = xr.Dataset({"onset": (("time", "x"), [[value, np.nan]] * 2, attrs)})
+    request = ("--reduce=mean", "--over=time")
+    outcome = cluster.run(write(days, tmp_path / "in", {}), dest, *request, status=status)
+    if status:
+        assert "xarray would read" in outcome["error"]
+    else:
+        for result in open_zarr(dest), gridshift.open(dest):
+            assert result["onset"].isnull().values.tolist() == [False, True]
+
+
+def test_a_calendar_of_month_lengths_is_refused(cluster, tmp_path, dest):
+    attrs = {"units": "days since 2000-01-01", "month_lengths": [34, 31, 32, 30] * 3}
+    source = write(numbered("time", np.arange(48), attrs), tmp_path / "in", {})
+    refusal = cluster.run(source, dest, "--by=month", "--reduce=mean", status=2)
+    assert "month_lengths" in refusal["error"]
+
+
 @pytest.mark.parametrize("step", ["h", "D"])
 def test_a_date_keeps_its_dimension_if_the_source_is_finer(cluster, tmp_path, dest, step):
     stored = numbered("time", pd.date_range(end="2020-01-01", periods=3, freq=step))

@@ -72,6 +72,14 @@ pub(crate) fn infinity(value: &Value) -> Option<f64> {
     value["float"].as_str()?.parse().ok().filter(|it: &f64| it.is_infinite())
 }
 
+/// The value that stands for `number` in a `missing_value`.
+pub(crate) fn mask(number: f64) -> Value {
+    if number.is_finite() {
+        return number.into();
+    }
+    serde_json::json!({ "float": if number > 0.0 { "Infinity" } else { "-Infinity" } })
+}
+
 /// The text of a document. An infinite `missing_value` is written as `1e999`, which is valid JSON,
 /// and which Python and JavaScript read as infinity.
 pub(crate) fn to_text(document: &Value) -> String {

@@ -39,8 +39,8 @@ pub enum Error {
     /// An integer answer does not fit the result's type. No other node would do better.
     #[error(
         "the {op} {value} cannot be written exactly as {dtype}. The extremes of integers are \
-         float64 if the result needs NaN: select a range with no empty period, and give no \
-         --min-count"
+         float64 if the result needs NaN: if the variable has no mask, select a range with no empty \
+         period, and give no --min-count"
     )]
     Inexact {
         /// The reduction's name.
@@ -56,6 +56,16 @@ pub enum Error {
          division by zero. Convert the operands to floats first"
     )]
     IntegerRange,
+    /// A date in a result of floats is one that only cftime can decode (journal 071).
+    #[error(
+        "a {op} is a date that NumPy's nanoseconds cannot hold, such as one after 2261, and beside \
+         it xarray would read an empty cell as a date. Leave the variable out, or store it as a \
+         duration"
+    )]
+    DateOutOfRange {
+        /// The reduction's name.
+        op: &'static str,
+    },
     /// The exchange cannot compact this tile, or not into the space given.
     #[error("the tile's blocks cannot be compacted into the space given")]
     CannotCompact,

@@ -92,25 +92,28 @@ pub(crate) fn of_array<'a>(
     attributes
 }
 
-/// Refuses an `output` that would hold dates as floats, in a calendar that xarray decodes with
-/// cftime. That decodes the NaN of a cell without values as the epoch, which is a plausible date.
+/// Refuses an `output` that would hold dates as floats, in units or a calendar that xarray decodes
+/// with cftime. That decodes the NaN of a cell without values as the epoch, which is a plausible date.
 pub(crate) fn check_empty_dates_are_visible(
     source: &Attributes,
     stage: &Stage,
     output: OutputArray,
 ) -> Result<(), InvalidRequest> {
     let text = |key: &str| source.get(key).and_then(Value::as_str);
-    let calendar = text("calendar").unwrap_or("standard").to_lowercase();
-    let needs_cftime = text("units").is_some_and(|units| units.contains(" since "))
-        && !["standard", "gregorian", "proleptic_gregorian"].contains(&calendar.as_str());
+    let (units, calendar) =
+        (text("units").unwrap_or_default(), text("calendar").unwrap_or("standard"));
+    let epoch = units.split_once(" since ").map(|(_, epoch)| epoch.trim_start_matches([' ', '-']));
+    let needs_cftime = epoch
+        .is_some_and(|epoch| epoch.starts_with(|first: char| first.is_ascii_digit()))
+        && stage.encoding.date_range.is_none();
     let asked = stage.branch().reductions.iter().find(|it| it.name() == output.suffix);
-    let keeps_units = asked
-        .is_some_and(|it| matches!(it.spec().result, ResultType::Float | ResultType::InputValue));
+    let keeps_units = asked.is_some_and(|reduction| reduction.spec().result.keeps_units());
     if !(needs_cftime && keeps_units && output.dtype == Dtype::F64) {
         return Ok(());
     }
     let problem = format!(
-        "holds dates in the {calendar} calendar, in which xarray would read a missing {} as a date",
+        "holds dates in the {calendar} calendar, as {units}, and xarray would read a missing {} \
+         of those as a date",
         output.suffix
     );
     Err(InvalidRequest::variable(&stage.name, problem, "leave it out, or store it as a duration"))

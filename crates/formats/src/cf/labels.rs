@@ -72,6 +72,10 @@ fn numeric(
             return Err(InvalidRequest::Times { units: units.into(), problem });
         }
     };
+    if coordinate.attributes.contains_key("month_lengths") {
+        let problem = "`month_lengths` defines a calendar of their own".into();
+        return Err(InvalidRequest::Times { units: units.into(), problem });
+    }
     Times::decode(raw, units, text("calendar").unwrap_or("standard")).map(Labels::Times)
 }
 

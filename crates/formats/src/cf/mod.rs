@@ -1,6 +1,7 @@
-//! The CF conventions, as xarray applies them: <https://cfconventions.org/cf-conventions/cf-conventions.html>.
+//! The CF conventions: <https://cfconventions.org/cf-conventions/cf-conventions.html>.
 
 pub(crate) mod attributes;
 pub(crate) mod decode;
 pub(crate) mod labels;
+pub(crate) mod mask;
 pub(crate) mod scalar;

@@ -59,34 +59,54 @@ impl StoredNumber {
         }
     }
 
-    /// The elements of `dtype` that compare equal to this: none for NaN, two for a float's zero.
-    /// xarray compares them as `float64`, so 1e20 does not equal the `float32` that is nearest.
+    /// Whether both are exactly the same number.
     #[expect(clippy::float_cmp, reason = "a mask is an exact value")]
-    pub fn equals_in(self, dtype: Dtype) -> Vec<u64> {
-        if dtype.is_float() && self.float() == 0.0 {
-            return vec![0, 1 << (8 * dtype.bytes() - 1)];
-        }
-        // As a float, the greatest 64-bit integer is one more than its type holds.
-        let one_less = Self::Integer((self.float() as i128).saturating_sub(1));
-        let nearest = [self, one_less].map(|it| it.to_bits(dtype)).into_iter();
-        nearest.filter(|&bits| Self::of(dtype, bits).float() == self.float()).take(1).collect()
+    pub fn equals(self, other: Self) -> bool {
+        let whole = |number| match number {
+            Self::Integer(value) => value,
+            Self::Float(value) => value as i128,
+        };
+        self.float() == other.float() && whole(self) == whole(other)
     }
 
-    /// Parses a JSON number or boolean.
+    /// The elements of `dtype` that a writer stores for this number: none for NaN or for a number
+    /// out of range, and two for a float's zero. Floats are rounded, so 1e20 finds a `float32`.
+    pub fn equals_in(self, dtype: Dtype) -> Vec<u64> {
+        let (value, stored) = (self.float(), self.cast(dtype));
+        if dtype.is_float() && value == 0.0 {
+            return vec![0, 1 << (8 * dtype.bytes() - 1)];
+        }
+        if dtype.is_float() {
+            let fits = !value.is_nan() && stored.float().is_finite() == value.is_finite();
+            return Vec::from_iter(fits.then(|| self.to_bits(dtype)));
+        }
+        if stored.equals(self) {
+            return vec![self.to_bits(dtype)];
+        }
+        // As a float, the greatest 64-bit integer is one more than its type holds.
+        let one_less = Self::Integer((value as i128).saturating_sub(1)).cast(dtype);
+        let is_greatest =
+            matches!(self, Self::Float(_)) && Self::Float(one_less.float()).equals(self);
+        Vec::from_iter(is_greatest.then(|| one_less.to_bits(dtype)))
+    }
+
+    /// Parses a JSON number or boolean, or a number in a string.
     pub fn parse(value: &Value) -> Option<Self> {
         match value {
             Value::Number(number) => {
                 number.as_i128().map(Self::Integer).or(number.as_f64().map(Self::Float))
             }
             Value::Bool(truth) => Some(Self::Integer((*truth).into())),
+            Value::String(text) => Self::parse_text(text.trim()),
             _ => json::infinity(value).map(Self::Float),
         }
     }
 
-    /// Parses a float in a string: in base64, as xarray writes `_FillValue`, or in decimal.
-    pub fn parse_text(text: &str) -> Option<Self> {
+    /// Parses a number in decimal, or a float in base64, as xarray writes `_FillValue`.
+    fn parse_text(text: &str) -> Option<Self> {
         let packed = || BASE64_STANDARD.decode(text).ok()?.try_into().ok();
-        packed().map(f64::from_le_bytes).or(text.parse().ok()).map(Self::Float)
+        let float = || packed().map(f64::from_le_bytes).or(text.parse().ok());
+        text.parse().ok().map(Self::Integer).or_else(|| float().map(Self::Float))
     }
 }
 

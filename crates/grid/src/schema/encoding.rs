@@ -52,7 +52,7 @@ impl Dtype {
     }
 }
 
-/// How stored bits become values, exactly as xarray masks and scales them.
+/// How stored bits become values: the CF conventions' masks and packing.
 ///
 /// Bits are those of one stored element, zero-extended: an `int16` of -1 is `0xffff`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +63,10 @@ pub struct Encoding {
     pub fill: u64,
     /// The bits of `_FillValue` and `missing_value`.
     pub missing: Vec<u64>,
+    /// CF `valid_min`: a stored number below this is missing.
+    pub valid_min: Option<f64>,
+    /// CF `valid_max`: a stored number above this is missing.
+    pub valid_max: Option<f64>,
     /// CF `scale_factor`.
     pub scale: Option<f64>,
     /// CF `add_offset`.
@@ -77,6 +81,9 @@ pub struct Encoding {
     /// Whether the values, which are 0 and 1, are booleans in xarray. Only computed arrays are.
     #[serde(default)]
     pub is_boolean: bool,
+    /// For dates, the least and the greatest value that NumPy's `datetime64[ns]` holds. Beside a
+    /// value beyond these, xarray reads NaN as a date, so a result of floats must have none.
+    pub date_range: Option<[f64; 2]>,
 }
 
 impl Encoding {
@@ -89,18 +96,19 @@ impl Encoding {
             _ => 0,
         };
         let extreme_type = if dtype.is_wide_integer() { dtype } else { Dtype::F64 };
-        let (missing, decoded) = (Vec::new(), dtype);
-        let (scale, offset, unsigned) = (None, None, None);
         Self {
             dtype,
             fill,
-            missing,
-            scale,
-            offset,
-            decoded,
-            unsigned,
+            missing: Vec::new(),
+            valid_min: None,
+            valid_max: None,
+            scale: None,
+            offset: None,
+            decoded: dtype,
+            unsigned: None,
             extreme_type,
             is_boolean: false,
+            date_range: None,
         }
     }
 }

@@ -87,6 +87,17 @@ impl Times {
         Ok(times)
     }
 
+    /// The least and the greatest number in these `units` that xarray decodes to `datetime64[ns]`
+    /// without cftime, if there are any.
+    pub fn datetime64_range(units: &str, calendar: &str) -> Option<[f64; 2]> {
+        let times = Self::decode(RawTimes::Ints(Vec::new()), units, calendar).ok()?;
+        let epoch = times.epoch - times.start_of(Period::Year, 1970);
+        // xarray first rounds the numbers to whole units, so a day is left spare.
+        let limit = CalendarNanos::from(i64::MAX) - DAY;
+        let ends = [-limit - epoch.min(0), limit - epoch.max(0)];
+        times.is_datetime64.then(|| ends.map(|nanos| nanos as f64 / times.unit as f64))
+    }
+
     /// The number of times.
     pub fn count(&self) -> u64 {
         self.raw.count()

@@ -78,9 +78,10 @@ impl Packing {
 }
 
 impl Presummer {
-    /// `None` for encodings other than unscaled `f32` and 16-bit integers.
+    /// `None` for encodings other than unscaled `f32` and 16-bit integers, or with a valid range.
     pub fn new(decoder: &ValueDecoder) -> Option<Self> {
         let packing = match decoder.dtype {
+            _ if decoder.exclusion.is_some() => return None,
             Dtype::F32 if !decoder.is_scaled() => None,
             Dtype::I16 | Dtype::U16 => Some(Packing::of(decoder)?),
             _ => return None,

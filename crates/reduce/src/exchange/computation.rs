@@ -57,6 +57,10 @@ impl<'a> Computation<'a> {
         let outputs = Outputs {
             arrays: output_arrays(self.reductions, self.encoding),
             min_count: self.min_count,
+            date_ranges: (self.reductions.iter())
+                .filter(|reduction| reduction.spec().result.keeps_units())
+                .filter_map(|reduction| Some((reduction.name(), self.encoding.date_range?)))
+                .collect(),
         };
         if self.reductions.is_empty() {
             return Arc::new(Gather::new(self.decoder(false), outputs));

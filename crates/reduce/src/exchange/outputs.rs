@@ -10,6 +10,8 @@ use crate::{
 pub(crate) struct Outputs {
     pub arrays: Vec<OutputArray>,
     pub min_count: MinCount,
+    /// The suffixes of the arrays that hold dates, each with the least and the greatest allowed.
+    pub date_ranges: Vec<(&'static str, [f64; 2])>,
 }
 
 impl Outputs {
@@ -35,6 +37,9 @@ impl Outputs {
         let mut writer = ResultWriter::new(cells, &self.arrays, out);
         let elements = reduce(&mut writer)?;
         writer.apply_min_count(self.min_count);
+        for &(suffix, range) in &self.date_ranges {
+            writer.check_dates(suffix, range)?;
+        }
         Ok(TileCounts { elements, valid: writer.valid })
     }
 }

@@ -74,6 +74,20 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         }
     }
 
+    /// Fails if the array `suffix` holds floats, and one lies outside `least..=greatest`.
+    pub fn check_dates(&self, suffix: &str, [least, greatest]: [f64; 2]) -> Result<(), Error> {
+        for (array, chunk) in self.arrays.iter().zip(self.chunks.iter()) {
+            let mut values = chunk.as_chunks().0.iter().map(|&bytes| f64::from_ne_bytes(bytes));
+            if array.suffix == suffix
+                && array.dtype == Dtype::F64
+                && values.any(|value| value < least || value > greatest)
+            {
+                return Err(Error::DateOutOfRange { op: array.suffix });
+            }
+        }
+        Ok(())
+    }
+
     fn slot(&mut self, array: usize, layer: usize, cell: usize) -> &mut [u8; 8] {
         let index = layer * self.cells.chunk_len + self.cells.chunk_index(cell);
         &mut self.chunks[array].as_chunks_mut().0[index]

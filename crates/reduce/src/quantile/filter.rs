@@ -88,17 +88,22 @@ fn filter<T: Stored>(
     let masked: SmallVec<[T::Key; 4]> = decoder.masked_keys().collect();
     let mut filter = BoundsFilter { flip: decoder.flip(), masked: &masked, out, seen: 0, kept: 0 };
     let mut spare = ([T::zeroed(); RUN], [T::Key::zeroed(); RUN], [T::Key::zeroed(); RUN]);
+    let mut widened = (Vec::new(), Vec::new());
     inputs.for_each_plane(size_of::<T>(), |plane| {
         vectorised!(decoder.isa, |simd| plane.for_each_run(
             #[inline(always)]
             |run| {
                 let elements = elements_of(&run, &mut spare.0);
                 let lower_bounds = bounds_of(&run, bounds.lower, &mut spare.1);
+                let lower_bounds =
+                    widen(decoder, elements, lower_bounds, T::Key::MISSING, &mut widened.0);
                 let padded = PaddedRun { len: run.len, elements, lower_bounds, upper_bounds: &[] };
                 if bounds.upper.is_empty() {
                     filter.filter_run::<T, false>(simd, &padded);
                 } else {
                     let upper_bounds = bounds_of(&run, bounds.upper, &mut spare.2);
+                    let upper_bounds =
+                        widen(decoder, elements, upper_bounds, T::Key::MAX, &mut widened.1);
                     filter.filter_run::<T, true>(simd, &PaddedRun { upper_bounds, ..padded });
                 }
             },
@@ -156,6 +161,23 @@ impl<K: SortKey> BoundsFilter<'_, K> {
         self.kept += (work_bytes - out.len()) / size_of::<T>() - surplus.count_ones() as usize;
         self.seen += padded.len;
     }
+}
+
+/// `bounds`, but with `no_bound` for each of `elements` that the decoder's exclusion masks. So the
+/// filter keeps those elements, as it keeps all that are missing.
+#[inline(always)]
+fn widen<'a, K: SortKey>(
+    decoder: &ValueDecoder,
+    elements: &[u8],
+    bounds: &'a [u8],
+    no_bound: K,
+    widened: &'a mut Vec<K>,
+) -> &'a [u8] {
+    let Some(exclusion) = &decoder.exclusion else { return bounds };
+    widened.clear();
+    widened.extend(unaligned::<K>(bounds));
+    exclusion.mark(elements, widened, no_bound);
+    cast_slice(widened)
 }
 
 #[inline(always)]

@@ -59,6 +59,13 @@ pub enum ResultType {
     ValidCount,
 }
 
+impl ResultType {
+    /// Whether the result is in the units of the input.
+    pub fn keeps_units(self) -> bool {
+        matches!(self, Self::Float | Self::InputValue)
+    }
+}
+
 /// How a reduction is computed, and so which exchange moves its data.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Algorithm {

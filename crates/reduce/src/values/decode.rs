@@ -1,4 +1,4 @@
-//! From stored bits to values and sort keys, masked and scaled as xarray does.
+//! From stored bits to values and sort keys, masked and scaled.
 //!
 //! Scaling never changes the order of two elements, except that a negative scale reverses it. So
 //! quantiles are selected among keys of the *stored* elements, and only the results are scaled.
@@ -8,7 +8,10 @@ use num_traits::AsPrimitive;
 
 use crate::{
     simd::{InstructionSet, LANES, Lanes, vectorised},
-    values::key::{SortKey, Stored, mask, unaligned},
+    values::{
+        exclusion::Exclusion,
+        key::{SortKey, Stored, mask, unaligned},
+    },
 };
 
 /// Evaluates `$body` with `$T` as the Rust type of a [`Dtype`].
@@ -62,8 +65,10 @@ pub(crate) struct ValueDecoder {
     pub dtype: Dtype,
     /// The type that xarray decodes to, and so scales in.
     pub decoded: Dtype,
-    /// Masked elements. xarray compares them as floats, so a zero is here with both signs.
+    /// Masked elements that are compared as floats. A zero is here with both signs.
     pub missing: Vec<f64>,
+    /// The other masks, if there are any.
+    pub exclusion: Option<Exclusion>,
     pub scale: Option<f64>,
     pub offset: Option<f64>,
     /// Whether greater keys stand for smaller stored elements.
@@ -75,7 +80,7 @@ impl ValueDecoder {
     pub fn new(encoding: &Encoding, descending: bool) -> Self {
         let dtype = encoding.dtype.with_unsigned(encoding.unsigned);
         let mut missing = Vec::new();
-        for &bits in &encoding.missing {
+        for &bits in encoding.missing.iter().filter(|_| !dtype.is_wide_integer()) {
             let element = element_of(dtype, bits);
             if !element.is_nan() && !missing.contains(&element) {
                 missing.push(element);
@@ -87,6 +92,7 @@ impl ValueDecoder {
             dtype,
             decoded: encoding.decoded,
             missing,
+            exclusion: Exclusion::new(encoding),
             scale: encoding.scale,
             offset: encoding.offset,
             flipped: descending != encoding.scale.is_some_and(|scale| scale < 0.0),
@@ -128,6 +134,9 @@ impl ValueDecoder {
                 mask(&mut keys[done..], masked);
             }
         }));
+        if let Some(exclusion) = &self.exclusion {
+            exclusion.mark(stored, keys, K::MISSING);
+        }
     }
 
     /// The scaled value that a sort key stands for.
@@ -150,6 +159,9 @@ impl ValueDecoder {
             }
             self.scale(values);
         }));
+        if let Some(exclusion) = &self.exclusion {
+            exclusion.mark(stored, values, f64::NAN);
+        }
     }
 
     /// Whether values are 64-bit integers, and so have [`residues`](Self::residues).
@@ -184,6 +196,15 @@ impl ValueDecoder {
     fn count<K: SortKey>(&self, stored: &[u8]) -> u64 {
         // A vector holds twice as many 32-bit counters, and a step this long cannot overflow one.
         const STEP_BYTES: usize = 1 << 16;
+        if self.exclusion.is_some() {
+            let mut keys = [K::MISSING; 512];
+            let count_step = |step: &[u8]| {
+                let keys = &mut keys[..step.len() / self.element_bytes()];
+                self.keys(step, keys);
+                keys.iter().filter(|&&key| key != K::MISSING).count() as u64
+            };
+            return stored.chunks(512 * self.element_bytes()).map(count_step).sum();
+        }
         let mut invalid = 0;
         with_type!(self.dtype, T => vectorised!(self.isa, |_simd| {
             for step in stored.chunks(STEP_BYTES) {

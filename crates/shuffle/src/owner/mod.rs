@@ -259,7 +259,8 @@ impl Owner {
             }
             ShardError::Exchange(
                 error @ (gridshift_reduce::Error::Inexact { .. }
-                | gridshift_reduce::Error::IntegerRange),
+                | gridshift_reduce::Error::IntegerRange
+                | gridshift_reduce::Error::DateOutOfRange { .. }),
             ) => {
                 context.report_state.fail(MemberError { message: error.to_string(), local: false });
             }

@@ -30,7 +30,7 @@ const CONTENTS_TOLERANCE_BYTES: u64 = 64;
 
 /// Raise this with any change that alters the bytes of a result. A DEST that was begun in another
 /// format is not resumed, and a cached result in another format is not reused.
-pub const RESULT_FORMAT: u32 = 4;
+pub const RESULT_FORMAT: u32 = 5;
 
 /// A job's right to write to a DEST: its fencing token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ pub struct ResultMetadata {
 pub(super) struct ClaimRecord {
     pub id: u64,
     /// The [`RESULT_FORMAT`] of the engine that began the result.
-    result_format: u32,
+    pub result_format: u32,
     request_hash: u128,
     pub description: String,
 }

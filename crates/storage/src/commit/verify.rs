@@ -18,6 +18,13 @@ use crate::{Error, Result, commit::client::CONCURRENT_COMMIT_REQUESTS};
 /// The most labels or keys that one line of a printed report names.
 const MAX_LISTED: usize = 10;
 
+/// Results of an earlier format may have counted missing values as data (journal 071).
+const FIRST_FORMAT_WITH_CF_MASKS: u32 = 5;
+const OLD_MASKS_WARNING: &str = "Gridshift 0.2.0 or older wrote this result, and may have reduced \
+    missing values as data: a float32 mask such as 1e20, a mask given as text, or values outside a \
+    valid range. If the source has those, run the request again into a new DEST. See \
+    docs/wrong-answers.md.";
+
 /// What [`Destination::verify`] found.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct VerifyReport {
@@ -38,6 +45,8 @@ pub struct VerifyReport {
     pub files: u64,
     /// The elements that the manifests account for.
     pub counts: Counts,
+    /// Reasons to doubt the values, even if every file is as it was committed.
+    pub warnings: Vec<&'static str>,
 }
 
 /// The state of one sub-shuffle.
@@ -134,6 +143,7 @@ impl Destination {
         let missing: Vec<_> =
             sub_shuffles.iter().filter(|s| !s.committed).map(|s| s.label.clone()).collect();
         let complete = missing.is_empty() && problems.is_empty();
+        let has_old_masks = claim_record.result_format < FIRST_FORMAT_WITH_CF_MASKS;
         let description = claim_record.description;
         Ok(VerifyReport {
             complete,
@@ -144,6 +154,7 @@ impl Destination {
             problems,
             files,
             counts,
+            warnings: Vec::from_iter(has_old_masks.then_some(OLD_MASKS_WARNING)),
         })
     }
 
@@ -214,6 +225,9 @@ impl fmt::Display for VerifyReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (all, files) = (self.sub_shuffles.len(), self.files);
         let state = if self.complete { "complete" } else { "incomplete" };
+        for warning in &self.warnings {
+            writeln!(f, "warning: {warning}")?;
+        }
         write!(f, "{state}: {} of {all} sub-shuffles are committed", all - self.missing.len())?;
         if self.complete {
             let compared = if self.deep { "checksums" } else { "lengths" };

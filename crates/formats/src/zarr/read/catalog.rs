@@ -277,9 +277,11 @@ impl GroupMember {
             let stored = StoredCoordinate { array, fingerprint };
             return Ok(Self::Coordinate(Box::new((coordinate, stored))));
         }
-        let Some(encoding) = encoding else {
+        let Some(mut encoding) = encoding else {
             return Ok(Self::Unsupported(format!("its type is {}", array.data_type())));
         };
+        // Not for coordinates, in which the conventions allow no missing values.
+        crate::cf::mask::add_valid_range(&mut encoding, &attributes).map_err(unsupported)?;
         let chunks = ChunkLayout::of(&array).map_err(unsupported)?.chunks;
         let mut descriptor = ZarrArray::new(location, folder, array.metadata());
         descriptor.fingerprint.variable = Some(fingerprint);

@@ -170,5 +170,7 @@ fn meaning_hash(array: &ArrayDescription, shape: &[u64]) -> u64 {
         metadata["chunk_grid"] = json!(grid_cuts(&grid, shape));
     }
     let attributes = decode::DECODING_ATTRIBUTES.map(|key| array.attributes.get(key));
-    xxh3_64(json!([metadata, array.dims, attributes]).to_string().as_bytes())
+    let valid_range =
+        ["valid_range", "valid_min", "valid_max"].map(|key| array.attributes.get(key));
+    xxh3_64(json!([metadata, array.dims, attributes, valid_range]).to_string().as_bytes())
 }

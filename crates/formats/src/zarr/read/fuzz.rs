@@ -32,7 +32,7 @@ fn variables() -> [Spec; 4] {
         Spec("<i2", json!("int16"), json!(-1), packed),
         Spec(">f4", json!("float32"), json!("NaN"), masked),
         Spec("|b1", json!("bool"), json!(false), json!({ "cell_methods": "time: mean" })),
-        Spec("<u8", json!("uint64"), json!(0), json!({ "units": "days since 1-1-1" })),
+        Spec("<u8", json!("uint64"), json!(0), json!({ "units": "days since 1900-1-1" })),
     ]
 }
 

@@ -29,7 +29,7 @@ ENCODINGS = [
     ("i2", {"_Unsigned": "true", "_FillValue": -1, "add_offset": 0.1}),
     ("u1", {"_Unsigned": "false"}),
     ("i4", {"scale_factor": 1e-7, "_FillValue": 0}),
-    ("i8", {"_FillValue": -(2**63) + 2}),
+    ("i8", {"_FillValue": -(2**63)}),
     ("f4", {"_FillValue": 0.0}),
     ("f4", {"scale_factor": np.float32(0.1), "missing_value": 100.0}),
     ("f8", {"scale_factor": 0.1, "add_offset": 1 / 3}),

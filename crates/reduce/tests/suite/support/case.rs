@@ -159,6 +159,8 @@ pub fn encoding(rng: &mut StdRng) -> Encoding {
         encoding.scale = *[None, Some(0.0123), Some(-7.5)].choose(rng).unwrap();
         encoding.offset = *[None, Some(273.15)].choose(rng).unwrap();
         encoding.unsigned = (dtype == I16 && rng.random()).then_some(true);
+        encoding.valid_min = *[None, None, Some(-1.0), Some(260.0)].choose(rng).unwrap();
+        encoding.valid_max = *[None, None, Some(300.0)].choose(rng).unwrap();
     }
     encoding
 }

@@ -36,7 +36,10 @@ fn stored(bits: u64, encoding: &Encoding) -> (f64, Option<i128>) {
 
 fn decode(bits: u64, encoding: &Encoding) -> Option<Value> {
     let (mut value, integer) = stored(bits, encoding);
-    if value.is_nan() || encoding.missing.iter().any(|&masked| stored(masked, encoding).0 == value)
+    if value.is_nan()
+        || encoding.missing.iter().any(|&masked| stored(masked, encoding) == (value, integer))
+        || encoding.valid_min.is_some_and(|least| value < least)
+        || encoding.valid_max.is_some_and(|greatest| value > greatest)
     {
         return None;
     }
