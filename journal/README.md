@@ -77,3 +77,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
 - [100](100-few-settings.md) A few settings, passed in
 - [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
+- [074](074-racily-clean-files.md) Files whose bytes change under one timestamp

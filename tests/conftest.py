@@ -13,6 +13,10 @@ pytest_plugins = ["support.budgeted"]
 
 IN_CI = os.environ.get("CI") == "true"
 
+# Tests write an archive, close it, and at once count what is read of it. Their nodes are told that
+# it is at rest. `test_recent_files.py`, the promises on files, and all local runs keep the default.
+Cluster.settle_time = "0s"
+
 settings.register_profile(
     "gridshift",
     deadline=None,

@@ -18,7 +18,8 @@ from support.faults.network import Machine, Network
 from support.watch import files, is_cached_chunk
 
 NODE_OPTIONS = ("--threads=1", "--memory=96MiB", "--scratch-budget=32MiB")
-LOCAL_CACHE = "--local-cache=8MiB"
+# The sources have only just been written, and are replaced by renaming.
+LOCAL_CACHE = ("--local-cache=8MiB", "--settle-time=0s")
 LINK_MBIT_S = 300
 # How long a fault lasts: from well below the failure detector's timeout to well above it.
 LASTS_S = (2, 8)
@@ -35,7 +36,7 @@ class Testbed(contextlib.AbstractContextManager):
     """A cluster with one node on each simulated machine, each with a disk of its own."""
 
     def __init__(self, home: Path, cluster: str, network: Network, local_cache=False):
-        self._cache_options = (LOCAL_CACHE,) if local_cache else ()
+        self._cache_options = LOCAL_CACHE if local_cache else ()
         self.cluster = cluster
         self.network = network
         self.hosts: list[Host] = []

@@ -316,7 +316,7 @@ def test_up_passes_the_option_on_and_a_smaller_cache_sheds_old_files(tmp_path):
 
     def hits(dest: str, size) -> int:
         options = (f"--scratch={tmp_path}/scratch", f"--local-cache={size}", "--memory=256MiB")
-        gridshift("up", folder, "--nodes=2", "--cache=0", *options)
+        gridshift("up", folder, "--nodes=2", "--cache=0", "--settle-time=0s", *options)
         try:
             outcome = gridshift("run", source, tmp_path / dest, "--cluster", folder, *P90)
             wait_until(lambda: files() in (DAYS, 200), "the writes")

@@ -13,6 +13,9 @@ from support.watch import files, wait_until
 class Cluster(contextlib.AbstractContextManager):
     """Keeps its logs and scratch under `home`, and its CLUSTER folder too unless given one."""
 
+    settle_time: str | None = None
+    """The `--settle-time` of nodes that are not given one. `None` leaves it to Gridshift."""
+
     def __init__(self, home: Path, location=None, env=None, client_wrapper=()):
         self.home = home
         self.location = location or home / "cluster"
@@ -33,6 +36,8 @@ class Cluster(contextlib.AbstractContextManager):
         given = {str(option).split("=")[0] for option in options}
         defaults = {"--memory": "512MiB", "--threads": 2, "--scratch": self.scratch}
         defaults["--cache"] = 0  # With a cache, the second of two equal jobs would test nothing.
+        if self.settle_time:
+            defaults["--settle-time"] = self.settle_time
         options += tuple(f"{name}={value}" for name, value in defaults.items() if name not in given)
         with (self.home / f"node-{len(self.nodes)}.log").open("w") as log:
             node = start(

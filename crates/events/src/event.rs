@@ -116,6 +116,15 @@ define_events! {
         nodes: usize,
     } => DEBUG, "copy_started", "a sub-shuffle is being copied from the cache";
 
+    /// Some of a sub-shuffle's input files had changed less than `--settle-time` before it, or a
+    /// result that it reuses, began. Its leader has read them to compare their contents.
+    RecentInputsChecked {
+        /// The sub-shuffle's label, such as its year.
+        label: String,
+        /// The number of input chunks in such files.
+        inputs: usize,
+    } => INFO, "recent_inputs_checked", "recently changed input was checked by its contents; no local cache keeps it yet";
+
     /// A node has failed to copy some shards from the cache, so other nodes will.
     CopyReassigned {
         /// The id of the node that failed.

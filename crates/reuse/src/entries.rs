@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
-use gridshift_shuffle::{Outcome, Reuse, Task};
-use gridshift_storage::{Cache, CacheEntry, CacheKey, Manifest, Version, VersionDigest};
+use gridshift_shuffle::{Inputs, Outcome, Reuse, Task};
+use gridshift_storage::{
+    Cache, CacheEntry, CacheKey, Manifest, RecentSince, Version, VersionDigest,
+};
 
 use crate::{ResultDescription, copier::ShardCopier, derive::Derivation};
 
@@ -80,41 +82,103 @@ impl CachedEntries {
         self.entries().into_iter().map(|entry| entry.versions).collect()
     }
 
-    /// Fails unless each of the attempt's inputs had its version of `now` when the results were computed.
-    /// A result's other inputs do not matter, and the source is not asked about them.
-    pub async fn check_versions(
-        &self,
+    /// Fails unless each of the attempt's `inputs` is what it was when the results were computed.
+    /// `now` has their versions. A result's other inputs do not matter, and the source is not asked
+    /// about them. Returns the results whose recent inputs have settled since.
+    pub async fn check_versions<'a>(
+        &'a self,
         copier: &ShardCopier,
-        now: &[Version],
-    ) -> Result<(), Outcome> {
-        let ShardCopier { cache, worker, attempt, priority, .. } = copier;
-        let task = &attempt.task;
-        let sources = match self {
-            Self::Same(entry) if entry.versions == VersionDigest::of(now) => return Ok(()),
-            Self::Same(entry) => return Err(Outcome::BadCacheEntry(entry.key)),
-            Self::Containing(derivation) => &derivation.sources,
+        inputs: &Inputs<'_>,
+        now: &'a [Version],
+    ) -> Result<Vec<SettledResult<'a>>, Outcome> {
+        let results: Vec<_> = match self {
+            Self::Same(entry) => vec![(entry, None)],
+            Self::Containing(derivation) => {
+                let sources = derivation.sources.iter();
+                sources.map(|source| (&source.entry, Some(&source.description))).collect()
+            }
         };
-        for source in sources {
-            let (key, cached) = (source.entry.key, &source.description.sub_shuffle);
-            let (inputs, budgets) = (cached.inputs() as usize, &worker.budgets);
-            let common = task.sub_shuffle.common_inputs(cached);
-            let common = common.ok_or(Outcome::BadCacheEntry(key))?;
-            // The list is held twice: as it is stored, and parsed.
-            let bytes = (2 * size_of::<Version>() * inputs) as u64;
-            let reserving =
-                budgets.memory_queue.reserve(bytes.min(budgets.memory.capacity()), priority);
-            let _list = budgets.buffer_pool.buffer(reserving.await, 0);
-            let mut versions = if common.size_hint().0 == inputs {
-                vec![Version::ABSENT; inputs]
-            } else {
-                cache.versions(key, inputs).await.ok_or(Outcome::BadCacheEntry(key))?
+        let (is_at_rest, mut settled) = (!now.iter().any(|version| version.is_recent()), vec![]);
+        for (entry, description) in results {
+            if had_versions(copier, entry, description, now).await? {
+                continue;
+            }
+            // The versions may differ only because other files were recent then than are now.
+            let is_current = (entry.versions.recent.is_some() || !is_at_rest) && {
+                let versions = inputs.versions_as_in(&entry.versions).await?;
+                had_versions(copier, entry, description, &versions).await?
             };
-            // The digest then matches only if the common inputs are unchanged and the list is intact.
-            common.for_each(|(ours, theirs)| versions[theirs as usize] = now[ours as usize]);
-            if VersionDigest::of(&versions) != source.entry.versions {
-                return Err(Outcome::BadCacheEntry(key));
+            if !is_current {
+                return Err(Outcome::BadCacheEntry(entry.key));
+            }
+            // `now` was listed before the contents were compared, so it stands for those contents.
+            if is_at_rest {
+                settled.extend(SettledResult::of(&copier.attempt.task, entry, description, now));
             }
         }
-        Ok(())
+        Ok(settled)
     }
+}
+
+/// A cached result of recent files, which are now at rest and have the same contents.
+pub(crate) struct SettledResult<'a> {
+    entry: &'a CacheEntry,
+    versions: &'a [Version],
+    /// Whether the cache holds a list of the result's versions.
+    is_listed: bool,
+}
+
+impl<'a> SettledResult<'a> {
+    /// `None` unless the result has just the inputs of `task`, whose `versions` are given.
+    fn of(
+        task: &Task,
+        entry: &'a CacheEntry,
+        description: Option<&ResultDescription>,
+        versions: &'a [Version],
+    ) -> Option<Self> {
+        let listed_inputs = match description {
+            None => ResultDescription::of(task).map_or(0, |own| own.listed_inputs()),
+            Some(description) => {
+                let cached = &description.sub_shuffle;
+                let common = task.sub_shuffle.common_inputs(cached)?.size_hint().0;
+                let is_same = common == versions.len() && common == cached.inputs() as usize;
+                is_same.then(|| description.listed_inputs())?
+            }
+        };
+        Some(Self { entry, versions, is_listed: listed_inputs > 0 })
+    }
+
+    /// Stores the result's new versions, so that later jobs need not read those files again.
+    pub async fn store(&self, cache: &Cache) {
+        let digest = VersionDigest::of(self.versions, RecentSince::NEVER);
+        let listing = self.is_listed.then(|| cache.put_versions(self.entry.key, self.versions));
+        futures::join!(cache.refresh_entry(self.entry, digest), OptionFuture::from(listing));
+    }
+}
+
+/// Whether the attempt's inputs had the versions `now` when `entry` was computed. A result that is
+/// not the attempt's own comes with its `description`.
+async fn had_versions(
+    ShardCopier { cache, worker, attempt, priority, .. }: &ShardCopier,
+    entry: &CacheEntry,
+    description: Option<&ResultDescription>,
+    now: &[Version],
+) -> Result<bool, Outcome> {
+    let Some(description) = description else { return Ok(entry.versions.matches(now)) };
+    let (key, cached) = (entry.key, &description.sub_shuffle);
+    let (inputs, budgets) = (cached.inputs() as usize, &worker.budgets);
+    let common = attempt.task.sub_shuffle.common_inputs(cached);
+    let common = common.ok_or(Outcome::BadCacheEntry(key))?;
+    // The list is held twice: as it is stored, and parsed.
+    let bytes = (2 * size_of::<Version>() * inputs) as u64;
+    let reserving = budgets.memory_queue.reserve(bytes.min(budgets.memory.capacity()), priority);
+    let _list = budgets.buffer_pool.buffer(reserving.await, 0);
+    let mut versions = if common.size_hint().0 == inputs {
+        vec![Version::ABSENT; inputs]
+    } else {
+        cache.versions(key, inputs).await.ok_or(Outcome::BadCacheEntry(key))?
+    };
+    // The digest then matches only if the common inputs are unchanged and the list is intact.
+    common.for_each(|(ours, theirs)| versions[theirs as usize] = now[ours as usize]);
+    Ok(entry.versions.matches(&versions))
 }

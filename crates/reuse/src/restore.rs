@@ -12,8 +12,8 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use gridshift_events::Event;
 use gridshift_runtime::{Peer, Rpc};
-use gridshift_shuffle::Outcome;
-use gridshift_storage::{Claim, Costs, Counts, Destination, Manifest, Version, VersionDigest};
+use gridshift_shuffle::{Inputs, Outcome};
+use gridshift_storage::{Claim, Costs, Counts, Destination, Manifest, VersionDigest};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -47,17 +47,17 @@ impl CopyQueue {
 }
 
 impl CacheRestore<'_> {
-    /// Stages all files, if the cache has their values for exactly these `input_versions`.
-    pub async fn stage(
-        &self,
-        input_versions: impl Future<Output = gridshift_formats::Result<Vec<Version>>>,
-    ) -> Result<Manifest, Outcome> {
-        let ShardCopier { scope, attempt, .. } = &self.copier;
-        let (entries, versions) = futures::join!(CachedEntries::load(&self.copier), input_versions);
+    /// Stages all files, if the cache has their values for the `inputs` as they are now.
+    pub async fn stage(&self, inputs: &Inputs<'_>) -> Result<Manifest, Outcome> {
+        let ShardCopier { cache, scope, attempt, .. } = &self.copier;
+        let (entries, versions) =
+            futures::join!(CachedEntries::load(&self.copier), inputs.versions());
         let (versions, entries) = (versions?, entries?);
-        entries.check_versions(&self.copier, &versions).await?;
+        let settled = entries.check_versions(&self.copier, inputs, &versions).await?;
 
         let CopiedShards { files, valid_by_period } = self.stage_all(&entries).await?;
+        // Only now, since the gang's other nodes have had to find the entries as the leader did.
+        join_all(settled.iter().map(|result| result.store(cache))).await;
         let sub_shuffle = &attempt.task.sub_shuffle;
         let (counts, valid_by_period) = match &entries {
             CachedEntries::Same(entry) => (entry.counts, entry.valid_by_period.clone()),
@@ -75,7 +75,7 @@ impl CacheRestore<'_> {
             counts,
             valid_by_period,
             costs: Costs { bytes_written: files.iter().map(|f| f.len).sum(), ..Costs::default() },
-            versions: VersionDigest::of(&versions),
+            versions: VersionDigest::of(&versions, attempt.recent_since),
             files,
         })
     }

@@ -62,10 +62,10 @@ impl ResultCache for CacheService {
         &'a self,
         request: RestoreRequest<'a>,
     ) -> BoxFuture<'a, Result<Manifest, Outcome>> {
-        let RestoreRequest { context, gang, dest, claim, input_versions } = request;
+        let RestoreRequest { context, gang, dest, claim, inputs } = request;
         let restore =
             CacheRestore { copier: ShardCopier::new(&self.cache, context), gang, dest, claim };
-        Box::pin(async move { restore.stage(input_versions).await })
+        Box::pin(async move { restore.stage(inputs).await })
     }
 }
 

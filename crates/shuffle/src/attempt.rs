@@ -10,7 +10,7 @@ use gridshift_reduce::{
     Computation, Exchange, ExchangeOptions, MinCount, Reduction, output_arrays,
 };
 use gridshift_runtime::{AttemptId, Peer};
-use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT};
+use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT, RecentSince};
 use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +133,8 @@ pub struct Attempt {
     pub reuse: Reuse,
     /// How the work is cut to fit the gang.
     pub sizing: Sizing,
+    /// Input files that have changed since then are checked by their contents.
+    pub recent_since: RecentSince,
     /// The nodes that cache input chunks, in the gang or outside it. `None` if there are none.
     pub local_cache: Option<Arc<CachePlacement>>,
     /// The coordinator's settings, which hold for the whole gang.

@@ -60,7 +60,7 @@ pub use config::{
     ShardSpace, Sizing,
 };
 pub use health::MIN_FAILURES_FOR_MARKERS;
-pub use leader::{LeaderStatus, Outcome, Progress, SourceCheck};
+pub use leader::{Inputs, LeaderStatus, Outcome, Progress, SourceCheck};
 pub use owner::{ShardBuffers, StagingWrites};
 pub use reader::CacheHits;
 pub use result_cache::{CopyContext, RestoreRequest, ResultCache};

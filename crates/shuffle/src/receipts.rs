@@ -9,7 +9,7 @@ use std::ops::AddAssign;
 use gridshift_grid::Region;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::TileCounts;
-use gridshift_storage::{Costs, Counts, Manifest, Staged, Version, VersionDigest};
+use gridshift_storage::{Costs, Counts, Manifest, RecentSince, Staged, Version, VersionDigest};
 use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
@@ -98,6 +98,7 @@ pub(crate) fn seal(
     sub_shuffle: &SubShuffle,
     receipts: Vec<Receipt>,
     versions: &[Version],
+    recent_since: RecentSince,
 ) -> Result<Sealed, Unsealed> {
     let (mut counts, mut valid_by_period, mut files) = (Counts::default(), Vec::new(), Vec::new());
     let mut receipts = receipts.into_iter();
@@ -136,12 +137,11 @@ pub(crate) fn seal(
         counts += Counts { planned: planned.elements, read: read.elements, received, valid };
         files.extend(staged);
     }
-    match receipts.next() {
-        Some(extra) => Err(Unsealed::Receipts(extra.shard)),
-        None => {
-            Ok(Sealed { counts, valid_by_period, versions: VersionDigest::of(versions), files })
-        }
+    if let Some(extra) = receipts.next() {
+        return Err(Unsealed::Receipts(extra.shard));
     }
+    let versions = VersionDigest::of(versions, recent_since);
+    Ok(Sealed { counts, valid_by_period, versions, files })
 }
 
 impl Sealed {
@@ -220,7 +220,7 @@ mod tests {
     async fn seal_after(tamper: impl FnOnce(&mut Vec<Receipt>)) -> Result<Sealed, Unsealed> {
         let (sub_shuffle, mut receipts, versions) = intact().await;
         tamper(&mut receipts);
-        seal(&sub_shuffle, receipts, &versions)
+        seal(&sub_shuffle, receipts, &versions, RecentSince::NEVER)
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use gridshift_runtime::{Peer, Priority, Scope};
 use gridshift_storage::{CacheKey, Claim, Destination, Manifest, Version};
 use tokio::sync::watch;
 
-use crate::{Attempt, Outcome, Task, WorkerContext};
+use crate::{Attempt, Inputs, Outcome, Task, WorkerContext};
 
 /// Keeps the results of sub-shuffles, and makes later ones from them. `gridshift-reuse` implements it.
 pub trait ResultCache: Send + Sync {
@@ -55,6 +55,6 @@ pub struct RestoreRequest<'a> {
     pub dest: &'a Destination,
     /// The job's fencing token for `dest`.
     pub claim: Claim,
-    /// Looks up the present version of each input.
-    pub input_versions: BoxFuture<'a, gridshift_formats::Result<Vec<Version>>>,
+    /// The attempt's inputs, which must be what they were when the results were computed.
+    pub inputs: &'a Inputs<'a>,
 }

@@ -109,6 +109,12 @@ impl Cache {
         self.write(&path(key, "entry"), entry).await.map(|()| bytes)
     }
 
+    /// Writes `entry` again, with other versions that stand for the same inputs. A failure is ignored.
+    pub async fn refresh_entry(&self, entry: &CacheEntry, versions: VersionDigest) {
+        let refreshed = envelope::encode(&CacheEntry { versions, ..entry.clone() });
+        self.write(&path(entry.key, "entry"), refreshed).await;
+    }
+
     /// The entry under `key`, unless it is absent or damaged.
     pub async fn entry(&self, key: CacheKey) -> Option<CacheEntry> {
         let bytes = self.read(&path(key, "entry"), MAX_ENTRY_BYTES).await?;

@@ -37,11 +37,12 @@ pub use error::{Error, Fence, Result, is_full};
 pub use location::{Location, key_in};
 pub use multipart::{FilePart, PartHasher, part_bytes};
 
-pub use provider::{OsStores, StoreProvider};
+pub use provider::{OsStores, StoreProvider, WithRecentFiles};
 pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,
-    version::{Version, VersionDigest},
+    recent::RecentSince,
+    version::{RecentInputs, Version, VersionDigest},
 };
 pub use remote::FetchLimits;
 pub use retry::{Backoff, Retryable, with_retries};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use object_store::ObjectStore;
 
-use crate::{Location, ObjectReader, Result};
+use crate::{Location, ObjectReader, RecentSince, Result};
 
 /// Opens stores by location. A real node uses [`OsStores`], and the simulation has a bucket in
 /// memory that injects faults.
@@ -51,6 +51,24 @@ pub trait StoreProvider: Send + Sync {
     /// `location` with its symbolic links resolved, as far as it exists. Access checks compare the
     /// results, so two names for one place must give the same result.
     async fn resolve_links(&self, location: &Location) -> Result<Location>;
+}
+
+/// Other stores, whose readers count files as recent since a given time.
+pub struct WithRecentFiles<'a>(pub &'a dyn StoreProvider, pub RecentSince);
+
+#[async_trait]
+impl StoreProvider for WithRecentFiles<'_> {
+    fn store(&self, location: &Location) -> Result<Arc<dyn ObjectStore>> {
+        self.0.store(location)
+    }
+
+    fn reader(&self, location: &Location) -> Result<ObjectReader> {
+        Ok(self.0.reader(location)?.with_recent_files(self.1))
+    }
+
+    async fn resolve_links(&self, location: &Location) -> Result<Location> {
+        self.0.resolve_links(location).await
+    }
 }
 
 /// This machine's file systems, and the object stores that its environment variables configure.

@@ -41,6 +41,10 @@ pub struct NodeArgs {
     /// [default: 32GiB]
     #[arg(long, value_name = "SIZE")]
     pub cache: Option<ByteSize>,
+    /// How long an input file must have been unchanged before its timestamp is trusted; until then
+    /// it is checked by its contents, and --local-cache does not keep it [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub settle_time: Option<Duration>,
     /// Serve jobs in order of arrival [default: short jobs first, with a fair share for each user]
     #[arg(long)]
     pub first_come_first_served: bool,
@@ -79,6 +83,7 @@ impl NodeArgs {
                 },
                 cache_bytes: self.cache.map_or(default.sharing.cache_bytes, |size| size.0),
                 tuning: Tuning::from_env().expect("main has checked the overrides"),
+                settle_time: self.settle_time.unwrap_or(default.sharing.settle_time),
             },
         }
     }
@@ -95,6 +100,7 @@ impl NodeArgs {
             ("listen", self.listen.map(|address| address.to_string())),
             ("advertise", self.advertise.clone()),
             ("silence", self.silence.map(|time| format!("{}ms", time.as_millis()))),
+            ("settle-time", self.settle_time.map(|time| format!("{}ms", time.as_millis()))),
             ("cache", self.cache.map(|size| size.0.to_string())),
         ]
         .into_iter()
@@ -117,6 +123,7 @@ impl From<&NodeOptions> for NodeArgs {
             advertise: options.advertise.clone(),
             silence: Some(options.peer_timeout),
             cache: Some(ByteSize(options.sharing.cache_bytes)),
+            settle_time: Some(options.sharing.settle_time),
             first_come_first_served: options.sharing.queueing == Queueing::Arrival,
         }
     }

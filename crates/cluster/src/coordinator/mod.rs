@@ -37,7 +37,7 @@ use gridshift_events::Event;
 use gridshift_formats::SourceOpener;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
-use gridshift_storage::{CacheKey, panics};
+use gridshift_storage::{CacheKey, RecentSince, panics};
 use gridshift_tuning::Timeouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -188,7 +188,9 @@ impl Coordinator {
     /// Sizes a sub-shuffle on a compute thread, and gives the scheduler the result.
     async fn size(self: Arc<Self>, request: SizingRequest) {
         let (job, sources) = (request.job, self.sources.clone());
-        let size = move || request.run(|task| sources.source(&task.source, task.absent_chunks));
+        let size = move || {
+            request.run(|task| sources.source(&task.source, task.absent_chunks, RecentSince::NEVER))
+        };
         let sized = self.context.scope.blocking(|| panics::catch(size)).await;
         let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
         let sized = sized.map_err(|error| error.to_string());

@@ -53,11 +53,19 @@ pub struct Sharing {
     pub cache_bytes: u64,
     /// The settings that tests and benchmarks change.
     pub tuning: Tuning,
+    /// How long an input file must have been unchanged before its timestamp is trusted. Until then
+    /// it is checked by its contents, and stays out of the local cache (journal 074).
+    pub settle_time: Duration,
 }
 
 impl Default for Sharing {
     fn default() -> Self {
-        Self { queueing: Queueing::Fair, cache_bytes: 32 << 30, tuning: Tuning::default() }
+        Self {
+            queueing: Queueing::Fair,
+            cache_bytes: 32 << 30,
+            settle_time: Duration::from_mins(1),
+            tuning: Tuning::default(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
-use gridshift_storage::{Location, OsStores, StoreProvider};
+use gridshift_storage::{Location, OsStores, RecentSince, StoreProvider, WithRecentFiles};
 use tokio::{net::TcpStream, runtime::Handle};
 
 use crate::{
@@ -108,8 +108,9 @@ impl SourceOpener for OsHost {
         &self,
         array: &SourceArray,
         absent: AbsentChunks,
+        since: RecentSince,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let _inside = self.runtime.enter();
-        array.open(&OsStores, absent)
+        array.open(&WithRecentFiles(&OsStores, since), absent)
     }
 }

@@ -10,7 +10,7 @@ use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
 use gridshift_reduce::Reduction;
 use gridshift_runtime::{Capacity, Rpc};
 use gridshift_shuffle::{Assignment, Attempt};
-use gridshift_storage::{Location, Manifest, OsStores, Staged, Version};
+use gridshift_storage::{Location, Manifest, OsStores, RecentSince, Staged, Version};
 
 use crate::{
     JobId, JobStatus, Submission,
@@ -121,7 +121,8 @@ fn options() {
 #[test]
 fn manifests() {
     let file = Staged { key: "t2m/c/0".into(), writer: 1, len: 2, checksum: 3 };
-    let versions = gridshift_storage::VersionDigest::of(&[Version(4), Version::ABSENT]);
+    let versions =
+        gridshift_storage::VersionDigest::of(&[Version(4), Version::ABSENT], RecentSince::NEVER);
     let intact = Manifest { files: vec![file], versions, ..Manifest::default() };
     let record = serde_json::to_vec(&intact).unwrap();
     let stored = |record: &[u8]| {

@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{
-    Backoff, FetchLimits, ObjectBody, ObjectReader, Version, panics, requests_for,
+    Backoff, FetchLimits, ObjectBody, ObjectReader, Version, panics, requests_for, with_retries,
 };
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
@@ -141,7 +141,7 @@ impl<R: ChunkResolver> ChunkSource<R> {
         (self.resolver.codecs().check_stored_len(body.len, self.decoded_len(input) as u64))
             .map_err(|problem| SourceError::corrupt(self.address(input), problem))?;
         let len = body.len as usize;
-        body.read_into(&mut into[..len]).await?;
+        let version = body.read_into(&mut into[..len]).await?;
         Ok(FetchedChunk { version, len: Some(len) })
     }
 
@@ -281,6 +281,16 @@ impl<R: ChunkResolver> Source for ChunkSource<R> {
         let versions = self.objects.versions(by_key.keys().copied().cloned().collect()).await?;
         by_key.values_mut().zip(versions).for_each(|(known, version)| *known = version);
         Ok(keys.iter().map(|key| by_key[key]).collect())
+    }
+
+    fn content_version(&self, input: &Input) -> Result<Version> {
+        let (_inside, key) = (self.runtime.as_ref().map(Handle::enter), self.resolver.key(input));
+        futures::executor::block_on(with_retries(|| async {
+            match self.resolver.open(&self.objects, &key, input).await? {
+                (_, Some(body)) => Ok(body.content_version().await?),
+                (version, None) => Ok(version),
+            }
+        }))
     }
 
     fn lists_versions(&self) -> bool {

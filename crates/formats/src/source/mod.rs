@@ -44,7 +44,8 @@ use crate::Result;
 /// # Notes for implementers
 ///
 /// - A chunk's bytes must all come from the one [`Version`] that is returned with them. The commit
-///   compares those versions with [`versions`](Self::versions), so the two must agree.
+///   compares those versions with [`versions`](Self::versions), so the two must agree. For a
+///   [recent](Version::is_recent) one it asks [`content_version`](Self::content_version) instead.
 /// - Allocate no more than [`read_memory`](Self::read_memory) announced, whatever the stored bytes
 ///   claim, and start no threads.
 /// - Stored bytes are untrusted. Report damage as an error that names the chunk.
@@ -129,6 +130,12 @@ pub trait Source: Send + Sync {
 
     /// The version that each of `inputs` has now. Reads no data.
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>>;
+
+    /// The version that [`read`](Self::read) would now return for an `input` that is listed as
+    /// [recent](Version::is_recent). Blocks while it hashes the stored bytes.
+    fn content_version(&self, _input: &Input) -> Result<Version> {
+        unreachable!("this source lists no input as recent")
+    }
 
     /// Whether [`versions`](Self::versions) uses listings, and so costs less for each chunk when it
     /// is given many at once.

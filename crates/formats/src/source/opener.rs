@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use gridshift_plan::AbsentChunks;
+use gridshift_storage::RecentSince;
 
 use crate::{Result, Source, SourceArray};
 
@@ -17,15 +18,27 @@ use crate::{Result, Source, SourceArray};
 /// # use std::sync::Arc;
 /// # use gridshift_formats::{Result, Source, SourceArray, SourceOpener};
 /// # use gridshift_plan::AbsentChunks;
+/// # use gridshift_storage::{OsStores, RecentSince, WithRecentFiles};
 /// struct Direct;
 ///
 /// impl SourceOpener for Direct {
-///     fn source(&self, array: &SourceArray, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
-///         array.open(&gridshift_storage::OsStores, absent)
+///     fn source(
+///         &self,
+///         array: &SourceArray,
+///         absent: AbsentChunks,
+///         since: RecentSince,
+///     ) -> Result<Arc<dyn Source>> {
+///         array.open(&WithRecentFiles(&OsStores, since), absent)
 ///     }
 /// }
 /// ```
 pub trait SourceOpener: Send + Sync + 'static {
-    /// Opens one variable for reading. `absent` says what a missing chunk means.
-    fn source(&self, array: &SourceArray, absent: AbsentChunks) -> Result<Arc<dyn Source>>;
+    /// Opens one variable for reading. `absent` says what a missing chunk means. Files that have
+    /// changed `since` then are told apart by their contents.
+    fn source(
+        &self,
+        array: &SourceArray,
+        absent: AbsentChunks,
+        since: RecentSince,
+    ) -> Result<Arc<dyn Source>>;
 }

@@ -168,9 +168,7 @@ impl LeaderDriver {
     ) -> Result<Outcome, Outcome> {
         let (attempt, host) = (&*self.attempt, self.scope.host());
         let sub_shuffle = &attempt.task.sub_shuffle;
-        let source =
-            self.worker.sources.source(&attempt.task.source, attempt.task.absent_chunks)?;
-        let inputs = Inputs { source, sub_shuffle, budgets: &self.worker.budgets };
+        let inputs = Inputs::open(&self.worker, &self.scope, attempt, &self.priority)?;
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
@@ -196,8 +194,7 @@ impl LeaderDriver {
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
                 let (context, gang) = (self.copy_context(), &self.gang);
-                let input_versions = Box::pin(inputs.versions());
-                let request = RestoreRequest { context, gang, dest: &dest, claim, input_versions };
+                let request = RestoreRequest { context, gang, dest: &dest, claim, inputs: &inputs };
                 let manifest = self.worker.cache.restore(request).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_source().await?;
@@ -298,13 +295,13 @@ impl LeaderDriver {
     }
 
     /// Waits for every receipt. It looks up the inputs' versions as reading starts, and checks that
-    /// they are unchanged as it ends.
+    /// they are unchanged as it ends. Returns them as readers must have seen them.
     async fn shuffle(
         &self,
         inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<(Vec<Receipt>, Vec<Version>), Outcome> {
-        let looking_up = inputs.versions().err_into().inspect_ok(|versions| {
+        let looking_up = inputs.listed().err_into().inspect_ok(|versions| {
             self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));
         });
         let (versions, mut receipts) = futures::try_join!(looking_up, self.next(inputs, actions))?;
@@ -317,9 +314,12 @@ impl LeaderDriver {
             }
         };
         let advice = "Run the same command again once the source is at rest.";
-        let unchanged = inputs.check(&versions, "the job began", advice);
+        let unchanged = async {
+            inputs.check(&versions, "the job began", advice).await?;
+            Ok(inputs.with_contents(versions).await?)
+        };
         let source_unchanged = self.check_source();
-        let ((), (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
+        let (versions, (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
         Ok((receipts, versions))
     }
 
@@ -358,8 +358,9 @@ impl LeaderDriver {
         versions: Vec<Version>,
     ) -> Result<Manifest, Outcome> {
         let attempt = self.attempt.clone();
-        let sealing =
-            self.scope.blocking(move || seal(&attempt.task.sub_shuffle, receipts, &versions));
+        let sealing = self.scope.blocking(move || {
+            seal(&attempt.task.sub_shuffle, receipts, &versions, attempt.recent_since)
+        });
         let sealed = sealing.await.map_err(|unsealed| {
             let label = &self.attempt.task.sub_shuffle.label;
             Outcome::Failed(format!("{label} was not committed: {unsealed}"))

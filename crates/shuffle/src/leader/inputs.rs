@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::Source;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_events::Event;
+use gridshift_formats::{Result, Source};
 use gridshift_plan::SubShuffle;
-use gridshift_runtime::{Budgets, Buffer};
-use gridshift_storage::{Version, VersionDigest};
+use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
+use gridshift_storage::{RecentInputs, RecentSince, Version, VersionDigest};
 
 use super::Outcome;
+use crate::{Attempt, worker::WorkerContext};
 
 /// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
 /// bytes.
@@ -18,22 +21,99 @@ const MAX_VERSION_LOOKUPS: u32 = 16_384;
 const LISTING_MEMORY_DIVISOR: u64 = 4;
 /// The memory that a bulk listing takes for each input, with its share of the listing's pages.
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
+/// The most threads that hash recent files for one leader. Their buffers are not reserved.
+const MAX_HASHING_THREADS: usize = 8;
+/// How many inputs are hashed under one CPU permit.
+const INPUTS_PER_PERMIT: usize = 16;
 
-/// The input chunks of one sub-shuffle.
-pub(super) struct Inputs<'a> {
-    pub source: Arc<dyn Source>,
-    pub sub_shuffle: &'a SubShuffle,
-    pub budgets: &'a Budgets,
+/// The input chunks of one attempt.
+pub struct Inputs<'a> {
+    source: Arc<dyn Source>,
+    sub_shuffle: &'a SubShuffle,
+    worker: &'a WorkerContext,
+    scope: &'a Scope,
+    attempt: &'a Attempt,
+    priority: &'a Priority,
 }
 
-impl Inputs<'_> {
+impl<'a> Inputs<'a> {
+    pub(super) fn open(
+        worker: &'a WorkerContext,
+        scope: &'a Scope,
+        attempt: &'a Attempt,
+        priority: &'a Priority,
+    ) -> Result<Self> {
+        let source = worker.open_source(&attempt.task, attempt.recent_since)?;
+        let sub_shuffle = &attempt.task.sub_shuffle;
+        Ok(Self { source, sub_shuffle, worker, scope, attempt, priority })
+    }
+
     /// The key of an input chunk, for messages.
-    pub fn name(&self, input: u32) -> String {
+    pub(super) fn name(&self, input: u32) -> String {
         self.source.name(&self.sub_shuffle.input(input))
     }
 
-    /// The current version of each input.
-    pub async fn versions(&self) -> gridshift_formats::Result<Vec<Version>> {
+    /// The current version of each input, with the contents of recent files.
+    pub async fn versions(&self) -> Result<Vec<Version>> {
+        self.with_contents(self.listed().await?).await
+    }
+
+    /// The current version of each input, taken in the same way as those of an earlier `digest`. So
+    /// files that were recent then are read, even if they are at rest by now.
+    pub async fn versions_as_in(&self, digest: &VersionDigest) -> Result<Vec<Version>> {
+        let none = RecentInputs { since: RecentSince::NEVER, count: 0 };
+        let RecentInputs { since, count } = digest.recent.unwrap_or(none);
+        let since = since.checked_in(self.attempt.recent_since);
+        let then = Self { source: self.worker.open_source(&self.attempt.task, since)?, ..*self };
+        // If more files count as recent than did then, the digest cannot match, and there may be a
+        // whole archive of them. One more is read, so that a single change can still be named.
+        then.hash_recent(then.listed().await?, count as usize + 1).await
+    }
+
+    /// Adds the contents of recent files to the inputs' `listed` versions.
+    pub(super) async fn with_contents(&self, listed: Vec<Version>) -> Result<Vec<Version>> {
+        self.hash_recent(listed, usize::MAX).await
+    }
+
+    /// Adds their contents to the `versions` of up to `max_inputs` recent files.
+    async fn hash_recent(
+        &self,
+        mut versions: Vec<Version>,
+        max_inputs: usize,
+    ) -> Result<Vec<Version>> {
+        let recent = (0..versions.len()).filter(|&input| versions[input].is_recent());
+        let recent: Vec<_> = recent.take(max_inputs).collect();
+        let hash = |first: usize| {
+            let numbers = recent[first..].iter().take(INPUTS_PER_PERMIT);
+            let inputs: Vec<_> =
+                numbers.map(|&input| self.sub_shuffle.input(input as u32)).collect();
+            async move {
+                let permit = self.worker.budgets.cpu_permits.acquire(self.priority).await;
+                let source = self.source.clone();
+                let hash = move || {
+                    let _permit = permit;
+                    let each = inputs.iter().map(|input| source.content_version(input));
+                    each.collect::<Result<Vec<_>>>()
+                };
+                self.scope.blocking(hash).await.map(|hashed| (first, hashed))
+            }
+        };
+        let groups = stream::iter((0..recent.len()).step_by(INPUTS_PER_PERMIT));
+        let mut groups = groups.map(hash).buffer_unordered(MAX_HASHING_THREADS);
+        while let Some((first, hashed)) = groups.try_next().await? {
+            for (&input, version) in recent[first..].iter().zip(hashed) {
+                versions[input] = version;
+            }
+        }
+        if !recent.is_empty() {
+            let label = self.sub_shuffle.label.clone();
+            Event::RecentInputsChecked { label, inputs: recent.len() }.emit();
+        }
+        Ok(versions)
+    }
+
+    /// The current version of each input, as a listing shows it. Reads no data.
+    pub(super) async fn listed(&self) -> Result<Vec<Version>> {
         let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
         let reservation = self.reserve_for_listing();
         let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
@@ -53,7 +133,7 @@ impl Inputs<'_> {
         let more = listed
             .checked_sub(UNRESERVED_VERSION_LOOKUPS)
             .filter(|_| self.source.lists_versions())?;
-        let Budgets { memory, buffer_pool, .. } = self.budgets;
+        let Budgets { memory, buffer_pool, .. } = &*self.worker.budgets;
         let max_bytes = memory.capacity() / LISTING_MEMORY_DIVISOR;
         let reservation =
             memory.try_borrow(max_bytes.min(u64::from(more) * LISTED_INPUT_BYTES), 0)?;
@@ -64,14 +144,14 @@ impl Inputs<'_> {
 
     /// Fails unless all inputs still have the `versions` that a manifest recorded. If only one has
     /// changed, the error names it.
-    pub async fn check_digest(
+    pub(super) async fn check_digest(
         &self,
         versions: VersionDigest,
         since: &str,
         advice: &str,
     ) -> Result<(), Outcome> {
-        let now = self.versions().await?;
-        if VersionDigest::of(&now) == versions {
+        let now = self.versions_as_in(&versions).await?;
+        if versions.matches(&now) {
             return Ok(());
         }
         let what = match versions.only_change(&now) {
@@ -81,14 +161,14 @@ impl Inputs<'_> {
         Err(Outcome::Failed(format!("{what} changed since {since}\n  {advice}")))
     }
 
-    /// Fails, naming a chunk, unless all inputs still have these `versions`.
-    pub async fn check(
+    /// Fails, naming a chunk, unless all inputs are still listed with these `versions`.
+    pub(super) async fn check(
         &self,
         versions: &[Version],
         since: &str,
         advice: &str,
     ) -> Result<(), Outcome> {
-        let now = self.versions().await?;
+        let now = self.listed().await?;
         match (0..now.len()).find(|&input| versions.get(input) != Some(&now[input])) {
             None => Ok(()),
             Some(input) => {

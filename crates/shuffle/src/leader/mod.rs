@@ -14,6 +14,7 @@ mod source_check;
 mod state;
 
 pub(crate) use self::driver::LeaderDriver;
+pub use self::inputs::Inputs;
 pub use self::{
     outcome::{LeaderStatus, Outcome, Progress},
     source_check::SourceCheck,

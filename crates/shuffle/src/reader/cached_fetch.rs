@@ -169,8 +169,7 @@ impl CachedFetch {
     }
 
     /// Takes out the `keys` of the `chunks` that were read in another version than the leader has
-    /// listed. A file that is being overwritten in place has its new version before it has all of its
-    /// new bytes. This job will fail, but the next one must not find those bytes under that version.
+    /// listed, or from a recent file. A listing could not tell whether a copy of those is current.
     async fn skip_changed_files<K>(
         &self,
         context: &AttemptContext,
@@ -182,7 +181,9 @@ impl CachedFetch {
         if lookups.iter().any(|it| matches!(it, CacheLookup::Wanted | CacheLookup::Damaged)) {
             let listed = self.listed_versions(context, numbers).await;
             for (at, (key, chunk)) in keys.iter_mut().zip(chunks).enumerate() {
-                key.take_if(|_| listed.get(at) != Some(&chunk.version));
+                key.take_if(|_| {
+                    chunk.version.is_recent() || listed.get(at) != Some(&chunk.version)
+                });
             }
         }
     }

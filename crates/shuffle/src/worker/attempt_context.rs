@@ -84,7 +84,7 @@ impl AttemptContext {
         let reserving =
             worker.budgets.memory_queue.reserve(attempt.sizing.min_reservation_bytes(), &priority);
         let mut minimum = timer.wait(Activity::Memory, reserving).await;
-        let source = worker.sources.source(&attempt.task.source, attempt.task.absent_chunks)?;
+        let source = worker.open_source(&attempt.task, attempt.recent_since)?;
         let (cached_fetch, for_files) =
             CachedFetch::set_up(&mut attempt, &*source, &worker.budgets, leader).unzip();
         let (task, sizing) = (&attempt.task, &attempt.sizing);

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use gridshift_formats::SourceOpener;
+use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
 use gridshift_runtime::{Budgets, NodeId, Peer, Scope};
-use gridshift_storage::{CrashMarkers, RecordBudget};
+use gridshift_storage::{CrashMarkers, RecentSince, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Attempt, NodeResources, ResultCache,
+    Attempt, NodeResources, ResultCache, Task,
     health::{StragglerDetector, ThroughputEstimate},
     wire::link::Links,
 };
@@ -77,6 +77,15 @@ impl WorkerContext {
             status_changed: Notify::new(),
             refusing: Mutex::default(),
         }
+    }
+
+    /// Opens the input of `task`, with files counting as recent `since` then.
+    pub(crate) fn open_source(
+        &self,
+        task: &Task,
+        since: RecentSince,
+    ) -> gridshift_formats::Result<Arc<dyn Source>> {
+        self.sources.source(&task.source, task.absent_chunks, since)
     }
 
     /// A timer for this node's part in `attempt`, which a timeline shows as `label`.

@@ -18,7 +18,7 @@ use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_shuffle::NodeResources;
-use gridshift_storage::{Location, StoreProvider};
+use gridshift_storage::{Location, RecentSince, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -252,6 +252,7 @@ impl SourceOpener for SimProcess {
         &self,
         array: &SourceArray,
         absent: AbsentChunks,
+        _: RecentSince,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let Some(Synthetic { seed: workload, .. }) = Synthetic::at(array.location())? else {
             return array.open(self, absent);

@@ -86,7 +86,7 @@ impl InputData {
     }
 
     /// The version of the rewritten chunk, which no other chunk has.
-    pub const REWRITTEN: Version = Version(u64::MAX);
+    pub const REWRITTEN: Version = Version(u64::MAX >> 1);
 
     fn version(&self, hour: u64) -> Version {
         let is_rewritten = hour == self.faulty_hour() && self.state.lock().is_rewritten;

@@ -5,6 +5,7 @@
 
 pub(crate) mod bulk_stat;
 pub(crate) mod download;
+pub(crate) mod recent;
 pub(crate) mod version;
 
 use std::{
@@ -24,8 +25,8 @@ use self::{
     download::{Download, DownloadError, RemoteReader, version_of, version_of_tag},
 };
 use crate::{
-    Error, FetchLimits, Location, Result, Version, fs::PathHandle, remote::BucketTraffic,
-    with_retries,
+    Error, FetchLimits, Location, RecentSince, Result, Version, fs::PathHandle,
+    remote::BucketTraffic, with_retries,
 };
 
 /// How many HEAD requests one lookup of versions has in flight.
@@ -49,6 +50,7 @@ enum ReadBackend {
 struct FileReader {
     root: PathBuf,
     confined: bool,
+    recent_since: RecentSince,
 }
 
 impl FileReader {
@@ -62,6 +64,15 @@ impl FileReader {
 
     fn metadata(&self, key: &str) -> io::Result<Metadata> {
         if self.confined { self.open(key)?.metadata() } else { self.root.join(key).metadata() }
+    }
+
+    /// A file's version, without its contents. The device number is left out, because a shared file
+    /// system has a different one on each machine.
+    fn version(&self, file: &Metadata) -> Version {
+        let (size, inode) = (file.size() as i64, file.ino() as i64);
+        let stamp = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
+        let version = Version::of(stamp.map(i64::to_le_bytes).as_flattened());
+        if self.recent_since.includes(file) { version.recent() } else { version }
     }
 }
 
@@ -90,7 +101,7 @@ impl ByteSpan {
 
 /// A span of one version of an object, ready to be read.
 pub struct ObjectBody<'a> {
-    /// The version that all its bytes are of.
+    /// The object's version as a listing shows it, which is without a recent file's contents.
     pub version: Version,
     /// The length of the span.
     pub len: u64,
@@ -102,7 +113,13 @@ pub struct ObjectBody<'a> {
 }
 
 enum BodyReader<'a> {
-    File { file: File, offset: u64 },
+    File {
+        files: &'a FileReader,
+        file: File,
+        offset: u64,
+        /// The bytes that go into the version, if the file is recent. They include the span.
+        hashed: Range<u64>,
+    },
     Download(&'a RemoteReader, Download),
 }
 
@@ -111,7 +128,11 @@ impl ObjectReader {
     pub fn at(location: &Location) -> Result<Self> {
         match location.as_path() {
             Some(root) => {
-                let files = FileReader { root: root.to_owned(), confined: location.is_confined() };
+                let files = FileReader {
+                    root: root.to_owned(),
+                    confined: location.is_confined(),
+                    recent_since: RecentSince::NEVER,
+                };
                 Ok(Self { location: location.clone(), backend: ReadBackend::FileReader(files) })
             }
             None => Ok(Self::remote(location, location.open()?, location.traffic())),
@@ -153,6 +174,16 @@ impl ObjectReader {
         objects
     }
 
+    /// The same reader, for which files count as recent `since` then. An object store replaces an
+    /// object and its `ETag` together, so no object is ever recent.
+    #[must_use]
+    pub fn with_recent_files(mut self, since: RecentSince) -> Self {
+        if let ReadBackend::FileReader(files) = &mut self.backend {
+            files.recent_since = since;
+        }
+        self
+    }
+
     /// How many requests the store's window allows now.
     pub fn request_window(&self) -> u32 {
         match &self.backend {
@@ -181,7 +212,7 @@ impl ObjectReader {
     pub async fn version(&self, key: &str) -> Result<Version> {
         let version = match &self.backend {
             ReadBackend::FileReader(files) => {
-                files.metadata(key).map(|it| of_file(&it)).map_err(from_io)
+                files.metadata(key).map(|file| files.version(&file)).map_err(from_io)
             }
             ReadBackend::Store(RemoteReader { store, .. }) => {
                 async { store.head(&Key::parse(key)?).await.map(|it| version_of(&it)) }.await
@@ -237,12 +268,16 @@ impl ObjectReader {
 /// An object's version and size, and the length and content of a span of it.
 type OpenedSpan<'a> = (Version, u64, u64, BodyReader<'a>);
 
-fn open_file(files: &FileReader, key: &str, span: ByteSpan) -> io::Result<OpenedSpan<'static>> {
+fn open_file<'a>(files: &'a FileReader, key: &str, span: ByteSpan) -> io::Result<OpenedSpan<'a>> {
     let file = files.open(key)?;
     let metadata = file.metadata()?;
+    if files.recent_since.has_just_settled(&metadata) {
+        recent::write_back(&file);
+    }
     let size = metadata.len();
     let Range { start, end } = span.within(size);
-    Ok((of_file(&metadata), size, end - start, BodyReader::File { file, offset: start }))
+    let content = BodyReader::File { files, file, offset: start, hashed: start..end };
+    Ok((files.version(&metadata), size, end - start, content))
 }
 
 async fn open_object<'a>(
@@ -263,34 +298,48 @@ impl ObjectBody<'_> {
         Ok(bytes)
     }
 
-    /// Fills `into`, which is as long as the span, with bytes that are all of [`Self::version`].
-    pub async fn read_into(self, into: &mut [u8]) -> Result<()> {
+    /// The same span, whose version will be that of a read of the whole object.
+    #[must_use]
+    pub fn versioned_as_whole(mut self) -> Self {
+        if let BodyReader::File { hashed, .. } = &mut self.content {
+            *hashed = 0..self.object_bytes;
+        }
+        self
+    }
+
+    /// The version that [`Self::read_into`] would return. Reads the span only if the file is recent.
+    pub async fn content_version(self) -> Result<Version> {
+        if self.version.is_recent() { self.read_into(&mut []).await } else { Ok(self.version) }
+    }
+
+    /// Fills `into`, which is as long as the span, and returns the version that all those bytes are
+    /// of. That is [`Self::version`], with the contents added if the file is recent.
+    pub async fn read_into(self, into: &mut [u8]) -> Result<Version> {
         let failed = |error| self.objects.failed(self.key, error);
         let failed_io = |error| failed(from_io(error));
         let changing = || Error::Changing(self.objects.address(self.key));
         match self.content {
-            BodyReader::File { file, offset } => {
-                let outcome = file.read_exact_at(into, offset);
-                if of_file(&file.metadata().map_err(failed_io)?) != self.version {
+            BodyReader::File { files, file, offset, hashed } => {
+                let outcome = file.read_exact_at(into, offset).and_then(|()| {
+                    if !self.version.is_recent() {
+                        return Ok(self.version);
+                    }
+                    Ok(self
+                        .version
+                        .with_content(recent::content_hash(&file, hashed, offset, into)?))
+                });
+                if files.version(&file.metadata().map_err(failed_io)?) != self.version {
                     return Err(changing());
                 }
                 outcome.map_err(failed_io)
             }
             BodyReader::Download(remote, download) => match remote.receive(download, into).await {
-                Ok(()) => Ok(()),
+                Ok(()) => Ok(self.version),
                 Err(DownloadError::Changed) => Err(changing()),
                 Err(DownloadError::Store(error)) => Err(failed(error)),
             },
         }
     }
-}
-
-/// A file's version. The device number is left out, because a shared file system has a different
-/// one on each machine.
-fn of_file(file: &Metadata) -> Version {
-    let (size, inode) = (file.size() as i64, file.ino() as i64);
-    let identity = [size, inode, file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()];
-    Version::of(identity.map(i64::to_le_bytes).as_flattened())
 }
 
 fn from_io(error: io::Error) -> object_store::Error {
@@ -320,5 +369,25 @@ mod tests {
         assert_eq!(confined.version("absent/chunk").await.unwrap(), Version::ABSENT);
         assert!(!confined.version("link").await.unwrap_err().is_transient());
         assert!(confined.get("link", ByteSpan::Whole).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_recent_files_version_has_its_contents_however_it_is_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let bytes: Vec<_> = (0..200_000_u32).map(|at| (at % 251) as u8).collect();
+        std::fs::write(folder.path().join("chunk"), &bytes).unwrap();
+        let at_rest = ObjectReader::at(&folder.path().to_str().unwrap().parse().unwrap()).unwrap();
+        let since = RecentSince::ago(std::time::Duration::from_hours(1));
+        let recent = at_rest.clone().with_recent_files(since);
+
+        for (objects, is_recent) in [(&at_rest, false), (&recent, true)] {
+            let open = async |span| objects.get("chunk", span).await.unwrap().unwrap();
+            let whole = open(ByteSpan::Whole).await.read_into(&mut bytes.clone()).await.unwrap();
+            let part = open(ByteSpan::Range(70_000..70_010)).await.versioned_as_whole();
+            assert_eq!(part.read_into(&mut [0; 10]).await.unwrap(), whole);
+            assert_eq!(open(ByteSpan::Whole).await.content_version().await.unwrap(), whole);
+            assert_eq!(whole.is_recent(), is_recent);
+            assert_eq!(objects.version("chunk").await.unwrap() != whole, is_recent);
+        }
     }
 }

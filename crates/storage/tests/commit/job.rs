@@ -77,7 +77,10 @@ pub async fn stage(
         sub_shuffle,
         label: label(sub_shuffle),
         write_id: writer,
-        versions: VersionDigest::of(&[Version::ABSENT, Version(u64::MAX)]),
+        versions: VersionDigest::of(
+            &[Version::ABSENT, Version(u64::MAX)],
+            gridshift_storage::RecentSince::NEVER,
+        ),
         files: try_join_all(files).await?,
         ..Manifest::default()
     })

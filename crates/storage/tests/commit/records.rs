@@ -1,6 +1,6 @@
 //! The manifest's decoder, on sound input and on any other.
 
-use gridshift_storage::{Manifest, Staged, Version, VersionDigest};
+use gridshift_storage::{Manifest, RecentSince, Staged, Version, VersionDigest};
 use proptest::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +13,7 @@ prop_compose! {
     ) -> Manifest {
         let staged = |(key, n)| Staged { key, writer: n, len: n, checksum: n };
         let files = files.into_iter().map(staged).collect();
-        let versions = VersionDigest::of(&versions.into_iter().map(Version).collect::<Vec<_>>());
+        let versions = VersionDigest::of(&versions.into_iter().map(Version).collect::<Vec<_>>(), RecentSince::NEVER);
         Manifest { label, write_id, versions, files, ..Manifest::default() }
     }
 }

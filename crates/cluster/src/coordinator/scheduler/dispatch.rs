@@ -14,7 +14,7 @@ use gridshift_local_cache::CachePlacement;
 use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
-use gridshift_storage::CacheKey;
+use gridshift_storage::{CacheKey, RecentSince};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
@@ -54,6 +54,8 @@ const CACHE_KEY_BATCH_JOBS: usize = 64;
 /// Starts attempts. It keeps the work that it has handed to compute threads.
 pub(super) struct Dispatcher {
     timeouts: Timeouts,
+    /// See [`Sharing::settle_time`](crate::Sharing::settle_time).
+    settle_time: Duration,
     last_attempt_id: u64,
     sizings: SizingTable,
     /// The requests for cache keys that have yet to be handed to a thread.
@@ -62,9 +64,9 @@ pub(super) struct Dispatcher {
 
 impl Dispatcher {
     /// Attempt ids count up from `seed`.
-    pub fn new(timeouts: Timeouts, seed: u64) -> Self {
+    pub fn new(timeouts: Timeouts, settle_time: Duration, seed: u64) -> Self {
         let (sizings, key_requests) = Default::default();
-        Self { timeouts, last_attempt_id: seed, sizings, key_requests }
+        Self { timeouts, settle_time, last_attempt_id: seed, sizings, key_requests }
     }
 
     /// Starts all that fits, and ranks all that runs.
@@ -422,6 +424,7 @@ impl DispatchRound<'_> {
             traced_for: record.submission.trace.then(|| record.user.clone()),
             reuse,
             sizing,
+            recent_since: RecentSince::ago(self.dispatcher.settle_time),
             local_cache: local_cache.map(Into::into),
             tuning: self.state.tuning,
         };

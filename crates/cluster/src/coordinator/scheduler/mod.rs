@@ -121,7 +121,7 @@ impl Scheduler {
                 faults: FaultLog::default(),
                 tuning: sharing.tuning,
             },
-            dispatcher: Dispatcher::new(timeouts, seed),
+            dispatcher: Dispatcher::new(timeouts, sharing.settle_time, seed),
             recovery_window: RecoveryWindow::closed(timeouts),
             is_shutting_down: false,
             to_probe: Vec::new(),

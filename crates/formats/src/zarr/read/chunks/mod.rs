@@ -40,7 +40,7 @@ impl ZarrChunks {
         // An offset in a chunk means nothing if the chunk has the wrong size.
         (codecs.check_stored_len(body.object_bytes, chunk_bytes))
             .map_err(|problem| SourceError::corrupt(objects.address(key), problem))?;
-        Ok(Some(body))
+        Ok(Some(body.versioned_as_whole()))
     }
 }
 

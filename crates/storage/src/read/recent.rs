@@ -1,0 +1,115 @@
+//! Files that changed too recently for their timestamps to be trusted (journal 074).
+//!
+//! A file gets its new change time when a `write` begins, or when a clean page of a memory map is
+//! first stored to. Its bytes can go on changing after that under the same timestamp. Git calls such
+//! files [racily clean](https://git-scm.com/docs/racy-git), and compares their contents. So do we:
+//! the [`Version`](crate::Version) of a recent file includes a hash of the bytes that were read.
+
+use std::{
+    fs::{File, Metadata},
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    time::{Duration, SystemTime},
+};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// How long a kernel is taken to leave a page dirty at most. Linux's default is 35 s, but machines
+/// are often tuned to many minutes.
+const MAX_DIRTY_TIME: Duration = Duration::from_hours(1);
+/// Bytes that are only hashed are read in pieces of this size.
+const HASH_BUFFER_BYTES: u64 = 64 << 10;
+
+/// The change time from which files count as recent.
+///
+/// The coordinator fixes it for each attempt. So all readers and leaders agree on which files are
+/// recent, whatever their own clocks say and however long the attempt takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentSince {
+    /// In nanoseconds since 1970.
+    since_ns: i64,
+    /// Files with an earlier change time are at rest by now. It is later than `since_ns` while an
+    /// earlier attempt's result is being checked.
+    settled_ns: i64,
+}
+
+impl RecentSince {
+    /// No file is recent.
+    pub const NEVER: Self = Self { since_ns: i64::MAX, settled_ns: i64::MAX };
+
+    /// Files are recent unless they have by now been unchanged for `settle_time`.
+    pub fn ago(settle_time: Duration) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let since_ns = i64::try_from(now.saturating_sub(settle_time).as_nanos()).unwrap_or(0);
+        Self { since_ns, settled_ns: since_ns }
+    }
+
+    /// For reading the same files as recent again, in a `later` attempt.
+    #[must_use]
+    pub fn checked_in(self, later: Self) -> Self {
+        Self { settled_ns: later.settled_ns, ..self }
+    }
+
+    pub(super) fn includes(self, file: &Metadata) -> bool {
+        self.since_ns != Self::NEVER.since_ns && change_time_ns(file) >= self.since_ns
+    }
+
+    /// Whether `file` is at rest, but may still have dirty pages.
+    pub(super) fn has_just_settled(self, file: &Metadata) -> bool {
+        let earliest = self.settled_ns.saturating_sub(MAX_DIRTY_TIME.as_nanos() as i64);
+        (earliest..self.settled_ns).contains(&change_time_ns(file))
+    }
+}
+
+fn change_time_ns(file: &Metadata) -> i64 {
+    file.ctime().saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec())
+}
+
+/// Writes back this machine's dirty pages of `file`. The kernel then write-protects them in every
+/// memory map, so the next store gives the file a new change time. A clean file costs no I/O.
+///
+/// `fdatasync` would do too, but it flushes the disk's cache even for a clean file.
+#[cfg(target_os = "linux")]
+pub(super) fn write_back(file: &File) {
+    use std::os::fd::AsRawFd;
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    #[allow(unsafe_code)]
+    // SAFETY: the call takes plain integers, and `file` keeps the descriptor open.
+    unsafe {
+        libc::sync_file_range(file.as_raw_fd(), 0, 0, flags);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn write_back(file: &File) {
+    file.sync_data().ok();
+}
+
+/// The hash of the bytes `range` of `file`. Those from `offset` on have been `read` already, and are
+/// not read again: the hash must be of the very bytes that are used.
+pub(super) fn content_hash(
+    file: &File,
+    range: Range<u64>,
+    offset: u64,
+    read: &[u8],
+) -> io::Result<u64> {
+    let mut hash = Xxh3Default::new();
+    hash_range(file, range.start..offset, &mut hash)?;
+    hash.update(read);
+    hash_range(file, offset + read.len() as u64..range.end, &mut hash)?;
+    Ok(hash.digest())
+}
+
+fn hash_range(file: &File, range: Range<u64>, hash: &mut Xxh3Default) -> io::Result<()> {
+    let mut buffer = vec![0; (range.end - range.start).min(HASH_BUFFER_BYTES) as usize];
+    for start in range.clone().step_by(HASH_BUFFER_BYTES as usize) {
+        let piece = &mut buffer[..(range.end - start).min(HASH_BUFFER_BYTES) as usize];
+        file.read_exact_at(piece, start)?;
+        hash.update(piece);
+    }
+    Ok(())
+}
