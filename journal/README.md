@@ -78,3 +78,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [100](100-few-settings.md) A few settings, passed in
 - [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
 - [074](074-racily-clean-files.md) Files whose bytes change under one timestamp
+- [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks

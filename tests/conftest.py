@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import os
+import subprocess
+from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -83,3 +85,21 @@ def cluster(tmp_path_factory):
 def s3(tmp_path_factory):
     with S3Server(tmp_path_factory.mktemp("s3")) as server:
         yield server
+
+
+@pytest.fixture
+def new_volume(tmp_path):
+    """Makes a small file system, in a mount namespace that ends with the test."""
+    script = 'mount -t tmpfs -o "$1" none "$0" && echo && exec cat'
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+
+    def mount(mib: int, inodes=100_000) -> Path:
+        (folder := tmp_path / "volume").mkdir()
+        command = ["unshare", "-m", "sh", "-c", script, folder, f"size={mib}m,nr_inodes={inodes}"]
+        holder = stack.enter_context(subprocess.Popen(command, **pipes))
+        if not holder.stdout.readline():
+            pytest.skip("this account cannot mount a file system")
+        return Path(f"/proc/{holder.pid}/root{folder}")
+
+    with contextlib.ExitStack() as stack:
+        yield mount

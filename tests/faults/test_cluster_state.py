@@ -3,9 +3,7 @@
 import contextlib
 import json
 import signal
-import subprocess
 import threading
-from pathlib import Path
 
 import pytest
 
@@ -246,15 +244,8 @@ def test_a_user_is_told_that_a_cancel_needs_nodes(stranded):
 
 
 @pytest.fixture
-def small_volume(tmp_path):
-    """A file system of 4 MiB, in a mount namespace that ends with the test."""
-    script = 'mount -t tmpfs -o size=4m none "$0" && echo && exec cat'
-    (folder := tmp_path / "volume").mkdir()
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen(["unshare", "-m", "sh", "-c", script, folder], **pipes) as holder:
-        if not holder.stdout.readline():
-            pytest.skip("this account cannot mount a file system")
-        yield Path(f"/proc/{holder.pid}/root{folder}")
+def small_volume(new_volume):
+    return new_volume(mib=4)
 
 
 def test_the_cache_leaves_room_on_its_volume(new_cluster, small_volume, tmp_path):

@@ -21,6 +21,8 @@
 //! | `transport`, `auth` | TLS, gRPC, tokens and the access policy | comms |
 //! | `dashboard` | The status page and the metrics | dashboard, web UI |
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod auth;
 mod client;
 mod coordinator;

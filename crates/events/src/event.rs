@@ -79,8 +79,8 @@ define_events! {
         cause: RetryCause,
     } => DEBUG, "retry_charged", "a failure was charged to a job's retry budget";
 
-    /// A write to CLUSTER failed for lack of space, so cached results were deleted.
-    ClusterFull {} => WARN, "cluster_full", "CLUSTER is full, so results were evicted from its cache";
+    /// The file system had no room for a record, so caches were evicted for it.
+    ClusterFull {} => WARN, "cluster_full", "a record found its volume full, so caches were evicted";
 
     // A leader's events.
 
@@ -230,6 +230,12 @@ define_events! {
     } => WARN, "shard_lost", "a shard's input must be read again";
 
     // The events of any node.
+
+    /// A volume was short of space, so the node has deleted files of the caches on it.
+    CachesEvicted {
+        /// The space that was freed.
+        bytes: u64,
+    } => INFO, "caches_evicted", "a volume is short of space, so its caches were shrunk";
 
     /// The node has stopped using its scratch disk for a while.
     ScratchQuarantined {

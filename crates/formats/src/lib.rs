@@ -14,6 +14,8 @@
 //! more than it announced, whatever the store holds. Every byte of a result is a function of the
 //! source and the plan.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod cf;
 mod codec;
 mod error;

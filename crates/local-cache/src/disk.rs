@@ -13,15 +13,19 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
-    path::Path,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags};
+use gridshift_storage::{Purpose, Volume};
+use parking_lot::RwLock;
+use rustix::fs::{AtFlags, Dir, DirEntry, Mode, OFlags};
 
 use crate::ChunkKey;
 
 /// A machine may have at most this many caches under one scratch folder.
 const MAX_SLOTS: u32 = 4096;
+pub(crate) const ID_FILE: &str = "id";
 
 /// Where a cache keeps its records: a folder, or the simulation's disk.
 ///
@@ -70,38 +74,64 @@ pub trait CacheDisk: Send + Sync + 'static {
 
     /// Removes a file. It is no error if there is none.
     fn remove(&self, key: ChunkKey) -> io::Result<()>;
+
+    /// The account of the volume that the files share with other writers, if they do.
+    fn volume(&self) -> Option<&Volume> {
+        None
+    }
+
+    /// Makes the folder again if it has been deleted, and returns whether it had been.
+    fn restore(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// A cache's folder on a real disk. It is locked while this lives, and stays afterwards.
 pub struct CacheFolder {
-    folder: File,
+    dir: PathBuf,
+    volume: Arc<Volume>,
     id: u64,
-    _lock: File,
+    slot: RwLock<Arc<Slot>>,
 }
+
+struct Slot {
+    folder: File,
+    /// The locked file that holds the cache's id.
+    lock: File,
+}
+
+/// A chunk's file, each write to which goes through the account of its volume.
+struct ChunkFile(File, Arc<Volume>);
 
 impl CacheFolder {
     /// Takes the first free slot in `dir`, and creates its folder if there is none. Blocks.
     pub fn claim(dir: &Path) -> io::Result<Self> {
+        let volume = Volume::open(dir)?;
+        let (id, slot) = volume.write(Purpose::Record, 0, || {
+            let slot = Slot::claim(dir)?;
+            Ok((read_or_make_id(&slot.lock)?, Arc::new(slot).into()))
+        })?;
+        Ok(Self { dir: dir.to_owned(), volume, id, slot })
+    }
+
+    fn slot(&self) -> Arc<Slot> {
+        self.slot.read().clone()
+    }
+}
+
+impl Slot {
+    fn claim(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let account = rustix::process::geteuid().as_raw();
         for slot in 0..MAX_SLOTS {
-            let path = dir.join(format!("gridshift-cache-{account}-{slot}"));
+            let path = dir.join(format!("{}{slot}", folder_prefix()));
             match fs::DirBuilder::new().mode(0o700).create(&path) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 _ => {}
             }
-            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let Ok(folder) = rustix::fs::open(&path, flags, Mode::empty()).map(File::from) else {
-                continue;
-            };
-            // Anybody may have made a folder of this name, to read what is cached or to forge it.
-            let metadata = folder.metadata()?;
-            if metadata.uid() != account || metadata.mode() & 0o077 != 0 {
-                continue;
-            }
-            let lock = open_in(&folder, "id", OFlags::RDWR | OFlags::CREATE)?;
+            let Some(folder) = open_private(&path) else { continue };
+            let lock = open_in(&folder, ID_FILE, OFlags::RDWR | OFlags::CREATE)?;
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { id: read_or_make_id(&lock)?, folder, _lock: lock }),
+                Ok(()) => return Ok(Self { folder, lock }),
                 Err(fs::TryLockError::WouldBlock) => {}
                 Err(fs::TryLockError::Error(error)) => return Err(error),
             }
@@ -110,7 +140,40 @@ impl CacheFolder {
     }
 }
 
-fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
+/// The name of this account's cache folders, without the number of the slot.
+pub(crate) fn folder_prefix() -> String {
+    format!("gridshift-cache-{}-", rustix::process::geteuid().as_raw())
+}
+
+/// Opens the folder `path` if it is this account's alone. Anybody may have made a folder of that
+/// name, to read what is cached or to forge it.
+pub(crate) fn open_private(path: &Path) -> Option<File> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder = File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
+    let (metadata, account) = (folder.metadata().ok()?, rustix::process::geteuid().as_raw());
+    let is_shared = metadata.uid() != account || metadata.mode() & 0o077 != 0;
+    (!is_shared).then_some(folder)
+}
+
+/// The key and the length of each chunk's file in `folder`.
+pub(crate) fn list_chunks(
+    folder: &File,
+) -> io::Result<impl Iterator<Item = io::Result<(ChunkKey, u64)>>> {
+    let chunk = |entry: DirEntry| {
+        let name = entry.file_name().to_str().ok()?;
+        let key = name.parse().ok().filter(|key: &ChunkKey| key.to_string() == name)?;
+        let file = rustix::fs::statat(&*folder, name, AtFlags::SYMLINK_NOFOLLOW).ok()?;
+        Some((key, file.st_size as u64))
+    };
+    let entries = Dir::read_from(folder)?;
+    Ok(entries.filter_map(move |entry| entry.map(chunk).map_err(Into::into).transpose()))
+}
+
+pub(crate) fn remove_chunk(folder: &File, key: ChunkKey) -> io::Result<()> {
+    Ok(rustix::fs::unlinkat(folder, key.to_string(), AtFlags::empty())?)
+}
+
+pub(crate) fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
     let (flags, mode) = (flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
     Ok(rustix::fs::openat(folder, name, flags, mode)?.into())
 }
@@ -131,31 +194,53 @@ impl CacheDisk for CacheFolder {
     }
 
     fn list(&self, found: &mut dyn FnMut(ChunkKey, u64)) -> io::Result<()> {
-        for entry in Dir::read_from(&self.folder)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if let Some(key) = name.parse().ok().filter(|key: &ChunkKey| key.to_string() == name)
-                && let Ok(file) = rustix::fs::statat(&self.folder, name, AtFlags::SYMLINK_NOFOLLOW)
-            {
-                found(key, file.st_size as u64);
-            }
-        }
-        Ok(())
+        list_chunks(&self.slot().folder)?
+            .try_for_each(|chunk| chunk.map(|(key, len)| found(key, len)))
     }
 
     fn open(&self, key: ChunkKey) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(open_in(&self.folder, &key.to_string(), OFlags::RDONLY)?))
+        Ok(Box::new(open_in(&self.slot().folder, &key.to_string(), OFlags::RDONLY)?))
     }
 
     fn create(&self, key: ChunkKey) -> io::Result<Box<dyn Write + Send>> {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC;
-        Ok(Box::new(open_in(&self.folder, &key.to_string(), flags)?))
+        let file = open_in(&self.slot().folder, &key.to_string(), flags)?;
+        Ok(Box::new(ChunkFile(file, self.volume.clone())))
     }
 
     fn remove(&self, key: ChunkKey) -> io::Result<()> {
-        match rustix::fs::unlinkat(&self.folder, key.to_string(), AtFlags::empty()) {
-            Err(rustix::io::Errno::NOENT) => Ok(()),
-            outcome => Ok(outcome?),
+        match remove_chunk(&self.slot().folder, key) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
         }
+    }
+
+    fn volume(&self) -> Option<&Volume> {
+        Some(&self.volume)
+    }
+
+    fn restore(&self) -> io::Result<bool> {
+        if self.slot().lock.metadata().is_ok_and(|lock| lock.nlink() > 0) {
+            return Ok(false);
+        }
+        let slot = self.volume.write(Purpose::Record, 0, || {
+            let slot = Slot::claim(&self.dir)?;
+            // The id decides which chunks have their home here, so it outlives the folder.
+            slot.lock.write_all_at(&self.id.to_le_bytes(), 0).map(|()| slot)
+        })?;
+        *self.slot.write() = Arc::new(slot);
+        Ok(true)
+    }
+}
+
+impl Write for ChunkFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Self(file, volume) = self;
+        volume.write(Purpose::LocalCache, bytes.len() as u64, || file.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

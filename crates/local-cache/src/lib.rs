@@ -16,10 +16,13 @@
 //! Whether the version is still the source's is for the caller to check. The cache decides nobody's
 //! rights: only a job that may read a source ever asks for its keys.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod client;
 mod disk;
 mod holder;
 mod key;
+mod neighbours;
 mod placement;
 mod wire;
 
@@ -27,5 +30,6 @@ pub use client::{CacheLookup, ChunkCopy, LocalCache, LocalCacheStatus};
 pub use disk::{CacheDisk, CacheFolder};
 pub use holder::LocalCacheGrant;
 pub use key::{ArrayKey, ChunkKey};
+pub use neighbours::add_caches_under;
 pub use placement::{CacheNode, CachePlacement};
 pub use wire::PREFACE;

@@ -10,6 +10,7 @@ use gridshift_plan::{CommonCells, SubShuffle};
 use gridshift_reduce::{OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
+use gridshift_storage::{BLOCK_BYTES, disk_bytes};
 use gridshift_storage::{Cache, CacheKey, RESULT_FORMAT};
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +118,8 @@ impl ResultDescription {
 
     /// The most that it adds to its result in the cache.
     pub fn stored_bytes(&self) -> u64 {
-        self.encoded_bytes() as u64 + 16 + 8 * u64::from(self.listed_inputs())
+        let version_bytes = 8 * u64::from(self.listed_inputs());
+        disk_bytes(self.encoded_bytes() as u64 + 8) + version_bytes.next_multiple_of(BLOCK_BYTES)
     }
 
     /// The number of input chunks that the result is made from.

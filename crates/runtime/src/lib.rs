@@ -18,6 +18,8 @@
 //! [`Host`] is built from. All else reaches the machine through [`Host`], and time through Tokio's
 //! clock, which can be paused. So the simulation runs the same code as production.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod budgets;
 mod capacity;
 mod cpu;

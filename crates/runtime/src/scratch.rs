@@ -22,6 +22,8 @@ use std::{
     time::Duration,
 };
 
+use gridshift_storage::{Purpose, Volume};
+use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 
@@ -39,7 +41,14 @@ const MAX_CLAIM_TRIES: usize = 100;
 
 /// A node's own folder on the scratch disk. It is locked while this lives, and removed on drop.
 pub struct ScratchDir {
-    folder: PathBuf,
+    dir: PathBuf,
+    volume: Arc<Volume>,
+    /// `None` once it has been removed for good.
+    folder: Mutex<Option<LockedFolder>>,
+}
+
+struct LockedFolder {
+    path: PathBuf,
     _lock: File,
 }
 
@@ -49,7 +58,6 @@ impl ScratchDir {
     pub async fn open(dir: &Path) -> io::Result<Arc<Self>> {
         let dir = std::path::absolute(dir)?;
         spawn_blocking(move || {
-            fs::create_dir_all(&dir)?;
             let neighbours = sweep(&dir);
             let scratch = Arc::new(Self::claim(&dir)?);
             tokio::spawn(keep_sweeping(dir, neighbours, Arc::downgrade(&scratch)));
@@ -58,17 +66,53 @@ impl ScratchDir {
         .await?
     }
 
-    /// Creates an empty file in the folder, which is removed when it is dropped.
+    /// The space that nodes' spill and local caches take under `dir`, all of which a node can get
+    /// back. Blocks.
+    pub fn reclaimable_bytes(dir: &Path) -> u64 {
+        let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
+        let is_cache =
+            |entry: &DirEntry| entry.file_name().to_string_lossy().starts_with("gridshift-cache-");
+        let folders =
+            entries(dir).filter(|entry| is_ours(entry) || is_cache(entry) && is_own_folder(entry));
+        let files = folders.flat_map(|folder| entries(&folder.path()));
+        files.filter_map(|file| file.metadata().ok()).map(|file| 512 * file.blocks()).sum()
+    }
+
+    /// Creates an empty file in the folder, which is removed when it is dropped. If the folder has
+    /// been deleted, this makes another.
     pub fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
-        Ok(Box::new(ScratchFile::create_in(&self.folder)?))
+        let file = self.volume.write(Purpose::Job, 0, || {
+            let mut folder = self.folder.lock();
+            let folder = folder.as_mut().ok_or(ErrorKind::NotFound)?;
+            if !folder.path.join(LOCK).exists() {
+                *folder = LockedFolder::claim(&self.dir)?;
+            }
+            ScratchFile::create_in(&folder.path, self.volume.clone())
+        })?;
+        Ok(Box::new(file))
+    }
+
+    /// The account of the folder's volume.
+    pub fn volume(&self) -> &Arc<Volume> {
+        &self.volume
     }
 
     /// Removes the folder now. What cannot be removed is left for another node's sweep.
     pub fn remove(&self) {
-        remove_locked(&self.folder).ok();
+        self.folder.lock().take();
     }
 
     fn claim(dir: &Path) -> io::Result<Self> {
+        let volume = Volume::open(dir)?;
+        let folder = volume.write(Purpose::Record, 0, || LockedFolder::claim(dir))?;
+        Ok(Self { dir: dir.to_owned(), volume, folder: Some(folder).into() })
+    }
+}
+
+impl LockedFolder {
+    #[expect(clippy::disallowed_methods, reason = "the lock stays empty")]
+    fn claim(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
         for _ in 0..MAX_CLAIM_TRIES {
             let folder = dir.join(format!("{PREFIX}{:016x}", rand::random::<u64>()));
             DirBuilder::new().mode(0o700).create(&folder)?;
@@ -77,7 +121,9 @@ impl ScratchDir {
                 lock => lock?,
             };
             match lock.try_lock() {
-                Ok(()) if folder.join(LOCK).exists() => return Ok(Self { folder, _lock: lock }),
+                Ok(()) if folder.join(LOCK).exists() => {
+                    return Ok(Self { path: folder, _lock: lock });
+                }
                 Ok(()) | Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(error)) => return Err(error),
             }
@@ -86,9 +132,9 @@ impl ScratchDir {
     }
 }
 
-impl Drop for ScratchDir {
+impl Drop for LockedFolder {
     fn drop(&mut self) {
-        self.remove();
+        remove_locked(&self.path).ok();
     }
 }
 
@@ -98,14 +144,21 @@ struct ScratchFile {
     /// The same file without the page cache, where the file system allows.
     direct: Option<File>,
     is_reread: AtomicBool,
+    volume: Arc<Volume>,
 }
 
 impl ScratchFile {
-    fn create_in(folder: &Path) -> io::Result<Self> {
+    #[expect(clippy::disallowed_methods, reason = "`write_at` goes through the account")]
+    fn create_in(folder: &Path, volume: Arc<Volume>) -> io::Result<Self> {
         let cached = NamedTempFile::with_prefix_in("spill-", folder)?;
         let mut options = File::options();
         options.read(true).write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
-        Ok(Self { direct: options.open(cached.path()).ok(), cached, is_reread: false.into() })
+        Ok(Self {
+            direct: options.open(cached.path()).ok(),
+            cached,
+            is_reread: false.into(),
+            volume,
+        })
     }
 
     /// Whole blocks go straight to and from the disk, unless they will be read many times.
@@ -118,7 +171,8 @@ impl ScratchFile {
 
 impl SpillFile for ScratchFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file_for(offset, bytes).write_all_at(bytes, offset)
+        let write = || self.file_for(offset, bytes).write_all_at(bytes, offset);
+        self.volume.write(Purpose::Job, bytes.len() as u64, write)
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
@@ -154,11 +208,16 @@ fn sweep(dir: &Path) -> u64 {
 fn is_ours(entry: &DirEntry) -> bool {
     let name = entry.file_name();
     let id = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
-    let account = || rustix::process::geteuid().as_raw();
     id.is_some_and(|id| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
-        && entry.metadata().is_ok_and(|found| found.is_dir() && found.uid() == account())
+        && is_own_folder(entry)
 }
 
+fn is_own_folder(entry: &DirEntry) -> bool {
+    let account = rustix::process::geteuid().as_raw();
+    entry.metadata().is_ok_and(|found| found.is_dir() && found.uid() == account)
+}
+
+#[expect(clippy::disallowed_methods, reason = "the lock stays empty")]
 fn remove_unless_locked(folder: &Path) -> io::Result<()> {
     let lock = match File::options().write(true).open(folder.join(LOCK)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return fs::remove_dir(folder),
@@ -191,6 +250,10 @@ mod tests {
         fs::read_dir(dir).unwrap().count()
     }
 
+    fn own_entries(scratch: &ScratchDir) -> usize {
+        entries(&scratch.folder.lock().as_ref().unwrap().path)
+    }
+
     fn abandoned(dir: &Path, name: &str) -> PathBuf {
         let folder = dir.join(name);
         fs::create_dir(&folder).unwrap();
@@ -204,7 +267,8 @@ mod tests {
         #[repr(align(4096))]
         struct Block([u8; 4096]);
         let dir = tempfile::tempdir().unwrap();
-        let (spill, mut block) = (ScratchFile::create_in(dir.path()).unwrap(), Block([7; _]));
+        let spill = ScratchFile::create_in(dir.path(), Volume::open(dir.path()).unwrap()).unwrap();
+        let mut block = Block([7; _]);
         let is_cached =
             |block: &Block| std::ptr::eq(spill.file_for(0, &block.0), spill.cached.as_file());
         assert_eq!(is_cached(&block), spill.direct.is_none());
@@ -226,12 +290,20 @@ mod tests {
         file.read_at(6, &mut read).unwrap();
         assert_eq!(&read, b"ile");
         assert!(file.read_at(7, &mut read).is_err());
-        assert_eq!(entries(&scratch.folder), 2);
+        assert_eq!(own_entries(&scratch), 2);
         drop(file);
-        assert_eq!(entries(&scratch.folder), 1);
+        assert_eq!(own_entries(&scratch), 1);
         let _outlives = scratch.spill_file().unwrap();
         drop(scratch);
         assert_eq!(entries(dir.path()), 0);
+    }
+
+    #[test]
+    fn a_folder_that_was_deleted_is_made_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let scratch = ScratchDir::claim(dir.path()).unwrap();
+        fs::remove_dir_all(dir.path()).unwrap();
+        scratch.spill_file().unwrap().write_at(0, b"tile").unwrap();
     }
 
     #[test]
@@ -247,7 +319,7 @@ mod tests {
 
         assert_eq!(sweep(dir.path()), 1);
         assert!(!dead.exists() && !lockless.exists());
-        assert_eq!((entries(&live.folder), entries(&foreign)), (1, 2));
+        assert_eq!((own_entries(&live), entries(&foreign)), (1, 2));
     }
 
     #[tokio::test(start_paused = true)]
@@ -266,7 +338,8 @@ mod tests {
         let start = || {
             let scratch = ScratchDir::claim(dir.path())?;
             std::thread::sleep(Duration::from_micros(200));
-            scratch.spill_file().map(drop)
+            // `spill_file` would replace a folder that was swept.
+            fs::metadata(scratch.folder.lock().as_ref().unwrap().path.join(LOCK)).map(drop)
         };
         std::thread::scope(|threads| {
             for _ in 0..2 {

@@ -43,6 +43,8 @@
 //! The machine is reached only through [`gridshift_runtime::Host`] and
 //! [`gridshift_formats::SourceOpener`], so the simulation runs this same code.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod attempt;
 mod config;
 mod health;

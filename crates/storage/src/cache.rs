@@ -12,22 +12,21 @@
 //! inputs' present versions, and a file against the entry. So any object may be lost, damaged or
 //! overwritten at any moment, and that is only a cache miss.
 //!
-//! The cache shares its volume with the leases and the job records, which matter more. So it leaves
-//! some space free. A quota cannot be seen in advance, so it also shrinks whenever a write fails
-//! for lack of space (journal 047).
+//! Sizes count whole blocks, as a disk does. On a file system, the [account](crate::Volume) of the
+//! volume may also evict results, or refuse them.
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Counts, Manifest, Version, VersionDigest, commit::records::envelope, fs::NoSync, is_full,
+    BLOCK_BYTES, Counts, Manifest, Purpose, Version, VersionDigest, commit::records::envelope,
+    disk_bytes, fs::NoSync,
 };
 
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
@@ -38,9 +37,6 @@ const CACHE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const CACHE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// The slowest transfer to or from the result cache that does not time out.
 const MIN_CACHE_BYTES_PER_S: u64 = 16 << 20;
-/// How long a node adds nothing to the result cache after it has found the volume full (journal
-/// 047).
-pub const CACHE_PAUSE_WHEN_FULL: Duration = Duration::from_mins(1);
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
 
@@ -75,14 +71,17 @@ pub struct CacheEntry {
 #[derive(Clone, Debug)]
 pub struct Cache {
     store: Arc<dyn ObjectStore>,
-    /// When a write by this process last failed for lack of space.
-    found_full: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Cache {
     /// `store` must be rooted at the cache's own folder.
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, found_full: Arc::default() }
+        Self { store }
+    }
+
+    /// The most space that a result takes whose so many `files` and entry have `len` bytes in all.
+    pub fn max_disk_bytes(files: u64, len: u64) -> u64 {
+        len + (files + 2) * BLOCK_BYTES
     }
 
     /// Caches the file that will have this `number` in the manifest. A failure is ignored.
@@ -90,12 +89,12 @@ impl Cache {
         self.write(&path(key, number), bytes).await;
     }
 
-    /// Writes the entry that makes the files under `key` usable, and returns the size of the whole
-    /// result. `manifest` must be the leader's own, because one read from DEST could be forged.
+    /// Writes the entry that makes the files under `key` usable, and returns the space that it, the files
+    /// and their folder take. `manifest` must be the leader's own, because one read from DEST could be forged.
     pub async fn put_entry(&self, key: CacheKey, manifest: &Manifest) -> Option<u64> {
         let Manifest { job, counts, valid_by_period, versions, files, .. } = manifest;
         let files: Vec<_> = files.iter().map(|file| (file.len, file.checksum)).collect();
-        let file_bytes: u64 = files.iter().map(|(len, _)| len).sum();
+        let file_bytes: u64 = files.iter().map(|&(len, _)| disk_bytes(len)).sum();
         let entry = CacheEntry {
             key,
             versions: *versions,
@@ -105,7 +104,7 @@ impl Cache {
             files,
         };
         let entry = envelope::encode(&entry);
-        let bytes = file_bytes + entry.len() as u64;
+        let bytes = BLOCK_BYTES + file_bytes + disk_bytes(entry.len() as u64);
         self.write(&path(key, "entry"), entry).await.map(|()| bytes)
     }
 
@@ -158,8 +157,10 @@ impl Cache {
         while let Some(object) = ok_or_log(objects.try_next().await)? {
             let folder = object.location.parts().next()?;
             if let Ok(key) = u128::from_str_radix(folder.as_ref(), 16) {
-                let (written, bytes) = entries.entry(key).or_insert((object.last_modified, 0));
-                (*written, *bytes) = (object.last_modified.max(*written), *bytes + object.size);
+                let (written, bytes) =
+                    entries.entry(key).or_insert((object.last_modified, BLOCK_BYTES));
+                (*written, *bytes) =
+                    (object.last_modified.max(*written), *bytes + disk_bytes(object.size));
             }
         }
         let mut entries: Vec<_> = entries.into_iter().collect();
@@ -175,35 +176,13 @@ impl Cache {
         ok_or_log(self.store.delete(&folder).await);
     }
 
-    /// Evicts the older half of the results, and pauses this process's writes to the cache. Needs
-    /// no free space and no coordinator. Returns whether anything was freed.
-    pub async fn shrink(&self) -> bool {
-        *self.found_full.lock() = Some(Instant::now());
-        let entries = self.list().await.unwrap_or_default();
-        for (key, _) in entries[entries.len() / 2..].iter().rev() {
-            self.evict(*key).await;
-        }
-        self.list().await.is_some_and(|left| left.len() < entries.len())
-    }
-
-    fn is_paused(&self) -> bool {
-        self.found_full.lock().is_some_and(|at| at.elapsed() < CACHE_PAUSE_WHEN_FULL)
-    }
-
     async fn write(&self, path: &Path, bytes: Bytes) -> Option<()> {
-        if self.is_paused() {
-            return None;
-        }
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
+        options.extensions.insert(Purpose::ResultCache);
         let deadline = CACHE_WRITE_TIMEOUT + transfer_time(bytes.len() as u64);
         let written = timeout(deadline, self.store.put_opts(path, bytes.into(), options)).await;
-        let written = ok_or_log(written)?;
-        if written.as_ref().is_err_and(is_full) && !self.is_paused() {
-            tracing::warn!("CLUSTER is short of space, so its cache is halved and paused");
-            timeout(CACHE_WRITE_TIMEOUT, self.shrink()).await.ok();
-        }
-        ok_or_log(written).map(drop)
+        ok_or_log(ok_or_log(written)?).map(drop)
     }
 
     async fn read(&self, path: &Path, max_bytes: u64) -> Option<Bytes> {

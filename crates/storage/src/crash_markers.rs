@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use tokio::time::timeout;
 
-use crate::{commit::records::envelope, fs::NoSync};
+use crate::{Purpose, commit::records::envelope, fs::NoSync};
 
 /// How long writing, removing or counting crash markers may take before it is skipped.
 const CRASH_MARKER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,6 +47,7 @@ impl CrashMarkers {
         let key = Path::from(format!("{}{number:016x}", prefix(id)));
         let mut options = PutOptions::default();
         options.extensions.insert(NoSync);
+        options.extensions.insert(Purpose::Record);
         let writing = self.0.put_opts(&key, envelope::encode(&inputs).into(), options);
         timeout(CRASH_MARKER_TIMEOUT, writing).await.ok();
         let outcome = reading.await;

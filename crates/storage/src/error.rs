@@ -222,7 +222,7 @@ impl FailureKind {
 }
 
 /// Whether a write failed because its volume or its quota is full.
-pub fn is_full(error: &object_store::Error) -> bool {
+pub(crate) fn is_full(error: &object_store::Error) -> bool {
     FailureKind::of(error) == FailureKind::Full
 }
 

@@ -7,11 +7,14 @@
 //!   (by Location)  └─► Cache, CrashMarkers ── best effort ──► CLUSTER
 //!        │
 //!        ├── fs/      a folder; for a user's job, one that follows no symbolic link
+//!        │            └── volume/  the account of its free space, which spill and caches share
 //!        └── remote/  S3, with hedged requests and a congestion window
 //! ```
 //!
 //! **Invariant.** No chunk is at its final key before its manifest is durable, and a published
 //! chunk never changes. Start reading at `commit/mod.rs`.
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod cache;
 mod commit;
@@ -25,15 +28,16 @@ mod provider;
 mod read;
 mod remote;
 mod retry;
+mod volume;
 
-pub use cache::{CACHE_PAUSE_WHEN_FULL, Cache, CacheEntry, CacheKey};
+pub use cache::{Cache, CacheEntry, CacheKey};
 pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Manifest, ManifestLimits,
     ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile,
     ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
 };
 pub use crash_markers::CrashMarkers;
-pub use error::{Error, Fence, Result, is_full};
+pub use error::{Error, Fence, Result};
 pub use location::{Location, key_in};
 pub use multipart::{FilePart, PartHasher, part_bytes};
 
@@ -46,3 +50,7 @@ pub use read::{
 };
 pub use remote::FetchLimits;
 pub use retry::{Backoff, Retryable, with_retries};
+pub use volume::{
+    BLOCK_BYTES, CacheRank, Evict, Purpose, ResultCacheFolder, VOLUME_POLL_INTERVAL, Volume,
+    disk_bytes,
+};

@@ -22,6 +22,7 @@ use crate::{
     Error, Result,
     fs::{ConfinedFolder, LocalFolder},
     remote::{BucketTraffic, HedgingConnector},
+    volume::AccountedStore,
 };
 
 /// The longest pause between the S3 client's own retries of one request.
@@ -93,9 +94,10 @@ impl Location {
     pub fn open(&self) -> Result<Arc<dyn ObjectStore>> {
         if let Some(path) = self.as_path() {
             if self.confined {
-                return Ok(Arc::new(ConfinedFolder::new(path)));
+                return Ok(Arc::new(AccountedStore::new(ConfinedFolder::new(path), path)));
             }
-            return Ok(Arc::new(LocalFolder::new(path).map_err(|error| bad(&self.text, error))?));
+            let folder = LocalFolder::new(path).map_err(|error| bad(&self.text, error))?;
+            return Ok(Arc::new(AccountedStore::new(folder, path)));
         }
         let Some(address) = self.text.strip_prefix(S3) else {
             return Err(bad(

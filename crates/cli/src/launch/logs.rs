@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridshift_storage::Location;
+use gridshift_storage::{Location, Purpose, Volume};
 
 use super::{Launch, host_name::host_name};
 use crate::output::{
@@ -27,14 +27,18 @@ const MAX_LAUNCHER_LOG_BYTES: u64 = 1 << 20;
 static LOGGED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The logger's writer to stderr. Each write is one entry, which it escapes and counts in
-/// `LOGGED_BYTES`.
+/// `LOGGED_BYTES`. An entry is dropped if it would take the last space of a node's volume.
 pub struct LogWriter;
 
 impl io::Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let entry = escape(&indent_continuation(&String::from_utf8_lossy(line))) + "\n";
         LOGGED_BYTES.fetch_add(entry.len() as u64, Relaxed);
-        io::stderr().write_all(entry.as_bytes()).map(|()| line.len())
+        let write = || io::stderr().write_all(entry.as_bytes()).map(|()| line.len());
+        match Volume::holding(io::stderr()) {
+            Some(volume) => volume.write(Purpose::Log, entry.len() as u64, write),
+            None => write(),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

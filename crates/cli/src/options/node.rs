@@ -63,13 +63,14 @@ impl NodeArgs {
             None => NodeOptions::defaults(nodes),
         };
         let local_cache_bytes = self.local_cache.map_or(0, |size| size.0);
-        // A cache that an earlier node left has taken its space already, so some is always left.
-        let default_scratch_bytes =
-            default.scratch_bytes.saturating_sub(local_cache_bytes).max(default.scratch_bytes / 4);
+        let scratch_bytes = self.scratch_budget.map_or_else(
+            || NodeOptions::default_scratch_bytes(&default.scratch_dir, nodes, local_cache_bytes),
+            |size| size.0,
+        );
         NodeOptions {
             memory_bytes: self.memory.map_or(default.memory_bytes, |size| size.0),
             scratch_dir: default.scratch_dir,
-            scratch_bytes: self.scratch_budget.map_or(default_scratch_bytes, |size| size.0),
+            scratch_bytes,
             local_cache_bytes,
             threads: self.threads.map_or(default.threads, usize::from),
             listen: self.listen.unwrap_or(default.listen),

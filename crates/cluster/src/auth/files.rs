@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use gridshift_storage::Location;
+use gridshift_storage::{Location, Purpose, Volume};
 use object_store::PutMode;
 use tempfile::NamedTempFile;
 
@@ -74,7 +74,11 @@ pub(super) async fn write(
     text: String,
 ) -> Result<(), Error> {
     let outcome = if let Some(path) = cluster.as_path().map(|folder| folder.join(name)) {
-        async { tokio::task::spawn_blocking(move || write_file(&path, kind, &text)).await? }.await
+        let write = move || {
+            let write = || write_file(&path, kind, &text);
+            Volume::open(&path)?.write(Purpose::Record, text.len() as u64, write)
+        };
+        async { tokio::task::spawn_blocking(write).await? }.await
     } else {
         let mode = if kind == FileKind::Secret { PutMode::Create } else { PutMode::Overwrite };
         match cluster.open()?.put_opts(&name.into(), text.into(), mode.into()).await {
@@ -86,6 +90,7 @@ pub(super) async fn write(
 }
 
 /// Writes through a temporary file, which only its owner can read from the moment that it exists.
+#[expect(clippy::disallowed_methods, reason = "the caller goes through the account")]
 fn write_file(path: &Path, kind: FileKind, text: &str) -> io::Result<()> {
     let folder = path.parent().ok_or(ErrorKind::InvalidInput)?;
     DirBuilder::new().recursive(true).mode(0o755).create(folder)?;

@@ -19,10 +19,11 @@ mod envelope;
 use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
-use gridshift_events::Event;
 use gridshift_runtime::Host;
-use gridshift_storage::{Cache, CrashMarkers, Location, is_full};
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
+use gridshift_storage::{Cache, CrashMarkers, Location, Purpose};
+use object_store::{
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path,
+};
 use parking_lot::Mutex;
 
 pub(crate) use self::envelope::{UNVERSIONED_RELEASE, UnreadableRecord, VersionedRecord};
@@ -152,18 +153,14 @@ impl MetaStore {
         Err(self.error(key, &"its name is taken by something that is not a record"))
     }
 
-    /// False if `mode` kept the object from being written. If the volume or the quota is full,
-    /// evicts results from the cache and tries again.
+    /// False if `mode` kept the object from being written.
     async fn put(&self, key: &str, payload: PutPayload, mode: PutMode) -> Result<bool, Error> {
-        loop {
-            match self.objects.put_opts(&key.into(), payload.clone(), mode.clone().into()).await {
-                Ok(_) => return Ok(true),
-                Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
-                Err(error) if is_full(&error) && self.cache.shrink().await => {
-                    Event::ClusterFull {}.emit();
-                }
-                Err(error) => return Err(self.error(key, &error)),
-            }
+        let mut options = PutOptions::from(mode);
+        options.extensions.insert(Purpose::Record);
+        match self.objects.put_opts(&key.into(), payload, options).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.error(key, &error)),
         }
     }
 

@@ -74,6 +74,9 @@ pub async fn run_node(
     // still renews its lease (journal 026).
     let mut serving = JoinSet::new();
     serving.spawn(listener.serve(dashboard.clone()));
+    if let Some(volume) = host.scratch_volume() {
+        node.scope.spawn(volume.keep_headroom());
+    }
     let outcome = tokio::select! {
         never = dashboard.sample_periodically() => match never {},
         never = gridshift_runtime::monitor_rss(options.memory_bytes, record_rss) => match never {},

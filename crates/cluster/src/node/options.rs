@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridshift_runtime::Capacity;
+use gridshift_runtime::{Capacity, ScratchDir};
 use gridshift_tuning::Tuning;
 
 use crate::Error;
@@ -97,7 +97,7 @@ impl NodeOptions {
     pub fn defaults_in(scratch_dir: PathBuf, nodes_on_this_machine: usize) -> Self {
         let nodes = nodes_on_this_machine.max(1);
         let (memory_bytes, scratch_bytes) = budgets(
-            usable_memory_bytes(Path::new("/")),
+            usable_memory_bytes(Path::new("/"), 0),
             ScratchDisk::under(&scratch_dir),
             nodes as u64,
         );
@@ -114,6 +114,19 @@ impl NodeOptions {
             peer_timeout: Duration::from_secs(4),
             sharing: Sharing::default(),
         }
+    }
+
+    /// The default scratch budget of each of so many nodes under `scratch_dir`. It counts what nodes
+    /// hold there as free, so a restart does not change it. Local caches give way to spill, and are
+    /// taken off only where both are memory, of which they must not take more than half together.
+    pub fn default_scratch_bytes(scratch_dir: &Path, nodes: usize, local_cache_bytes: u64) -> u64 {
+        let (mut disk, held_bytes) =
+            (ScratchDisk::under(scratch_dir), ScratchDir::reclaimable_bytes(scratch_dir));
+        disk.free_bytes += held_bytes;
+        let memory_bytes =
+            usable_memory_bytes(Path::new("/"), if disk.is_memory { held_bytes } else { 0 });
+        let (_, bytes) = budgets(memory_bytes, disk, nodes.max(1) as u64);
+        if disk.is_memory { bytes.saturating_sub(local_cache_bytes).max(bytes / 4) } else { bytes }
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
@@ -173,8 +186,9 @@ impl ScratchDisk {
     }
 }
 
-/// The smallest of the machine's available memory and the limits of this process's cgroups.
-fn usable_memory_bytes(root: &Path) -> u64 {
+/// The smallest of the machine's available memory, with `reclaimable_bytes`, and the limits of this
+/// process's cgroups.
+fn usable_memory_bytes(root: &Path, reclaimable_bytes: u64) -> u64 {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
     let available_kib = read(Path::new("proc/meminfo")).lines().find_map(|line| {
         line.strip_prefix("MemAvailable:")?.split_whitespace().next()?.parse::<u64>().ok()
@@ -182,7 +196,10 @@ fn usable_memory_bytes(root: &Path) -> u64 {
     let cgroups = read(Path::new("proc/self/cgroup"));
     let limits = cgroups.lines().flat_map(limit_files);
     let limits = limits.filter_map(|file| read(&file).trim().parse::<u64>().ok());
-    limits.chain(available_kib.map(|kib| kib * 1024)).min().unwrap_or(UNKNOWN_MEMORY_BYTES)
+    limits
+        .chain(available_kib.map(|kib| kib * 1024 + reclaimable_bytes))
+        .min()
+        .unwrap_or(UNKNOWN_MEMORY_BYTES)
 }
 
 /// The files that may limit the cgroup of one line of `/proc/self/cgroup`. Slurm sets its limit
@@ -215,7 +232,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        usable_memory_bytes(root.path())
+        usable_memory_bytes(root.path(), 0)
     }
 
     #[test]

@@ -1,16 +1,20 @@
 //! The production [`Host`]: this process's runtime, and this machine's network and disk.
 
-use std::{io, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridshift_formats::{Source, SourceArray, SourceOpener};
+use gridshift_local_cache::add_caches_under;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
-use gridshift_storage::{Location, OsStores, RecentSince, StoreProvider, WithRecentFiles};
+use gridshift_storage::{
+    CacheRank, Location, OsStores, RecentSince, ResultCacheFolder, StoreProvider, Volume,
+    WithRecentFiles,
+};
 use tokio::{net::TcpStream, runtime::Handle};
 
 use crate::{
@@ -25,6 +29,8 @@ pub struct OsHost {
     dialer: Dialer,
     /// `None` for a client.
     scratch: Option<Arc<ScratchDir>>,
+    /// Keeps the accounts of the volumes of CLUSTER and of scratch open.
+    _volumes: Vec<Arc<Volume>>,
 }
 
 impl OsHost {
@@ -34,6 +40,7 @@ impl OsHost {
         cluster: &Location,
         options: &NodeOptions,
     ) -> Result<(Arc<Self>, Listener), Error> {
+        let volumes = open_volumes(cluster, Some(&options.scratch_dir)).await;
         restrict_folders(cluster).await;
         let identity = Identity::load_or_create(cluster).await?;
         let listener = Listener::bind(options, &identity, Tokens::of(cluster)?).await?;
@@ -41,13 +48,17 @@ impl OsHost {
         let scratch = ScratchDir::open(dir)
             .await
             .map_err(|cause| Error::Scratch { dir: dir.clone(), cause })?;
-        Ok((Self::new(&Credentials::Operator(identity), Some(scratch)), listener))
+        Ok((Self::new(&Credentials::Operator(identity), Some(scratch), volumes), listener))
     }
 
     /// A host that calls as the token's user, or without a token as the operator.
     pub async fn for_client(cluster: &Location, token: Option<String>) -> Result<Arc<Self>, Error> {
         let token = token.as_deref().map(str::parse::<Token>).transpose()?;
-        Ok(Self::new(&Credentials::load(cluster, token).await?, None))
+        Ok(Self::new(
+            &Credentials::load(cluster, token).await?,
+            None,
+            open_volumes(cluster, None).await,
+        ))
     }
 
     /// Removes the scratch folder now. Dropping the host does so too, but a process may exit while
@@ -58,9 +69,43 @@ impl OsHost {
         }
     }
 
-    fn new(credentials: &Credentials, scratch: Option<Arc<ScratchDir>>) -> Arc<Self> {
-        Arc::new(Self { runtime: Handle::current(), dialer: Dialer::new(credentials), scratch })
+    /// The account of the scratch folder's volume. `None` for a client.
+    pub(crate) fn scratch_volume(&self) -> Option<Arc<Volume>> {
+        self.scratch.as_ref().map(|scratch| scratch.volume().clone())
     }
+
+    fn new(
+        credentials: &Credentials,
+        scratch: Option<Arc<ScratchDir>>,
+        volumes: Vec<Arc<Volume>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: Handle::current(),
+            dialer: Dialer::new(credentials),
+            scratch,
+            _volumes: volumes,
+        })
+    }
+}
+
+/// Opens the accounts of the volumes that hold CLUSTER and scratch, and tells them of the caches that
+/// earlier nodes may have left there. So even the first write finds room on a volume that is full.
+async fn open_volumes(cluster: &Location, scratch_dir: Option<&Path>) -> Vec<Arc<Volume>> {
+    let [cluster, scratch_dir] =
+        [cluster.as_path(), scratch_dir].map(|dir| dir.map(Path::to_owned));
+    let open = move || {
+        let results = cluster.as_ref().and_then(|cluster| {
+            let volume = Volume::open(&cluster.join("cache")).ok()?;
+            volume.add_cache(CacheRank::Results, ResultCacheFolder(cluster.join("cache")));
+            Some(volume)
+        });
+        let scratch = scratch_dir.and_then(|dir| {
+            Volume::open(&dir).ok().inspect(|volume| add_caches_under(&dir, volume))
+        });
+        let records = cluster.and_then(|cluster| Volume::open(&cluster).ok());
+        [records, results, scratch].into_iter().flatten().collect()
+    };
+    tokio::task::spawn_blocking(open).await.unwrap_or_default()
 }
 
 #[async_trait]

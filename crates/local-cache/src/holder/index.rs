@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
+use gridshift_storage::{BLOCK_BYTES, disk_bytes};
 use lru::LruCache;
 
 use crate::{
@@ -19,8 +20,6 @@ use crate::{
 const AGEING_CAPACITIES: u64 = 10;
 /// An upper bound on the memory for one entry, and for one chunk of the history.
 pub(super) const ENTRY_BYTES: u64 = 320;
-/// A file is charged in whole blocks of this size.
-pub(super) const BLOCK_BYTES: u64 = 4096;
 const LONG_JOB_SCORE: u8 = 1;
 const SHORT_JOB_SCORE: u8 = 2;
 /// Scores stop here, so that a few halvings make any chunk cold.
@@ -51,6 +50,8 @@ struct IndexEntry {
 
 pub(super) struct ChunkIndex {
     budget_bytes: u64,
+    /// The part of the budget that the volume has room for.
+    limit_bytes: u64,
     max_entries: usize,
     used_bytes: u64,
     entries: BTreeMap<ChunkKey, IndexEntry>,
@@ -70,6 +71,7 @@ impl ChunkIndex {
         let (used_bytes, clock, uses_since_ageing) = (0, 0, 0);
         Self {
             budget_bytes,
+            limit_bytes: budget_bytes,
             max_entries,
             used_bytes,
             entries,
@@ -88,13 +90,37 @@ impl ChunkIndex {
         self.entries.len()
     }
 
+    /// Lets the cache grow by no more than `room_bytes`.
+    pub fn set_room(&mut self, room_bytes: i64) {
+        self.limit_bytes = self.used_bytes.saturating_add_signed(room_bytes).min(self.budget_bytes);
+    }
+
+    /// Forgets the least popular chunks that take `bytes`, and returns them with the space of each.
+    pub fn evict(&mut self, bytes: u64) -> Vec<(ChunkKey, u64)> {
+        let (mut victims, mut freed_bytes) = (Vec::new(), 0);
+        for key in self.eviction_order.values() {
+            if freed_bytes >= bytes {
+                break;
+            }
+            let entry = self.entries[key];
+            if entry.state != FileState::Writing {
+                freed_bytes += disk_bytes(entry.len);
+                victims.push((*key, disk_bytes(entry.len)));
+            }
+        }
+        for &(victim, _) in &victims {
+            self.move_to_history(victim);
+        }
+        victims
+    }
+
     /// Adds a file that an earlier node left, as if a short job had used it. False if it does not fit.
     pub fn adopt(&mut self, key: ChunkKey, len: u64) -> bool {
         if self.entries.contains_key(&key) {
             return true;
         }
         let fits = self.entries.len() < self.max_entries
-            && charge(len) <= self.budget_bytes - self.used_bytes;
+            && disk_bytes(len) <= self.budget_bytes - self.used_bytes;
         if fits {
             self.insert(
                 key,
@@ -158,7 +184,7 @@ impl ChunkIndex {
         };
         self.history.pop(&key.0[1]);
         for &victim in &victims {
-            self.take(victim).map(|entry| self.history.put(victim.0[1], entry.popularity));
+            self.move_to_history(victim);
         }
         self.insert(key, len, FileState::Writing, popularity);
         victims.extend(old.map(|_| key));
@@ -171,23 +197,29 @@ impl ChunkIndex {
         }
     }
 
+    fn move_to_history(&mut self, key: ChunkKey) {
+        self.take(key).map(|entry| self.history.put(key.0[1], entry.popularity));
+    }
+
     fn popularity(&self, key: ChunkKey) -> Popularity {
         self.history.peek(&key.0[1]).copied().unwrap_or_default()
     }
 
     /// The entries that must go for a record of `len` bytes, if all are less popular than `score`.
     fn victims(&self, score: u8, len: u64) -> Option<Vec<ChunkKey>> {
-        if len > self.budget_bytes {
+        if len > self.limit_bytes {
             return None;
         }
-        let (mut victims, mut free_bytes) = (Vec::new(), self.budget_bytes - self.used_bytes);
+        let (mut victims, mut free_bytes) =
+            (Vec::new(), self.limit_bytes.saturating_sub(self.used_bytes));
         let below = if score < SHORT_JOB_SCORE { 0 } else { score };
         let less_popular = self.eviction_order.range(..(below, 0)).map(|(_, key)| key);
         let mut candidates =
             less_popular.filter(|key| self.entries[key].state != FileState::Writing);
-        while free_bytes < charge(len) || self.entries.len() - victims.len() >= self.max_entries {
+        while free_bytes < disk_bytes(len) || self.entries.len() - victims.len() >= self.max_entries
+        {
             let victim = candidates.next()?;
-            free_bytes += charge(self.entries[victim].len);
+            free_bytes += disk_bytes(self.entries[victim].len);
             victims.push(*victim);
         }
         Some(victims)
@@ -196,7 +228,7 @@ impl ChunkIndex {
     /// Halves every score, once short jobs have used several times what the cache can hold.
     fn age_if_due(&mut self) {
         let usual_len = (self.used_bytes / self.entries.len().max(1) as u64).max(BLOCK_BYTES);
-        let capacity = (self.budget_bytes / usual_len).min(self.max_entries as u64);
+        let capacity = (self.limit_bytes / usual_len).min(self.max_entries as u64);
         if self.uses_since_ageing <= AGEING_CAPACITIES * capacity {
             return;
         }
@@ -211,7 +243,7 @@ impl ChunkIndex {
 
     fn insert(&mut self, key: ChunkKey, len: u64, state: FileState, popularity: Popularity) {
         self.clock += 1;
-        self.used_bytes += charge(len);
+        self.used_bytes += disk_bytes(len);
         self.entries.insert(key, IndexEntry { len, state, popularity, last_use: self.clock });
         self.eviction_order.insert((popularity.score, self.clock), key);
     }
@@ -219,13 +251,9 @@ impl ChunkIndex {
     fn take(&mut self, key: ChunkKey) -> Option<IndexEntry> {
         let entry = self.entries.remove(&key)?;
         self.eviction_order.remove(&(entry.popularity.score, entry.last_use));
-        self.used_bytes -= charge(entry.len);
+        self.used_bytes -= disk_bytes(entry.len);
         Some(entry)
     }
-}
-
-fn charge(len: u64) -> u64 {
-    len.max(1).next_multiple_of(BLOCK_BYTES)
 }
 
 #[cfg(test)]

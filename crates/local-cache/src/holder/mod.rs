@@ -10,7 +10,7 @@ use std::{
     collections::VecDeque,
     io::{self, Write},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -18,6 +18,7 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Scope, Stream};
+use gridshift_storage::{BLOCK_BYTES, CacheRank, Evict, VOLUME_POLL_INTERVAL};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{
@@ -28,7 +29,7 @@ use tokio::{
 
 use self::{
     files::{RecordReader, RecordWriter, is_about_one_file},
-    index::{BLOCK_BYTES, ChunkIndex, ENTRY_BYTES},
+    index::{ChunkIndex, ENTRY_BYTES},
 };
 use crate::{
     CacheDisk, ChunkKey,
@@ -89,6 +90,22 @@ pub(crate) struct Holder {
     puts: Semaphore,
 }
 
+/// Gives up a holder's space, least popular chunks first.
+struct LeastPopular(Weak<Holder>);
+
+impl Evict for LeastPopular {
+    fn evict(&self, bytes: u64) -> u64 {
+        let Some(holder) = self.0.upgrade() else { return 0 };
+        let mut evicted = holder.evicted.lock();
+        let (victims, sizes): (Vec<_>, Vec<u64>) =
+            holder.index.lock().evict(bytes).into_iter().unzip();
+        evicted.extend(victims);
+        let removed =
+            holder.remove_all(&mut evicted).inspect_err(|error| holder.on_write_error(error));
+        removed.map_or(0, |()| sizes.iter().sum())
+    }
+}
+
 impl Holder {
     /// Starts a holder, which lists its disk in the background.
     pub fn start(scope: &Scope, timeouts: Timeouts, grant: LocalCacheGrant) -> Arc<Self> {
@@ -108,7 +125,7 @@ impl Holder {
             buffer_pool: Arc::new(BufferPool::new(BUFFERS * buffer_bytes)),
             puts: Semaphore::new(BUFFERS as usize / 2),
         });
-        scope.spawn(holder.clone().load());
+        scope.spawn(holder.clone().maintain());
         holder
     }
 
@@ -126,8 +143,40 @@ impl Holder {
         self.buffer_pool.trim();
     }
 
+    /// Loads the index. On a real volume, it then follows the free space and outlives its folder.
+    async fn maintain(self: Arc<Self>) {
+        self.load().await;
+        let Some(volume) = self.disk.volume() else { return };
+        volume.add_cache(CacheRank::Own, LeastPopular(Arc::downgrade(&self)));
+        loop {
+            let holder = self.clone();
+            let checking = self.scope.blocking(move || {
+                holder.follow_free_space();
+                holder.disk.restore()
+            });
+            match checking.await {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.is_loaded.store(false, Relaxed);
+                    self.index.lock().evict(u64::MAX);
+                    *self.last_write_error.lock() = None;
+                    self.load().await;
+                }
+                Err(error) => self.on_write_error(&error),
+            }
+            tokio::time::sleep(VOLUME_POLL_INTERVAL).await;
+        }
+    }
+
+    fn follow_free_space(&self) {
+        if let Some(volume) = self.disk.volume() {
+            let room_bytes = volume.local_cache_room_bytes();
+            self.index.lock().set_room(room_bytes);
+        }
+    }
+
     /// Adopts the files that an earlier node left, and removes those beyond the budget.
-    async fn load(self: Arc<Self>) {
+    async fn load(self: &Arc<Self>) {
         loop {
             let holder = self.clone();
             let listing = self.scope.blocking(move || {
@@ -241,6 +290,7 @@ impl Holder {
             return None;
         }
         self.remove_all(&mut evicted).inspect_err(|error| self.on_write_error(error)).ok()?;
+        self.follow_free_space();
         *evicted = self.index.lock().begin_write(label)?;
         let removed = self.remove_all(&mut evicted);
         drop(evicted);

@@ -23,12 +23,6 @@ use crate::error::io_kind;
 
 /// How many files one bulk delete removes from a folder at once.
 pub(crate) const CONCURRENT_DELETES: usize = 16;
-/// [`NoSync`] writes leave a volume's bytes and inodes, divided by this, free (journal 047).
-const HEADROOM_DIVISOR: u64 = 10;
-/// The most bytes that [`NoSync`] writes leave free.
-const MAX_HEADROOM_BYTES: u64 = 1 << 30;
-/// The most inodes that [`NoSync`] writes leave free.
-const MAX_HEADROOM_INODES: u64 = 10_000;
 
 /// A folder that need not exist yet. Writes are synced, with the folders that they create.
 #[derive(Clone, Debug)]
@@ -75,22 +69,6 @@ fn sync_name(path: &std::path::Path) -> io::Result<()> {
 fn make_private(folder: &std::path::Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     fs::set_permissions(folder, Permissions::from_mode(0o700))
-}
-
-/// Fails if a file of `len` bytes in `folder` would eat into its volume's headroom. A file system
-/// that does not tell its size passes.
-fn check_headroom(folder: &std::path::Path, len: u64) -> io::Result<()> {
-    let Ok(volume) = rustix::fs::statvfs(folder) else { return Ok(()) };
-    let bytes = |blocks: u64| blocks.saturating_mul(volume.f_frsize);
-    let is_short = |free: u64, wanted, all: u64, max_headroom| {
-        all > 0 && free < wanted + (all / HEADROOM_DIVISOR).min(max_headroom)
-    };
-    if is_short(bytes(volume.f_bavail), len, bytes(volume.f_blocks), MAX_HEADROOM_BYTES)
-        || is_short(volume.f_favail, 1, volume.f_files, MAX_HEADROOM_INODES)
-    {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
-    Ok(())
 }
 
 /// If `path` is a folder, removes its temporary files, and itself if nothing else is in it.
@@ -144,11 +122,7 @@ impl ObjectStore for LocalFolder {
         if options.extensions.get::<NoSync>().is_none() {
             return self.files.put_opts(key, payload, options).await;
         }
-        let len = payload.content_length() as u64;
-        let prepare = move |root: &std::path::Path| {
-            make_private(root).and_then(|()| check_headroom(root, len))
-        };
-        self.on_path(&Path::default(), prepare).await?;
+        self.on_path(&Path::default(), make_private).await?;
         self.unsynced.put_opts(key, payload, options).await
     }
 

@@ -7,7 +7,7 @@
 //!   shows. Deleting a folder's own key removes both, and never an object. Empty folders give
 //!   way to an object that is moved to their name.
 //! - Permissions follow the umask, and syncing takes time. A write to a [`LocalFolder`] with
-//!   [`NoSync`] is private, is not synced, and does not take the last of the volume.
+//!   [`NoSync`] is private, and is not synced.
 
 mod confined;
 mod handle;
@@ -33,13 +33,12 @@ const MAX_KEY_DEPTH: u32 = 64;
 pub(crate) struct SyncBeforeRead;
 
 /// A request extension for a write that may be lost. Nothing is synced, and the root folder is
-/// first closed to other users. The write fails as if the volume were full if it would leave too
-/// little space for more important ones.
+/// first closed to other users.
 #[derive(Clone, Copy)]
 pub(crate) struct NoSync;
 
 /// Converts the operating system's error about `key` to an object store's.
-fn store_error(key: &Path, error: io::Error) -> Error {
+pub(crate) fn store_error(key: &Path, error: io::Error) -> Error {
     let (kind, path, source) = (error.kind(), key.to_string(), error.into());
     match kind {
         io::ErrorKind::NotFound => Error::NotFound { path, source },

@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use aws_lc_rs::digest::{SHA256, digest};
 use gridshift_reuse::ResultDescription;
 use gridshift_shuffle::Task;
-use gridshift_storage::{CacheKey, panics};
+use gridshift_storage::{Cache, CacheKey, panics};
 use gridshift_tuning::Tuning;
 
 use super::Job;
@@ -34,10 +34,15 @@ impl CacheCandidate {
         // Users choose much of what is hashed, so the hash must resist deliberate collisions.
         let hash = digest(&SHA256, &task.recipe());
         let key = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-        let max_bytes =
-            task.max_result_bytes() + description.map_or(0, ResultDescription::stored_bytes);
+        let max_bytes = max_disk_bytes(task, description);
         Self { key: CacheKey(u128::from_be_bytes(*key)), max_bytes }
     }
+}
+
+/// The most space that the result of `task` and its `description` take in the cache.
+fn max_disk_bytes(task: &Task, description: Option<&ResultDescription>) -> u64 {
+    Cache::max_disk_bytes(task.result_files(), task.max_result_bytes())
+        + description.map_or(0, ResultDescription::stored_bytes)
 }
 
 /// Whether a sub-shuffle is shared with other jobs through the cache.
@@ -58,7 +63,7 @@ impl Cacheability {
         let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
         let worthwhile_bytes = (input_bytes / CACHED_INPUT_DIVISOR).max(tuning.small_result_bytes);
         let result_bytes = task.max_result_bytes();
-        let max_bytes = result_bytes + description.map_or(0, ResultDescription::stored_bytes);
+        let max_bytes = max_disk_bytes(task, description);
         if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
             return Self::NotCached;
         }
