@@ -22,7 +22,7 @@
 //!   Worker ┬ WorkerContext       what all attempts share: the budgets, the links to other nodes
 //!          └ for each attempt
 //!            ├ Member            reports to the leader, and applies its responses
-//!            │ ├ AttemptContext  the reserved memory and the handles that the next two share
+//!            │ ├ AttemptContext  what the next two share; each adds its own handles and memory
 //!            │ ├ Reader          reads batches, and sends frames
 //!            │ └ Owner           holds shards ─► tiles ─► their blocks, in memory or spilled
 //!            └ LeaderDriver      if this node leads: the I/O around Leader, a pure state machine
@@ -34,6 +34,7 @@
 //! | `config` | The sizes of batches, frames and reservations for one attempt. |
 //! | `worker` | The entry point: starts and stops a node's members and leaders. |
 //! | `reader`, `owner` | The two ends of the data path. |
+//! | `context` | What a node's attempts share, and what the reader and the owner of one attempt share. |
 //! | `wire` | Frames, links and control messages. |
 //! | `leader` | Assigns shards and batches, recovers from losses, and commits. |
 //! | `result_cache` | The interface to the result cache, which `gridshift-reuse` implements. |
@@ -47,12 +48,14 @@
 
 mod attempt;
 mod config;
+mod context;
 mod health;
 mod leader;
 mod owner;
 mod reader;
 mod receipts;
 mod result_cache;
+mod shard_buffers;
 mod wire;
 mod worker;
 
@@ -61,10 +64,11 @@ pub use config::{
     Batching, BlockLimits, Compaction, FrameSizing, Gang, OwnerSizing, ReaderSizing, Rounds,
     ShardSpace, Sizing,
 };
+pub use context::{NodeResources, WorkerContext};
 pub use health::MIN_FAILURES_FOR_MARKERS;
 pub use leader::{Inputs, LeaderStatus, Outcome, Progress, SourceCheck};
-pub use owner::{ShardBuffers, StagingWrites};
-pub use reader::CacheHits;
+pub use owner::StagingWrites;
 pub use result_cache::{CopyContext, RestoreRequest, ResultCache};
-pub use wire::Wait;
-pub use worker::{AttemptStatus, NodeResources, Worker, WorkerContext, WorkerStatus};
+pub use shard_buffers::ShardBuffers;
+pub use wire::{CacheHits, Wait};
+pub use worker::{AttemptStatus, Worker, WorkerStatus};

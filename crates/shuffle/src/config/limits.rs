@@ -5,7 +5,22 @@ use gridshift_plan::SubShuffle;
 use gridshift_reduce::{Exchange, TileCosts};
 use serde::{Deserialize, Serialize};
 
-use crate::owner::{PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes};
+/// Blocks are buffered and spilled end to end, in *runs*. This is the most that a run adds to a
+/// block: its length, and padding.
+pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
+
+/// Whole pages are written with direct I/O. The page cache would touch fresh memory for every byte,
+/// which on a small machine is slower than the disk.
+pub(crate) const PAGE_BYTES: u64 = 4096;
+
+/// A run shorter than this is not padded to whole pages, so padding adds at most a sixteenth.
+pub(crate) const MIN_PADDED_RUN_BYTES: u64 = 32 * PAGE_BYTES;
+
+/// The most that runs with a total of `bytes` take in a spill file, with their padding.
+pub(crate) fn spill_range_bytes(bytes: u64) -> u64 {
+    let padded = || (bytes + bytes / 16).next_multiple_of(PAGE_BYTES);
+    if bytes < MIN_PADDED_RUN_BYTES { bytes } else { padded() }
+}
 
 /// A tile is compacted when its blocks take this many times the compacted size, so that a
 /// compaction frees twice what it keeps (journal 063).

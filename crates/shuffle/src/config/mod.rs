@@ -14,6 +14,7 @@ mod limits;
 mod owner;
 mod reader;
 mod sizer;
+mod stream_memory;
 
 use gridshift_formats::Source;
 use gridshift_reduce::{Exchange, ExchangeOptions};
@@ -21,9 +22,13 @@ use gridshift_runtime::{Capacity, size_class};
 use gridshift_tuning::Tuning;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batches::{Batches, Round};
 use self::sizer::{
     BATCHES_PER_PERMIT, MIN_INPUT_PER_OWNER_BYTES, Sizer, WIDE_BATCH_MEMORY_DIVISOR,
+};
+pub(crate) use self::{
+    batches::{Batches, Round},
+    limits::{MIN_PADDED_RUN_BYTES, PAGE_BYTES, spill_range_bytes},
+    stream_memory::StreamMemory,
 };
 pub use self::{
     batches::{Batching, Rounds},

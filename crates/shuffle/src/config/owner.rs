@@ -5,12 +5,11 @@ use gridshift_runtime::size_class;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Compaction,
+    limits::{Compaction, PAGE_BYTES, RECORD_OVERHEAD_BYTES, spill_range_bytes},
     sizer::{Flow, Sizer},
+    stream_memory::StreamMemory,
 };
-use crate::owner::{
-    PAGE_BYTES, RECORD_OVERHEAD_BYTES, ShardBuffers, StreamMemory, spill_range_bytes,
-};
+use crate::shard_buffers::ShardBuffers;
 
 /// Tiles are compacted only if they then need less than this share of the room.
 const MAX_COMPACTED_SHARE: f64 = 0.75;

@@ -22,11 +22,11 @@ use super::{
 use crate::{
     Assignment, Attempt, Compaction, CopyContext, RestoreRequest, Reuse, Sizing, Wait,
     config::Batches,
+    context::WorkerContext,
     health::{PoisonTracker, poison_error},
     owner::StagingWrites,
     receipts::{Receipt, seal},
     wire::{Report, ReportResponse},
-    worker::WorkerContext,
 };
 
 /// One node's term as the leader of an attempt. It feeds reports and ticks to the [`Leader`] state

@@ -10,7 +10,7 @@ use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
 use gridshift_storage::{RecentInputs, RecentSince, Version, VersionDigest};
 
 use super::Outcome;
-use crate::{Attempt, worker::WorkerContext};
+use crate::{Attempt, context::WorkerContext};
 
 /// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
 /// bytes.

@@ -9,7 +9,7 @@ use gridshift_storage::StoreProvider;
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;
-use crate::worker::WorkerContext;
+use crate::context::WorkerContext;
 
 /// A sandboxed call that reads an array's metadata and coordinates again, and compares them with
 /// the plan's.

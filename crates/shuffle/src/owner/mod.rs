@@ -10,6 +10,7 @@
 //! gives the shard a new ownership, and has its inputs read again. If the exchange says that its
 //! feedback has failed, the new ownership uses none.
 
+mod context;
 mod error;
 mod finish;
 mod receive;
@@ -34,6 +35,8 @@ use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
+pub(crate) use self::context::OwnerContext;
+pub use self::staging::StagingWrites;
 #[cfg(test)]
 pub(crate) use self::tile_buffer::records;
 use self::{
@@ -42,23 +45,17 @@ use self::{
     tile::{MissingBlocks, OwnedTile},
     tile_buffer::TileBuffer,
 };
-pub use self::{finish::ShardBuffers, staging::StagingWrites};
-pub(crate) use self::{
-    spill::{PAGE_BYTES, spill_range_bytes},
-    stream::StreamMemory,
-    tile_buffer::RECORD_OVERHEAD_BYTES,
-};
 use crate::{
+    config::spill_range_bytes,
     receipts::PerInputBox,
     wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
-    worker::AttemptContext,
 };
 
 /// A scratch disk is taken out of use when an owner has lost spill more often than this.
 const MAX_SPILL_LOSSES: u32 = 2;
 
 pub(crate) struct Owner {
-    context: Arc<AttemptContext>,
+    context: Arc<OwnerContext>,
     state: Mutex<OwnerState>,
     /// Feedback is urgent, so making it does not wait for a CPU permit. These permits limit it
     /// instead.
@@ -98,7 +95,7 @@ impl OwnedShard {
 }
 
 impl Owner {
-    pub fn new(context: Arc<AttemptContext>) -> Self {
+    pub fn new(context: Arc<OwnerContext>) -> Self {
         let feedback_permits = Semaphore::new(context.budgets.capacity.threads as usize);
         Self { context, state: Mutex::default(), feedback_permits }
     }

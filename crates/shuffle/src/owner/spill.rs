@@ -10,13 +10,14 @@ use gridshift_runtime::{Buffer, Reservation, SpillFile, size_class};
 use gridshift_timing::{Activity, during};
 use parking_lot::RwLock;
 
+use super::context::OwnerContext;
 use crate::{
     Wait,
+    config::{MIN_PADDED_RUN_BYTES, PAGE_BYTES},
     wire::{
         Backing,
         frame::{CHECKSUM, checksum},
     },
-    worker::AttemptContext,
 };
 
 /// Why spilled bytes are lost.
@@ -35,19 +36,6 @@ pub(super) enum Spill {
     Scratch { file: OnceLock<io::Result<Box<dyn SpillFile>>>, _reservation: Reservation },
     /// Memory stands in for the file on a node whose scratch budget is too small.
     Memory(RwLock<Buffer>),
-}
-
-/// Whole pages are written with direct I/O. The page cache would touch fresh memory for every byte,
-/// which on a small machine is slower than the disk.
-pub(crate) const PAGE_BYTES: u64 = 4096;
-
-/// A run shorter than this is not padded to whole pages, so padding adds at most a sixteenth.
-const MIN_PADDED_RUN_BYTES: u64 = 32 * PAGE_BYTES;
-
-/// The most that runs with a total of `bytes` take in a spill file, with their padding.
-pub(crate) fn spill_range_bytes(bytes: u64) -> u64 {
-    let padded = || (bytes + bytes / 16).next_multiple_of(PAGE_BYTES);
-    if bytes < MIN_PADDED_RUN_BYTES { bytes } else { padded() }
 }
 
 /// One run of blocks in a spill file, with its checksum.
@@ -83,7 +71,7 @@ impl SpillExtent {
 }
 
 impl Spill {
-    pub fn reserve(context: &AttemptContext, backing: Backing, bytes: u64) -> Option<Self> {
+    pub fn reserve(context: &OwnerContext, backing: Backing, bytes: u64) -> Option<Self> {
         let budgets = &context.budgets;
         Some(match backing {
             Backing::Scratch => Self::Scratch {
@@ -99,7 +87,7 @@ impl Spill {
 
     pub fn write(
         &self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         offset: u64,
         bytes: &[u8],
     ) -> Result<(), SpillError> {

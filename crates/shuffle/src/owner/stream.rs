@@ -14,118 +14,20 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use gridshift_formats::ChunkCompressor;
-use gridshift_grid::Tile;
-use gridshift_reduce::{BandAssembler, Exchange, TileCounts};
+use gridshift_reduce::{BandAssembler, TileCounts};
 use gridshift_runtime::{Buffer, MemoryPool, Reservation, size_class};
-use gridshift_storage::{Backoff, FilePart, PartHasher, part_bytes};
+use gridshift_storage::{Backoff, FilePart, PartHasher};
 use gridshift_timing::Activity;
-use gridshift_tuning::Tuning;
 use tokio::sync::mpsc;
 
-use super::{OwnedShard, error::ShardError, staging::StagingWrites, tile::OwnedTile};
-use crate::{Task, Wait, receipts::Receipt, worker::AttemptContext};
+use super::{
+    OwnedShard, context::OwnerContext, error::ShardError, staging::StagingWrites, tile::OwnedTile,
+};
+use crate::{Wait, config::StreamMemory, receipts::Receipt};
 
-/// The shortest band of a streamed chunk, rounded up to a power of two (journal 055).
-const MIN_BAND_BYTES: u64 = 1 << 20;
-/// A band is this many times as long as the range of the chunk that a block, or a spilled run,
-/// touches. About one in this many is then unpacked twice (journal 055).
-const RANGES_PER_BAND: u64 = 4;
-/// The parts of one streamed file that are being filled or written at once (journal 055).
-const MAX_PARTS_IN_FLIGHT: u64 = 3;
-/// What a [`BandAssembler`] is taken to allocate.
-const ASSEMBLER_BYTES: u64 = 256 << 10;
-
-/// The memory in which one tile is streamed.
-#[derive(Clone, Copy)]
-pub(crate) struct StreamMemory {
-    chunk_bytes: u64,
-    /// For what the compressor and the assembler allocate.
-    heap_bytes: u64,
-    /// For reading back one spilled run and unpacking one block.
-    workspace_bytes: u64,
-    band_bytes: u64,
-    part_bytes: u64,
-    /// Parts that are being filled or written.
-    parts: u64,
-}
-
-impl StreamMemory {
-    /// Whether the tiles of `task` may be streamed: its exchange and its format allow it, and they
-    /// are large enough to gain by it.
-    pub fn suits(task: &Task, exchange: &dyn Exchange, tuning: &Tuning) -> bool {
-        exchange.bands().is_some()
-            && task.encoder.can_stream()
-            && chunk_bytes(task, &task.sub_shuffle.largest_tile())
-                >= tuning.min_streamed_chunk_bytes
-    }
-
-    /// The least memory that streams `tile`.
-    pub fn min(task: &Task, tile: &Tile, workspace_bytes: u64) -> Self {
-        let chunk_bytes = chunk_bytes(task, tile);
-        Self {
-            chunk_bytes,
-            heap_bytes: task.encoder.overhead_bytes(chunk_bytes) + ASSEMBLER_BYTES,
-            workspace_bytes,
-            band_bytes: MIN_BAND_BYTES.next_power_of_two(),
-            part_bytes: part_bytes(task.encoder.encoded_bound(chunk_bytes)),
-            parts: 1,
-        }
-    }
-
-    /// What a member reserves for streaming: the least, and up to `extra_bytes` for a band that is
-    /// as long as the chunk and for more parts.
-    pub fn reservation_bytes(self, extra_bytes: u64) -> u64 {
-        let parts = MAX_PARTS_IN_FLIGHT;
-        let ample = Self { band_bytes: self.whole_band_bytes(), parts, ..self };
-        ample.bytes().min(self.bytes() + extra_bytes).max(self.bytes())
-    }
-
-    fn bytes(self) -> u64 {
-        self.heap_bytes
-            + size_class(self.workspace_bytes)
-            + size_class(self.band_bytes)
-            + self.parts * size_class(self.part_bytes)
-    }
-
-    fn whole_band_bytes(self) -> u64 {
-        self.chunk_bytes.next_multiple_of(ChunkCompressor::STEP_BYTES)
-    }
-
-    /// The memory that streams `tile` at full speed. Whatever crosses the edge of a band is
-    /// unpacked twice, and read twice if it is spilled, so a band is several times as long as the
-    /// longest such range.
-    fn ideal(context: &AttemptContext, tile: &OwnedTile) -> Self {
-        let (task, buffer) = (&context.attempt.task, tile.buffer());
-        // Lengths are rounded so that one tile's buffers fit the next.
-        let workspace_bytes = size_class(buffer.streaming_bytes());
-        let min = Self::min(task, tile.tile(), workspace_bytes);
-        let range_bytes = buffer.longest_range() * task.encoding.dtype.bytes() as u64;
-        let band_bytes = (RANGES_PER_BAND * range_bytes).next_power_of_two();
-        Self {
-            band_bytes: band_bytes.max(min.band_bytes).min(min.whole_band_bytes()),
-            parts: MAX_PARTS_IN_FLIGHT,
-            ..min
-        }
-    }
-
-    /// Gives up parts, and then halves the band, until all fits in `bytes`.
-    fn shrunk_to(mut self, bytes: u64) -> Self {
-        let step_bytes = ChunkCompressor::STEP_BYTES;
-        while self.bytes() > bytes && (self.parts > 1 || self.band_bytes > step_bytes) {
-            if self.parts > 1 && self.parts * self.part_bytes >= self.band_bytes
-                || self.band_bytes == step_bytes
-            {
-                self.parts -= 1;
-            } else {
-                self.band_bytes = (self.band_bytes / 2).next_multiple_of(step_bytes);
-            }
-        }
-        self
-    }
-}
-
-fn chunk_bytes(task: &Task, tile: &Tile) -> u64 {
-    tile.chunk_shape.iter().product::<u64>() * task.encoding.dtype.bytes() as u64
+fn ideal_memory(context: &OwnerContext, tile: &OwnedTile) -> StreamMemory {
+    let (task, buffer) = (&context.attempt.task, tile.buffer());
+    StreamMemory::ideal(task, tile.tile(), buffer.streaming_bytes(), buffer.longest_range())
 }
 
 /// Makes the parts of one tile's file, in order.
@@ -145,7 +47,7 @@ struct PartProducer {
 
 impl PartProducer {
     fn new(
-        context: &AttemptContext,
+        context: &OwnerContext,
         tile: &OwnedTile,
         memory: StreamMemory,
         reservation: &mut Reservation,
@@ -167,7 +69,7 @@ impl PartProducer {
     /// Fills `part`, unless the file ends first. Blocks.
     fn fill(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         tile: &OwnedTile,
         mut part: Buffer,
     ) -> Result<Bytes, ShardError> {
@@ -188,7 +90,7 @@ impl PartProducer {
 
     fn assemble_next_band(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         tile: &OwnedTile,
     ) -> Result<(), ShardError> {
         let start = self.unassembled.start;
@@ -208,7 +110,7 @@ struct Produced {
 
 /// Streams the one tile of a complete shard into staging. The caller must hold no CPU permit.
 pub(super) async fn stage(
-    context: &Arc<AttemptContext>,
+    context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
 ) -> Result<Receipt, ShardError> {
     let _stream = context.open_streams.acquire().await;
@@ -224,7 +126,7 @@ pub(super) async fn stage(
 }
 
 async fn try_stage(
-    context: &Arc<AttemptContext>,
+    context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
 ) -> Result<Receipt, ShardError> {
     let (attempt, index) = (&context.attempt, context.sub_shuffle().index);
@@ -252,7 +154,7 @@ async fn try_stage(
 /// Sends all parts of the tile's file, and its end once the tile has proved complete. Returns `None`
 /// if the upload has failed.
 async fn produce(
-    context: &Arc<AttemptContext>,
+    context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
     sender: Option<mpsc::Sender<FilePart>>,
 ) -> Result<Option<Produced>, ShardError> {
@@ -287,11 +189,11 @@ async fn produce(
 
 /// Waits for memory. Returns the producer, the memory for its parts, and the length of each.
 async fn set_up(
-    context: &Arc<AttemptContext>,
+    context: &Arc<OwnerContext>,
     shard: &Arc<OwnedShard>,
 ) -> Result<(PartProducer, MemoryPool, u64), ShardError> {
     let (at, owned) = (context.clone(), shard.clone());
-    let ideal = context.scope.blocking(move || StreamMemory::ideal(&at, &owned.tiles[0].lock()));
+    let ideal = context.scope.blocking(move || ideal_memory(&at, &owned.tiles[0].lock()));
     let ideal = ideal.await;
     let reserving = context.memory.finishing.reserve_up_to(ideal.bytes());
     let mut reservation = context.timer.wait(Activity::Memory, reserving).await;

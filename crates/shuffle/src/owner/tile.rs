@@ -9,10 +9,8 @@ use gridshift_reduce::{BandAssembler, BlockSet, Feedback, Received, TileCosts, T
 use gridshift_runtime::{Buffer, NodeId, Reservation, size_class};
 use parking_lot::Mutex;
 
-use super::{error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
-use crate::{
-    config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader, worker::AttemptContext,
-};
+use super::{context::OwnerContext, error::ShardError, spill::SpillError, tile_buffer::TileBuffer};
+use crate::{config::Compaction, receipts::ReadSummary, wire::frame::BlockHeader};
 
 /// Feedback is not renewed once more than this share of a tile has arrived: that would take nearly
 /// as long as finishing it, and save little (journal 038).
@@ -56,7 +54,7 @@ pub(super) struct OwnedTile {
 
 impl OwnedTile {
     pub fn new(
-        context: &AttemptContext,
+        context: &OwnerContext,
         index: u32,
         expected: Arc<BlockSet>,
         buffer: TileBuffer,
@@ -95,7 +93,7 @@ impl OwnedTile {
     /// one nothing happens.
     pub fn insert(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         header: &BlockHeader,
         block: &[u8],
         reservation: &mut Option<Reservation>,
@@ -111,7 +109,7 @@ impl OwnedTile {
 
     fn try_insert(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         header: &BlockHeader,
         block: &[u8],
     ) -> Result<InsertOutcome, SpillError> {
@@ -138,25 +136,25 @@ impl OwnedTile {
 
     /// Compaction is due when the tile's reservation is used up, or when it would free at least half
     /// of the tile's memory and so avoid a spill.
-    fn should_compact_before(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
+    fn should_compact_before(&mut self, context: &OwnerContext, block: &[u8]) -> bool {
         context.sizing().owner.compaction != Compaction::Never
             && (!self.buffer.has_room_for(context.exchange.codec(), block)
                 || !self.buffer.make_room_in_memory(context, block)
                     && self.buffer.resident_bytes() > 2 * self.compacted_bytes(context) + 64)
     }
 
-    fn costs(&self, context: &AttemptContext) -> TileCosts {
+    fn costs(&self, context: &OwnerContext) -> TileCosts {
         context.exchange.costs(&self.tile)
     }
 
-    fn compacted_bytes(&self, context: &AttemptContext) -> u64 {
+    fn compacted_bytes(&self, context: &OwnerContext) -> u64 {
         self.costs(context).compacted_bytes.unwrap_or(0)
     }
 
     /// Replaces all blocks by one. `reservation` is as large as the attempt's for finishing.
     fn compact(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         mut reservation: Reservation,
     ) -> Result<(), ShardError> {
         let (buffer_pool, codec) = (&context.budgets.buffer_pool, context.exchange.codec());
@@ -176,18 +174,18 @@ impl OwnedTile {
     }
 
     /// Spills all of the tile's blocks that are in memory.
-    pub fn evict(&mut self, context: &AttemptContext) -> Result<(), SpillError> {
+    pub fn evict(&mut self, context: &OwnerContext) -> Result<(), SpillError> {
         self.buffer.evict(context)
     }
 
     /// The memory in which this tile is worked on at full speed.
-    pub fn workspace_bytes(&self, context: &AttemptContext) -> u64 {
+    pub fn workspace_bytes(&self, context: &OwnerContext) -> u64 {
         size_class(self.ample_bytes(context)) + self.work_bytes(context).end
     }
 
     /// The length of a buffer for reading its blocks back at full speed. It is rounded up, so that
     /// the buffer pool can reuse one buffer for many tiles.
-    fn ample_bytes(&self, context: &AttemptContext) -> u64 {
+    fn ample_bytes(&self, context: &OwnerContext) -> u64 {
         let buffer = &self.buffer;
         match if context.is_single_pass { buffer.streaming_bytes() } else { buffer.loading_bytes() }
         {
@@ -198,7 +196,7 @@ impl OwnedTile {
 
     /// From the least memory that the receiver needs, however it gets the blocks, to the most that
     /// it can use if they are all in memory.
-    fn work_bytes(&self, context: &AttemptContext) -> Range<u64> {
+    fn work_bytes(&self, context: &OwnerContext) -> Range<u64> {
         let TileCosts { resident_work_bytes, streamed_work_bytes, .. } = self.costs(context);
         let least = resident_work_bytes.start.max(streamed_work_bytes.start);
         least..resident_work_bytes.end.max(least)
@@ -206,7 +204,7 @@ impl OwnedTile {
 
     /// Makes a buffer in `reservation` for reading back and decompressing the blocks: all of them at
     /// once if they fit. The rest of the reservation is for the receiver.
-    pub fn workspace(&self, context: &AttemptContext, reservation: Reservation) -> Buffer {
+    pub fn workspace(&self, context: &OwnerContext, reservation: Reservation) -> Buffer {
         let (work, buffer) = (self.work_bytes(context), &self.buffer);
         let choices = [(self.ample_bytes(context), work.end), (buffer.loading_bytes(), work.start)];
         let fitting =
@@ -222,7 +220,7 @@ impl OwnedTile {
     /// Makes new feedback from all the blocks so far, unless it would come too late to pay.
     pub fn update_feedback(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         reservation: Reservation,
     ) -> Result<(), ShardError> {
         let share = self.summary.elements as f64 / self.tile.region.elements() as f64;
@@ -253,7 +251,7 @@ impl OwnedTile {
     /// Writes the tile's chunk of each output array, frees its blocks, and counts what they held.
     pub fn finish(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         workspace: &mut Buffer,
         chunks: &mut [&mut [u8]],
     ) -> Result<TileCounts, ShardError> {
@@ -267,7 +265,7 @@ impl OwnedTile {
     }
 
     /// An assembler for finishing the tile as a stream. The attempt must stream its tiles.
-    pub fn band_assembler(&self, context: &AttemptContext) -> Box<dyn BandAssembler> {
+    pub fn band_assembler(&self, context: &OwnerContext) -> Box<dyn BandAssembler> {
         context.bands().expect("tiles are streamed").assembler(&self.tile, self.expected.clone())
     }
 

@@ -15,14 +15,11 @@ use gridshift_reduce::{BandAssembler, BlockCodec, BlockVisitor, Blocks, Error};
 use gridshift_runtime::Buffer;
 
 use super::{
+    context::OwnerContext,
     error::ShardError,
-    spill::{PAGE_BYTES, Spill, SpillError, SpillExtent},
+    spill::{Spill, SpillError, SpillExtent},
 };
-use crate::worker::AttemptContext;
-
-/// Blocks are buffered and spilled end to end, in *runs*. This is the most that a run adds to a
-/// block: its length, and padding.
-pub(crate) const RECORD_OVERHEAD_BYTES: u64 = 16;
+use crate::config::PAGE_BYTES;
 
 pub(super) struct TileBuffer {
     spill: Arc<Spill>,
@@ -143,7 +140,7 @@ impl TileBuffer {
 
     /// Borrows memory for `block` if it needs any, and returns whether it can be kept without
     /// spilling.
-    pub fn make_room_in_memory(&mut self, context: &AttemptContext, block: &[u8]) -> bool {
+    pub fn make_room_in_memory(&mut self, context: &OwnerContext, block: &[u8]) -> bool {
         if self.runs.last().is_some_and(|run| run.fits(block)) {
             return true;
         }
@@ -155,7 +152,7 @@ impl TileBuffer {
         true
     }
 
-    pub fn push(&mut self, context: &AttemptContext, block: &[u8]) -> Result<(), SpillError> {
+    pub fn push(&mut self, context: &OwnerContext, block: &[u8]) -> Result<(), SpillError> {
         let codec = context.exchange.codec();
         assert!(self.has_room_for(codec, block), "a tile's blocks stay within its reservation");
         self.held_bytes += counted_bytes(codec, block);
@@ -179,12 +176,12 @@ impl TileBuffer {
     }
 
     /// Spills all runs, and frees their memory.
-    pub fn evict(&mut self, context: &AttemptContext) -> Result<(), SpillError> {
+    pub fn evict(&mut self, context: &OwnerContext) -> Result<(), SpillError> {
         while self.spill_run(context)?.is_some() {}
         Ok(())
     }
 
-    fn spill_run(&mut self, context: &AttemptContext) -> Result<Option<BlockRun>, SpillError> {
+    fn spill_run(&mut self, context: &OwnerContext) -> Result<Option<BlockRun>, SpillError> {
         let Some(run) = self.runs.pop() else { return Ok(None) };
         self.resident_bytes -= run.len as u64;
         let extent = SpillExtent::after(self.spilled().end, &[run.bytes()], run.elements.clone());
@@ -198,7 +195,7 @@ impl TileBuffer {
     /// Spills `block` as a run by itself, for when there is no memory at all.
     fn spill_block(
         &mut self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         block: &[u8],
         elements: Range<u64>,
     ) -> Result<(), SpillError> {
@@ -229,7 +226,7 @@ impl TileBuffer {
     /// that touch it are read and unpacked, in a `workspace` of [`Self::streaming_bytes`].
     pub fn fill_band(
         &self,
-        context: &AttemptContext,
+        context: &OwnerContext,
         workspace: &mut [u8],
         assembler: &mut dyn BandAssembler,
         start_byte: u64,

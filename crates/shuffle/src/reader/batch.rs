@@ -15,9 +15,10 @@ use gridshift_reduce::{BlockInputs, BlockSender};
 use gridshift_runtime::{Buffer, Reservation};
 
 use super::{
+    cached_fetch::FetchedRound,
+    context::ReaderContext,
     feedback::{FeedbackCache, FeedbackStats},
     inputs::{BatchInputs, TileRoute},
-    prefetch::FetchedRound,
     round::RoundBuffer,
 };
 use crate::{
@@ -27,7 +28,6 @@ use crate::{
         ReadRequest, RoutingTable,
         frame::{BlockHeader, Frame},
     },
-    worker::AttemptContext,
 };
 
 pub(super) struct Batch {
@@ -57,7 +57,7 @@ struct TileSender {
 impl Batch {
     /// A batch of which nothing is read yet. Its `inputs` must come from the same `routes`.
     pub fn new(
-        context: &AttemptContext,
+        context: &ReaderContext,
         read: &ReadRequest,
         routes: Arc<RoutingTable>,
         inputs: Arc<BatchInputs>,
@@ -81,7 +81,7 @@ impl Batch {
     /// are due must be written before another round is read.
     pub fn read_round(
         &mut self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         fetched: Option<FetchedRound>,
     ) -> gridshift_formats::Result<()> {
         if self.is_read() {
@@ -123,7 +123,7 @@ impl Batch {
     /// lost, that saves the new owners of its shards a second read (journal 040).
     pub fn reroute(
         &mut self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         read: &ReadRequest,
         routes: Arc<RoutingTable>,
     ) {
@@ -137,7 +137,7 @@ impl Batch {
 
     /// The index in the routing table of the ownership that the next block is for. `None` if no
     /// more blocks are due for the rounds read so far.
-    pub fn next_destination(&mut self, context: &AttemptContext) -> Option<usize> {
+    pub fn next_destination(&mut self, context: &ReaderContext) -> Option<usize> {
         while let Some(TileSender { route, .. }) = self.tiles.get(self.next_tile) {
             if sends_only_last(context) || !self.round.present(&route.pieces).is_empty() {
                 return Some(route.ownership);
@@ -151,7 +151,7 @@ impl Batch {
     /// Writes the blocks that are due for `destination` into `frame`, until it is full.
     pub fn write_blocks(
         &mut self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         feedback: Option<&FeedbackCache>,
         destination: usize,
         frame: &mut Frame,
@@ -172,7 +172,7 @@ impl Batch {
     /// Writes the block of the next tile to `out`, and returns its header.
     fn write_block(
         &mut self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         feedback: Option<&FeedbackCache>,
         compresses: bool,
         out: &mut [u8],
@@ -220,7 +220,7 @@ impl TileSender {
         routes.into_iter().map(|route| Self { route, sender: None, version_hashes: 0 }).collect()
     }
 
-    fn sender(&mut self, context: &AttemptContext) -> &mut dyn BlockSender {
+    fn sender(&mut self, context: &ReaderContext) -> &mut dyn BlockSender {
         let new = || context.exchange.clone().sender(&context.sub_shuffle().tile(self.route.tile));
         &mut **self.sender.get_or_insert_with(new)
     }
@@ -243,12 +243,12 @@ fn block_version_hashes(rounds: Rounds, total: &mut u64, own: u64, is_last: bool
 }
 
 /// Whether a batch sends nothing but partial results, after its last round.
-fn sends_only_last(context: &AttemptContext) -> bool {
+fn sends_only_last(context: &ReaderContext) -> bool {
     matches!(context.sizing().batching.rounds, Rounds::SendLast { .. })
 }
 
 /// Writes `block` to `out`, compressed if that pays, and returns its length there.
-fn compress(context: &AttemptContext, block: &[u8], out: &mut [u8]) -> usize {
+fn compress(context: &ReaderContext, block: &[u8], out: &mut [u8]) -> usize {
     context.exchange.codec().compress(block, out).unwrap_or_else(|| {
         out[..block.len()].copy_from_slice(block);
         block.len()

@@ -9,7 +9,7 @@
 //! would have had to return, and it costs the store no request. A cold read of an object store does not
 //! ask the leader, and so does not wait for the listing.
 
-use std::{ops::AddAssign, sync::Arc};
+use std::sync::Arc;
 
 use futures::{FutureExt, TryStreamExt, executor::block_on, stream};
 use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
@@ -17,31 +17,20 @@ use gridshift_grid::Input;
 use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
 use gridshift_storage::{FetchLimits, Version};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::prefetch::FetchedRound;
-use crate::{Attempt, ReaderSizing, wire::LookUpVersions, worker::AttemptContext};
+use crate::{Attempt, CacheHits, ReaderSizing, context::AttemptContext, wire::LookUpVersions};
 
-/// The input that came from the local cache, and not from the store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CacheHits {
-    /// How many input chunks.
-    pub chunks: u64,
-    /// Their size as stored.
-    pub bytes: u64,
-}
-
-impl AddAssign for CacheHits {
-    fn add_assign(&mut self, other: Self) {
-        self.chunks += other.chunks;
-        self.bytes += other.bytes;
-    }
+/// The stored bytes of one round of a batch.
+pub(super) struct FetchedRound {
+    pub buffer: Buffer,
+    pub chunks: Vec<FetchedChunk>,
 }
 
 /// How one member reads through the local cache.
 pub(crate) struct CachedFetch {
     placement: Arc<CachePlacement>,
+    source: Arc<dyn Source>,
     array: ArrayKey,
     /// The attempt's present leader, and its epoch.
     leader: watch::Receiver<(Peer, u32)>,
@@ -57,7 +46,7 @@ impl CachedFetch {
     /// Without that memory the node reads the files, so a cache never keeps a job from fitting.
     pub fn set_up(
         attempt: &mut Arc<Attempt>,
-        source: &dyn Source,
+        source: &Arc<dyn Source>,
         budgets: &Budgets,
         leader: watch::Receiver<(Peer, u32)>,
     ) -> Option<(Self, Option<Reservation>)> {
@@ -74,7 +63,7 @@ impl CachedFetch {
             fetching = Some(budgets.memory.try_reserve(reader.fetching_bytes, free_bytes)?);
             Arc::make_mut(attempt).sizing.reader = reader;
         }
-        Some((Self { placement, array, leader, is_blocking }, fetching))
+        Some((Self { placement, source: source.clone(), array, leader, is_blocking }, fetching))
     }
 
     /// Puts the stored bytes of `inputs`, which have these `numbers`, at `buffer[i * stride..]`.
@@ -95,11 +84,11 @@ impl CachedFetch {
         let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
         let hits = self.current_hits(context, numbers, &mut lookups).await;
         let round = if self.is_blocking {
-            let source = context.source.clone();
+            let source = self.source.clone();
             let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
             context.scope.blocking(read).await?
         } else {
-            fetch_misses(context, &inputs, hits, buffer, stride).await?
+            fetch_misses(context, &*self.source, &inputs, hits, buffer, stride).await?
         };
 
         if self.is_blocking {
@@ -212,12 +201,13 @@ fn with_fetch(mut reader: ReaderSizing, fetch: FetchMemory, inputs: u32) -> Read
 /// Fetches from an object store the `inputs` that are not among the `hits`.
 async fn fetch_misses(
     context: &AttemptContext,
+    source: &dyn Source,
     inputs: &[Input],
     mut hits: Vec<Option<FetchedChunk>>,
     mut buffer: Buffer,
     stride: usize,
 ) -> Result<FetchedRound> {
-    let (source, reader) = (&*context.source, &context.sizing().reader);
+    let reader = &context.sizing().reader;
     let limits = context.budgets.capacity.fetch_limits(&context.priority);
     if hits.iter().all(Option::is_none) {
         let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;

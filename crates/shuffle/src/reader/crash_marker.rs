@@ -3,14 +3,14 @@
 
 use tokio::sync::oneshot;
 
-use crate::worker::AttemptContext;
+use super::context::ReaderContext;
 
 /// Awaits the `reading` of `batch`, with a crash marker meanwhile.
 ///
 /// A task of its own writes and removes the marker. So the marker is also removed if the read is
 /// cancelled, as on a clean exit, and only a crash leaves it behind.
 pub(super) async fn during<T>(
-    context: &AttemptContext,
+    context: &ReaderContext,
     batch: u32,
     reading: impl Future<Output = T>,
 ) -> T {

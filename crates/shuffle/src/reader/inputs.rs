@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use gridshift_grid::{Input, Region};
 
+use super::context::ReaderContext;
 use crate::{
     config::Round,
     wire::{ReadRequest, RoutingTable},
-    worker::AttemptContext,
 };
 
 /// The inputs that are read for one batch, round by round.
@@ -34,7 +34,7 @@ pub(super) struct TileRoute {
 
 impl BatchInputs {
     /// The inputs that `read` needs. After a loss this goes through all their tiles, and so blocks.
-    pub fn new(context: &AttemptContext, read: &ReadRequest, routes: &RoutingTable) -> Self {
+    pub fn new(context: &ReaderContext, read: &ReadRequest, routes: &RoutingTable) -> Self {
         let (sub_shuffle, all) = (context.sub_shuffle(), context.batches.inputs(read.batch));
         let ownership_of = read.repair.then(|| ownership_of_tiles(context, read, routes));
         let is_needed = |&input: &u32| match &ownership_of {
@@ -67,7 +67,7 @@ impl BatchInputs {
     }
 
     /// The inputs of the round with this `index`.
-    pub fn round(&self, context: &AttemptContext, index: usize) -> Vec<Input> {
+    pub fn round(&self, context: &ReaderContext, index: usize) -> Vec<Input> {
         let input = |&number| {
             let input = context.sub_shuffle().input(number);
             if self.is_repair { context.source.narrow(input, &self.wanted) } else { input }
@@ -79,7 +79,7 @@ impl BatchInputs {
     /// that readers do not all send to the same one at once.
     pub fn routes(
         &self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         read: &ReadRequest,
         routes: &RoutingTable,
     ) -> Vec<TileRoute> {
@@ -100,7 +100,7 @@ impl BatchInputs {
 
 /// Maps a tile to the index of its ownership in `routes`, if it has one and `read` is meant for it.
 fn ownership_of_tiles(
-    context: &AttemptContext,
+    context: &ReaderContext,
     read: &ReadRequest,
     routes: &RoutingTable,
 ) -> impl Fn(u32) -> Option<usize> {

@@ -10,6 +10,7 @@
 
 mod batch;
 mod cached_fetch;
+mod context;
 mod crash_marker;
 mod feedback;
 mod inputs;
@@ -25,13 +26,12 @@ use gridshift_runtime::Peer;
 use gridshift_timing::Activity;
 use tokio::sync::{Semaphore, watch};
 
-pub use self::cached_fetch::CacheHits;
-pub(crate) use self::cached_fetch::CachedFetch;
 use self::{
     batch::Batch,
     feedback::FeedbackCache,
     send_buffer::{FlushDecision, InFlightBatch, OutgoingFrame, SendBuffer},
 };
+pub(crate) use self::{cached_fetch::CachedFetch, context::ReaderContext};
 use crate::{
     Wait,
     owner::Owner,
@@ -39,7 +39,6 @@ use crate::{
         Ownership, ReadRequest, RoutingTable,
         frame::{Frame, FrameHeader},
     },
-    worker::AttemptContext,
 };
 
 /// A send buffer is flushed once its frames have this share of their target length on average
@@ -47,7 +46,7 @@ use crate::{
 const FLUSH_AT_SHARE_OF_TARGET: f64 = 0.5;
 
 pub(crate) struct Reader {
-    context: Arc<AttemptContext>,
+    context: Arc<ReaderContext>,
     /// This node's owner, which is given its frames without a socket.
     owner: Arc<Owner>,
     routes: watch::Sender<Arc<RoutingTable>>,
@@ -59,7 +58,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn new(context: Arc<AttemptContext>, owner: Arc<Owner>) -> Self {
+    pub fn new(context: Arc<ReaderContext>, owner: Arc<Owner>) -> Self {
         let (sizing, budgets) = (context.sizing(), &context.budgets);
         // Where memory must stand in for scratch, shards need it more than feedback does.
         let has_scratch = budgets.scratch.capacity() >= sizing.shard_bytes;

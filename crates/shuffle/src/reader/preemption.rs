@@ -18,17 +18,13 @@ use gridshift_timing::Activity;
 use tokio::{sync::SemaphorePermit, time::Instant};
 
 use super::{
-    Reader,
-    batch::Batch,
-    crash_marker,
-    inputs::BatchInputs,
-    prefetch::{FetchedRound, Prefetcher},
-    send_buffer::InFlightBatch,
+    Reader, batch::Batch, cached_fetch::FetchedRound, context::ReaderContext, crash_marker,
+    inputs::BatchInputs, prefetch::Prefetcher, send_buffer::InFlightBatch,
 };
 use crate::{
     Wait,
+    context::AttemptContext,
     wire::{ReadRequest, RoutingTable},
-    worker::AttemptContext,
 };
 
 /// How long a batch that has given its memory back waits for a job ahead of it to start. If that
@@ -102,14 +98,14 @@ impl Reader {
     /// Returns once a job with higher priority has lacked memory for so long that fetched chunks
     /// must be dropped.
     async fn starvation(&self) {
-        let AttemptContext { worker, priority, .. } = &*self.context;
+        let AttemptContext { worker, priority, .. } = &**self.context;
         worker.budgets.memory_queue.starvation_ahead_of(priority, 2 * min_wait()).await;
     }
 
     /// After a batch has given its memory back, waits until the jobs with higher priority have
     /// theirs. If that was not enough it goes on, or both would wait for ever (journal 068).
     async fn yield_memory(&self, read: &ReadRequest) {
-        let AttemptContext { worker, priority, .. } = &*self.context;
+        let AttemptContext { worker, priority, .. } = &**self.context;
         Event::BatchPreempted { batch: read.batch }.emit();
         let (queue, began) = (&worker.budgets.memory_queue, Instant::now());
         while queue.is_starving_ahead_of(priority, min_wait()) {
@@ -165,7 +161,7 @@ impl Reader {
         let is_borrowed = context.memory.reading.is_borrowed(&reservation);
         let (mut batch, mut fetches) = {
             let (read, inputs) = (read.clone(), inputs.clone());
-            let new = move |context: &AttemptContext| {
+            let new = move |context: &ReaderContext| {
                 Batch::new(context, &read, routes, inputs, reservation)
             };
             self.read_until_preempted(new, fetches, permit.number(), is_borrowed).await?
@@ -208,7 +204,7 @@ impl Reader {
     /// machine, changing threads for each round made a mean a third slower (journal 049).
     async fn read_until_preempted(
         &self,
-        batch: impl FnOnce(&AttemptContext) -> Batch + Send + 'static,
+        batch: impl FnOnce(&ReaderContext) -> Batch + Send + 'static,
         mut fetches: Fetches,
         permit_number: u64,
         is_borrowed: bool,
@@ -241,7 +237,7 @@ impl Fetches {
     /// Waits until `round`, which is the next to be read, has been fetched if it needs to be.
     async fn wait(
         &mut self,
-        context: &Arc<AttemptContext>,
+        context: &Arc<ReaderContext>,
         inputs: &Arc<BatchInputs>,
         round: usize,
     ) -> Result<()> {
@@ -253,7 +249,7 @@ impl Fetches {
     }
 
     /// Whether the next round can be read now.
-    fn has_round(&mut self, context: &AttemptContext) -> Result<bool> {
+    fn has_round(&mut self, context: &ReaderContext) -> Result<bool> {
         if self.round.is_none() {
             self.round = self.later.as_mut().and_then(Prefetcher::try_next).transpose()?;
         }

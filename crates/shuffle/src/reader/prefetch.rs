@@ -11,24 +11,18 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use gridshift_formats::{FetchMemory, FetchedChunk, Result};
-use gridshift_runtime::{Buffer, Reservation, Scope};
+use gridshift_formats::{FetchMemory, Result};
+use gridshift_runtime::{Reservation, Scope};
 use gridshift_timing::Activity;
 use tokio::sync::oneshot;
 use tokio_util::sync::DropGuard;
 
-use super::inputs::BatchInputs;
-use crate::{Wait, worker::AttemptContext};
-
-/// The stored bytes of one round of a batch.
-pub(super) struct FetchedRound {
-    pub buffer: Buffer,
-    pub chunks: Vec<FetchedChunk>,
-}
+use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
+use crate::Wait;
 
 /// Fetches the rounds of one batch in order. Dropping it ends the fetches and frees their memory.
 pub(super) struct Prefetcher {
-    context: Arc<AttemptContext>,
+    context: Arc<ReaderContext>,
     inputs: Arc<BatchInputs>,
     memory: FetchMemory,
     /// The first round that has not been started.
@@ -42,7 +36,7 @@ impl Prefetcher {
     /// A prefetcher that begins with `first_round` once it is asked for that. `None` if the source
     /// needs no fetching, or no round is left.
     pub fn new(
-        context: &Arc<AttemptContext>,
+        context: &Arc<ReaderContext>,
         inputs: &Arc<BatchInputs>,
         first_round: usize,
     ) -> Option<Self> {

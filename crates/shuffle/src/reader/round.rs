@@ -6,8 +6,8 @@ use gridshift_reduce::Chunk;
 use gridshift_runtime::{Buffer, Reservation};
 use gridshift_timing::{Activity, during};
 
-use super::{inputs::BatchInputs, prefetch::FetchedRound};
-use crate::{receipts::version_hash, worker::AttemptContext};
+use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
+use crate::receipts::version_hash;
 
 /// The decoded chunks of one round. The buffers are reused from round to round.
 pub(super) struct RoundBuffer {
@@ -24,7 +24,7 @@ pub(super) struct RoundBuffer {
 
 impl RoundBuffer {
     /// An empty buffer, which holds all that is left of `reservation`.
-    pub fn new(context: &AttemptContext, mut reservation: Reservation) -> Self {
+    pub fn new(context: &ReaderContext, mut reservation: Reservation) -> Self {
         let (sizing, buffer_pool) = (&context.sizing().reader, &context.budgets.buffer_pool);
         let elements = Some(buffer_pool.carve(&mut reservation, sizing.decoded_bytes));
         let scratch = buffer_pool.buffer(reservation, sizing.read_memory.scratch_bytes as usize);
@@ -35,7 +35,7 @@ impl RoundBuffer {
     /// that.
     pub fn read(
         &mut self,
-        context: &AttemptContext,
+        context: &ReaderContext,
         batch: &BatchInputs,
         index: usize,
         fetched: Option<FetchedRound>,
@@ -75,7 +75,7 @@ impl RoundBuffer {
     }
 
     /// Frees the round's memory if it belongs to a fetch, since the next fetch may need it.
-    pub fn release(&mut self, context: &AttemptContext) {
+    pub fn release(&mut self, context: &ReaderContext) {
         self.inputs.clear();
         self.elements.take_if(|_| context.sizing().reader.decoded_bytes == 0);
     }
@@ -87,7 +87,7 @@ impl RoundBuffer {
     }
 
     /// The chunks at the `present` positions, and the sum of the hashes of their versions.
-    pub fn chunks(&self, context: &AttemptContext, present: &[u32]) -> (Vec<Chunk<'_>>, u64) {
+    pub fn chunks(&self, context: &ReaderContext, present: &[u32]) -> (Vec<Chunk<'_>>, u64) {
         let (stride, mut hashes) = (context.sizing().reader.stride_bytes as usize, 0_u64);
         let chunk = |&position: &u32| {
             let index = position as usize - self.first;

@@ -16,7 +16,7 @@ use gridshift_runtime::Peer;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{wire::frame::Frame, worker::ReportState};
+use crate::{context::ReportState, wire::frame::Frame};
 
 /// A send buffer holds frames for at most this share of the time since its first batch began, so
 /// that the first samples and their feedback are not delayed (journal 063).

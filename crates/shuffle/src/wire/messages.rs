@@ -3,7 +3,7 @@
 //! A member sends a [`Report`], and the [`ReportResponse`] says what to do next. Reports are
 //! level-triggered: they carry state, not events. So any of them may be lost, and any leader may be new.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc};
 
 use gridshift_reduce::SparseBitSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
@@ -11,7 +11,7 @@ use gridshift_storage::{Costs, Version};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
-use crate::{CacheHits, ShardSpace, health::RelativeThroughput, receipts::Receipt};
+use crate::{ShardSpace, health::RelativeThroughput, receipts::Receipt};
 
 /// Where an owner reserves the space for its shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -240,4 +240,20 @@ pub(crate) struct Leaving {
 impl Rpc for Leaving {
     const METHOD: u8 = 3;
     type Response = ();
+}
+
+/// The input that came from the local cache, and not from the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheHits {
+    /// How many input chunks.
+    pub chunks: u64,
+    /// Their size as stored.
+    pub bytes: u64,
+}
+
+impl AddAssign for CacheHits {
+    fn add_assign(&mut self, other: Self) {
+        self.chunks += other.chunks;
+        self.bytes += other.bytes;
+    }
 }

@@ -13,5 +13,5 @@ mod messages;
 #[cfg(test)]
 mod schemas;
 
-pub use self::messages::Wait;
 pub(crate) use self::messages::*;
+pub use self::messages::{CacheHits, Wait};

@@ -21,10 +21,11 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Assignment, Attempt, ShardSpace, Wait,
-    owner::Owner,
-    reader::Reader,
+    config::Batches,
+    context::{AttemptContext, ReportState, WorkerContext},
+    owner::{Owner, OwnerContext},
+    reader::{CachedFetch, Reader, ReaderContext},
     wire::{Inventory, PollLeader, ReadState, Report, ReportResponse, RoutingTable},
-    worker::{AttemptContext, ReportState, WorkerContext},
 };
 
 /// How often a member checks for memory pressure, under which it spills.
@@ -107,27 +108,48 @@ impl Member {
         self.roles.get().map(|(_, owner)| owner)
     }
 
+    /// Waits for the attempt's minimum reservation, and opens its source and DEST.
+    async fn contexts(&self) -> gridshift_formats::Result<(ReaderContext, OwnerContext)> {
+        let (budgets, mut attempt) = (&self.worker.budgets, self.attempt.clone());
+        let reserving =
+            budgets.memory_queue.reserve(attempt.sizing.min_reservation_bytes(), &self.priority);
+        let mut minimum = self.timer.wait(Activity::Memory, reserving).await;
+        let source = self.worker.open_source(&attempt.task, attempt.recent_since)?;
+        let (cached_fetch, for_files) =
+            CachedFetch::set_up(&mut attempt, &source, budgets, self.leader.subscribe()).unzip();
+        let (task, sizing) = (&attempt.task, &attempt.sizing);
+        let fetching =
+            for_files.flatten().unwrap_or_else(|| minimum.split(sizing.reader.fetching_bytes));
+        let batches = Batches::compute(&self.scope, &attempt).await;
+        let exchange = task.exchange(sizing.exchange);
+        let shared = Arc::new(AttemptContext {
+            worker: self.worker.clone(),
+            budgets: budgets.clone(),
+            scope: self.scope.clone(),
+            priority: self.priority.clone(),
+            report_state: self.report_state.clone(),
+            timer: self.timer.clone(),
+            batches,
+            is_single_pass: exchange.costs(&task.sub_shuffle.tile(0)).is_single_pass,
+            exchange,
+            attempt,
+        });
+        let reader =
+            ReaderContext::new(shared.clone(), source, cached_fetch, fetching, &mut minimum);
+        Ok((reader, OwnerContext::new(shared, minimum)?))
+    }
+
     /// Starts the reader and the owner. From then on, it has them give borrowed memory back
     /// whenever the node is under memory pressure.
     async fn set_up(self: Arc<Self>) {
-        let Self { worker, scope, priority, report_state, attempt, .. } = &*self;
-        let context = AttemptContext::set_up(
-            worker.clone(),
-            scope.clone(),
-            priority.clone(),
-            report_state.clone(),
-            self.timer.clone(),
-            attempt.clone(),
-            self.leader.subscribe(),
-        );
-        let context = match report_state.wait(Wait::Memory, context).await {
-            Ok(context) => Arc::new(context),
+        let Self { worker, scope, report_state, .. } = &*self;
+        let (reader, owner) = match report_state.wait(Wait::Memory, self.contexts()).await {
+            Ok((reader, owner)) => (Arc::new(reader), Arc::new(Owner::new(Arc::new(owner)))),
             Err(error) => return report_state.fail(error),
         };
-        let owner = Arc::new(Owner::new(context.clone()));
         let (reader, _) = self
             .roles
-            .get_or_init(|| (Arc::new(Reader::new(context, owner.clone())), owner.clone()));
+            .get_or_init(|| (Arc::new(Reader::new(reader, owner.clone())), owner.clone()));
         report_state.changed.notify_one();
         loop {
             tokio::time::sleep(PRESSURE_POLL_INTERVAL).await;

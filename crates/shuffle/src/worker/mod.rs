@@ -1,10 +1,7 @@
 //! A node's worker: it starts and stops the members and leaders that the coordinator assigns to it,
 //! and routes incoming calls and frames to them.
 
-mod attempt_context;
-mod context;
 mod member;
-mod report;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridshift_formats::SourceOpener;
-use gridshift_local_cache::{LocalCacheGrant, LocalCacheStatus};
+use gridshift_local_cache::LocalCacheStatus;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
 use gridshift_storage::CrashMarkers;
 use gridshift_timing::Recorder;
@@ -26,11 +23,9 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::DropGuard;
 
-pub use self::context::WorkerContext;
 use self::member::Member;
-pub(crate) use self::{attempt_context::AttemptContext, report::ReportState};
 use crate::{
-    Assignment, Attempt, CopyContext, LeaderStatus, ResultCache,
+    Assignment, Attempt, CopyContext, LeaderStatus, NodeResources, ResultCache, WorkerContext,
     leader::LeaderDriver,
     wire::{
         Leaving, LookUpVersions, PollLeader, Report,
@@ -48,14 +43,6 @@ pub struct Worker {
     attempts: Mutex<BTreeMap<AttemptId, AttemptHandle>>,
     /// Signalled whenever the node has been given its assignments.
     assigned: Notify,
-}
-
-/// What a node's operator has given it.
-pub struct NodeResources {
-    /// The node's budgets.
-    pub capacity: Capacity,
-    /// The node's local cache, if it has one. Its memory comes out of `capacity`.
-    pub local_cache: Option<LocalCacheGrant>,
 }
 
 /// This node's roles in one attempt. Dropping a role's guard cancels its tasks.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
-use gridshift_runtime::{Budgets, NodeId, Peer, Scope};
+use gridshift_runtime::{Budgets, Capacity, NodeId, Peer, Scope};
 use gridshift_storage::{CrashMarkers, RecentSince, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
@@ -13,10 +13,18 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 use crate::{
-    Attempt, NodeResources, ResultCache, Task,
+    Attempt, ResultCache, Task,
     health::{StragglerDetector, ThroughputEstimate},
     wire::link::Links,
 };
+
+/// What a node's operator has given it.
+pub struct NodeResources {
+    /// The node's budgets.
+    pub capacity: Capacity,
+    /// The node's local cache, if it has one. Its memory comes out of `capacity`.
+    pub local_cache: Option<LocalCacheGrant>,
+}
 
 /// The services of one node, like DataFusion's `RuntimeEnv`.
 pub struct WorkerContext {

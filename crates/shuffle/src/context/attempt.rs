@@ -1,0 +1,78 @@
+//! What the reader and the owner of one member share.
+
+use std::sync::Arc;
+
+use gridshift_plan::SubShuffle;
+use gridshift_reduce::Exchange;
+use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope};
+use gridshift_timing::{Activity, Timer};
+
+use crate::{
+    Attempt, Sizing, Wait,
+    config::Batches,
+    context::{ReportState, WorkerContext},
+};
+
+/// One attempt on one node, like DataFusion's `TaskContext`. It exists only once the attempt's
+/// minimum memory is reserved.
+pub(crate) struct AttemptContext {
+    /// What the attempt shares with all others on the node.
+    pub worker: Arc<WorkerContext>,
+    /// The node's budgets, which `worker` holds too.
+    pub budgets: Arc<Budgets>,
+    /// Cancels the member's tasks when the attempt ends here.
+    pub scope: Scope,
+    pub priority: Priority,
+    pub report_state: Arc<ReportState>,
+    pub timer: Timer,
+    pub attempt: Arc<Attempt>,
+    pub batches: Batches,
+    pub exchange: Arc<dyn Exchange>,
+    /// Whether the exchange's receivers look at each block only once.
+    pub is_single_pass: bool,
+}
+
+impl AttemptContext {
+    /// Runs `work` on a compute thread, and records the time as `activity`.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        activity: Activity,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let timer = self.timer.clone();
+        self.scope.blocking(move || timer.run(activity, work)).await
+    }
+
+    /// Waits until no attempt of higher priority has batches left for this node.
+    pub async fn wait_for_priority(&self) {
+        self.queue(self.budgets.priority_gate.wait(&self.priority)).await;
+    }
+
+    /// Waits for a permit to keep one core busy.
+    pub async fn cpu_permit(&self) -> CpuPermit {
+        self.queue(self.budgets.cpu_permits.acquire(&self.priority)).await
+    }
+
+    /// Awaits `wait`, and shows the time as spent waiting for other jobs.
+    async fn queue<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.report_state.wait(Wait::OtherJobs, self.timer.wait(Activity::Queue, wait)).await
+    }
+
+    pub fn sub_shuffle(&self) -> &SubShuffle {
+        &self.attempt.task.sub_shuffle
+    }
+
+    /// Turns `reservation` into a buffer that holds any frame of this attempt.
+    pub fn frame_buffer(&self, reservation: Reservation) -> Buffer {
+        self.budgets.buffer_pool.buffer(reservation, self.sizing().frames.max_bytes as usize)
+    }
+
+    /// The size of one stored element of the input.
+    pub fn element_bytes(&self) -> u64 {
+        self.attempt.task.encoding.dtype.bytes() as u64
+    }
+
+    pub fn sizing(&self) -> &Sizing {
+        &self.attempt.sizing
+    }
+}
