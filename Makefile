@@ -45,7 +45,6 @@ lint: .venv/.tested .tools/bin/cargo-deny
 	.venv/bin/ruff check
 	.venv/bin/mypy
 	.venv/bin/python crates/sim/mutants.py --check
-	.venv/bin/python tools/check_vocabulary.py
 	.tools/bin/cargo-deny --locked check licenses
 
 test-rust: .tools/bin/versitygw

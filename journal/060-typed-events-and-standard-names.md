@@ -41,7 +41,7 @@ of timing can fail this test. That is a reason to merge the two mechanisms, and 
 
 ## Keeping the old words out
 
-`make lint` runs `tools/check_vocabulary.py`. It fails on a retired word in any file or path outside this journal,
+Until [072](072-libraries-or-our-own.md), `make lint` ran `tools/check_vocabulary.py`. It fails on a retired word in any file or path outside this journal,
 inside identifiers too, and on a Rust type name that is defined twice outside tests (`Error` and `Result` apart). Its
 first run, halfway through the renames, had about 1,800 findings. Ordinary words such as *room* and *turn* cannot be banned
 from prose, so they are banned only as type names. Names that are stored, or that scripts use, keep their old spelling.

@@ -3,7 +3,7 @@
 //! The producer sends [`FilePart`]s. Each part owns its memory until the store has it, so a
 //! slow store holds the producer back (journal 056).
 
-use std::{hash::Hasher, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
@@ -34,17 +34,17 @@ pub enum FilePart {
 
 /// Computes the checksum of a file part by part. Use it off the async threads.
 #[derive(Default)]
-pub struct PartHasher(Box<twox_hash::XxHash3_64>);
+pub struct PartHasher(Box<xxhash_rust::xxh3::Xxh3Default>);
 
 impl PartHasher {
     /// Adds the next part.
     pub fn update(&mut self, part: &[u8]) {
-        self.0.write(part);
+        self.0.update(part);
     }
 
     /// The XXH3 of all parts so far.
     pub fn finish(&self) -> u64 {
-        self.0.finish()
+        self.0.digest()
     }
 }
 

@@ -20,6 +20,11 @@ fn wrong_checksum() -> io::Error {
     io::Error::other("its checksum is wrong")
 }
 
+/// CRC-32C (RFC 3720).
+pub(crate) fn crc32c(data: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
+}
+
 /// HDF5's Fletcher-32. It sums big-endian 16-bit words, and pads an odd last byte with a zero.
 ///
 /// zarrs 0.23 has one, but it leaves out an odd last byte, and so rejects valid chunks.

@@ -137,10 +137,11 @@ impl BytesDecoder for Lz4 {
 
     fn decode(&self, stored: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
         let (len, block) = Self::split(stored)?;
-        match lz4_flex::block::decompress_into(block, into) {
-            Ok(filled) if filled == len => Ok(len),
-            Ok(_) => Err(io::Error::other("it is not as long as its header says")),
-            Err(error) => Err(io::Error::other(error)),
+        let into = into.get_mut(..len).ok_or_else(too_long)?;
+        let claimed_bytes = i32::try_from(len).map_err(|_| too_long())?;
+        if lz4::block::decompress_to_buffer(block, Some(claimed_bytes), into)? != len {
+            return Err(io::Error::other("it is not as long as its header says"));
         }
+        Ok(len)
     }
 }

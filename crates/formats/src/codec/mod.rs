@@ -27,6 +27,7 @@ use self::{
     shuffle::ByteShuffle,
 };
 pub(crate) use self::{
+    checksum::crc32c,
     decompress::Decompressors,
     pipeline::{CodecPipeline, StoredChunk},
 };
@@ -43,7 +44,7 @@ pub(crate) fn find(name: &str, settings: &Value) -> Result<CodecStep, String> {
         "blosc" => CodecStep::of(Blosc::new(settings)),
         "shuffle" => CodecStep::of(ByteShuffle::new(settings)?),
         "adler32" => CodecStep::of(Adler32::new(settings)),
-        "crc32c" => CodecStep::Checksum(crc32c::crc32c),
+        "crc32c" => CodecStep::Checksum(crc32c),
         "fletcher32" => CodecStep::Checksum(checksum::fletcher32),
         "astype" | "delta" | "fixedscaleoffset" | "quantize" => {
             CodecStep::of(ElementFilter::new(name, settings).ok_or_else(|| unsupported(name))?)

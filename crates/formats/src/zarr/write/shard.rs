@@ -179,7 +179,7 @@ impl ShardIndexWriter {
     fn into_bytes(self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(size_of_val(&self.entries[..]) + size_of::<u32>());
         bytes.extend(self.entries.iter().flatten().flat_map(|n| n.to_le_bytes()));
-        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        bytes.extend(crate::codec::crc32c(&bytes).to_le_bytes());
         bytes
     }
 }

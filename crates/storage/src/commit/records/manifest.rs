@@ -4,7 +4,7 @@ use std::ops::AddAssign;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::envelope;
 use crate::VersionDigest;
@@ -137,8 +137,7 @@ pub struct ResultFile {
 impl ResultFile {
     /// Computes the checksum, so call it off the async threads when `bytes` is large.
     pub fn new(key: impl Into<String>, bytes: Bytes) -> Self {
-        // Of the two crates with this hash, this one chooses its SIMD instructions at run time.
-        Self { key: key.into(), checksum: XxHash3_64::oneshot(&bytes), bytes }
+        Self { key: key.into(), checksum: xxh3_64(&bytes), bytes }
     }
 }
 

@@ -99,7 +99,7 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
     // zarrs cannot write the rest.
     let plain: Vec<u8> = bytemuck::cast_slice(&values()).into();
     let lz4 = json!([bytes("little"), codec("numcodecs.lz4", json!({}))]);
-    chains.push((lz4, lz4_flex::compress_prepend_size(&plain)));
+    chains.push((lz4, lz4::block::compress(&plain, None, true).unwrap()));
     let fletcher32 = json!([bytes("little"), codec("numcodecs.fletcher32", json!({}))]);
     // The checksum of zeros is zero.
     chains.push((fletcher32, vec![0; CHUNK_BYTES + 4]));
@@ -277,7 +277,7 @@ fn codec_chains() {
     let v2 = json!({ "zarr_format": 2, "shape": [3, 2], "chunks": [2, 2], "dtype": ">i2",
         "order": "F", "fill_value": 0, "compressor": { "id": "lz4" }, "filters": [
             { "id": "delta", "dtype": ">i2" }, { "id": "shuffle", "elementsize": 2 }] });
-    let arrays = v3.chain([(v2, lz4_flex::compress_prepend_size(&[1; 8]))]);
+    let arrays = v3.chain([(v2, lz4::block::compress(&[1; 8], None, true).unwrap())]);
     let seeds: Vec<_> = arrays.map(|it| [format!("{}\n", it.0).into(), it.1].concat()).collect();
     for_each_mutation!(&seeds, |input: &[u8]| {
         let (metadata, stored) = split_once(input, b"\n").unwrap_or((input, &[]));
