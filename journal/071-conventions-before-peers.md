@@ -29,6 +29,7 @@ Follow xarray only where the conventions are silent and no reading is wrong.
 | A list as `scale_factor` | We took its first number | **Refused.** |
 | NaN among dates reads as the epoch | cftime, whenever xarray calls it | **Refused**, see below. |
 | `month_lengths` is ignored | xarray; in CF it defines the calendar | **Refused.** |
+| A time stored as a float is truncated to nanoseconds, or rounded to microseconds | pandas; cftime. CF does not say | **Refused** where both can read the times, and put one on different days. Otherwise we round as the library that xarray would call, so a selection that ends within a day takes the labels that xarray shows. |
 | The fill value of Zarr v2 masks, and that of v3 does not | xarray's convention for Zarr | Kept. The writers of these stores mean it. |
 | 2^63 as a float masks the greatest int64 | xarray | Kept. The writer's number was rounded on its way into JSON. |
 | The least int64 is NaT | NumPy | Kept. It is no date in any unit that is in use. |

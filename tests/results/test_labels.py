@@ -156,6 +156,15 @@ def test_an_empty_mean_of_far_dates_is_never_a_date(cluster, tmp_path, dest, uni
             assert result["onset"].isnull().values.tolist() == [False, True]
 
 
+def test_a_time_that_readers_put_on_different_days_is_refused(cluster, tmp_path, dest):
+    just_before_midnight = np.nextafter(10_001.0, 0)
+    attrs = {"units": "days since 1970-01-01"}
+    source = write(numbered("time", [10_000.5, just_before_midnight], attrs), tmp_path / "in", {})
+    refusal = cluster.run(source, dest, "--by=day", "--reduce=mean", status=2)
+    assert "different days" in refusal["error"]
+    cluster.run(source, dest, "--over=time", "--reduce=mean")
+
+
 def test_a_calendar_of_month_lengths_is_refused(cluster, tmp_path, dest):
     attrs = {"units": "days since 2000-01-01", "month_lengths": [34, 31, 32, 30] * 3}
     source = write(numbered("time", np.arange(48), attrs), tmp_path / "in", {})

@@ -12,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from hypothesis import assume, event, given, note, settings
+from hypothesis import assume, event, given, note, reject, settings
 from hypothesis import strategies as st
 
 import gridshift
@@ -148,8 +148,13 @@ def compare(cluster, stored: xr.Dataset, expression: Callable, may_refuse=False)
             result = (
                 expression(source["x"]).to_zarr(Path(home, "out"), cluster=cluster.location).load()
             )
-        except gridshift.RequestRefused:
+        except gridshift.RequestRefused as refusal:
             event("refused")
+            if "different days" in str(refusal):
+                by_cftime = xr.coders.CFDatetimeCoder(use_cftime=True)
+                other = xr.decode_cf(stored, decode_times=by_cftime)
+                assert (other["time"].dt.day.values != decoded(stored)["time"].dt.day.values).any()
+                reject()
             has_gaps = expected.size > 1 and (np.diff(expected) != 1).any()
             if may_refuse or has_gaps or not expected.size:
                 return None

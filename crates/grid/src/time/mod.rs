@@ -84,7 +84,23 @@ impl Times {
         if needs_pandas && !times.is_datetime64 {
             return Err(refuse(Epoch::ambiguous(date)));
         }
+        if let Some(index) = (0..times.count()).find(|&index| times.has_disputed_day(index)) {
+            return Err(refuse(format!(
+                "the value at index {index} is within a microsecond of midnight, and pandas and \
+                 cftime round it to different days"
+            )));
+        }
         Ok(times)
+    }
+
+    /// Whether the time at `index` is a float that pandas and cftime both read, and put on different
+    /// days. The conventions do not say which is right (journal 071).
+    fn has_disputed_day(&self, index: u64) -> bool {
+        let NumericLabel::Float(value) = self.raw.get(index) else { return false };
+        let by_cftime = || self.epoch + rounding::as_cftime(value, self.unit);
+        self.is_datetime64
+            && self.unit >= MICROSECOND
+            && day_of(self.instant(index)) != day_of(by_cftime())
     }
 
     /// The least and the greatest number in these `units` that xarray decodes to `datetime64[ns]`
