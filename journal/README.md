@@ -77,5 +77,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
 - [100](100-few-settings.md) A few settings, passed in
 - [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
+- [072](072-libraries-or-our-own.md) Libraries or our own code: what went, and why the Blosc parser and the schema tracer stay
+- [073](073-unknown-codecs.md) Unknown codecs: how far zarrs can be trusted inside a node
 - [074](074-racily-clean-files.md) Files whose bytes change under one timestamp
 - [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks

@@ -11,6 +11,7 @@ pub(crate) mod compress;
 mod decompress;
 mod deflate;
 mod filter;
+mod pcodec;
 mod pipeline;
 mod shuffle;
 pub(crate) mod stream;
@@ -24,6 +25,7 @@ use self::{
     checksum::Adler32,
     decompress::{Bzip2, Deflate, Lz4, Zstd},
     filter::ElementFilter,
+    pcodec::Pcodec,
     shuffle::ByteShuffle,
 };
 pub(crate) use self::{
@@ -41,6 +43,7 @@ pub(crate) fn find(name: &str, settings: &Value) -> Result<CodecStep, String> {
         "zlib" => CodecStep::of(Deflate::Zlib),
         "bz2" => CodecStep::of(Bzip2),
         "lz4" => CodecStep::of(Lz4),
+        "pcodec" => CodecStep::of(Pcodec),
         "blosc" => CodecStep::of(Blosc::new(settings)),
         "shuffle" => CodecStep::of(ByteShuffle::new(settings)?),
         "adler32" => CodecStep::of(Adler32::new(settings)),
@@ -71,7 +74,8 @@ impl CodecStep {
     /// No node could hold this much, and below it a chain of widening filters cannot overflow.
     const MAX_STORED_BYTES: u64 = 1 << 52;
 
-    fn of(decoder: impl BytesDecoder + 'static) -> Self {
+    /// The step that `decoder` undoes.
+    pub fn of(decoder: impl BytesDecoder + 'static) -> Self {
         Self::Decoder(Arc::new(decoder))
     }
 
@@ -95,6 +99,7 @@ impl CodecStep {
             .ok_or_else(|| io::Error::other("its decoded size is not known"))?;
         let mut into = vec![0; max_bytes as usize];
         let context = DecodeContext {
+            shape: &[],
             wanted: 0..into.len(),
             block: &mut vec![0; decoder.block_bytes(max_bytes) as usize],
             decompressors: &mut Decompressors::default(),
@@ -133,6 +138,8 @@ pub(crate) trait BytesDecoder: Debug + Send + Sync {
 
 /// What a [`BytesDecoder`] may use beside its input and output.
 pub(crate) struct DecodeContext<'a> {
+    /// The chunk's shape, for a decoder that works on an array. It is empty for a coordinate.
+    pub shape: &'a [u64],
     /// The part of the output that is needed. The rest may be left unwritten.
     pub wanted: Range<usize>,
     /// Scratch space, as long as [`BytesDecoder::block_bytes`].

@@ -133,13 +133,15 @@ impl CodecPipeline {
                 CodecStep::Checksum(sum) => verify_trailing(*sum, &bytes[..len]).map(<[u8]>::len),
                 CodecStep::Decoder(decoder) if self.is_final(depth) => {
                     is_placed = true;
-                    let context = DecodeContext { wanted: wanted.clone(), block, decompressors };
+                    let context =
+                        DecodeContext { shape, wanted: wanted.clone(), block, decompressors };
                     decoder.decode(&bytes[..len], into, context)
                 }
                 CodecStep::Decoder(decoder) => {
                     std::mem::swap(&mut bytes, &mut spare);
                     let output = &mut bytes[..max_bytes as usize];
-                    let context = DecodeContext { wanted: 0..output.len(), block, decompressors };
+                    let context =
+                        DecodeContext { shape, wanted: 0..output.len(), block, decompressors };
                     decoder.decode(&spare[..len], output, context)
                 }
             };

@@ -49,7 +49,8 @@ impl ChunkDecompressor {
     pub fn decompress(&mut self, stored: &[u8], chunk: &mut [u8]) -> io::Result<()> {
         let len = if let Some(CodecStep::Decoder(decoder)) = &self.step {
             let Self { block, decompressors, .. } = self;
-            let context = DecodeContext { wanted: 0..chunk.len(), block, decompressors };
+            let context =
+                DecodeContext { shape: &[], wanted: 0..chunk.len(), block, decompressors };
             decoder.decode(stored, chunk, context)?
         } else {
             if stored.len() == chunk.len() {

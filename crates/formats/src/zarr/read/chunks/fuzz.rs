@@ -96,7 +96,10 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
         chains.push(written(json!([bytes("little"), shuffle, step])));
         chains.push(written(json!([transpose, bytes("big"), step, steps[0]])));
     }
+    chains.extend(left_to_zarrs().map(written));
     // zarrs cannot write the rest.
+    let pcodec = pco::standalone::simple_compress(&values(), &pco::ChunkConfig::default());
+    chains.push((json!([codec("numcodecs.pcodec", json!({}))]), pcodec.unwrap()));
     let plain: Vec<u8> = bytemuck::cast_slice(&values()).into();
     let lz4 = json!([bytes("little"), codec("numcodecs.lz4", json!({}))]);
     chains.push((lz4, lz4::block::compress(&plain, None, true).unwrap()));
@@ -112,6 +115,41 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
         chains.push((codecs, plain[..CHUNK_BYTES / 2].into()));
     }
     chains
+}
+
+/// Chains with array codecs that only zarrs undoes.
+fn left_to_zarrs() -> [Value; 3] {
+    let reshape = codec("reshape", json!({ "shape": [[0, 1], [2]] }));
+    let transpose = codec("transpose", json!({ "order": [1, 0] }));
+    let zstd = codec("zstd", json!({ "level": 1, "checksum": false }));
+    [
+        json!([reshape, transpose, bytes("big"), zstd]),
+        json!([codec("zarrs.squeeze", json!({})), bytes("little")]),
+        json!([codec("packbits", json!({})), "crc32c"]),
+    ]
+}
+
+#[test]
+fn array_codecs_that_we_lack_are_undone_by_zarrs() {
+    for (codecs, stored) in left_to_zarrs().map(written) {
+        let mut into = vec![0; CHUNK_BYTES];
+        layout(&codecs).codecs.decode_all(stored, &SHAPE, &mut into).unwrap();
+        assert_eq!(into, bytemuck::cast_slice::<_, u8>(&values()), "{codecs}");
+    }
+}
+
+#[test]
+fn array_codecs_that_zarrs_would_undo_wrongly_or_unsafely_are_refused() {
+    let narrowed = json!([codec("packbits", json!({ "first_bit": 0, "last_bit": 11 }))]);
+    let (inner, _) = sharded_chains().swap_remove(1);
+    let nested =
+        json!({ "chunk_shape": SHAPE, "codecs": inner, "index_codecs": [bytes("little")] });
+    for codecs in [narrowed, json!([codec("sharding_indexed", nested)])] {
+        let metadata = serde_json::from_value(array(&codecs)).unwrap();
+        let layout =
+            ChunkLayout::of(&Array::new_with_metadata(Arc::new(()), "/", metadata).unwrap());
+        assert!(layout.is_err_and(|problem| problem.contains("not supported")), "{codecs}");
+    }
 }
 
 fn sharded_chains() -> Vec<(Value, Vec<u8>)> {

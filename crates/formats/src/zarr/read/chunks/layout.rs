@@ -7,6 +7,7 @@ use zarrs::{
     array::{
         Array, CodecChain,
         codec::{ShardingCodecConfigurationV1, ShardingIndexLocation},
+        data_type,
     },
     plugin::ExtensionName,
 };
@@ -46,15 +47,16 @@ impl ChunkLayout {
         let (rank, outer_chain) = (array.dimensionality(), array.codecs());
         let outer = grid_cuts(array.chunk_grid(), array.shape())?;
         let (chunks, codecs, shards) = match sharding(&outer_chain, rank)? {
-            None => (outer, pipeline(&outer_chain, element_bytes, rank)?, None),
+            None => (outer, pipeline(&outer_chain, array.data_type(), rank)?, None),
             Some(sharding) => {
                 let chain = |codecs| CodecChain::from_metadata(codecs).map_err(|it| it.to_string());
                 let inner: Vec<u64> = sharding.chunk_shape.iter().map(|it| it.get()).collect();
-                let index = pipeline(&chain(&sharding.index_codecs)?, 8, rank + 1)?;
+                let index =
+                    pipeline(&chain(&sharding.index_codecs)?, &data_type::uint64(), rank + 1)?;
                 let at_start = sharding.index_location == ShardingIndexLocation::Start;
                 (
                     regular_cuts(array.shape(), &sharding.chunk_shape),
-                    pipeline(&chain(&sharding.codecs)?, element_bytes, rank)?,
+                    pipeline(&chain(&sharding.codecs)?, array.data_type(), rank)?,
                     Some(Shards::new(outer, inner, index, at_start)?),
                 )
             }

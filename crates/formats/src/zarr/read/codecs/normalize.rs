@@ -75,6 +75,11 @@ fn normalize_v2(codec: &mut Value) {
 
 fn normalize_v3(codecs: &mut Vec<Value>) {
     codecs.retain(|codec| !only_rounds(numcodecs_id(codec), &codec["configuration"]));
+    // Pcodec stands in the place of `bytes`, but what it holds is those bytes.
+    if let Some(at) = codecs.iter().position(|codec| numcodecs_id(codec) == Some("pcodec")) {
+        codecs[at] = plugin_v3(&json!({ "name": "pcodec", "settings": {} }));
+        codecs.insert(at, json!({ "name": "bytes", "configuration": { "endian": "little" } }));
+    }
     put_filters_after_bytes(codecs);
     // The plugin decodes bytes, so it cannot stand in for a codec that works on an array.
     let mut is_serialized = false;
