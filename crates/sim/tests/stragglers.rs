@@ -14,7 +14,7 @@ const NODES: usize = 4;
 const EVEN_SHARE: u32 = 6;
 const SUB_SHUFFLES: u32 = 4;
 
-/// For six seeds, consecutive rechunks of `hours` hours, each of which uses all the nodes.
+/// For each of 60 seeds, consecutive rechunks of `hours` hours, each of which uses all the nodes.
 fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
     let script = |n| UserScript {
         start: (1 + 20 * n) * Duration::from_secs(1),
@@ -29,7 +29,7 @@ fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
         ..Scenario::fault_free(0, Workload { hours, ..Workload::of(None) })
     };
     let run = |seed| run(&Scenario { seed, ..scenario.clone() });
-    let reports: Vec<_> = (0..6).into_par_iter().map(run).collect();
+    let reports: Vec<_> = (0..60).into_par_iter().map(run).collect();
     for report in &reports {
         assert_eq!(report.violation, None);
     }

@@ -10,9 +10,11 @@ use std::{
 
 use gridshift_runtime::SpillFile;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     FaultPhase, Promise, SimEvent,
+    host::throttle::Throttle,
     world::World,
     world::condition::{Condition, Pid},
     world::log,
@@ -24,6 +26,9 @@ pub(crate) struct SimDisk {
     budget_bytes: u64,
     /// The total length of its files, including holes.
     used_bytes: AtomicU64,
+    throttle: Mutex<Throttle>,
+    /// When the last write to a slow disk ends, until its task has begun to wait for that.
+    write_ends_at: Mutex<Option<Instant>>,
 }
 
 struct SimSpillFile {
@@ -33,7 +38,16 @@ struct SimSpillFile {
 
 impl SimDisk {
     pub fn new(world: Arc<World>, pid: Pid, budget_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { world, pid, budget_bytes, used_bytes: AtomicU64::default() })
+        let (used_bytes, throttle, write_ends_at) = Default::default();
+        Arc::new(Self { world, pid, budget_bytes, used_bytes, throttle, write_ends_at })
+    }
+
+    /// Waits for the writes of the blocking task that has just run, if the disk is slow.
+    pub async fn wait_for_writes(&self) {
+        let write_ends_at = self.write_ends_at.lock().take();
+        if let Some(end) = write_ends_at {
+            tokio::time::sleep_until(end).await;
+        }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -65,6 +79,9 @@ impl SpillFile for SimSpillFile {
         disk.world.triggers.fire(FaultPhase::Spilling, disk.pid);
         disk.fail_if(Condition::FailedDisk, ErrorKind::Other)?;
         disk.fail_if(Condition::FullDisk, ErrorKind::StorageFull)?;
+        if disk.world.has(Condition::SlowDisk(disk.pid)) {
+            *disk.write_ends_at.lock() = Some(disk.throttle.lock().enqueue(bytes.len()));
+        }
         let end = offset as usize + bytes.len();
         if end > file.len() {
             disk.grow((end - file.len()) as u64);

@@ -7,5 +7,6 @@ pub(crate) mod locations;
 pub(crate) mod network;
 pub(crate) mod process;
 pub(crate) mod source;
+mod throttle;
 mod upload;
 pub(crate) mod zarr;

@@ -16,16 +16,22 @@ use bytes::Bytes;
 use gridshift_cluster::{Caller, Node, Service};
 use gridshift_runtime::Stream;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    time::sleep_until,
+};
 
 use crate::{
     SimEvent,
+    host::throttle::Throttle,
     world::World,
     world::condition::{Condition, Pid, SIMULATOR},
     world::log,
 };
 
 const SOCKET_BYTES: usize = 64 << 10;
+/// A slow link takes turns between its connections after this many bytes.
+const PACKET_BYTES: usize = 1500;
 
 pub(crate) struct SimNetwork {
     world: Arc<World>,
@@ -33,13 +39,16 @@ pub(crate) struct SimNetwork {
     ports: Mutex<BTreeMap<Arc<str>, Port>>,
     /// The bytes that all links have carried.
     pub carried_bytes: AtomicU64,
+    /// The slow links, by their process and by whether it is the sender.
+    throttles: Mutex<BTreeMap<(Pid, bool), Throttle>>,
 }
 
 type Port = (Pid, Option<Arc<Node>>);
 
 impl SimNetwork {
     pub fn new(world: Arc<World>) -> Arc<Self> {
-        Arc::new(Self { world, ports: Mutex::default(), carried_bytes: AtomicU64::default() })
+        let (ports, carried_bytes, throttles) = Default::default();
+        Arc::new(Self { world, ports, carried_bytes, throttles })
     }
 
     pub fn listen(&self, address: Arc<str>, pid: Pid, node: Arc<Node>) {
@@ -181,7 +190,17 @@ impl SimConnection {
                 bytes[world.draw(0..reach)] ^= 1 << world.draw(0..8);
                 log::record(SimEvent::BitFlipped);
             }
-            to.write_all(&bytes).await?;
+            let mut ends = [(self.from, true), (self.to, false)].into_iter();
+            let Some(slow_end) = ends.find(|&(pid, _)| world.has(Condition::SlowLink(pid))) else {
+                to.write_all(&bytes).await?;
+                continue;
+            };
+            for packet in bytes.chunks(PACKET_BYTES) {
+                let throttles = &self.network.throttles;
+                let passed = throttles.lock().entry(slow_end).or_default().enqueue(packet.len());
+                sleep_until(passed).await;
+                to.write_all(packet).await?;
+            }
         }
     }
 }

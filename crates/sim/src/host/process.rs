@@ -203,6 +203,7 @@ impl Host for SimProcess {
             process.working.fetch_add(1, Relaxed);
             process.compute_delay().await;
             work();
+            process.disk.wait_for_writes().await;
             process.compute_delay().await;
             process.working.fetch_sub(1, Relaxed);
             drop(done);

@@ -80,6 +80,10 @@ pub enum FaultKind {
     Pause,
     /// The nodes compute ten times slower.
     Slow,
+    /// The nodes' links carry only 200 kB/s in each direction.
+    SlowLink,
+    /// The nodes' scratch disks write only 200 kB/s.
+    SlowDisk,
     /// The nodes reach the store, but no other process.
     Isolate,
     /// The nodes receive, but nothing that they send arrives.
@@ -116,6 +120,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// Every kind of fault that random scenarios draw. They seldom read the cache, so none damages it.
+    /// Slow links and disks have scenarios of their own.
     pub const ALL: [Self; 21] = [
         Self::Kill,
         Self::Destroy,

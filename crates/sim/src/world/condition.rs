@@ -12,6 +12,8 @@ pub(crate) enum Condition {
     Dead(Pid),
     Paused(Pid),
     Slow(Pid),
+    SlowLink(Pid),
+    SlowDisk(Pid),
     /// Nothing that the process sends arrives.
     DropOutgoing(Pid),
     /// Nothing that is sent to the process arrives.

@@ -84,6 +84,8 @@ impl Fault {
             }
             FaultKind::Pause => vec![C::Paused(pid)],
             FaultKind::Slow => vec![C::Slow(pid)],
+            FaultKind::SlowLink => vec![C::SlowLink(pid)],
+            FaultKind::SlowDisk => vec![C::SlowDisk(pid)],
             FaultKind::Isolate => vec![C::DropOutgoing(pid), C::DropIncoming(pid)],
             FaultKind::DropOutgoing => vec![C::DropOutgoing(pid)],
             FaultKind::DropIncoming => vec![C::DropIncoming(pid)],
