@@ -32,6 +32,7 @@ def test_a_fast_source_and_a_slow_network(
     assert_as_without_pressure(source, dest, job)
 
 
+@pytest.mark.alone
 def test_several_branches_on_one_scan(tmp_path, budgeted, assert_as_without_pressure):
     source, dest = synthetic("2019..2019", "100x200"), tmp_path / "out"  # 701 MB
     job = (*MEDIAN, "--reduce=quantile:0.95", "--reduce=mean")
@@ -46,7 +47,7 @@ def test_several_branches_on_one_scan(tmp_path, budgeted, assert_as_without_pres
 
 
 def test_one_slow_disk(tmp_path, budgeted, assert_as_without_pressure):
-    source, dest = synthetic("2019..2019", "100x200"), tmp_path / "out"  # 701 MB
+    source, dest = synthetic("2019..2019", "160x240"), tmp_path / "out"  # 1.3 GB
     nodes = budgeted(2, memory_mib=64, scratch_mib=512)
     disk = BadDisk(tmp_path, nodes.disk(2), "slow")
     nodes.add(env=disk.env)

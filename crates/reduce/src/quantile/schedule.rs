@@ -14,8 +14,6 @@ const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 const MESSAGE_COST: f64 = 0.004;
 /// The cost of selecting bounds from a sample, as a share of the sample's bytes (journal 038).
 const SAMPLE_COST: f64 = 0.05;
-/// The cost of selecting bounds from a sample if all nodes share a machine (journal 063).
-const LOCAL_SAMPLE_COST: f64 = 0.25;
 /// The sample shares to choose from. `BoundsHistory` has room for this many versions.
 const SAMPLE_SHARES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
 
@@ -33,10 +31,7 @@ pub(crate) fn sample_shares(
         groups.iter().map(|it| share_passing(it, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
-    let sample_cost = match groups.len() {
-        1 if options.is_on_one_machine => LOCAL_SAMPLE_COST,
-        count => count as f64 * SAMPLE_COST,
-    };
+    let sample_cost = groups.len() as f64 * SAMPLE_COST;
 
     // A set of sample shares is a bit mask. Its cost is in shares of the tile's bytes.
     let members = |set: usize| (0..SAMPLE_SHARES.len()).filter(move |index| set >> index & 1 == 1);
