@@ -75,6 +75,9 @@ Entries up to 051 use words that have since been replaced: see the
 - [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
 - [069](069-the-local-cache.md) Input chunks on the nodes' disks
 - [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
+- [080](080-one-straggler-rule.md) One rule for stragglers, in place of six
+- [081](081-planted-bugs-and-a-deadlock.md) Planted bugs, and a deadlock that no test held
+- [082](082-tests-under-load.md) Tests on a busy machine
 - [100](100-few-settings.md) A few settings, passed in
 - [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
 - [072](072-libraries-or-our-own.md) Libraries or our own code: what went, and why the Blosc parser and the schema tracer stay

@@ -153,11 +153,11 @@ define_events! {
         shards: usize,
     } => DEBUG, "owner_assigned", "a member was given shards";
 
-    /// The last owners have taken twice as long as the others, and the leader still waits for them.
-    LateOwnersAwaited {
-        /// The number of owners that have not finished.
-        owners: usize,
-    } => DEBUG, "late_owners_awaited", "the leader is still waiting for late owners";
+    /// An owner's shards keep it busier than the others, so it is given less new work.
+    OwnerBehind {
+        /// The member's address.
+        owner: String,
+    } => DEBUG, "owner_behind", "an owner has fallen behind the others";
 
     /// The leader has excluded a member, and moves its work to the others.
     MemberExcluded {

@@ -1,7 +1,7 @@
 //! Measures what a slow node costs, in simulated time and in reads (journal 080).
 //!
 //! `cargo run -p gridshift-sim --example stragglers -- 20` runs each case with 20 seeds, and prints
-//! the median and the worst of each figure.
+//! the median and the worst of each figure. A further argument selects the cases whose names contain it.
 
 use std::time::Duration;
 
@@ -70,8 +70,12 @@ fn median_and_worst(reports: &[RunReport], figure: impl Fn(&RunReport) -> f64) -
 
 fn main() {
     let seeds: u64 = std::env::args().nth(1).map_or(20, |text| text.parse().expect("a count"));
+    let filter = std::env::args().nth(2).unwrap_or_default();
     for (job, reduce) in [("rechunk", None), ("p90", Some(Reduction::quantile([0.9])))] {
         for (case, scenario) in cases(&Workload { hours: 8000, ..Workload::of(reduce) }) {
+            if !case.contains(&filter) {
+                continue;
+            }
             let runs = (0..seeds).into_par_iter().map(|seed| Scenario { seed, ..scenario.clone() });
             let reports: Vec<_> = runs.map(|scenario| run(&scenario)).collect();
             let end_s = |report: &RunReport| {

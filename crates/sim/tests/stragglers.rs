@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridshift_events::Event::OwnerAssigned;
+use gridshift_events::Event::{OwnerAssigned, ShardsAssigned};
 use gridshift_sim::{
     Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario,
     SimEvent::{Engine, FaultInjected},
@@ -38,12 +38,17 @@ fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
 
 /// The number of shards that the node with this `pid` was given, in each assignment.
 fn shares(report: &RunReport, pid: u32) -> Vec<u32> {
-    let address = format!("p{pid}");
-    let shares = report.events.iter().filter_map(|(_, event)| match event {
-        Engine(OwnerAssigned { owner, shards }) if *owner == address => Some(*shards as u32),
-        _ => None,
-    });
-    shares.collect()
+    let (address, mut shares) = (format!("p{pid}"), Vec::new());
+    for (_, event) in &report.events {
+        match (event, shares.last_mut()) {
+            (Engine(ShardsAssigned { .. }), _) => shares.push(0),
+            (Engine(OwnerAssigned { owner, shards }), Some(share)) if *owner == address => {
+                *share += *shards as u32;
+            }
+            _ => {}
+        }
+    }
+    shares
 }
 
 /// The process that the run's first fault affected.
@@ -64,15 +69,16 @@ fn a_slow_member_is_assigned_fewer_shards() {
         kind: FaultKind::Slow,
         duration: Duration::from_secs(100),
     };
-    // Each sub-shuffle ends before the leader would exclude the member, so it is in every assignment.
-    for report in runs(2600, &[slow]) {
-        let shares = shares(&report, faulty_pid(&report));
-        let [first, _, _, last] = shares[..] else { panic!("{shares:?}\n{}", report.log) };
-        assert!(first == EVEN_SHARE && last < EVEN_SHARE, "{shares:?}");
+    for (seed, report) in runs(2600, &[slow]).iter().enumerate() {
+        let shares = shares(report, faulty_pid(report));
+        let is_fewer = |&share: &u32| share < EVEN_SHARE;
+        let holds = shares.len() >= SUB_SHUFFLES as usize
+            && shares[0] == EVEN_SHARE
+            && shares[1..].iter().all(is_fewer);
+        assert!(holds, "seed {seed}: {shares:?}\n{}", report.log);
     }
 }
 
-/// Nearly all of these few batches are assigned before any is read, so they measure no throughput.
 #[test]
 fn a_small_sub_shuffle_makes_no_member_look_slow() {
     for report in runs(2000, &[]) {

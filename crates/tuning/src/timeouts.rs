@@ -71,8 +71,6 @@ timeouts! {
     link_keepalive_interval = 1 / 4;
     /// How often a leader's state machine checks its timeouts.
     leader_tick = 1 / 32;
-    /// The window over which readers measure how long each owner blocks them.
-    straggler_window = 1 / 3;
     /// How long a reader that could not reach an owner is given no batches.
     unreachable_owner_backoff = 8;
     /// How long a leader waits for another node to copy a batch of shards from the cache.
@@ -132,8 +130,6 @@ timeouts! {
     closing_poll_interval = 1 / 2;
     /// How often old files are removed from CLUSTER, and the deadline of each step.
     cleanup_interval = 15;
-    /// How long a straggler is first left out of new gangs. It doubles each time.
-    straggler_quarantine = 16;
     /// A job that fits no live node fails after this long, unless a larger node is expected back
     /// (journal 045).
     unschedulable_job = 10;

@@ -11,6 +11,7 @@ use crate::{
     Attempt, Sizing, Wait,
     config::Batches,
     context::{ReportState, WorkerContext},
+    health::Work,
 };
 
 /// One attempt on one node, like DataFusion's `TaskContext`. It exists only once the attempt's
@@ -39,7 +40,7 @@ impl AttemptContext {
         activity: Activity,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let timer = self.timer.clone();
+        let (timer, _busy) = (self.timer.clone(), self.report_state.busy.begin(Work::Task));
         self.scope.blocking(move || timer.run(activity, work)).await
     }
 
@@ -55,6 +56,7 @@ impl AttemptContext {
 
     /// Awaits `wait`, and shows the time as spent waiting for other jobs.
     async fn queue<T>(&self, wait: impl Future<Output = T>) -> T {
+        let _busy = self.report_state.busy.begin(Work::Task);
         self.report_state.wait(Wait::OtherJobs, self.timer.wait(Activity::Queue, wait)).await
     }
 

@@ -11,7 +11,12 @@ use gridshift_timing::Breakdown;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{CacheHits, Wait, receipts::Receipt, wire::MemberError};
+use crate::{
+    CacheHits, Wait,
+    health::{BusyClock, BusyGuard, Work},
+    receipts::Receipt,
+    wire::MemberError,
+};
 
 /// How long a member must wait for something before the job's status shows it.
 const MIN_SHOWN_WAIT: Duration = Duration::from_millis(100);
@@ -22,6 +27,10 @@ pub(crate) struct ReportState {
     pending: Mutex<PendingReport>,
     /// Signalled when the next report should be sent at once.
     pub changed: Notify,
+    /// Runs while the member has any work of this attempt in hand.
+    pub busy: BusyClock,
+    /// Runs while the member works on its shards.
+    pub owning: BusyClock,
 }
 
 #[derive(Default)]
@@ -65,6 +74,11 @@ impl ReportState {
         self.update_now(|pending| {
             pending.error.get_or_insert_with(|| error.into());
         });
+    }
+
+    /// Counts `work` for the member's shards as in hand, for as long as the guards live.
+    pub fn begin_owning(&self, work: Work) -> [BusyGuard<'_>; 2] {
+        [self.busy.begin(work), self.owning.begin(work)]
     }
 
     /// Shows `wait` to the user for as long as the guard lives.

@@ -12,11 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
-use crate::{
-    Attempt, ResultCache, Task,
-    health::{StragglerDetector, ThroughputEstimate},
-    wire::link::Links,
-};
+use crate::{Attempt, ResultCache, Task, health::ThroughputEstimate, wire::link::Links};
 
 /// What a node's operator has given it.
 pub struct NodeResources {
@@ -37,7 +33,6 @@ pub struct WorkerContext {
     pub(crate) sources: Arc<dyn SourceOpener>,
     /// The pool of outgoing connections for frames.
     pub(crate) links: Links,
-    pub(crate) stragglers: StragglerDetector,
     pub(crate) throughput: ThroughputEstimate,
     pub(crate) recorder: Recorder,
     /// The cluster's cache of results.
@@ -75,7 +70,6 @@ impl WorkerContext {
             budgets,
             sources,
             links: Links::new(timeouts.peer()),
-            stragglers: StragglerDetector::new(timeouts.straggler_window()),
             throughput: ThroughputEstimate::default(),
             recorder: Recorder::new(capacity.threads),
             cache,

@@ -3,13 +3,8 @@
 //!
 //! Reading follows speed by itself, because readers pull batches as they finish. Owning does not:
 //! shards are assigned before the first read, and the last owner to finish keeps everyone waiting.
-//! But a node that owns too much has little time left to read. So the work of both kinds that it got
-//! through measures its throughput, whether its cores, its network or a neighbour limit it.
-//!
-//! ```text
-//!   owned  ████████    █████     ████      a slow node's share, in three sub-shuffles
-//!   read   ██          ███       ████
-//! ```
+//! So the leader tells each owner [how its pace compares](super::Pace::estimate), and the node
+//! reports that to the leaders of its next sub-shuffles.
 
 use std::time::Duration;
 
@@ -17,24 +12,23 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// The lowest throughput that a node is credited with, in percent of its gang's mean. At 100,
-/// shards are assigned by cores alone.
-const MIN_THROUGHPUT_PERCENT: u8 = 33;
-/// How long a node's throughput estimate is used.
-const ESTIMATE_LIFETIME: Duration = Duration::from_mins(10);
+/// How long an estimate is used. A node that owns no shards gets no new one, so this bounds what a
+/// wrong estimate costs.
+const ESTIMATE_LIFETIME: Duration = Duration::from_mins(2);
 
-/// Throughput for each core, in percent of the gang's mean. It is capped at 100, so that chance
+/// Throughput for each core, in percent of the gang's median. It is capped at 100, so that chance
 /// gives no owner much more than its share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelativeThroughput(u8);
 
 impl RelativeThroughput {
     pub const AVERAGE: Self = Self(100);
+    /// The lowest that a node is credited with. So is one whose shards had to be moved.
+    pub const MIN: Self = Self(10);
 
-    /// The throughput of a member with these shares of its gang's `cores`, of the `owned` elements
-    /// and of the bytes `read`. Owning and reading are about equally much work.
-    pub fn of(cores: f64, owned: f64, read: f64) -> Self {
-        Self((100.0 * f64::midpoint(owned, read) / cores).round() as u8).bounded()
+    /// This throughput times `factor`, within its limits.
+    pub fn times(self, factor: f64) -> Self {
+        Self((self.percent() as f64 * factor).round() as u8).bounded()
     }
 
     pub fn percent(self) -> u64 {
@@ -42,7 +36,13 @@ impl RelativeThroughput {
     }
 
     fn bounded(self) -> Self {
-        Self(self.0.clamp(MIN_THROUGHPUT_PERCENT, Self::AVERAGE.0))
+        Self(self.0.clamp(Self::MIN.0, Self::AVERAGE.0))
+    }
+}
+
+impl Default for RelativeThroughput {
+    fn default() -> Self {
+        Self::AVERAGE
     }
 }
 
@@ -66,22 +66,11 @@ impl ThroughputEstimate {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_share_of_a_slow_node_settles_at_its_speed() {
-        let (truth, mut share) = (0.4, 1.0);
-        let percents = [(); 3].map(|()| {
-            let speed = RelativeThroughput::of(1.0, share, f64::max(0.0, 2.0 * truth - share));
-            share = speed.percent() as f64 / 100.0;
-            speed.percent()
-        });
-        assert_eq!(percents, [50, 40, 40]);
-    }
-
     #[tokio::test(start_paused = true)]
     async fn slowness_is_forgotten() {
         let estimate = ThroughputEstimate::default();
-        estimate.set(RelativeThroughput::of(1.0, 0.0, 0.0));
-        assert_eq!(estimate.get(), RelativeThroughput(33));
+        estimate.set(RelativeThroughput::AVERAGE.times(0.0));
+        assert_eq!(estimate.get(), RelativeThroughput::MIN);
         tokio::time::advance(ESTIMATE_LIFETIME).await;
         assert_eq!(estimate.get(), RelativeThroughput::AVERAGE);
     }

@@ -33,7 +33,7 @@ pub struct Progress {
     pub core_s: Breakdown,
     /// Whether the gang has finished, and only the leader is still at work.
     pub is_committing: bool,
-    /// A straggler that held all the others up, and is best left out of the next gangs.
+    /// A straggler that held all the others up, and has lost its shards.
     pub slow: Option<NodeId>,
 }
 

@@ -47,6 +47,7 @@ use self::{
 };
 use crate::{
     config::spill_range_bytes,
+    health::Work,
     receipts::PerInputBox,
     wire::{BatchSet, Inventory, MemberError, MissingBatches, Ownership, RoutingTable},
 };
@@ -216,6 +217,7 @@ impl Owner {
     }
 
     async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
+        let _owning = self.context.report_state.begin_owning(Work::Task);
         match finish::stage(&self.context, held.clone()).await {
             // Remove the shard and add its receipt under one lock: an inventory must find either
             // the shard or its receipt.

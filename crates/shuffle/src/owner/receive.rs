@@ -9,9 +9,12 @@ use gridshift_runtime::{NodeId, Reservation};
 use gridshift_timing::Activity;
 
 use super::{OwnedShard, Owner, tile::InsertOutcome};
-use crate::wire::{
-    frame::{BlockHeader, Frame, HEADER_LEN},
-    link::{FeedbackMessage, IncomingFrame},
+use crate::{
+    health::Work,
+    wire::{
+        frame::{BlockHeader, Frame, HEADER_LEN},
+        link::{FeedbackMessage, IncomingFrame},
+    },
 };
 
 /// The most that an acknowledgement spends on one tile's feedback besides the message itself.
@@ -36,6 +39,7 @@ impl Owner {
         if !(HEADER_LEN as u64..=context.sizing().frames.max_bytes).contains(&len) {
             return Err(io::ErrorKind::InvalidData.into());
         }
+        let _arriving = context.report_state.begin_owning(Work::Arrival);
         let credit = async {
             self.wait_for_feedback().await;
             context.memory.inbound.reserve(context.sizing().frame_reservation_bytes()).await
@@ -53,6 +57,7 @@ impl Owner {
     /// Inserts the blocks of `frame`, and returns the feedback that its reader does not have yet.
     pub async fn accept(self: &Arc<Self>, frame: Frame) -> Vec<FeedbackMessage> {
         let context = &self.context;
+        let _owning = context.report_state.begin_owning(Work::Task);
         let mut progress =
             FrameProgress { frame, blocks_done: 0, feedback: Vec::new(), feedback_bytes: 0 };
         let mut reservation = None;
@@ -144,6 +149,7 @@ impl Owner {
     async fn update_feedback(self: Arc<Self>, shard: Arc<OwnedShard>, position: usize) {
         let _permit = self.feedback_permits.acquire().await;
         let (context, owner) = (&self.context, self.clone());
+        let _owning = context.report_state.begin_owning(Work::Task);
         let reservation =
             context.memory.finishing.reserve(context.sizing().owner.finishing_bytes).await;
         let update = move || {

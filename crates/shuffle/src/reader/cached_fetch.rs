@@ -9,14 +9,15 @@
 //! would have had to return, and it costs the store no request. A cold read of an object store does not
 //! ask the leader, and so does not wait for the listing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use futures::{FutureExt, TryStreamExt, executor::block_on, stream};
+use futures::{TryStreamExt, executor::block_on, stream};
 use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
 use gridshift_grid::Input;
 use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
 use gridshift_storage::{FetchLimits, Version};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{Attempt, CacheHits, ReaderSizing, context::AttemptContext, wire::LookUpVersions};
@@ -36,6 +37,8 @@ pub(crate) struct CachedFetch {
     leader: watch::Receiver<(Peer, u32)>,
     /// Whether the source is files, whose fetch blocks.
     is_blocking: bool,
+    /// The inputs that are read from the store, whatever is cached.
+    distrusted: Mutex<BTreeSet<u32>>,
 }
 
 impl CachedFetch {
@@ -63,7 +66,8 @@ impl CachedFetch {
             fetching = Some(budgets.memory.try_reserve(reader.fetching_bytes, free_bytes)?);
             Arc::make_mut(attempt).sizing.reader = reader;
         }
-        Some((Self { placement, source: source.clone(), array, leader, is_blocking }, fetching))
+        let (source, distrusted) = (source.clone(), Mutex::default());
+        Some((Self { placement, source, array, leader, is_blocking, distrusted }, fetching))
     }
 
     /// Puts the stored bytes of `inputs`, which have these `numbers`, at `buffer[i * stride..]`.
@@ -82,6 +86,12 @@ impl CachedFetch {
         };
         let mut keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
         let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
+        for (lookup, number) in lookups.iter_mut().zip(numbers) {
+            if matches!(lookup, CacheLookup::Hit { .. }) && self.distrusted.lock().contains(number)
+            {
+                *lookup = CacheLookup::Damaged;
+            }
+        }
         let hits = self.current_hits(context, numbers, &mut lookups).await;
         let round = if self.is_blocking {
             let source = self.source.clone();
@@ -111,21 +121,13 @@ impl CachedFetch {
         Ok(round)
     }
 
-    /// Replaces whatever is cached of `inputs`, which could not be decoded, with records that match
-    /// no version. If the bytes were damaged on their way from the store, the next job gets new ones.
-    pub fn forget(&self, context: &AttemptContext, inputs: &[Input]) {
-        let empty = |input| ChunkCopy {
-            key: self.array.chunk(input),
-            version: Version::ABSENT,
-            bytes: &[],
-            replaces: true,
-        };
-        // With no bytes to copy, a put never yields.
-        context
-            .worker
-            .local_cache
-            .put(&self.placement, inputs.iter().map(empty).collect())
-            .now_or_never();
+    /// Treats all further hits for the inputs `numbers` as damaged, because reading them has failed:
+    /// their bytes may have been damaged on their way from the store. Returns whether that is new.
+    pub fn distrust(&self, numbers: &[u32]) -> bool {
+        let mut distrusted = self.distrusted.lock();
+        let before = distrusted.len();
+        distrusted.extend(numbers);
+        distrusted.len() > before
     }
 
     /// For each of `lookups`, its chunk if it is a hit in the version that the leader has listed.

@@ -141,7 +141,7 @@ impl Reader {
                 batch.write_blocks(&reader.context, feedback, destination, &mut outgoing.frame);
                 (batch, outgoing)
             });
-            (batch, outgoing) = context.worker.stragglers.during(writing).await;
+            (batch, outgoing) = writing.await;
             let is_full = outgoing.frame.block_bytes() >= context.sizing().frames.target_bytes;
             if let Some(outgoing) = self.send_buffer.put(outgoing, is_full) {
                 self.dispatch(outgoing).await;
@@ -244,7 +244,6 @@ impl Reader {
         let owners = routes.borrow().ownerships.len().max(1);
         let max_links = (worker.budgets.capacity.threads as usize).div_ceil(owners);
         let len = frame.bytes().len() as u64;
-        let _awaiting = worker.stragglers.awaiting(owner.id, len);
         let delivery = async {
             if owner.id == worker.me.id {
                 return Ok(self.owner.accept(frame).await);

@@ -18,8 +18,14 @@ use gridshift_timing::Activity;
 use tokio::{sync::SemaphorePermit, time::Instant};
 
 use super::{
-    Reader, batch::Batch, cached_fetch::FetchedRound, context::ReaderContext, crash_marker,
-    inputs::BatchInputs, prefetch::Prefetcher, send_buffer::InFlightBatch,
+    Reader,
+    batch::Batch,
+    cached_fetch::{CachedFetch, FetchedRound},
+    context::ReaderContext,
+    crash_marker,
+    inputs::BatchInputs,
+    prefetch::Prefetcher,
+    send_buffer::InFlightBatch,
 };
 use crate::{
     Wait,
@@ -80,6 +86,13 @@ impl Reader {
             } else {
                 reading.await
             };
+            let distrust =
+                |cached: &CachedFetch| cached.distrust(context.batches.inputs(read.batch));
+            if outcome.as_ref().is_err_and(|error| !error.is_transient())
+                && context.cached_fetch.as_ref().is_some_and(distrust)
+            {
+                continue;
+            }
             if let Some((batch, permit)) = outcome? {
                 return Ok((batch, (permit, in_memory)));
             }
@@ -229,7 +242,7 @@ impl Reader {
             }
             Ok((batch, fetches))
         });
-        self.context.worker.stragglers.during(reading).await
+        reading.await
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::DropGuard;
 
 use super::{cached_fetch::FetchedRound, context::ReaderContext, inputs::BatchInputs};
-use crate::Wait;
+use crate::{Wait, health::Work};
 
 /// Fetches the rounds of one batch in order. Dropping it ends the fetches and frees their memory.
 pub(super) struct Prefetcher {
@@ -68,7 +68,8 @@ impl Prefetcher {
         }
         self.run_ahead();
         let round = self.started.pop_front().expect("a round has been started");
-        let round = context.worker.stragglers.during(context.timer.wait(Activity::Store, round));
+        let _busy = context.report_state.busy.begin(Work::Task);
+        let round = context.timer.wait(Activity::Store, round);
         match context.report_state.wait(Wait::Store, round).await {
             Ok(round) => round,
             // The attempt has ended, and this task is about to be cancelled.

@@ -57,10 +57,7 @@ impl RoundBuffer {
         };
         let inputs = batch.round(context, index);
         // This is timed as decoding, except where the source itself records a wait for a file.
-        let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers));
-        let versions = versions.inspect_err(|_| {
-            context.cached_fetch.iter().for_each(|cached| cached.forget(context, &inputs));
-        })?;
+        let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
         let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
         let mut pending = context.report_state.pending();
         pending.costs.input_chunks += inputs.len() as u64;

@@ -3,7 +3,7 @@
 //! A member sends a [`Report`], and the [`ReportResponse`] says what to do next. Reports are
 //! level-triggered: they carry state, not events. So any of them may be lost, and any leader may be new.
 
-use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc, time::Duration};
 
 use gridshift_reduce::SparseBitSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
@@ -163,8 +163,10 @@ pub(crate) struct Report {
     pub is_behind_another_job: bool,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
-    /// The owners without which this node would read several times as fast.
-    pub stragglers: BTreeSet<NodeId>,
+    /// For how long the member has had work of this attempt in hand, and did not wait for peers.
+    pub busy: Duration,
+    /// The part of `busy` in which it worked on its shards.
+    pub owning: Duration,
     pub costs: Costs,
     pub cache_hits: CacheHits,
     /// What the member's cores have done, or waited for, so far.

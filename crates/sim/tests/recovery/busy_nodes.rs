@@ -48,12 +48,16 @@ fn an_owner_that_is_late_for_other_work_keeps_its_shards() {
 #[test]
 fn an_owner_that_takes_over_twice_as_long_as_the_others_keeps_its_shards() {
     let fault_free = Scenario { work_ms: 200, ..scenario(rechunk(), &[]) };
-    let report = run(&fault_free);
-    let usual_s = report.times_s(&pattern!(ManifestWritten { .. }))[0]
-        - report.times_s(&pattern!(Engine(ShardsAssigned { .. })))[0];
+    let pass_s = |report: &RunReport| {
+        report.times_s(&pattern!(ManifestWritten { .. }))[0]
+            - report.times_s(&pattern!(Engine(ShardsAssigned { .. })))[0]
+    };
+    let usual_s = pass_s(&run(&fault_free));
     let mut held_up = fault(FaultTarget::Member, FaultKind::NoStore, (FaultPhase::Staging, 6), 0);
     held_up.duration = Duration::from_secs_f64(1.5 * usual_s);
-    let was_late = |report: &RunReport| report.has(&pattern!(Engine(LateOwnersAwaited { .. })));
+    let was_late = |report: &RunReport| {
+        report.has(&pattern!(Engine(OwnerBehind { .. }))) && pass_s(report) > 2.0 * usual_s
+    };
     check_when(&Scenario { faults: vec![held_up], ..fault_free }, was_late, keeps_shards);
 }
 

@@ -7,6 +7,7 @@ mod branches;
 mod busy_nodes;
 mod poison;
 mod restarts;
+mod yielding;
 
 use std::time::Duration;
 
@@ -230,6 +231,26 @@ fn owner_slowed_tenfold_while_reading_has_its_work_moved() {
         report.count(&pattern!(Engine(MemberExcluded { cause: ExclusionCause::Straggler, .. })))
             == 1
     });
+}
+
+#[test]
+fn owner_with_a_slow_link_or_disk_has_its_work_moved() {
+    for kind in [FaultKind::SlowLink, FaultKind::SlowDisk] {
+        let slow = fault(FaultTarget::Member, kind, (FaultPhase::Reading, 0), 100);
+        check(&scenario(long(), &[slow]), |report| {
+            report.count(&pattern!(Engine(MemberExcluded { cause: ExclusionCause::Straggler, .. })))
+                == 1
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_is_slow_for_a_short_spell_costs_no_second_read() {
+    let spell = fault(FaultTarget::Member, FaultKind::Slow, (FaultPhase::Reading, 40), 8);
+    for workload in [long(), Workload { hours: 8000, ..p90() }] {
+        let scenario = Scenario { work_ms: 80, ..scenario(workload, &[spell]) };
+        check(&scenario, |report| report.reads == 8000);
+    }
 }
 
 #[test]

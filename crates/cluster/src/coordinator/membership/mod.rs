@@ -29,10 +29,6 @@ const DEDICATED_COORDINATOR_NODES: usize = 200;
 /// The coordinator's whole machine then joins no gang, if it has at most the cluster's nodes
 /// divided by this (journal 020).
 const DEDICATED_MACHINE_DIVISOR: usize = 32;
-/// At most the cluster's nodes divided by this are in quarantine as stragglers.
-const QUARANTINE_DIVISOR: usize = 4;
-/// How often a straggler's quarantine may double in length.
-const MAX_QUARANTINE_DOUBLINGS: u32 = 4;
 
 struct LiveNode {
     info: NodeInfo,
@@ -43,9 +39,6 @@ struct LiveNode {
     machine: usize,
     /// Another node of its machine was lost, and it has not reported since.
     is_suspected: bool,
-    /// Set while it is left out of new gangs as a straggler.
-    quarantined_until: Option<Instant>,
-    quarantines: u32,
 }
 
 /// A node that may join a gang.
@@ -137,8 +130,6 @@ impl Membership {
                 status,
                 silence,
                 is_suspected: false,
-                quarantined_until: None,
-                quarantines: 0,
             };
             self.nodes.insert(node.info.peer.id, node).is_none()
         };
@@ -248,27 +239,8 @@ impl Membership {
         self.nodes.values().map(|node| node.status.capacity).collect()
     }
 
-    /// Leaves a straggler out of new gangs, for twice as long each time, and returns whether it
-    /// did. It does not if many are left out already: then that is the cluster's usual speed.
-    pub fn quarantine(&mut self, now: Instant, id: NodeId) -> bool {
-        let quarantined = self.nodes.values().filter(|it| it.quarantined_until.is_some()).count();
-        let has_room = quarantined < self.nodes.len().div_ceil(QUARANTINE_DIVISOR);
-        let node = self.nodes.get_mut(&id).filter(|it| has_room && it.quarantined_until.is_none());
-        let Some(node) = node else { return false };
-        let factor = 1 << node.quarantines.min(MAX_QUARANTINE_DOUBLINGS);
-        node.quarantined_until = Some(now + self.timeouts.straggler_quarantine() * factor);
-        node.quarantines += 1;
-        true
-    }
-
-    /// Forgets old departures, and ends the quarantines whose time is up. Ends all of them if no
-    /// other node is left, or if some job `lacks_large_node`: a slow node is better than none.
-    pub fn expire(&mut self, now: Instant, lacks_large_node: bool) {
-        let ends_all =
-            lacks_large_node || self.nodes.values().all(|node| node.quarantined_until.is_some());
-        for node in self.nodes.values_mut() {
-            node.quarantined_until.take_if(|until| ends_all || *until <= now);
-        }
+    /// Forgets old departures.
+    pub fn expire(&mut self, now: Instant) {
         self.departures.expire(now);
     }
 
@@ -292,7 +264,7 @@ impl Membership {
                 !is_dedicated(other) && is_as_large(other.status.capacity, node.status.capacity)
             };
             let is_left_out = is_dedicated(node) && self.nodes.values().any(can_replace);
-            node.quarantined_until.is_none() && !node.is_suspected && !is_left_out
+            !node.is_suspected && !is_left_out
         });
         eligible.map(|LiveNode { info, status, machine, .. }| EligibleNode {
             id: info.peer.id,

@@ -363,8 +363,8 @@ impl Scheduler {
         for id in members.timed_out(now) {
             self.on_node_lost(now, id, Departure::TimedOut);
         }
-        let ClusterState { members, attempts, jobs, .. } = &mut self.state;
-        members.expire(now, jobs.iter().any(Job::is_unschedulable));
+        let ClusterState { members, attempts, .. } = &mut self.state;
+        members.expire(now);
         if self.recovery_window.close_if_over(now, members.len()) {
             attempts.wake(attempts.busy_nodes().collect::<Vec<_>>());
         }

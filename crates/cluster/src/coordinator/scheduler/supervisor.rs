@@ -29,7 +29,7 @@ impl<'a> Supervisor<'a> {
     /// Takes in what `node` reports as the leader of the attempt `id`, unless it has been replaced.
     /// Returns whether its leadership has ended, so that other work may start.
     pub fn on_leader_report(&mut self, node: NodeId, id: AttemptId, report: &LeaderStatus) -> bool {
-        let ClusterState { members, attempts, jobs, faults, .. } = self.state;
+        let ClusterState { attempts, jobs, faults, .. } = self.state;
         let is_current = |it: &&RunningAttempt| (it.leader.id, it.epoch) == (node, report.epoch);
         let Some(running) = attempts.get(id).filter(is_current) else { return false };
         let (before, mut after) = (running.progress, report.progress);
@@ -46,9 +46,7 @@ impl<'a> Supervisor<'a> {
             jobs.mark_running(running.job());
         }
         attempts.set_progress(id, after);
-        if let Some(slow) = after.slow.filter(|&slow| before.slow != Some(slow))
-            && members.quarantine(self.now, slow)
-        {
+        if let Some(slow) = after.slow.filter(|&slow| before.slow != Some(slow)) {
             let message = format!("node {slow} is far slower than the others");
             faults.add(self.now, Audience::Everyone, message);
         }

@@ -14,17 +14,14 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::assign::OwnerCandidate;
-use crate::wire::{Inventory, Report};
+use crate::{
+    health::{Delay, Pace},
+    wire::{Inventory, Report},
+};
 
 /// A leader with this many members for each of its cores is kept busy by their reports, and is
 /// assigned shards last (journal 020).
 const BUSY_LEADER_MEMBERS_PER_CORE: u32 = 24;
-/// A leader excludes at most its gang's size divided by this as stragglers. Beyond that, the
-/// detector is more likely wrong.
-const MAX_STRAGGLERS_DIVISOR: usize = 4;
-/// Other readers repeat a read that has taken this many times as long as usual, once no other reads
-/// are left: speculative execution.
-const LATE_READ_FACTOR: u32 = 5;
 
 /// Why a member that still reports is given no work.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,17 +48,15 @@ pub(super) struct MemberState {
     last_report_at: Instant,
     /// Whether it has not reported within the peer timeout.
     is_silent: bool,
-    exclusion: Option<ExclusionReason>,
+    pub exclusion: Option<ExclusionReason>,
+    /// Its busy times in this pass.
+    pub pace: Pace,
+    /// The time that the gang has lost in waiting for the batches in `reading`.
+    pub read_delay: Delay,
     /// Whether its reads take so long that others repeat them.
-    is_overdue: bool,
-    /// When it last reported that it was giving its cores to a job of higher priority.
-    last_yielded_at: Option<Instant>,
-    /// The time for which it was reported as a straggler, less the time for which it was not.
-    straggled_for: Duration,
+    pub is_overdue: bool,
     /// The owners that it could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
-    /// At its last report: how many batches were assigned to readers and had not reached it.
-    lag: Option<f64>,
 }
 
 impl MemberState {
@@ -88,23 +83,12 @@ pub(super) struct Members {
     all: Vec<MemberState>,
     last_tick: Instant,
     /// An exponentially weighted moving average of the time from assigning a batch to its delivery.
-    mean_read_time: Option<Duration>,
-    /// The last member that was found to be a straggler.
-    pub straggler: Option<NodeId>,
-    stragglers_excluded: usize,
+    pub mean_read_time: Option<Duration>,
 }
 
 impl Members {
     pub fn new(now: Instant, leader: NodeId, timeouts: Timeouts) -> Self {
-        Self {
-            leader,
-            timeouts,
-            all: Vec::new(),
-            last_tick: now,
-            mean_read_time: None,
-            straggler: None,
-            stragglers_excluded: 0,
-        }
+        Self { leader, timeouts, all: Vec::new(), last_tick: now, mean_read_time: None }
     }
 
     pub fn set_gang(&mut self, now: Instant, gang: &[Peer]) {
@@ -120,16 +104,19 @@ impl Members {
                 is_silent: false,
                 exclusion: None,
                 is_overdue: false,
-                last_yielded_at: None,
-                straggled_for: Duration::ZERO,
+                pace: Pace::default(),
+                read_delay: Delay::default(),
                 unreachable_owners: BTreeMap::new(),
-                lag: None,
             })
         }));
     }
 
     pub fn all(&self) -> &[MemberState] {
         &self.all
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut MemberState> {
+        self.all.iter_mut()
     }
 
     pub fn active(&self) -> impl Iterator<Item = &MemberState> {
@@ -166,8 +153,15 @@ impl Members {
         for &batch in &report.reading {
             member.reading.entry(batch).or_insert(now);
         }
-        if report.is_behind_another_job {
-            member.last_yielded_at = Some(now);
+        if let Some(last) = &member.report {
+            // A long gap between reports is a pause, which is the failure detector's concern.
+            let since =
+                |now: Duration, last| now.saturating_sub(last).min(self.timeouts.own_pause());
+            member.pace.busy += since(report.busy, last.busy);
+            // An owner that gives its cores to a job of higher priority is not slow.
+            if !report.is_behind_another_job && !last.is_behind_another_job {
+                member.pace.owning_since_tick += since(report.owning, last.owning);
+            }
         }
         member.is_overdue &= !member.reading.is_empty();
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
@@ -246,84 +240,8 @@ impl Members {
         }
     }
 
-    /// Records the `lag` of `node`, and says whether it exceeds that of two thirds of the readers
-    /// by half a batch for each core of the gang.
-    pub fn is_behind(&mut self, node: NodeId, lag: impl Fn(&Report) -> f64) -> bool {
-        let Some(member) = self.get_mut(node) else { return false };
-        member.lag = member.report.as_ref().map(lag);
-        let own = member.lag.unwrap_or(0.0);
-        let cores: u32 =
-            self.active().filter_map(|member| Some(member.report.as_ref()?.threads)).sum();
-        let readers =
-            || self.all.iter().filter(|member| member.may_read()).filter_map(|member| member.lag);
-        let far_ahead = readers().filter(|lag| own - lag > f64::from(cores) / 2.0).count();
-        3 * far_ahead >= 2 * readers().count().max(1)
-    }
-
-    /// Speculative execution: stops waiting for reads that take far longer than the mean, so that
-    /// other readers repeat them. It is called once the queue is empty.
-    pub fn speculate_on_late_reads(&mut self, now: Instant) {
-        let Some(mean) = self.mean_read_time else { return };
-        let min_duration = self.timeouts.peer().max(LATE_READ_FACTOR * mean);
-        let is_late = |member: &MemberState| {
-            member.reading.values().any(|&assigned_at| now - assigned_at > min_duration)
-        };
-        let on_time =
-            self.all.iter().filter(|member| member.may_read() && !is_late(member)).count();
-        if 2 * on_time >= self.active().count() {
-            for member in self.all.iter_mut().filter(|member| !member.is_overdue && is_late(member))
-            {
-                tracing::debug!(node = %member.peer.id, ?mean, "a member's reads are late");
-                member.is_overdue = true;
-            }
-        }
-    }
-
-    /// The member that half of the gang, and at least two members, report as a straggler. One
-    /// that is giving its cores to a job of higher priority is busy, and not slow. Readers judge
-    /// by the recent past, so their reports count only a peer timeout after that has ended.
-    pub fn reported_straggler(&self, now: Instant) -> Option<NodeId> {
-        let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for member in self.active() {
-            let stragglers = member.report.iter().flat_map(|report| &report.stragglers);
-            for &straggler in stragglers.filter(|&&straggler| straggler != member.peer.id) {
-                *votes.entry(straggler).or_default() += 1;
-            }
-        }
-        let enough = (self.active().count() / 2).max(2);
-        let is_yielding = |member: &MemberState| {
-            member.last_yielded_at.is_some_and(|at| now - at < self.timeouts.peer())
-        };
-        let candidates = self.active().filter(|member| !is_yielding(member));
-        candidates.map(|member| member.peer.id).find(|node| votes.get(node) >= Some(&enough))
-    }
-
-    /// Counts this tick against `node`, and in favour of all others. Returns `node` once its
-    /// balance reaches `min_duration`. So short spells of spilling do not add up, and a short gap
-    /// clears nobody.
-    pub fn persistent_straggler(
-        &mut self,
-        node: Option<NodeId>,
-        min_duration: Duration,
-    ) -> Option<NodeId> {
-        let tick = self.timeouts.leader_tick();
-        for member in self.all.iter_mut().filter(|member| Some(member.peer.id) != node) {
-            member.straggled_for = member.straggled_for.saturating_sub(tick);
-        }
-        let member = self.get_mut(node?)?;
-        member.straggled_for += tick;
-        node.filter(|_| member.straggled_for >= min_duration)
-    }
-
-    /// Excludes a straggler, unless too much of the gang has been: then the detector is in doubt.
-    pub fn exclude_straggler(&mut self, node: NodeId) {
-        if self.stragglers_excluded < self.all.len().div_ceil(MAX_STRAGGLERS_DIVISOR) {
-            self.stragglers_excluded += 1;
-            self.exclude(node, ExclusionReason::Straggler);
-        }
-    }
-
-    fn exclude(&mut self, node: NodeId, why: ExclusionReason) {
+    /// Gives the member `node` no more work in this term.
+    pub fn exclude(&mut self, node: NodeId, why: ExclusionReason) {
         if let Some(member) = self.get_mut(node).filter(|member| member.exclusion.is_none()) {
             let (cause, error) = match &why {
                 ExclusionReason::Unreachable => (ExclusionCause::Unreachable, None),
@@ -334,25 +252,6 @@ impl Members {
             };
             Event::MemberExcluded { node: node.to_string(), cause, error }.emit();
             member.exclusion = Some(why);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_straggler_persists_only_if_it_is_reported_most_of_the_time() {
-        for (ticks_in_ten, lasts) in [(4, false), (8, true)] {
-            let (now, id, peer_timeout) = (Instant::now(), NodeId(1), Duration::from_secs(4));
-            let mut members = Members::new(now, id, Timeouts::new(peer_timeout));
-            members.set_gang(now, &[Peer { id, address: "".into() }]);
-            let mut votes = (0..1000).map(|tick| (tick % 10 < ticks_in_ten).then_some(id));
-            assert_eq!(
-                votes.any(|node| members.persistent_straggler(node, peer_timeout).is_some()),
-                lasts
-            );
         }
     }
 }

@@ -19,6 +19,7 @@ mod assign;
 mod members;
 mod ownership;
 mod reads;
+mod stragglers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,7 +34,7 @@ use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 pub(super) use self::assign::ShardSize;
-use self::{members::Members, ownership::InputPass};
+use self::{members::Members, stragglers::Baseline};
 use super::Progress;
 use crate::{
     CacheHits, Wait,
@@ -45,12 +46,6 @@ use crate::{
 /// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
 /// leaders before it. Then the gang is more likely at fault.
 const MAX_LEADER_RESIGNATIONS: u32 = 2;
-/// A straggler must be reported for the age of its pass divided by this before its shards move,
-/// because it may only be spilling (journal 022).
-const STRAGGLER_PATIENCE_DIVISOR: u32 = 4;
-/// A straggler's shards move only until this share of the sub-shuffle is done, because their inputs
-/// must be read again (journal 033).
-const MAX_REASSIGNED_PROGRESS_SHARE: f64 = 0.75;
 
 /// What the state machine asks its driver to do.
 #[derive(Debug, PartialEq)]
@@ -131,7 +126,9 @@ pub(super) struct Leader {
     poison: PoisonTracker,
     /// The cores of every member, including lost ones, and what they have spent their time on.
     core_s: BTreeMap<u64, (u32, Breakdown)>,
-    pass: InputPass,
+    baseline: Baseline,
+    /// The last member that lost its shards as a straggler.
+    straggler: Option<NodeId>,
     /// What the driver has yet to carry out.
     pub actions: Vec<LeaderAction>,
 }
@@ -165,7 +162,8 @@ impl Leader {
             batch_homes: Vec::new(),
             poison,
             core_s: BTreeMap::new(),
-            pass: InputPass::new(now, 0),
+            baseline: Baseline::new(now),
+            straggler: None,
             actions: Vec::new(),
         }
     }
@@ -225,9 +223,7 @@ impl Leader {
         self.advance(now);
 
         response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
-        if !self.is_behind(node) {
-            response.reads = self.assign_reads(now, node);
-        }
+        response.reads = self.assign_reads(now, node);
         response.throughput = self.throughput_of(node);
         let may_read = self.members.get_mut(node).is_some_and(|member| member.may_read());
         response.read_state = match &self.phase {
@@ -248,32 +244,6 @@ impl Leader {
         }
         self.mitigate_stragglers(now);
         self.advance(now);
-    }
-
-    /// Moves work away from slow owners, and has late reads repeated.
-    fn mitigate_stragglers(&mut self, now: Instant) {
-        // The more an owner holds, the longer it may straggle, because it may only be spilling.
-        // Readers need up to a peer timeout to notice, and a short pass has no more time to spare.
-        let min_duration = (now - self.pass.held_since).saturating_sub(self.timeouts.peer())
-            / STRAGGLER_PATIENCE_DIVISOR;
-        if let Some(straggler) =
-            self.members.persistent_straggler(self.members.reported_straggler(now), min_duration)
-        {
-            self.members.straggler = Some(straggler);
-            if self.progress().done < MAX_REASSIGNED_PROGRESS_SHARE {
-                self.members.exclude_straggler(straggler);
-            }
-        }
-        let owners = self.owners();
-        match &self.phase {
-            LeaderPhase::Reading { queue, is_complete: false, .. } if queue.is_empty() => {
-                self.members.speculate_on_late_reads(now);
-            }
-            LeaderPhase::Reading { is_complete: true, .. } => {
-                self.exclude_late_owners(now, &owners);
-            }
-            _ => {}
-        }
     }
 
     /// Takes every step that has become possible.
@@ -298,12 +268,13 @@ impl Leader {
                     || self.members.active().all(members::MemberState::is_ready)
                 {
                     self.inherit_ownerships();
-                    self.begin_inventory(now);
+                    self.reset_paces(true);
+                    self.begin_inventory();
                 }
             }
-            _ if self.needs_inventory => self.begin_inventory(now),
+            _ if self.needs_inventory => self.begin_inventory(),
             LeaderPhase::TakingInventory { .. } => self.end_inventory(now),
-            LeaderPhase::Reading { .. } if self.ownerships.is_empty() => self.next_pass(now),
+            LeaderPhase::Reading { .. } if self.ownerships.is_empty() => self.next_pass(),
             LeaderPhase::Reading { queue, in_flight_at_loss, is_complete: false, .. } => {
                 let is_drained = queue.is_empty() && self.members.in_flight().next().is_none();
                 let are_delivered =
@@ -311,7 +282,7 @@ impl Leader {
                 if is_drained
                     || !queue.is_empty() && !in_flight_at_loss.is_empty() && are_delivered()
                 {
-                    self.begin_inventory(now);
+                    self.begin_inventory();
                 }
             }
             LeaderPhase::Reading { .. } | LeaderPhase::Ended => {}
@@ -344,7 +315,7 @@ impl Leader {
             cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
             is_committing: matches!(self.phase, LeaderPhase::Ended),
-            slow: self.members.straggler,
+            slow: self.straggler,
         }
     }
 }

@@ -7,40 +7,13 @@ use std::{
 
 use gridshift_events::Event;
 use gridshift_runtime::NodeId;
-use tokio::time::Instant;
 
-use super::{Leader, LeaderAction, LeaderPhase, assign::assign_shards};
-use crate::{health::RelativeThroughput, receipts::Receipt, wire::Ownership};
+use super::{Leader, LeaderAction, assign::assign_shards};
+use crate::{receipts::Receipt, wire::Ownership};
 
-/// The last owners lose their shards once they have taken this many times as long as half of the
-/// owners did. Healthy owners differ by up to two (journal 033).
-const LATE_OWNER_FACTOR: u32 = 3;
-/// A member's throughput is estimated only from a pass with this many batches for each core. With
-/// fewer, who read how much is mostly chance (journal 039).
-const MIN_ESTIMATE_BATCHES_PER_CORE: u64 = 6;
-/// An estimate also needs this many batches for each member, because the first ones are assigned
-/// regardless of speed (journal 039).
-const MIN_ESTIMATE_BATCHES_PER_MEMBER: u64 = 2;
 /// Once feedback has failed for this many shards, no new ownership of the attempt uses any. One
 /// failure may be chance (journal 064).
 const MAX_FEEDBACK_FAILURES: usize = 2;
-
-/// One pass over the inputs, for the shards that fit. It begins whenever shards are assigned.
-pub(super) struct InputPass {
-    began: Instant,
-    /// When the owners began to hold their shards. Replacing one owner does not reset it.
-    pub held_since: Instant,
-    /// How many owners there were when the pass began.
-    initial_owners: usize,
-    /// When half of the owners were found to have finished.
-    half_done: Option<Instant>,
-}
-
-impl InputPass {
-    pub fn new(began: Instant, initial_owners: usize) -> Self {
-        Self { began, held_since: began, initial_owners, half_done: None }
-    }
-}
 
 impl Leader {
     pub(super) fn owners(&self) -> BTreeSet<NodeId> {
@@ -49,29 +22,6 @@ impl Leader {
 
     pub(super) fn elements<'a>(&self, shards: impl Iterator<Item = &'a u32>) -> u64 {
         shards.map(|&shard| self.shard_sizes[shard as usize].elements).sum()
-    }
-
-    /// Estimates the relative throughput of the owner at `node`, during the last quarter of a pass
-    /// without losses. Before that, a slow owner has had most of its frames and little time to
-    /// read.
-    pub(super) fn throughput_of(&self, node: NodeId) -> Option<RelativeThroughput> {
-        let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return None };
-        let batches = missing.first().filter(|_| !self.is_repairing)?.batches.len();
-        let reports = || self.members.active().filter_map(|member| member.report.as_ref());
-        let cores: u64 = reports().map(|report| u64::from(report.threads)).sum();
-        let members = reports().count() as u64;
-        let is_significant = members > 1
-            && batches as u64
-                >= MIN_ESTIMATE_BATCHES_PER_CORE * cores
-                    + MIN_ESTIMATE_BATCHES_PER_MEMBER * members
-            && (1..=batches / 4).contains(&queue.len());
-        let own = reports().find(|report| is_significant && report.node == node)?;
-        let read_bytes: u64 = reports().map(|report| report.costs.bytes_read).sum();
-        let all = self.elements(self.ownerships.iter().flat_map(|ownership| &ownership.shards));
-        let share = |part: u64, whole: u64| part as f64 / whole as f64;
-        let owned = Some(self.owned_elements(node)).filter(|&owned| owned > 0)?;
-        let read = share(own.costs.bytes_read, read_bytes);
-        Some(RelativeThroughput::of(share(own.threads.into(), cores), share(owned, all), read))
     }
 
     pub(super) fn owned_elements(&self, node: NodeId) -> u64 {
@@ -97,10 +47,10 @@ impl Leader {
     }
 
     /// Assigns the shards that did not fit before, once all owned shards are staged.
-    pub(super) fn next_pass(&mut self, now: Instant) {
-        self.assign_open_shards(now);
+    pub(super) fn next_pass(&mut self) {
+        self.assign_open_shards();
         if !self.ownerships.is_empty() {
-            return self.begin_inventory(now);
+            return self.begin_inventory();
         }
         // Space that other attempts hold will come free, but that of a failed disk may not.
         let reports = self.members.active().filter_map(|member| member.report.as_ref());
@@ -111,7 +61,7 @@ impl Leader {
 
     /// Finds owners for the shards that have none. Each assignment costs a read of the inputs, so
     /// in the middle of a pass it assigns all of them or none.
-    pub(super) fn assign_open_shards(&mut self, now: Instant) {
+    pub(super) fn assign_open_shards(&mut self) {
         let owned: BTreeSet<u32> =
             self.ownerships.iter().flat_map(|it| it.shards.clone()).collect();
         let is_open = |shard: &u32| !owned.contains(shard) && !self.receipts.contains_key(shard);
@@ -146,8 +96,7 @@ impl Leader {
                 shards,
             });
         }
-        let held_since = if owned.is_empty() { now } else { self.pass.held_since };
-        self.pass = InputPass { held_since, ..InputPass::new(now, self.owners().len()) };
+        self.reset_paces(owned.is_empty());
     }
 
     /// Whether a new ownership of `shard` may use feedback. All tiles get their inputs in one order,
@@ -177,50 +126,5 @@ impl Leader {
         ownerships.retain(|ownership| !ownership.shards.is_empty());
         self.ownerships = ownerships;
         dropped > 0
-    }
-
-    /// Excludes the last `owners` as stragglers, once they have taken several times as long as half
-    /// of the owners did.
-    pub(super) fn exclude_late_owners(&mut self, now: Instant, owners: &BTreeSet<NodeId>) {
-        let InputPass { began, initial_owners, half_done, .. } = &mut self.pass;
-        if 2 * owners.len() <= *initial_owners {
-            let half_done = *half_done.get_or_insert(now);
-            let (half_took, waited) = (half_done - *began, now - half_done);
-            let max_wait = (LATE_OWNER_FACTOR - 1) * half_took;
-            if waited > self.timeouts.peer().max(max_wait) {
-                for &owner in owners {
-                    self.members.exclude_straggler(owner);
-                }
-            } else if waited > self.timeouts.peer().max(half_took) {
-                Event::LateOwnersAwaited { owners: owners.len() }.emit();
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use gridshift_runtime::Peer;
-    use gridshift_tuning::Timeouts;
-
-    use super::*;
-    use crate::health::PoisonTracker;
-
-    #[test]
-    fn the_last_owner_is_given_up_only_after_three_times_as_long_as_the_others() {
-        let (began, peer_timeout) = (Instant::now(), Duration::from_secs(4));
-        let poison = PoisonTracker::after(0);
-        let mut leader =
-            Leader::new(began, NodeId(0), 1, Timeouts::new(peer_timeout), 0, Vec::new(), poison);
-        let gang = [0, 1, 2, 3].map(|id| Peer { id: NodeId(id), address: "".into() });
-        leader.members.set_gang(began, &gang);
-        leader.pass = InputPass::new(began, gang.len());
-        // The other three are done after 10 s.
-        for (elapsed_s, active) in [(10, 4), (21, 4), (29, 4), (31, 3)] {
-            leader.exclude_late_owners(began + Duration::from_secs(elapsed_s), &[NodeId(3)].into());
-            assert_eq!(leader.members.active().count(), active, "after {elapsed_s} s");
-        }
     }
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
-use super::{Leader, LeaderAction, LeaderPhase};
-use crate::wire::{MissingBatches, ReadRequest, Report, RoutingTable};
+use super::{Leader, LeaderAction, LeaderPhase, members::MemberState};
+use crate::wire::{MissingBatches, ReadRequest, RoutingTable};
 
 /// Owners mostly lack the same batches, so equal groups are sought among only this many recent
 /// ones.
@@ -15,8 +15,8 @@ const MAX_COMPARED_GROUPS: usize = 4;
 impl Leader {
     /// Assigns any shards that have no owner, and sends out a new routing table. Every owner
     /// responds to that with an inventory.
-    pub(super) fn begin_inventory(&mut self, now: Instant) {
-        self.assign_open_shards(now);
+    pub(super) fn begin_inventory(&mut self) {
+        self.assign_open_shards();
         let (routes_version, ownerships) = (self.routes.version + 1, self.ownerships.clone());
         self.routes = Arc::new(RoutingTable { version: routes_version, ownerships });
         let is_after_loss = std::mem::take(&mut self.needs_inventory);
@@ -44,7 +44,7 @@ impl Leader {
         let missing = merge_equal(inventories.iter().flat_map(|(_, inventory)| &inventory.missing));
         // A shard that its owner does not hold was refused or lost, and needs a new owner first.
         if self.keep_shards(|_, ownership, shard| held.contains(&(ownership, shard))) {
-            return self.begin_inventory(now);
+            return self.begin_inventory();
         }
 
         let LeaderPhase::TakingInventory { in_flight, is_after_loss } = &self.phase else { return };
@@ -67,20 +67,6 @@ impl Leader {
         self.advance(now);
     }
 
-    /// Whether the owner at `node` has fallen behind the others. All owners receive the same
-    /// amount, so a slow machine can keep up only by leaving the reading to the rest.
-    pub(super) fn is_behind(&mut self, node: NodeId) -> bool {
-        let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return false };
-        // After a loss, owners lack different batches, so their progress cannot be compared.
-        let ([group], false) = (&missing[..], queue.is_empty()) else { return false };
-        let owned = self.owned_elements(node);
-        let batches = group.batches.len() as f64;
-        let lag = |report: &Report| {
-            batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
-        };
-        owned > 0 && self.members.is_behind(node, lag)
-    }
-
     /// The next batches for the reader at `node`. Readers pull work as they finish, so slow ones
     /// take less. A reader first gets the batches that its own cache holds, if they are near the
     /// head of the queue, and otherwise steals the first. So a slow holder keeps nobody waiting.
@@ -90,10 +76,18 @@ impl Leader {
         };
         let readers = self.members.active().count().max(1);
         let fair_share = queue.len().div_ceil(readers);
-        let Some(member) = self.members.get_mut(node).filter(|member| member.may_read()) else {
+        // An owner that is behind leaves the reading to the others, if there are any.
+        let has_others =
+            self.members.active().any(|member| member.may_read() && !member.pace.was_behind);
+        let may_read = |member: &&mut MemberState| {
+            member.may_read() && !(member.pace.was_behind && has_others)
+        };
+        let Some(member) = self.members.get_mut(node).filter(may_read) else {
             return Vec::new();
         };
-        let wanted = member.report.as_ref().map_or(0, |report| report.wants_reads as usize);
+        let wanted = member.report.as_ref().map_or(0, |report| {
+            (u64::from(report.wants_reads) * report.throughput.percent()).div_ceil(100) as usize
+        });
         let owned: usize =
             self.routes.ownerships.iter().map(|ownership| ownership.shards.len()).sum();
         // All readers together ask for about half of this, so the batches keep roughly their order.

@@ -105,8 +105,7 @@ impl SizingTable {
     }
 }
 
-/// A hash of the nodes in `request`. It changes whenever a node joins, goes, changes its capacity,
-/// or enters or leaves quarantine.
+/// A hash of the nodes in `request`. It changes whenever a node joins, goes or changes its capacity.
 fn fingerprint(request: &SizingRequest) -> u64 {
     let mut hash = DefaultHasher::new();
     for offer in request.nodes() {

@@ -45,17 +45,6 @@ async fn a_job_waits_two_minutes_for_the_only_large_node_each_time_that_it_goes(
     assert!(cluster.has_failed());
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_only_large_node_is_used_even_if_it_was_left_out_as_slow() {
-    let mut cluster = TestCluster::of(Queueing::Fair, 3, 1, SMALL);
-    cluster.add_large_node(LARGE_NODE);
-    assert!(cluster.scheduler.state.members.quarantine(Instant::now(), LARGE_NODE));
-    cluster.submit(1, "ada", 1, "2020..2020").await;
-    assert_eq!(cluster.job(1).pending_reason(), Some(PendingReason::NoNodeFits));
-    cluster.pass(1).await;
-    assert_eq!(cluster.first().unwrap().gang, [LARGE_NODE]);
-}
-
 #[tokio::test]
 async fn the_coordinator_of_a_large_cluster_works_if_no_other_node_is_large_enough() {
     let mut cluster = TestCluster::of(Queueing::Fair, 300, 1, SMALL);

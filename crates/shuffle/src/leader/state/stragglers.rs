@@ -1,0 +1,109 @@
+//! Applies the [rule for stragglers](crate::health::Delay) to a gang's shards and batches.
+
+use std::time::Duration;
+
+use gridshift_events::Event;
+use gridshift_runtime::NodeId;
+use tokio::time::Instant;
+
+use super::{Leader, LeaderPhase, members::ExclusionReason};
+use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
+
+/// The gang's usual pace, which each member is compared with.
+pub(super) struct Baseline {
+    /// The median owner's busy time since shards were last assigned.
+    usual: Duration,
+    /// Its busy time before that, on shards that the owners still hold.
+    earlier: Duration,
+    last_tick: Instant,
+}
+
+impl Baseline {
+    pub fn new(now: Instant) -> Self {
+        Self { usual: Duration::ZERO, earlier: Duration::ZERO, last_tick: now }
+    }
+}
+
+impl Leader {
+    /// Starts to compare the members afresh, because they have been given shards. Unless that
+    /// `begins_pass`, the owners keep what they have received.
+    pub(super) fn reset_paces(&mut self, begins_pass: bool) {
+        let Baseline { usual, earlier, .. } = &mut self.baseline;
+        let worked = *earlier + std::mem::take(usual);
+        *earlier = if begins_pass { Duration::ZERO } else { worked };
+        let paces = self.members.all().iter().map(|member| {
+            let Some(report) = &member.report else { return Pace::default() };
+            let owned = self.owned_elements(member.peer.id);
+            let load = owned + owned.saturating_sub(report.held_elements);
+            let load = load.div_ceil(report.threads.max(1).into());
+            member.pace.restarted(load, report.throughput, !begins_pass)
+        });
+        let paces: Vec<_> = paces.collect();
+        self.members.all_mut().zip(paces).for_each(|(member, pace)| member.pace = pace);
+    }
+
+    /// Brings the delays up to date, and takes away the work that has caused too long a one.
+    pub(super) fn mitigate_stragglers(&mut self, now: Instant) {
+        let passed = now - std::mem::replace(&mut self.baseline.last_tick, now);
+        let paces =
+            || self.members.active().map(|member| &member.pace).filter(|pace| pace.load > 0);
+        let median_load = lower_median(paces().map(|pace| pace.load));
+        let usual = lower_median(paces().map(|pace| pace.busy));
+        let worked = usual.saturating_sub(std::mem::replace(&mut self.baseline.usual, usual));
+        let report_interval = self.timeouts.report_interval();
+        for member in self.members.all_mut() {
+            member.pace.tick(median_load, worked);
+            let is_behind = member.pace.is_behind(usual, report_interval);
+            if is_behind && !member.pace.was_behind {
+                Event::OwnerBehind { owner: member.peer.address.to_string() }.emit();
+            }
+            member.pace.was_behind = is_behind;
+        }
+        self.move_late_shards();
+        self.repeat_late_reads(passed.min(self.timeouts.own_pause()), worked);
+    }
+
+    /// Excludes the owner of late shards, so that they are recovered like those of a lost owner.
+    fn move_late_shards(&mut self) {
+        let repeat_time = self.baseline.earlier + self.baseline.usual;
+        let late = self.members.active().find(|member| {
+            let owned = self.owned_elements(member.peer.id);
+            let held = member.report.as_ref().map_or(0, |report| report.held_elements);
+            let received = held as f64 / owned as f64;
+            owned > 0 && member.pace.is_late(received, repeat_time, self.timeouts.peer())
+        });
+        if let Some(node) = late.map(|member| member.peer.id) {
+            self.straggler = Some(node);
+            self.members.exclude(node, ExclusionReason::Straggler);
+        }
+    }
+
+    /// Speculative execution: stops waiting for late batches, so that other readers repeat them. In
+    /// the time that has `passed`, the median owner has `worked` for so long.
+    fn repeat_late_reads(&mut self, passed: Duration, worked: Duration) {
+        // While most readers have batches, they wait for something that they have in common.
+        let idle =
+            self.members.active().filter(|member| member.may_read() && member.reading.is_empty());
+        let is_awaited = 2 * idle.count() >= self.members.active().count()
+            && matches!(&self.phase, LeaderPhase::Reading { queue, .. } if queue.is_empty());
+        let Some(repeat_time) = self.members.mean_read_time else { return };
+        for member in self.members.all_mut() {
+            if member.reading.is_empty() {
+                member.read_delay = Delay::default();
+            } else if is_awaited {
+                member.read_delay.add(passed, worked);
+                member.is_overdue |=
+                    member.read_delay.justifies_repeat(repeat_time, self.timeouts.peer());
+            }
+        }
+    }
+
+    /// A new estimate of the throughput of the member `node`, if the pass has shown one.
+    pub(super) fn throughput_of(&self, node: NodeId) -> Option<RelativeThroughput> {
+        let member = self.members.all().iter().find(|member| member.peer.id == node)?;
+        if member.exclusion == Some(ExclusionReason::Straggler) {
+            return Some(RelativeThroughput::MIN);
+        }
+        member.pace.estimate(self.baseline.usual, self.timeouts.report_interval())
+    }
+}

@@ -1,0 +1,50 @@
+# 080: One rule for stragglers
+
+## The problem
+
+Six rules overlapped: the readers' blocked share with its vote, late owners, late reads, lag behind the other owners, the throughput estimate, and the
+coordinator's quarantine. They had 17 constants (the new rule has 5), and had misfired in journals [023](023-scale.md), [030](030-wide-gangs.md), [033](033-slow-owners.md),
+[053](053-fetching-ahead.md) and [068](068-shared-scans.md). On 254 machines a healthy node was judged slow, and 3 TB were read again. With 60 seeds in place
+of 6, `a_slow_member_is_assigned_fewer_shards` failed.
+
+What they had in common: a verdict came after a short time, whatever acting on it would cost.
+
+## One measure
+
+Each member reports two times: how long it has had any work of the attempt in hand, and how long it has worked on its shards. Waiting for a peer
+is neither. By the utilisation law, a bottleneck is busy all the time, and the median member's busy share says how much faster the gang could go
+without it. The readers need no table of owners, and there is no vote and no window.
+
+A frame that is arriving counts as work only while a second one is too. Otherwise a reader with a slow link would keep every owner busy, and hide itself.
+
+## When to move shards
+
+`cargo run -p gridshift-sim --example stragglers` has the cases. Six nodes, 8,000 hours, and one node with ten times slower cores unless stated.
+Each cell is the median of simulated seconds, and of the input read, over 6 to 10 seeds. Without a fault a rechunk takes 22 s, and a p90 23 s.
+
+| | Rechunk | p90 | Two slow nodes | Slow from halfway | Slow link | Three jobs |
+|---|---|---|---|---|---|---|
+| The six rules | 48; 1.38 | 73; 1.39 | 72; 1.34 | 86; 1.00 | 13; 1.49 | 89; 1.12 |
+| A. Never: only new work is withheld | 122; 1.00 | 139; 1.00 | 129; 1.00 | 94; 1.00 | 22; 1.00 | 164; 1.00 |
+| B. Once the owner has been busy four times as long as the median, in all | 99; 1.93 | 70; 1.39 | 116; 1.71 | 94; 1.00 | 22; 1.00 | 201; 1.56 |
+| C. Once its delay beyond three times the median exceeds the cost of a repeat | 55; 1.45 | 51; 1.33 | 134; 1.36 | 71; 2.00 | 24; 2.00 | 124; 1.28 |
+| D. Once the delay still to come, at its pace so far, exceeds that cost | 46; 1.38 | 47; 1.33 | 71; 1.35 | 87; 2.00 | 16; 1.71 | 127; 1.36 |
+| **E. Once both the delay so far, beyond twice the median, and that to come exceed it** | 50; 1.41 | 51; 1.33 | 73; 1.36 | 94; 1.00 | 16; 1.71 | 93; 1.13 |
+
+The last four columns are rechunks. A to D differed from E in one expression of `Pace::is_late`, and were switched in an uncommitted build. C's two slow nodes
+and the three jobs of A to D were measured before the fixes under "wrong guesses".
+
+D is the fastest, but early in a pass it acts on a delay of a few seconds, at a cost of many more. That is the mistake of the old rules.
+**We chose E,** which is ski rental: a wrong guess costs at most the delay that has happened already. Its second half keeps it from moving shards just before they would have finished, as C did.
+
+## Wrong guesses
+
+- *That a lower share could stand in for the quarantine by itself.* An owner that no longer reads looks only four or five times slower, so it kept a shard,
+  and each of three jobs had to find it anew: 133 s. A member whose shards were moved is now credited with the least throughput at once: 93 s.
+- *That later jobs held shards there already, and should drop them on the first job's verdict.* We built that, and it changed nothing.
+- *That all accounts should restart when shards move.* The second of two slow nodes then began from nothing, against a higher cost. A delay is now kept.
+
+## What is left
+
+A node that turns slow halfway is waited for, since a second read would gain little. Gangs of one node have nobody to compare with, and the
+coordinator no longer keeps a slow node out of them. The simulation charges for each task and not for each byte, which understates what a smaller share gains.
