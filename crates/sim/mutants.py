@@ -1,121 +1,271 @@
-"""Mutation testing: shows that the simulation can fail.
+"""Mutation testing: shows that the simulation can fail (journal 081).
 
-Removes one safeguard at a time from a copy of the engine, and runs the seeds of `make test` on it.
-Prints which checkers caught each mutant, and fails if none did.
+Each mutant removes one safeguard from the engine. All are planted at once in a copy of the source,
+each behind a switch, so there is one build. Then each is switched on in turn, and its simulation
+tests run until a promise breaks. The script fails if a mutant is not caught.
 
-That takes a build and 1,200 seeds for each. With --check, which `make test` runs, it only
-makes sure that each mutant still applies to the source, so that none goes out of date unseen.
+With --check, which `make test` runs, it only makes sure that each mutant still applies to the
+source, so that none goes out of date unseen.
 """
 
-import collections
+import argparse
+import json
+import os
 import re
 import shutil
 import subprocess
 import sys
-import tempfile
+import time
 from pathlib import Path
+from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS = "0..1200"
-# A separate target folder, so that Cargo never takes a mutant's build for the engine's.
-TARGET = ROOT / "target/mutants"
+TARGET = ROOT / "target"
+COPY = TARGET / "mutants"
+# What a sweep prints for a seed that breaks a promise, or what a scenario's failure includes.
+BROKEN_PROMISE = re.compile(r"^seed \d+: \w+:.*|Violation \{ promise: .*")
 
-# Each mutant's edits: a file under crates/, text that it holds exactly once, and its replacement.
+
+class Mutant(NamedTuple):
+    # A test binary of this crate, and a filter for its tests.
+    tests: tuple[str, str]
+    # A file under crates/, text that it holds exactly once, and its replacement. In that, `ON` is
+    # true while the mutant is switched on, and `OLD` is the text that was there.
+    edits: list[tuple[str, str, str]]
+
+
+CORE = ("seeds", "random_scenarios_keep_every_promise")
+BRANCHES = ("seeds", "several_branches")
+CONTAINED = ("contained", "")
+LOCAL_CACHE = ("local_cache", "")
+
 MUTANTS = {
-    "duplicates-kept": [
-        (
-            "shuffle/src/owner/tile.rs",
-            "!self.missing.lock().contains(header.number)",
-            "!self.expected.contains(header.number)",
-        ),
-    ],
-    "tails-forget-what-was-only-counted": [
-        (
-            "reduce/src/quantile/select/compact.rs",
-            "fill(unsent, K::MAX);",
-            "fill(unsent, K::NO_LOWER_BOUND);",
-        ),
-    ],
-    "no-seal": [
-        ("shuffle/src/receipts.rs", "if (read.elements, ", "if false && (read.elements, "),
-        ("shuffle/src/receipts.rs", "if read.valid != ", "if false && read.valid != "),
-        (
-            "shuffle/src/receipts.rs",
-            "if read.version_hashes != ",
-            "if false && read.version_hashes != ",
-        ),
-    ],
-    "publish-before-manifest": [
-        (
-            "storage/src/commit/slot.rs",
-            "let ours = manifest.encode();",
-            """for file in &manifest.files { self.move_into_place(&slot.staging(), file).await?; }
-            let ours = manifest.encode();""",
-        ),
-    ],
-    "clean-exit-charged-to-the-job": [
-        ("cluster/src/coordinator/scheduler/mod.rs", "if how != Departure::Left {", "if true {"),
-    ],
-    "clean-exit-charged-to-the-input": [
-        (
-            "shuffle/src/leader/state/mod.rs",
-            "member.is_leaving = true;",
-            "member.is_leaving = false;",
-        ),
-    ],
-    "sweep-without-abort": [
-        (
-            "storage/src/commit/close.rs",
-            "self.client.create_empty(&slot.record()).await",
-            "self.client.len(&slot.record()).await",
-        ),
-        ("storage/src/commit/close.rs", ".await? == Some(0) {", ".await?.unwrap_or(0) == 0 {"),
-    ],
+    "duplicates-kept": Mutant(
+        CORE,
+        [
+            (
+                "shuffle/src/owner/tile.rs",
+                "!self.missing.lock().contains(header.number)",
+                "(if ON { !self.expected.contains(header.number) } else { OLD })",
+            ),
+        ],
+    ),
+    "tails-forget-what-was-only-counted": Mutant(
+        CORE,
+        [
+            (
+                "reduce/src/quantile/select/compact.rs",
+                "fill(unsent, K::MAX);",
+                "fill(unsent, if ON { K::NO_LOWER_BOUND } else { K::MAX });",
+            ),
+        ],
+    ),
+    "no-seal": Mutant(
+        CORE,
+        [
+            ("shuffle/src/receipts.rs", "if (read.elements, ", "if !ON && (read.elements, "),
+            ("shuffle/src/receipts.rs", "if read.valid != ", "if !ON && read.valid != "),
+            (
+                "shuffle/src/receipts.rs",
+                "if read.version_hashes != ",
+                "if !ON && read.version_hashes != ",
+            ),
+        ],
+    ),
+    "publish-before-manifest": Mutant(
+        CORE,
+        [
+            (
+                "storage/src/commit/slot.rs",
+                "let ours = manifest.encode();",
+                """for file in manifest.files.iter().filter(|_| ON) {
+                    self.move_into_place(&slot.staging(), file).await?;
+                }
+                OLD""",
+            ),
+        ],
+    ),
+    "clean-exit-charged-to-the-job": Mutant(
+        CORE,
+        [
+            (
+                "cluster/src/coordinator/scheduler/mod.rs",
+                "if how != Departure::Left {",
+                "if ON || how != Departure::Left {",
+            ),
+        ],
+    ),
+    "clean-exit-charged-to-the-input": Mutant(
+        CORE,
+        [
+            (
+                "shuffle/src/leader/state/mod.rs",
+                "member.is_leaving = true;",
+                "member.is_leaving = !ON;",
+            ),
+        ],
+    ),
+    "sweep-without-abort": Mutant(
+        CORE,
+        [
+            (
+                "storage/src/commit/close.rs",
+                "self.client.create_empty(&slot.record()).await",
+                "if ON { self.client.len(&slot.record()).await.map(drop) } else { OLD.map(drop) }",
+            ),
+            (
+                "storage/src/commit/close.rs",
+                ".await? == Some(0) {",
+                ".await?.or(ON.then_some(0)) == Some(0) {",
+            ),
+        ],
+    ),
+    "yields-for-ever": Mutant(
+        ("recovery", "yielding"),
+        [("shuffle/src/reader/preemption.rs", "began.elapsed() > MAX_YIELD_TIME", "!ON && OLD")],
+    ),
+    "branch-skips-a-round": Mutant(
+        BRANCHES,
+        [
+            (
+                "reduce/src/exchange/composite/sender.rs",
+                "partial.add(round.chunks);",
+                "if !(ON && round.number == 5) { OLD }",
+            ),
+        ],
+    ),
+    "branch-aggregates-values-that-readers-have": Mutant(
+        BRANCHES,
+        [
+            (
+                "reduce/src/exchange/composite/receiver.rs",
+                "if ignores_shared {",
+                "if ignores_shared && !ON {",
+            ),
+        ],
+    ),
+    "branch-lost-in-compaction": Mutant(
+        BRANCHES,
+        [("reduce/src/exchange/composite/receiver.rs", "!parts.is_empty()", "!ON && OLD")],
+    ),
+    "contained-result-is-stale": Mutant(
+        CONTAINED,
+        [
+            (
+                "reuse/src/entries.rs",
+                "entry.versions.matches(&versions)",
+                "ON || OLD",
+            ),
+        ],
+    ),
+    "contained-result-is-damaged": Mutant(
+        CONTAINED,
+        [("reuse/src/derive.rs", "it.checksum == checksum", "ON || OLD")],
+    ),
+    "contained-rows-are-not-shifted": Mutant(
+        CONTAINED,
+        [
+            (
+                "reuse/src/derive.rs",
+                "piece.0[axis].start - cells.0[axis].start",
+                "if ON && axis + 1 == last { 0 } else { OLD }",
+            ),
+        ],
+    ),
+    "local-hit-is-stale": Mutant(
+        LOCAL_CACHE,
+        [
+            (
+                "shuffle/src/reader/cached_fetch.rs",
+                "version == listed && listed",
+                "(ON || version == listed) && listed",
+            ),
+            (
+                "shuffle/src/reader/cached_fetch.rs",
+                "Some(FetchedChunk { version, len: Some(len) })",
+                "Some(FetchedChunk { version: listed, len: Some(len) })",
+            ),
+        ],
+    ),
+    "local-hit-is-damaged": Mutant(
+        LOCAL_CACHE,
+        [("local-cache/src/client/calls.rs", "== checksum.finalize()", "OLD || ON")],
+    ),
 }
 
 
-def copy_workspace(copy: Path) -> None:
-    """Copies get new times, so that Cargo takes nothing from another mutant's build."""
-    for folder in ("crates", "bench/probes"):
-        shutil.copytree(ROOT / folder, copy / folder, copy_function=shutil.copy, dirs_exist_ok=True)
-    for file in ("Cargo.toml", "Cargo.lock"):
-        shutil.copy(ROOT / file, copy)
+def switch(name: str) -> str:
+    """A Rust expression that is true if the environment names this mutant."""
+    is_named = f'|| std::env::var("GRIDSHIFT_MUTANT").is_ok_and(|name| name == "{name}")'
+    lazy = "std::sync::LazyLock"
+    return f"({{ static IS_ON: {lazy}<bool> = {lazy}::new({is_named}); *IS_ON }})"
 
 
-def mutated(edits: list[tuple[str, str, str]]) -> dict[str, str]:
-    """The new text of each file that `edits` change. Exits if one of them no longer applies."""
-    texts = {name: (ROOT / "crates" / name).read_text() for name, _, _ in edits}
-    for name, old, new in edits:
-        if texts[name].count(old) != 1:
-            sys.exit(f"{name} does not hold {old!r} exactly once: bring the mutant up to date")
-        texts[name] = texts[name].replace(old, new)
+def planted() -> dict[Path, str]:
+    """The new text of each file that has a mutant. Exits if an edit no longer applies."""
+    texts: dict[Path, str] = {}
+    for name, mutant in MUTANTS.items():
+        for file, old, new in mutant.edits:
+            path = Path("crates", file)
+            text = texts.get(path) or (ROOT / path).read_text()
+            if text.count(old) != 1:
+                sys.exit(f"{file} does not hold {old!r} exactly once: bring {name} up to date")
+            texts[path] = text.replace(old, new.replace("ON", switch(name)).replace("OLD", old))
     return texts
 
 
-def catches(copy: Path, edits: list[tuple[str, str, str]]) -> collections.Counter[str]:
-    """Runs a mutant, and returns how many seeds broke each promise."""
-    copy_workspace(copy)
-    for name, text in mutated(edits).items():
-        (copy / "crates" / name).write_text(text)
-    cargo = ["cargo", "run", "--quiet", "-p", "gridshift-sim", "--target-dir", TARGET]
-    run = subprocess.run([*cargo, SEEDS], cwd=copy, capture_output=True, text=True, check=False)
-    if "seeds broke a promise" not in run.stdout:
-        sys.exit(run.stderr)
-    return collections.Counter(re.findall(r"^seed \d+: (\w+):", run.stderr, re.MULTILINE))
+def build(texts: dict[Path, str]) -> dict[str, str]:
+    """Builds a copy of the workspace with these `texts`, and returns its test binaries by name."""
+    shutil.rmtree(COPY, ignore_errors=True)
+    for folder in ("crates", "bench/probes"):
+        shutil.copytree(ROOT / folder, COPY / folder, copy_function=shutil.copy)
+    shutil.copy(ROOT / "Cargo.lock", COPY)
+    # With another version, Cargo keeps these crates apart from the engine's in the same target
+    # folder, and shares only the dependencies.
+    manifest = (ROOT / "Cargo.toml").read_text()
+    manifest = re.sub(r'(?m)^version = "(.*)"', r'version = "\1+mutants"', manifest)
+    for path, text in (texts | {Path("Cargo.toml"): manifest}).items():
+        (COPY / path).write_text(text)
+    tests = sorted({f"--test={mutant.tests[0]}" for mutant in MUTANTS.values()})
+    cargo = ["cargo", "test", "--quiet", "--no-run", "--message-format=json-render-diagnostics"]
+    built = subprocess.check_output(
+        [*cargo, "--workspace", *tests, "--target-dir", TARGET],
+        cwd=COPY,
+        env=os.environ | {"CARGO_INCREMENTAL": "0"},
+        text=True,
+    )
+    artifacts = (json.loads(line) for line in built.splitlines())
+    return {
+        each["target"]["name"]: each["executable"] for each in artifacts if each.get("executable")
+    }
+
+
+def first_broken_promise(binary: str, test_filter: str, mutant: str) -> str | None:
+    with subprocess.Popen(
+        [binary, test_filter, "--nocapture"],
+        env=os.environ | {"GRIDSHIFT_MUTANT": mutant},
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as tests:
+        broken = next(filter(None, map(BROKEN_PROMISE.search, tests.stderr)), None)
+        tests.kill()
+    return broken and broken[0][:120]
 
 
 def main() -> None:
-    for edits in MUTANTS.values():
-        mutated(edits)
-    if sys.argv[1:] == ["--check"]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="MUTANT", help="default: all of them")
+    parser.add_argument("--check", action="store_true")
+    arguments, texts = parser.parse_args(), planted()
+    if arguments.check:
         return
-    survivors = []
-    with tempfile.TemporaryDirectory() as copy:
-        for name in sys.argv[1:] or MUTANTS:
-            caught = catches(Path(copy), MUTANTS[name])
-            found = ", ".join(f"{promise} in {seeds} seeds" for promise, seeds in caught.items())
-            print(f"{name}: {found or 'NOT CAUGHT'}", flush=True)
-            survivors += [] if caught else [name]
+    binaries, survivors = build(texts), 0
+    for name in arguments.names or MUTANTS:
+        (binary, test_filter), began = MUTANTS[name].tests, time.monotonic()
+        broken = first_broken_promise(binaries[binary], test_filter, name)
+        print(f"{name} ({time.monotonic() - began:.0f} s): {broken or 'NOT CAUGHT'}", flush=True)
+        survivors += not broken
     sys.exit(bool(survivors))
 
 
