@@ -51,9 +51,10 @@ test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace
 
 test-python: build .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
-	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
+	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
+	.venv/bin/pytest -m alone
 	$(call install-gridshift,$(RECENT))
-	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal $(DIFFERENTIAL_TESTS)
+	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not alone' $(DIFFERENTIAL_TESTS)
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
 # For users who read one source: make simulate SEEDS='7159 --shared-source'
@@ -61,8 +62,9 @@ SEEDS ?= 1000..100000
 simulate:
 	cargo run --locked --quiet -p gridshift-sim -- $(SEEDS)
 
+# Plants bugs in the engine, which the simulation must catch. Some alone: make mutants MUTANTS=no-seal
 mutants:
-	$(PYTHON) crates/sim/mutants.py
+	$(PYTHON) crates/sim/mutants.py $(MUTANTS)
 
 # Coverage-guided, each target for FUZZ_TIME. One alone: make fuzz FUZZ_TARGETS=formats/zarr::read::chunks::fuzz::blosc
 # Rust and the C libraries (Blosc, zstd, ...) are built with coverage and AddressSanitizer.

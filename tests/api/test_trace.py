@@ -56,6 +56,7 @@ def test_local_nodes(tmp_path):
     assert {"thread", "sub-shuffles", "writing to DEST"} <= set(trace.rows.values())
 
 
+@pytest.mark.alone
 def test_nodes_that_share_only_s3_and_were_started_at_different_times(new_cluster, s3, tmp_path):
     bucket = s3.bucket()
     cluster = new_cluster(1, location=f"{bucket}/cluster", env=s3.env)

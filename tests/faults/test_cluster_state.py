@@ -100,6 +100,7 @@ def test_a_job_with_a_damaged_reason_for_closing_still_ends(stranded):
     assert is_reported(cluster, f"closing/{job}")
 
 
+@pytest.mark.alone
 def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(stranded):
     cluster, job = stranded
     with Held(cluster.location / "jobs" / job):
@@ -111,6 +112,7 @@ def test_a_record_that_the_store_withholds_is_waited_for_and_not_given_up(strand
     assert not files(cluster.location / "damaged")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("command", ["status", "wait", "cancel", "run", "down"])
 def test_every_command_gives_up_on_a_coordinator_that_is_not_ready(stranded, command):
     cluster, job = stranded
@@ -225,6 +227,7 @@ def test_the_operator_cancels_without_nodes_and_a_woken_node_commits_nothing(
     assert chunk_hashes(tmp_path / "out") == chunks
 
 
+@pytest.mark.alone
 def test_a_cancel_that_cannot_close_dest_says_so_and_the_next_coordinator_does(stranded, tmp_path):
     cluster, job = stranded
     with Held(tmp_path / "out/__gridshift/claim.json"):

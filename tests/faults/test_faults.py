@@ -254,6 +254,7 @@ def test_link_between_two_members_cut_while_reading(network, new_cluster, new_tr
     trial.finishes()
 
 
+@pytest.mark.alone
 @needs_network
 def test_node_slowed_tenfold_while_reading_has_its_work_moved(network, new_cluster, tmp_path):
     cluster = new_cluster(0, client_wrapper=network.hub.wrapper)
@@ -312,6 +313,7 @@ def is_done_without(cluster, job, node) -> bool:
     return False
 
 
+@pytest.mark.alone
 def test_nodes_that_join_are_used_by_a_running_job(new_cluster, archive, tmp_path):
     cluster = new_cluster(1, *SMALL)
     with Held(chunk_path(archive, 100)) as held:

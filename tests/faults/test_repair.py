@@ -16,6 +16,7 @@ LAYOUTS = {
 }
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize(("chunks", "compressors"), LAYOUTS.values(), ids=LAYOUTS)
 def test_owner_killed_when_nearly_all_is_read(tmp_path, new_cluster, chunks, compressors):
     year = weather(steps=365, grid=(160, 200))

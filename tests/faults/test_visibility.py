@@ -21,8 +21,12 @@ def test_a_polling_reader_sees_each_chunk_absent_or_final(tmp_path, new_cluster,
         views.append(chunk_hashes(dest))
         return 0
 
+    source = write(weather(steps=1461, grid=(30, 40), freq="5D"), tmp_path / "in", {"time": 1})
     with Peak(poll, interval_s=0.001):
-        cluster.run(synthetic("2001..2020", "30x40"), dest, *request)
+        with Held(chunk_path(source, 1460)):  # The last of 20 years waits until another is seen.
+            job = cluster.submit(source, dest, *request)
+            wait_until(lambda: any(views), "the reader to see a chunk")
+        cluster.wait(job)
 
     final = chunk_hashes(dest)
     assert all(seen.items() <= final.items() for seen in views)

@@ -80,7 +80,7 @@ def test_planning_waits_out_a_fault_that_delays_its_memory(tmp_path, new_cluster
     source = write(weather(steps=2000, grid=(60, 80), freq="h"), tmp_path / "in", {"time": 50})
     cluster, centuries = (
         new_cluster(1, "--memory=96MiB", "--threads=1"),
-        synthetic("1980..2199", "60x80"),
+        synthetic("1700..2199", "60x80"),
     )
 
     with ThreadPoolExecutor() as pool, Held(chunk_path(source, 0)) as held:
@@ -90,6 +90,7 @@ def test_planning_waits_out_a_fault_that_delays_its_memory(tmp_path, new_cluster
             cluster.submit, centuries, tmp_path / "second", *MEDIAN, "--sel=time=2019..2020"
         )
         time.sleep(12)  # Longer than a child waits for memory at one go.
+        assert not second.done(), "planning did not have to wait"
 
     assert second.result()
 

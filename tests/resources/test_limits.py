@@ -1,4 +1,4 @@
-"""A job reports its bottleneck. Each one here dominates, whatever the machine's load."""
+"""A job reports its bottleneck. Each one here dominates, unless other work starves the nodes."""
 
 import contextlib
 import subprocess
@@ -33,6 +33,7 @@ def distant(s3, request: bytes, delay_s: float):
         yield s3.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy.server_address[1]}"}
 
 
+@pytest.mark.alone
 def test_a_slow_store(new_cluster, s3, tmp_path):
     source = f"{s3.bucket()}/era.zarr"
     s3.upload(write(weather(), tmp_path / "era.zarr", {"time": 400}), source)
@@ -41,6 +42,7 @@ def test_a_slow_store(new_cluster, s3, tmp_path):
     assert_limited_by("store", job)
 
 
+@pytest.mark.alone
 def test_a_slow_dest(new_cluster, s3):
     bucket = s3.bucket()
     with distant(s3, f"PUT {bucket.removeprefix('s3:/')}/out/".encode(), 0.5) as env:
@@ -51,6 +53,7 @@ def test_a_slow_dest(new_cluster, s3):
     assert job["time_s"]["committing"] > (job["wall_s"] - job["time_s"]["planning"]) / 2
 
 
+@pytest.mark.alone
 def test_heavy_compression(new_cluster, tmp_path):
     hour = weather(1, grid=(500, 500)).drop_vars("time")
     bz2 = {"name": "numcodecs.bz2", "configuration": {"level": 9}}
@@ -59,6 +62,7 @@ def test_heavy_compression(new_cluster, tmp_path):
     assert_limited_by("decoding", job)
 
 
+@pytest.mark.alone
 def test_a_slow_network(new_cluster, tmp_path):
     cluster = new_cluster(0)
     with contextlib.ExitStack() as proxies:
@@ -70,6 +74,7 @@ def test_a_slow_network(new_cluster, tmp_path):
     assert_limited_by("network", job)
 
 
+@pytest.mark.alone
 def test_one_slow_disk_among_fast_ones(new_cluster, tmp_path):
     """The other nodes wait for their frames to be accepted, which is not the network's fault."""
     cluster, scratch = new_cluster(1, "--memory=64MiB"), tmp_path / "slow"
@@ -80,6 +85,7 @@ def test_one_slow_disk_among_fast_ones(new_cluster, tmp_path):
     assert_limited_by("spill", job)
 
 
+@pytest.mark.alone
 def test_another_job_that_holds_every_core(new_cluster, tmp_path):
     cluster = new_cluster(1, "--threads=1", "--first-come-first-served")
     first = cluster.submit(synthetic("1700..2200", "300x600"), tmp_path / "long", *MAIN_JOB)

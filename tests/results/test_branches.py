@@ -9,6 +9,7 @@ from support.data.oracle import open_zarr
 YEARLY = ("--var=t2m", "--chunks=time=year,lat=50,lon=50", "--by=year")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize(
     "apart",
     [
@@ -38,6 +39,4 @@ def test_branches_filter_and_give_the_same_bytes_as_apart(tmp_path, new_cluster,
         expected = np.stack([result["t2m"].values for _, result in alone])
         assert together[name].values.tobytes() == expected.tobytes()
         assert np.array_equal(together["t2m_count"], alone[0][1]["t2m_count"])
-    # How soon bounds arrive depends on the machine's load. The simulation checks the limit of 1.1.
-    # Without filtering, three quantiles would send 1.66 times as much as apart (journal 064).
-    assert sent <= 1.4 * sent_apart
+    assert sent <= 1.1 * sent_apart

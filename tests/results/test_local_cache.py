@@ -118,6 +118,7 @@ def hourly_year(tmp_path_factory) -> Path:
     return source
 
 
+@pytest.mark.alone
 def test_batches_go_to_the_nodes_that_hold_them(tmp_path, new_cluster, hourly_year):
     cluster = new_cluster(4, "--local-cache=128MiB", "--threads=1")
     for dest in "cold", "warm":

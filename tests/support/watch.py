@@ -88,6 +88,14 @@ def resident_bytes(pid: int, field="VmRSS") -> int:
     raise ProcessLookupError(pid)
 
 
+def children(pid: int) -> list[int]:
+    found = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # The thread has just ended.
+            found += map(int, (thread / "children").read_text().split())
+    return found
+
+
 class Peak(contextlib.AbstractContextManager):
     """Samples a measure in the background, and keeps its largest `value`."""
 

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from promises.record import Recorder
-from support.watch import folder_bytes, is_cached_chunk, is_in_local_cache, resident_bytes
+from support.watch import children, folder_bytes, is_cached_chunk, is_in_local_cache, resident_bytes
 
 UNITS = {"MiB": 2**20, "GiB": 2**30}
 SAMPLE_EVERY_S = 0.05
@@ -25,7 +25,7 @@ class Node:
         options = dict(
             word.split("=", 1) for word in words if word.startswith("--") and "=" in word
         )
-        self._pid = pid
+        self._pid, self._started = pid, start_time(pid)
         self._scratch = Path(options["--scratch"])
         self.facts = {
             "node": f"{socket.gethostname()}/{pid}",
@@ -42,9 +42,15 @@ class Node:
     def sample(self):
         with contextlib.suppress(OSError):  # The node has just died, so its last sample stays.
             taken = folder_bytes(self._scratch, [self._pid], self._is_spill)
-            self.facts["scratch_bytes"] = taken
+            peak_memory_bytes = resident_bytes(self._pid, "VmHWM")
+            self._check_alive()
+            self.facts |= {"scratch_bytes": taken, "peak_memory_bytes": peak_memory_bytes}
             self._raise("peak_scratch_bytes", taken)
-            self.facts["peak_memory_bytes"] = resident_bytes(self._pid, "VmHWM")
+
+    def _check_alive(self):
+        """On a busy machine, another process may get a dead node's id before the next sample."""
+        if start_time(self._pid) != self._started:
+            raise ProcessLookupError(self._pid)
 
     def sample_local_cache(self):
         self._raise("peak_local_cache_bytes", folder_bytes(self._scratch, (), is_cached_chunk))
@@ -56,6 +62,7 @@ class Node:
         """Uses the smaller of two samples: one could count memory twice as it moves to a child."""
         with contextlib.suppress(OSError):
             first, second = self._family(), self._family()
+            self._check_alive()
             taken = {pid: min(size, second.get(pid, 0)) for pid, size in first.items()}
             self._raise("peak_with_children_bytes", sum(taken.values()))
             self._raise("peak_of_children_bytes", sum(taken.values()) - taken[self._pid])
@@ -63,11 +70,10 @@ class Node:
     def _family(self) -> dict[int, int]:
         """The memory of a node and of each child, without the file pages that they share."""
         sizes = {self._pid: resident_bytes(self._pid)}
-        for thread in Path(f"/proc/{self._pid}/task").iterdir():
+        for child in children(self._pid):
             with contextlib.suppress(OSError):  # The process has just ended.
-                for child in map(int, (thread / "children").read_text().split()):
-                    if command_line(child)[1:2] != ["node"]:
-                        sizes[child] = resident_bytes(child, "RssAnon")
+                if command_line(child)[1:2] != ["node"]:
+                    sizes[child] = resident_bytes(child, "RssAnon")
         return sizes
 
     def _raise(self, peak: str, value: int):
@@ -76,6 +82,11 @@ class Node:
 
 def command_line(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/cmdline").read_text(errors="replace").split("\0")
+
+
+def start_time(pid: int) -> bytes:
+    """When a process began, in clock ticks since the machine did (proc_pid_stat(5), field 22)."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]
 
 
 def size_bytes(text: str) -> int:
@@ -112,10 +123,10 @@ def sample(cluster: str, record: Recorder, stop: threading.Event):
                 node.sample()
                 node.sample_children()
             time.sleep(SAMPLE_EVERY_S)
-        children = count_children() if last else {}
+        child_counts = count_children() if last else {}
         for pid, node in nodes.items():
             node.sample_local_cache()
-            record("node", last=last, children=children.get(pid), **node.facts)
+            record("node", last=last, children=child_counts.get(pid), **node.facts)
 
 
 if __name__ == "__main__":

@@ -34,15 +34,17 @@ fn shards_whose_bounds_miss_are_sent_again() {
     check(&scenario, |report| uses_every_branch(report) && report.has(&missed));
 }
 
-/// What is sent depends on how soon bounds arrive, so the limit is checked here, in simulated time.
+/// What is sent depends on how soon bounds arrive, so the limit is checked here, in simulated time,
+/// on fast and on slow cores.
 #[test]
 fn branches_send_at_most_1_1_times_what_they_send_apart() {
-    let sent_bytes = |reductions: &[&str]| {
+    let sent_bytes = |seed: u64, reductions: &[&str]| {
         let mut more_reductions: Vec<_> = reductions.iter().map(|it| Reduction::of(it)).collect();
         let reduce = Some(more_reductions.remove(0));
         let workload = Workload { hours: 8760, tile: (12, 12), reduce, more_reductions, ..p90() };
-        let report =
-            run(&Scenario { nodes: 3, ..scenario(workload, &[]) }.with_spare_memory(4 << 20));
+        let work_ms = [1, 20, 200][seed as usize % 3];
+        let scenario = Scenario { seed, nodes: 3, work_ms, ..scenario(workload, &[]) };
+        let report = run(&scenario.with_spare_memory(4 << 20));
         assert!(report.violation.is_none(), "{:?}", report.violation);
         let sent = report.events.iter().find_map(|(_, event)| match event {
             UserToldBytesSent(bytes) => Some(*bytes),
@@ -54,9 +56,10 @@ fn branches_send_at_most_1_1_times_what_they_send_apart() {
     let quantiles =
         [&["quantile:0.1,0.5,0.9"][..], &["quantile:0.1", "quantile:0.5", "quantile:0.9"]];
     for [together, apart] in [p90_and_mean, quantiles] {
-        let sent_apart: f64 = apart.iter().map(|&alone| sent_bytes(&[alone])).sum();
-        let ratio = sent_bytes(together) / sent_apart;
-        println!("{together:?}: {ratio}");
-        assert!(ratio <= 1.1, "{together:?} sent {ratio} times as much as apart");
+        (0..24).into_par_iter().for_each(|seed| {
+            let sent_apart: f64 = apart.iter().map(|&alone| sent_bytes(seed, &[alone])).sum();
+            let ratio = sent_bytes(seed, together) / sent_apart;
+            assert!(ratio <= 1.1, "seed {seed}: {together:?} sent {ratio} times as much as apart");
+        });
     }
 }

@@ -1,0 +1,36 @@
+# 082: Tests on a busy machine
+
+## The problem
+
+The limit on the bytes that branches send had gone from 1.1 to 1.4 after one failure at 1.106, and at 1.4 it may not notice that filtering is lost.
+An independent reading listed a dozen more tests whose figures depend on the machine's load.
+
+## What we did
+
+We ran the Python tests of 238e92f once, six at a time, on 32 cores with a load average of 50 to 110. None of the listed tests failed. Two others did.
+
+**A damaged chunk could stay in the local cache.** A reader that could not decode a chunk sent its home an empty record to replace it. That
+raced with the write of the damaged bytes, and was dropped if the write was still under way. The next job then failed on a chunk that the store had right.
+Ordering the two writes would not have been enough, since any write may be dropped. Now a batch that fails is read once more without
+the cache, which also replaces the records. So a damaged hit fails no job at all.
+
+**The sampler measured another process.** A node was killed, and within half a second its process id had gone to something that held 340 MB.
+The sampler now checks the process's start time after each sample.
+
+For the listed tests:
+
+| Option | |
+|---|---|
+| Loosen the limits | It hides regressions, as above. |
+| Retry, or take the best of several runs | It hides rare faults of the system. |
+| **Judge the figure in simulated time over many seeds, and on real nodes with no other test running** | It adds about two minutes to `make test`. |
+
+The mark `alone` does the second half. Branches are back at 1.1: real nodes gave 1.02 and 0.81 on the busy machine, and the simulation has 24 seeds on cores of three speeds.
+Other work on the machine can still disturb such a test. If it does, the figure belongs in a benchmark, and not under a looser limit.
+
+Two tests were changed to wait for events, or to check that their condition occurs. The polling reader now holds the last year back until it has seen a chunk.
+The test in which planning waits for memory had stopped testing anything: its plan had come to fit the planner's first reservation, so it never waited.
+It now has 500 years, and asserts that it waited.
+
+`quantile.local_sample_cost` showed no gain, and had stayed only because `test_one_slow_disk` needed its spill ([063](063-data-path-removals.md)).
+It is gone, and that test has twice the input.
