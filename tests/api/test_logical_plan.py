@@ -27,8 +27,8 @@ def test_flags_a_saved_plan_python_and_a_graph_are_one_request(cluster, tmp_path
     in_python().plan().save(from_python)
     scan, select, aggregate, write = json.loads(saved.read_text())["operators"]
     apart = [aggregate | {"functions": [function]} for function in aggregate["functions"]]
-    operators = [scan, select, *apart, write | {"inputs": [2, 3]}]
-    graph.write_text(json.dumps({"version": 1, "operators": operators}))
+    operators = [scan, select, *apart, write | {"outputs": [{"input": 2}, {"input": 3}]}]
+    graph.write_text(json.dumps({"version": 2, "operators": operators}))
 
     def result(dest):
         return tree_hashes(dest, lambda key: key.parts[0] != "__gridshift")
@@ -55,7 +55,10 @@ def test_the_stages_are_the_same_in_text_in_json_and_in_python():
     ("text", "reason"),
     [
         ('{"version": 7}', "version 7"),
-        ('{"version": 1, "operators": [{"op": "write", "inputs": [0]}]}', "not an earlier"),
+        (
+            '{"version": 2, "operators": [{"op": "write", "outputs": [{"input": 0}]}]}',
+            "not an earlier",
+        ),
         ("--reduce mean", "not JSON"),
     ],
 )

@@ -38,7 +38,7 @@ def test_each_is_in_the_help_and_the_reference_and_is_a_method(declared):
 
 def test_a_reduction_of_two_variables_is_refused_with_the_reason():
     outcome = gridshift("plan", SOURCE, "--reduce=cov", status=2)
-    assert "it takes 2 variables, and a job reads one at a time" in outcome["error"]
+    assert "it takes 2 variables, and is given 1" in outcome["error"]
     with pytest.raises(gs.RequestRefused, match="takes 2 variables"):
         gs.source(SOURCE).agg(["cov"], "time").plan()
 

@@ -131,6 +131,18 @@ pub enum SourceError {
          Run the request again, to a new DEST, once the source is at rest."
     )]
     Redefined(Location),
+
+    /// A file that an earlier stage of the job committed, and that is no longer as it was.
+    #[error(
+        "the intermediate result {file} has been changed since it was committed: {problem}\n  \
+         Write to a new DEST, or remove this one, to compute it afresh."
+    )]
+    Intermediate {
+        /// The file's address.
+        file: Location,
+        /// What is wrong with the file.
+        problem: String,
+    },
 }
 
 impl SourceError {

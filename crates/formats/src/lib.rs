@@ -37,5 +37,5 @@ pub use source::{
     FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
-pub use zarr::ZarrSink;
 pub use zarr::write::read_back::ResultReader;
+pub use zarr::{IntermediateArray, ZarrSink};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ArrayDescriptor, Catalog, CatalogQuery, Result, ResultSink, Synthetic, TileEncoder, ZarrSink,
     synthetic::{SyntheticArray, SyntheticCatalog},
-    zarr::{ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
+    zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
 };
 
 /// The key with which a node tests whether it may read a source or a result. Most have an object
@@ -42,6 +42,8 @@ pub enum SourceArray {
     Zarr(Box<ZarrArray>),
     /// The `t2m` of a `synth://` URL.
     Synthetic(SyntheticArray),
+    /// An output of an earlier stage of the same job.
+    Intermediate(Box<IntermediateArray>),
 }
 
 impl SourceArray {
@@ -51,6 +53,7 @@ impl SourceArray {
         match &mut self {
             Self::Zarr(array) => array.restrict(region),
             Self::Synthetic(array) => array.restrict(region),
+            Self::Intermediate(array) => array.restrict(region),
         }
         self
     }
@@ -63,6 +66,7 @@ impl Deref for SourceArray {
         match self {
             Self::Zarr(array) => &**array,
             Self::Synthetic(array) => array,
+            Self::Intermediate(array) => &**array,
         }
     }
 }

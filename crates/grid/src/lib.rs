@@ -18,11 +18,11 @@ mod geometry;
 pub mod index;
 mod keyword_enum;
 mod schema;
-mod select;
+pub mod select;
 mod time;
 
 pub use error::{InvalidRequest, list};
 pub use geometry::{AxisChunks, Input, Region, Shard, Tile};
 pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, Variable};
-pub use select::{Isel, LabelQuery, Sel, select};
+pub use select::{Isel, LabelQuery, Sel};
 pub use time::{NumericLabel, PERIOD_UNITS, Period, RawTimes, Times};

@@ -2,11 +2,12 @@
 //!
 //! ```text
 //!   RequestFlags (command line) ─┐
-//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan ► Select ► Rechunk ► Aggregate ► Write
-//!                                      │ lower: cut the graph into stages
-//!                                      │ bind:  look up variables and labels in the source's metadata
+//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan, Select, Rechunk, Map, Aggregate, Write
+//!                                      │ bound:    give every operator its output schema
+//!                                      │ lower:    cut the graph into stages, one for each shuffle
+//!                                      │ physical: cut each stage into tiles
 //!                                      ▼
-//!                                    PhysicalPlan   a Stage per variable: a scan and its Branch
+//!                                    PhysicalPlan   Stages, each with its Pipeline and Outputs
 //!                                      ▼
 //!                                    SubShuffle     scheduled, committed and cached by itself
 //! ```
@@ -29,15 +30,22 @@
 //! a tile) of exactly one sub-shuffle, and the sub-shuffles depend only on the source's metadata
 //! and the logical plan. They decide the result's bytes, so no constant in this crate is tunable.
 
+mod bound;
+mod flags;
 mod logical;
+mod lower;
+mod options;
 mod physical;
-mod request;
+mod pipeline;
 mod sub_shuffle;
 
-pub use logical::{LogicalPlan, operator};
-pub use physical::{AxisRole, Branch, Explain, OutputGroup, PhysicalPlan, ResultPeriod, Stage};
-pub use request::{
-    AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, CountRules, Grouping, Layout,
-    RequestFlags,
+pub use bound::{
+    graph::{AxisRole, Derivation, QUANTILE},
+    write::{GroupLabels, ResultArray, ResultLabels},
 };
+pub use flags::RequestFlags;
+pub use logical::{LogicalPlan, operator};
+pub use options::{AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, Grouping, Layout};
+pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
+pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use sub_shuffle::{CommonCells, SubShuffle};

@@ -17,7 +17,7 @@ use gridshift_grid::{
     index::{BoxPoints, length, product},
 };
 use gridshift_plan::SubShuffle;
-use gridshift_reduce::{OutputArray, output_arrays};
+use gridshift_reduce::OutputArray;
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Reservation, size_class};
 use gridshift_shuffle::{Outcome, ShardBuffers, Task};
 use gridshift_storage::{CacheEntry, ResultFile};
@@ -166,7 +166,7 @@ impl Derivation {
             (shards, files) = (1, 1);
         }
         Ok(Self {
-            arrays: output_arrays(&task.reduce, &task.encoding),
+            arrays: task.pipeline.outputs().into_iter().map(|(array, _)| array).collect::<Vec<_>>(),
             shards_per_group: shards as u32,
             groups_in_flight: (share_bytes / memory.bytes(shards, files)).max(1) as usize,
             files_in_flight: files,

@@ -67,14 +67,14 @@ pub(crate) struct Overlap {
 }
 
 impl ResultDescription {
-    /// The description of `task`'s result. `None` if only an identical task can share it: a rechunk,
-    /// whose valid elements cannot be counted from a count array, or a result beyond the limits.
+    /// The description of `task`'s result. `None` if only an identical task can share it: it does more
+    /// or less than reduce one variable of the source, or its result is beyond the limits.
     pub fn of(task: &Task) -> Option<Self> {
         // No `..` here: whoever adds a field must decide whether it changes a cell's values.
-        let Task { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
-            task;
-        if reduce.is_empty()
-            || !encoder.can_decode()
+        let Task { sub_shuffle, pipeline, arrays, encoder } = task;
+        let (input, reduce, min_count) = pipeline.single_aggregate()?;
+        let (source, absent_chunks, encoding) = (&arrays[0], input.absent_chunks, &input.encoding);
+        if !encoder.can_decode()
             || sub_shuffle.max_groups() > MAX_GROUPS_PER_AXIS
             || product(sub_shuffle.largest_tile().chunk_shape) > u32::MAX.into()
         {

@@ -15,7 +15,7 @@ use serde::de::{
 /// valid id and a valid path. The second is a logical plan, and the third a reduction.
 const SAMPLES: &[&str] = &[
     "0000000000000001",
-    r#"{"version":1,"operators":[{"op":"scan"},{"op":"write","inputs":[0]}]}"#,
+    r#"{"version":2,"operators":[{"op":"scan"},{"op":"write","outputs":[{"input":0}]}]}"#,
     "mean",
 ];
 
@@ -29,6 +29,12 @@ pub(crate) fn describe<T: DeserializeOwned>() -> String {
     while let Some(target) = tracer.unvisited.pop() {
         tracer.target = target;
         while let Err(error) = T::deserialize(&mut tracer) {
+            if tracer.types.len() < tracer.last_string_depth && !tracer.target.is_empty() {
+                // The variant has been traced, and only a check of the value around it has failed:
+                // a call, say, is no expression without the nodes before it.
+                tracer.types.clear();
+                break;
+            }
             let sample = tracer.samples.entry(tracer.last_string.clone()).or_default();
             *sample += 1;
             let inside = tracer.types.last();
@@ -59,6 +65,8 @@ struct Tracer {
     /// The index in [`SAMPLES`] to use for each string that has rejected the first sample.
     samples: BTreeMap<Path, usize>,
     last_string: Path,
+    /// How many named types enclosed that string.
+    last_string_depth: usize,
     /// The named types that enclose the present value.
     types: Vec<&'static str>,
     /// Inside a recursive type nothing is recorded, and values are as small as possible.
@@ -169,6 +177,7 @@ impl<'de> Deserializer<'de> for &mut Tracer {
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.note("string");
         self.last_string.clone_from(&self.path);
+        self.last_string_depth = self.types.len();
         visitor.visit_borrowed_str(SAMPLES[self.samples.get(&self.path).copied().unwrap_or(0)])
     }
 

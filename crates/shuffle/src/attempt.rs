@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{ResultEncoder, SourceArray};
-use gridshift_grid::{Encoding, Tile};
+use gridshift_formats::{ResultEncoder, Source, SourceArray};
+use gridshift_grid::Tile;
 use gridshift_local_cache::CachePlacement;
-use gridshift_plan::{AbsentChunks, SubShuffle};
-use gridshift_reduce::{
-    Computation, Exchange, ExchangeOptions, MinCount, Reduction, output_arrays,
-};
+use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle};
+use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{AttemptId, Peer};
 use gridshift_storage::{CacheKey, Claim, Location, RESULT_FORMAT, RecentSince};
 use gridshift_tuning::Tuning;
@@ -21,16 +19,10 @@ use crate::Sizing;
 pub struct Task {
     /// The input chunks and the tiles.
     pub sub_shuffle: SubShuffle,
-    /// The variable to read.
-    pub source: SourceArray,
-    /// What a missing input chunk means.
-    pub absent_chunks: AbsentChunks,
-    /// How stored bits become values.
-    pub encoding: Encoding,
-    /// The reductions; none for a rechunk.
-    pub reduce: Vec<Reduction>,
-    /// How many valid values a cell needs.
-    pub min_count: MinCount,
+    /// What is read, and what is made of each tile.
+    pub pipeline: Pipeline,
+    /// Where each input of the pipeline is stored.
+    pub arrays: Vec<SourceArray>,
     /// How result chunks become files.
     pub encoder: ResultEncoder,
 }
@@ -41,20 +33,39 @@ impl Task {
     /// key wherever it falls in a request.
     pub fn recipe(&self) -> Vec<u8> {
         // No `..` here: whoever adds a field must decide whether it changes the answer.
-        let Self { sub_shuffle, source, absent_chunks, encoding, reduce, min_count, encoder } =
-            self;
+        let Self { sub_shuffle, pipeline, arrays, encoder } = self;
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
-        let input = (source.identity(), sub_shuffle.input_grid(), absent_chunks, encoding);
-        let work = (sub_shuffle.geometry_hash(), reduce, min_count, encoder.identity());
+        let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
+        let input = (arrays, sub_shuffle.input_grid());
+        let work = (sub_shuffle.geometry_hash(), pipeline, encoder.identity());
         postcard::to_stdvec(&(engine, input, work)).expect("a task is plain data")
+    }
+
+    /// The reader of the task's input chunks. `open` opens one of its arrays.
+    pub fn open(
+        &self,
+        open: impl Fn(&SourceArray, AbsentChunks) -> gridshift_formats::Result<Arc<dyn Source>>,
+    ) -> gridshift_formats::Result<Arc<dyn Source>> {
+        match &self.pipeline.reader {
+            Reader::Stored(input) => open(&self.arrays[0], input.absent_chunks),
+            Reader::Mapped { .. } => {
+                Err(gridshift_grid::InvalidRequest::Plan("maps cannot run yet".into()).into())
+            }
+        }
+    }
+
+    /// The one array of the source whose chunks are the task's input chunks, if there is one.
+    pub fn stored_array(&self) -> Option<&SourceArray> {
+        let is_stored = matches!(self.pipeline.reader, Reader::Stored(_));
+        self.arrays.first().filter(|_| is_stored && !self.pipeline.is_dependent())
     }
 
     /// The most that the task's result files can take, with a line of a manifest for each.
     pub fn max_result_bytes(&self) -> u64 {
         let (sub_shuffle, encoder) = (&self.sub_shuffle, &self.encoder);
-        let cells: u64 = sub_shuffle.largest_tile().chunk_shape.iter().product();
-        let arrays = output_arrays(&self.reduce, &self.encoding).into_iter().map(|field| {
-            let chunk_bytes = encoder.encoded_bound(cells * field.cell_bytes());
+        let largest = sub_shuffle.largest_tile();
+        let arrays = self.pipeline.outputs().into_iter().map(|(field, grouping)| {
+            let chunk_bytes = encoder.encoded_bound(field.chunk_bytes(largest.grouping(grouping)));
             u64::from(sub_shuffle.tiles()) * chunk_bytes
                 + u64::from(sub_shuffle.shards()) * (encoder.index_bytes() + 512)
         });
@@ -63,7 +74,7 @@ impl Task {
 
     /// The number of the task's result files.
     pub fn result_files(&self) -> u64 {
-        let arrays = output_arrays(&self.reduce, &self.encoding).len() as u64;
+        let arrays = self.pipeline.program.outputs.len() as u64;
         u64::from(self.sub_shuffle.shards()) * arrays
     }
 
@@ -77,8 +88,7 @@ impl Task {
 
     /// The exchange that computes this task under `options`.
     pub(crate) fn exchange(&self, options: ExchangeOptions) -> Arc<dyn Exchange> {
-        let computation = Computation::new(&self.encoding, &self.reduce);
-        Computation { min_count: self.min_count, ..computation }.exchange(options)
+        self.pipeline.program.exchange(&self.pipeline.encoding(), options)
     }
 }
 

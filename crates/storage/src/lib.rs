@@ -32,9 +32,9 @@ mod volume;
 
 pub use cache::{Cache, CacheEntry, CacheKey};
 pub use commit::{
-    BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, Manifest, ManifestLimits,
-    ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT, RecordBudget, ResultFile,
-    ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
+    BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
+    ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
+    RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
 };
 pub use crash_markers::CrashMarkers;
 pub use error::{Error, Fence, Result};

@@ -31,7 +31,7 @@ class Plan:
     nodes: int
     least_memory_bytes: int
     stages: list[dict[str, Any]]
-    """For each stage its `sub_shuffles`, its `scan` and its `branches`."""
+    """For each stage its `sub_shuffles`, `scans`, `map`, `branches`, `tile_ops` and `writes`."""
     explain: str
     """The stages as text, as `gridshift plan` prints them."""
     logical_plan: dict[str, Any]

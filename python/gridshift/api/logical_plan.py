@@ -8,11 +8,11 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from gridshift.api.registry import parse_call
+from gridshift.api.registry import parse_call, reductions
 from gridshift.api.request import Nearest, Request
 from gridshift.errors import RequestRefused
 
-VERSION = 1
+VERSION = 2
 """The version of the format that this module writes."""
 
 Operator: TypeAlias = dict[str, Any]
@@ -21,7 +21,7 @@ Operator: TypeAlias = dict[str, Any]
 def to_json(request: Request, *, layout: str | None = None, codec: str | None = None) -> str:
     """The plan that computes `request` and writes its result."""
     chain = operators(request)
-    write = _operator("write", inputs=[len(chain) - 1], layout=layout, codec=codec)
+    write = _operator("write", outputs=[{"input": len(chain) - 1}], layout=layout, codec=codec)
     return json.dumps({"version": VERSION, "operators": [*chain, write]}, default=_plain_value)
 
 
@@ -31,10 +31,11 @@ def operators(request: Request) -> list[Operator]:
     steps += [_operator("select", dim=dim, by=_by_index(dim, at)) for dim, at in request.isel]
     if request.chunks:
         steps.append(_operator("rechunk", chunks=dict(request.chunks)))
-    if request.reduce:
-        steps.append(_aggregate(request))
     scan = _operator("scan", variables=request.variables, absent_chunks=request.absent_chunks)
-    return [scan, *(step | {"input": before} for before, step in enumerate(steps))]
+    chain = [scan, *(step | {"input": before} for before, step in enumerate(steps))]
+    if request.reduce:
+        chain.append(_aggregate(request) | {"inputs": [len(chain) - 1]})
+    return chain
 
 
 def _operator(op: str, **fields: Any) -> Operator:
@@ -43,13 +44,19 @@ def _operator(op: str, **fields: Any) -> Operator:
 
 
 def _aggregate(request: Request) -> Operator:
+    functions = [_function(spelled) for spelled in request.reduce]
+    for key, value in {"method": request.method, "ddof": request.ddof}.items():
+        specs = {name for name, spec in reductions().items() if key in spec.parameters}
+        takers = [function for function in functions if function["name"] in specs]
+        if key == "ddof" and value and not takers:
+            raise RequestRefused("ddof: there is no variance to apply it to")
+        for function in takers if value else ():
+            function["parameters"].setdefault(key, value)
     return _operator(
         "aggregate",
         grouping=request.by and {"dim": request.by.dim, "period": request.by.period},
-        over=request.over,
-        functions=[_function(spelled) for spelled in request.reduce],
-        method=request.method,
-        ddof=request.ddof,
+        over=request.over or None,
+        functions=functions,
         min_count=request.min_count,
     )
 

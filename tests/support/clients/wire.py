@@ -129,9 +129,9 @@ def logical_plan(chunks, reduce) -> str:
     if chunks:
         operators.append({"op": "rechunk", "input": 0, "chunks": dict(chunks)})
     if reduce:
-        operators.append({"op": "aggregate", "input": len(operators) - 1, "functions": reduce})
-    operators.append({"op": "write", "inputs": [len(operators) - 1]})
-    return json.dumps({"version": 1, "operators": operators})
+        operators.append({"op": "aggregate", "inputs": [len(operators) - 1], "functions": reduce})
+    operators.append({"op": "write", "outputs": [{"input": len(operators) - 1}]})
+    return json.dumps({"version": 2, "operators": operators})
 
 
 def submission(source, dest, *, job=None, chunks=(), reduce=(MEAN,), user=None) -> bytes:

@@ -81,7 +81,7 @@ fn read_share(
         .skip(share)
         .step_by(shares)
         .collect();
-    let element_bytes = plan.stages()[0].encoding.dtype.bytes();
+    let element_bytes = plan.stages()[0].pipeline.element_bytes() as usize;
     let sizes = || inputs.iter().map(|input| input.region.elements() as usize * element_bytes);
     let stride = sizes().max().unwrap_or(1).next_multiple_of(8);
     let batch_len = BATCH_BYTES.div_ceil(stride);

@@ -9,9 +9,7 @@ use std::{
 use anyhow::Result;
 use clap::Args;
 use gridshift_grid::{Isel, Sel};
-use gridshift_plan::{
-    AbsentChunks, ChunkRule, Codec, CountRules, Grouping, Layout, LogicalPlan, RequestFlags,
-};
+use gridshift_plan::{AbsentChunks, ChunkRule, Codec, Grouping, Layout, LogicalPlan, RequestFlags};
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 
 use crate::output::UsageError;
@@ -112,7 +110,8 @@ impl From<FlagArgs> for RequestFlags {
             by: args.by,
             over: args.over,
             method: args.method,
-            count_rules: CountRules { ddof: args.ddof, min_count: args.min_count },
+            ddof: args.ddof,
+            min_count: args.min_count,
             absent_chunks: args.absent_chunks,
             layout: args.layout,
             codec: args.codec,

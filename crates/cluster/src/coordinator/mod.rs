@@ -189,7 +189,9 @@ impl Coordinator {
     async fn size(self: Arc<Self>, request: SizingRequest) {
         let (job, sources) = (request.job, self.sources.clone());
         let size = move || {
-            request.run(|task| sources.source(&task.source, task.absent_chunks, RecentSince::NEVER))
+            request.run(|task| {
+                task.open(|array, absent| sources.source(array, absent, RecentSince::NEVER))
+            })
         };
         let sized = self.context.scope.blocking(|| panics::catch(size)).await;
         let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));

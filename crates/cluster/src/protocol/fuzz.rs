@@ -93,11 +93,9 @@ fn requests() {
             if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
                 && let Ok(plan) = JobPlan::new(&**small, &request, &OsStores)
             {
-                plan.estimate(3, node, gridshift_tuning::Tuning::default()).ok();
+                plan.estimate(&OsStores, 3, node, gridshift_tuning::Tuning::default()).ok();
                 let (plan, dest) = (&plan.physical, synthetic("4x6"));
-                plan.result_periods(0)
-                    .next()
-                    .map(|it| ThumbnailLayout::new(&plan.stages()[0], &it, &dest));
+                plan.result_periods(0).next().map(|it| ThumbnailLayout::new(plan, 0, &it, &dest));
             }
         });
     });

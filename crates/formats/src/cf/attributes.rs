@@ -2,14 +2,11 @@
 //! [`cell_methods`](https://cfconventions.org/cf-conventions/cf-conventions.html#cell-methods).
 
 use gridshift_grid::{Dtype, InvalidRequest};
-use gridshift_plan::{AxisRole, RequestFlags, Stage};
+use gridshift_plan::{QUANTILE, ResultArray, Stage};
 use gridshift_reduce::{OutputArray, Reduction, ResultType};
 use serde_json::Value;
 
 use crate::Attributes;
-
-/// The name of the dimension, or of the scalar coordinate, that holds the levels of quantiles.
-pub(crate) const QUANTILE: &str = "quantile";
 
 /// Attributes about the stored numbers, which are untrue of numbers derived from them.
 const ABOUT_STORED_VALUES: [&str; 10] = [
@@ -35,35 +32,42 @@ const REFERENCES: [&str; 5] =
 
 /// The attributes of a group. The history names no time, place or version, on which a result's
 /// bytes must not depend.
-pub(crate) fn of_group(source: &Attributes, request: &RequestFlags) -> Attributes {
+pub(crate) fn of_group(source: &Attributes, request: &str) -> Attributes {
     let mut attributes = source.clone();
     append(&mut attributes, "history", "\n", format!("gridshift run {request}").trim_end());
     attributes
 }
 
-/// The attributes of one `output` of `stage`, given its variable's. `count` names the array of valid
-/// counts, and `of_coordinate` gives the attributes of a dimension's coordinate.
-pub(crate) fn of_array<'a>(
-    source: &Attributes,
-    stage: &Stage,
-    output: OutputArray,
-    count: &str,
-    of_coordinate: impl Fn(&str) -> Option<&'a Attributes>,
+/// The array that a reduction reads.
+pub(crate) struct ReducedArray<'a> {
+    pub name: &'a str,
+    pub attributes: &'a Attributes,
+    /// The reduced dimensions.
+    pub dims: &'a [String],
+    /// The attributes of the first of those dimensions' coordinate.
+    pub coordinate: Option<&'a Attributes>,
+}
+
+/// The attributes of a `reduction` of `input`. If it is `written`, they name the arrays beside it.
+pub(crate) fn of_reduction(
+    input: &ReducedArray,
+    reduction: &Reduction,
+    written: Option<(&ResultArray, OutputArray)>,
 ) -> Attributes {
-    if stage.branch().is_rechunk() {
-        return source.clone();
-    }
-    let asked = stage.branch().reductions.iter().find(|it| it.name() == output.suffix);
-    let reduction = asked.cloned().unwrap_or_else(|| Reduction::of(OutputArray::COUNT.suffix));
-    let axes = stage.dims.iter().zip(&stage.roles);
-    let reduced: Vec<_> =
-        axes.filter(|(_, role)| **role != AxisRole::Kept).map(|it| it.0).collect();
+    let ReducedArray { name, attributes: source, dims, coordinate } = *input;
     let mut attributes = derived(source);
-    if output != OutputArray::COUNT {
+    if let Some(count) = written.and_then(|(result, _)| result.count.as_deref()) {
         attributes.insert("ancillary_variables".into(), count.into());
     }
-    let description = |what: &str| format!("{what} of {}", stage.name);
-    match reduction.spec().result {
+    let description = |what: &str| format!("{what} of {name}");
+    let result_type = match reduction.spec().result {
+        // A sum of booleans counts them.
+        ResultType::Float if written.is_some_and(|(_, output)| output.dtype == Dtype::I64) => {
+            ResultType::Integer
+        }
+        declared => declared,
+    };
+    match result_type {
         ResultType::Float | ResultType::InputValue => keep_duration_type(&mut attributes, source),
         ResultType::SquaredFloat => square_units(&mut attributes),
         ResultType::Dimensionless | ResultType::Integer => {
@@ -71,33 +75,54 @@ pub(crate) fn of_array<'a>(
             attributes.insert("units".into(), "1".into());
         }
         ResultType::Coordinate => {
-            let long_name = format!("{}: {}", reduced[0], description(reduction.name()));
+            let long_name = format!("{}: {}", dims[0], description(reduction.name()));
             describe_other_quantity(&mut attributes, long_name);
-            describe_labels(&mut attributes, of_coordinate(reduced[0]), &reduction);
+            describe_labels(&mut attributes, coordinate, reduction);
         }
         ResultType::ValidCount => {
             describe_count(&mut attributes, description("number of valid values"));
         }
     }
-    // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
-    if reduction.spec().result == ResultType::Integer && stage.may_leave_cells_empty() {
-        attributes.insert("_FillValue".into(), output.fill.cast_signed().into());
-    }
-    if reduction.quantile_levels().is_some_and(|levels| levels.len() == 1) {
+    if written.is_some_and(|(result, _)| result.has_scalar_quantile) {
         add_coordinates(&mut attributes, [QUANTILE]);
     }
-    let dims = reduced.iter().map(|dim| format!("{dim}:"));
-    let words: Vec<_> = dims.chain([reduction.cell_method()]).collect();
+    let words: Vec<_> =
+        dims.iter().map(|dim| format!("{dim}:")).chain([reduction.cell_method()]).collect();
     append(&mut attributes, "cell_methods", " ", &words.join(" "));
     attributes
 }
 
-/// Refuses an `output` that would hold dates as floats, in units or a calendar that xarray decodes
+/// The attributes of an expression of `operands`: those on which they all agree, their auxiliary
+/// coordinates, and the `given` ones. What names their quantity is left out, since an expression may
+/// give any other.
+pub(crate) fn of_map(operands: &[&Attributes], given: &Attributes) -> Attributes {
+    let mut attributes = derived(operands[0]);
+    attributes.retain(|key, value| {
+        !["ancillary_variables", "long_name", "standard_name", "units"].contains(&key.as_str())
+            && operands.iter().all(|operand| operand.get(key) == Some(value))
+    });
+    add_coordinates(&mut attributes, operands.iter().copied().flat_map(coordinates));
+    attributes.extend(derived(given));
+    attributes
+}
+
+/// Whether xarray decodes an array with these `attributes` as dates.
+pub(crate) fn holds_dates(attributes: &Attributes) -> bool {
+    attributes.get("units").and_then(Value::as_str).is_some_and(|units| units.contains(" since "))
+}
+
+/// Whether xarray decodes an array with these `attributes` as dates or as durations.
+pub(crate) fn holds_times(attributes: &Attributes) -> bool {
+    let dtype = attributes.get("dtype").and_then(Value::as_str);
+    holds_dates(attributes) || dtype.is_some_and(|dtype| dtype.starts_with("timedelta"))
+}
+
+/// Refuses a `reduction` that would give dates as floats, in units or a calendar that xarray decodes
 /// with cftime. That decodes the NaN of a cell without values as the epoch, which is a plausible date.
 pub(crate) fn check_empty_dates_are_visible(
     source: &Attributes,
     stage: &Stage,
-    output: OutputArray,
+    reduction: &Reduction,
 ) -> Result<(), InvalidRequest> {
     let text = |key: &str| source.get(key).and_then(Value::as_str);
     let (units, calendar) =
@@ -105,9 +130,9 @@ pub(crate) fn check_empty_dates_are_visible(
     let epoch = units.split_once(" since ").map(|(_, epoch)| epoch.trim_start_matches([' ', '-']));
     let needs_cftime = epoch
         .is_some_and(|epoch| epoch.starts_with(|first: char| first.is_ascii_digit()))
-        && stage.encoding.date_range.is_none();
-    let asked = stage.branch().reductions.iter().find(|it| it.name() == output.suffix);
-    let keeps_units = asked.is_some_and(|reduction| reduction.spec().result.keeps_units());
+        && stage.pipeline.encoding().date_range.is_none();
+    let output = OutputArray::of(reduction, &stage.pipeline.encoding());
+    let keeps_units = reduction.spec().result.keeps_units();
     if !(needs_cftime && keeps_units && output.dtype == Dtype::F64) {
         return Ok(());
     }

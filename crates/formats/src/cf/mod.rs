@@ -2,6 +2,7 @@
 
 pub(crate) mod attributes;
 pub(crate) mod decode;
+pub(crate) mod derivation;
 pub(crate) mod labels;
 pub(crate) mod mask;
 pub(crate) mod scalar;

@@ -8,7 +8,8 @@ use crate::{ChunkCompressor, Result};
 
 /// Encodes the files of one sub-shuffle.
 ///
-/// Each shard gives one file for each result array, which `field` numbers. A file is its tiles'
+/// Each shard gives one file for each output of its stage, which `field` numbers. A `tile` is given as
+/// the [grouping](Tile::grouping) that this output has. A file is its tiles'
 /// encoded chunks, in the order of [`Shard::tiles`], followed by its index.
 ///
 /// # Notes for implementers

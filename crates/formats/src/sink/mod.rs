@@ -16,7 +16,6 @@ mod request_hash;
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_plan::{PhysicalPlan, SubShuffle};
-use gridshift_reduce::output_arrays;
 use gridshift_storage::{Location, ManifestLimits, ResultMetadata};
 
 pub use self::{encoder::TileEncoder, request_hash::request_hash};
@@ -88,7 +87,7 @@ pub async fn result_metadata(
     let sink = sink_for(plan);
     let objects = sink.metadata(catalog, plan).await?;
     let (labels, limits) = labels_and_limits(plan, sink.max_key_bytes(plan, &objects));
-    let description = format!("{source} {}", plan.canonical_flags());
+    let description = format!("{source} {}", plan.history());
     Ok(ResultMetadata { objects, labels, limits, description })
 }
 
@@ -106,9 +105,7 @@ fn labels_and_limits(plan: &PhysicalPlan, max_key_bytes: u64) -> (Vec<String>, M
     };
     let mut labels = Vec::new();
     for sub_shuffle in (0..plan.sub_shuffles()).map(|index| plan.sub_shuffle(index)) {
-        let encoding = &plan.stage_of(&sub_shuffle).encoding;
-        let arrays =
-            output_arrays(&plan.stage_of(&sub_shuffle).branch().reductions, encoding).len() as u64;
+        let arrays = plan.stage_of(&sub_shuffle).outputs.len() as u64;
         let periods = sub_shuffle.period_of(sub_shuffle.tiles() - 1) as u64 + 1;
         limits.max_files = limits.max_files.max(u64::from(sub_shuffle.shards()) * arrays);
         limits.max_periods = limits.max_periods.max(periods);

@@ -4,10 +4,12 @@
 //! extensions, such as rectilinear grids, at <https://github.com/zarr-developers/zarr-extensions>.
 
 pub(crate) mod data_type;
+mod intermediate;
 mod read;
 pub(crate) mod write;
 
 pub use self::{
+    intermediate::IntermediateArray,
     read::ZarrArray,
     write::{ZarrSink, encoder::ZarrEncoder},
 };

@@ -77,7 +77,7 @@ impl Labels {
     }
 
     /// The label at `index`, as a user would write it in a selection.
-    pub(crate) fn show(&self, index: u64) -> String {
+    pub fn show(&self, index: u64) -> String {
         let at = index as usize;
         match self {
             Self::Floats { values, single_precision: true } => (values[at] as f32).to_string(),

@@ -13,27 +13,21 @@ use crate::{
     time::CalendarNanos,
 };
 
-/// The indices of `dim`, which has length `len`, that `sels` and then `isels` select. An empty
-/// selection is refused.
-pub fn select(
-    sels: &[Sel],
-    isels: &[Isel],
-    dim: &str,
-    len: u64,
+/// Those of `indices` whose `labels` are selected by `sel`. An empty selection is refused.
+pub fn by_label(
+    sel: &Sel,
     labels: Option<&Labels>,
+    indices: Range<u64>,
 ) -> Result<Range<u64>, InvalidRequest> {
-    let mut indices = 0..len;
-    for sel in sels.iter().filter(|sel| sel.dim == dim) {
-        let labels = labels.ok_or_else(|| {
-            let problem = format!("`{dim}` has no coordinate");
-            InvalidRequest::option(format!("--sel {sel}"), problem, "select by index with --isel")
-        })?;
-        indices = LabelSearch { sel, labels, indices }.run()?;
-    }
-    isels.iter().filter(|isel| isel.dim == dim).try_fold(indices, |all, isel| slice(isel, &all))
+    let labels = labels.ok_or_else(|| {
+        let problem = format!("`{}` has no coordinate", sel.dim);
+        InvalidRequest::option(format!("--sel {sel}"), problem, "select by index with --isel")
+    })?;
+    LabelSearch { sel, labels, indices }.run()
 }
 
-fn slice(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequest> {
+/// Those of `all` that `isel` selects, counting from the first. An empty selection is refused.
+pub fn by_index(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequest> {
     let len = length(all);
     let resolve = |index: i64| match u64::try_from(index) {
         Ok(index) => all.start + index.min(len),

@@ -156,6 +156,22 @@ impl Times {
         self.instant(first) == self.instant(second)
     }
 
+    /// Whether the times at `indices` are the instants that `other` has at `others`.
+    pub fn are_same(&self, indices: &Range<u64>, other: &Self, others: &Range<u64>) -> bool {
+        self.calendar == other.calendar
+            && indices
+                .clone()
+                .map(|index| self.instant(index))
+                .eq(others.clone().map(|index| other.instant(index)))
+    }
+
+    /// The times of this calendar at these `days`, which are in [`PERIOD_UNITS`].
+    #[must_use]
+    pub fn of_days(&self, days: &[i64]) -> Self {
+        let raw = TimeValues::new(RawTimes::Ints(days.to_vec()));
+        Self { raw, epoch: self.start_of(Period::Year, 1970), unit: DAY, ..*self }
+    }
+
     pub(crate) fn instant(&self, index: u64) -> CalendarNanos {
         self.epoch
             + match self.raw.get(index) {

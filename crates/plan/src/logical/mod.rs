@@ -1,20 +1,15 @@
 //! The logical plan: what a request computes, as a graph of operators (journal 057).
 //!
-//! To add an operator, declare it in [`operator`], say in `lower` what it does to a stage, and
-//! describe it in `docs/reference.md`. Raise the cluster's `PROTOCOL_VERSION`, since older nodes
-//! cannot parse it. A new field needs a default, and should not be serialised while it has that
-//! value: otherwise every canonical form changes, and no earlier job can be resumed.
+//! `docs/extending.md` shows how to add an operator.
 
 mod json;
 mod json_scalar;
-mod lower;
 pub mod operator;
 
 use gridshift_grid::InvalidRequest;
 
-pub(crate) use self::lower::{LoweredBranch, LoweredStage};
-use self::operator::{Aggregate, Operator, OperatorId, Rechunk, Scan, Select, Selector};
-use crate::ChunkSize;
+use self::operator::{Aggregate, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write};
+use crate::options::ChunkSize;
 
 /// What a request computes: a directed acyclic graph of operators, which ends in one `Write`.
 ///
@@ -27,11 +22,11 @@ use crate::ChunkSize;
 /// ```
 /// use gridshift_plan::LogicalPlan;
 ///
-/// let plan = LogicalPlan::from_json(r#"{"version": 1, "operators": [
+/// let plan = LogicalPlan::from_json(r#"{"version": 2, "operators": [
 ///     {"op": "scan", "variables": ["t2m"]},
-///     {"op": "aggregate", "input": 0, "grouping": {"period": "year"},
+///     {"op": "aggregate", "inputs": [0], "grouping": {"period": "year"},
 ///      "functions": [{"name": "quantile", "parameters": {"q": [0.9]}}]},
-///     {"op": "write", "inputs": [1]}
+///     {"op": "write", "outputs": [{"input": 1}]}
 /// ]}"#)?;
 /// assert_eq!(plan.variables(), Some(vec!["t2m"]));
 /// # Ok::<(), gridshift_grid::InvalidRequest>(())
@@ -45,31 +40,29 @@ impl LogicalPlan {
     /// The version of the JSON format. A plan with another version is refused, so raise it only
     /// when a saved plan would change its meaning. New operators and optional fields do not need
     /// that.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
     /// The longest JSON text that is parsed. It has room for some 50,000 variable names.
     pub const MAX_JSON_BYTES: usize = 1 << 20;
-    /// The most operators in a plan. Lowering takes time in proportion to their square.
+    /// The most operators in a plan. Planning recurses once for each.
     pub const MAX_OPERATORS: usize = 256;
 
     /// Makes a plan of `operators`, or says why they are not a well-formed graph.
     pub fn new(operators: Vec<Operator>) -> Result<Self, InvalidRequest> {
         check_operator_count(operators.len())?;
-        let mut last_reader = vec![None; operators.len()];
+        let mut is_read = vec![false; operators.len()];
         for (id, operator) in operators.iter().enumerate() {
             if matches!(operator, Operator::Write(_)) != (id + 1 == operators.len()) {
                 return Err(invalid_operator(id, "a plan must have one write, and end with it"));
             }
-            for &input in operator.inputs() {
+            for input in operator.inputs() {
                 if input >= id {
                     let problem = format!("its input {input} is not an earlier operator");
                     return Err(invalid_operator(id, problem));
                 }
-                if last_reader[input].replace(id) == Some(id) {
-                    return Err(invalid_operator(id, format!("its input {input} is given twice")));
-                }
+                is_read[input] = true;
             }
         }
-        match last_reader.iter().position(Option::is_none) {
+        match is_read.iter().position(|is_read| !is_read) {
             Some(id) if id + 1 < operators.len() => {
                 Err(invalid_operator(id, "no other operator has it as an input"))
             }
@@ -81,6 +74,14 @@ impl LogicalPlan {
     /// The operators, in topological order. An [`OperatorId`] is an index into them.
     pub fn operators(&self) -> &[Operator] {
         &self.operators
+    }
+
+    /// The last operator.
+    pub(crate) fn write(&self) -> &Write {
+        let Some(Operator::Write(write)) = self.operators.last() else {
+            unreachable!("a plan ends with a write")
+        };
+        write
     }
 
     /// The variables that the plan scans. `None` if it leaves the choice to the source.
@@ -105,10 +106,12 @@ impl LogicalPlan {
                 Operator::Select(Select { by: Selector::Indices(..), .. })
                 | Operator::Aggregate(Aggregate { grouping: None, .. })
                 | Operator::Scan(_)
+                | Operator::Map(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
                 Operator::Rechunk(Rechunk { chunks, .. }) => {
-                    let periods = chunks.iter().filter(|it| matches!(it.1, ChunkSize::Period(_)));
+                    let periods =
+                        chunks.iter().filter(|(_, size)| matches!(size, ChunkSize::Period(_)));
                     dims.extend(periods.map(|(dim, _)| dim.as_str()));
                 }
                 Operator::Aggregate(Aggregate { grouping: Some(grouping), .. }) => {
@@ -128,6 +131,6 @@ fn check_operator_count(count: usize) -> Result<(), InvalidRequest> {
     Err(InvalidRequest::Plan(format!("it has {count} operators, and may have 1 to {max}")))
 }
 
-fn invalid_operator(id: OperatorId, problem: impl std::fmt::Display) -> InvalidRequest {
+pub(crate) fn invalid_operator(id: OperatorId, problem: impl std::fmt::Display) -> InvalidRequest {
     InvalidRequest::Plan(format!("operator {id}: {problem}"))
 }

@@ -1,19 +1,19 @@
 //! The operators of a [`LogicalPlan`](super::LogicalPlan). Their fields are its JSON format, which
 //! `docs/reference.md` describes. An unknown field is refused, never ignored.
 
-use std::{collections::BTreeMap, slice};
+use std::collections::BTreeMap;
 
-use gridshift_grid::InvalidRequest;
-use gridshift_reduce::{MinCount, ParameterValue, QuantileMethod, Reduction};
+use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
+use gridshift_reduce::{Expr, MinCount, ParameterValue, Reduction};
 use serde::{Deserialize, Serialize};
 
 use super::json_scalar::{scalar, scalar_map};
-use crate::{AbsentChunks, ChunkSize, Codec, Grouping, Layout};
+use crate::options::{AbsentChunks, ChunkSize, Codec, Grouping, Layout};
 
 /// An operator's index in its plan.
 pub type OperatorId = usize;
 
-/// One node of a logical plan. All but `Write` yield a set of variables, like an xarray Dataset.
+/// One node of a logical plan. All but `Write` yield a list of named arrays, like an xarray Dataset.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 pub enum Operator {
@@ -23,6 +23,8 @@ pub enum Operator {
     Select(Select),
     /// Sets the shape of the tiles.
     Rechunk(Rechunk),
+    /// Computes an array from others, element by element.
+    Map(Map),
     /// Reduces some dimensions.
     Aggregate(Aggregate),
     /// Stores its inputs as the result.
@@ -31,13 +33,16 @@ pub enum Operator {
 
 impl Operator {
     /// The operators whose output this one reads.
-    pub fn inputs(&self) -> &[OperatorId] {
+    pub fn inputs(&self) -> Vec<OperatorId> {
         match self {
-            Self::Scan(_) => &[],
-            Self::Select(Select { input, .. })
-            | Self::Rechunk(Rechunk { input, .. })
-            | Self::Aggregate(Aggregate { input, .. }) => slice::from_ref(input),
-            Self::Write(Write { inputs, .. }) => inputs,
+            Self::Scan(_) => Vec::new(),
+            Self::Select(Select { input, .. }) | Self::Rechunk(Rechunk { input, .. }) => {
+                vec![*input]
+            }
+            Self::Map(Map { inputs, .. }) | Self::Aggregate(Aggregate { inputs, .. }) => {
+                inputs.clone()
+            }
+            Self::Write(write) => write.outputs.iter().map(|output| output.input).collect(),
         }
     }
 }
@@ -66,6 +71,25 @@ pub struct Select {
     pub by: Selector,
 }
 
+/// A [`Select`] in the terms of [`gridshift_grid::select`].
+pub(crate) enum Selection {
+    ByLabel(Sel),
+    ByIndex(Isel),
+}
+
+impl Select {
+    pub(crate) fn selection(&self) -> Selection {
+        let dim = self.dim.clone();
+        let wanted = match self.by.clone() {
+            Selector::Indices(start, stop) => return Selection::ByIndex(Isel { dim, start, stop }),
+            Selector::Label(label) => LabelQuery::Label(label),
+            Selector::Between(first, last) => LabelQuery::Between(first, last),
+            Selector::Nearest(label) => LabelQuery::Nearest(label),
+        };
+        Selection::ByLabel(Sel { dim, wanted })
+    }
+}
+
 /// The elements that a [`Select`] keeps. Labels are text, which is read as a number, a date or a
 /// string once the coordinate's type is known.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,27 +116,41 @@ pub struct Rechunk {
     pub chunks: BTreeMap<String, ChunkSize>,
 }
 
+/// Computes one array from others, element by element. They are broadcast by the names of their
+/// dimensions, and must have the same labels along each dimension that they share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Map {
+    /// The operands. Each must yield one array.
+    pub inputs: Vec<OperatorId>,
+    /// What to compute. Its inputs are numbered as `inputs` are.
+    pub expr: Expr,
+    /// The name of the result. If `None`, that of the first operand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// For each operand, dimensions of length 1 that it loses before it is broadcast.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop: Vec<Vec<String>>,
+    /// Attributes of the result, such as its `units`, which cannot be inferred.
+    #[serde(default, skip_serializing_if = "serde_json::Map::is_empty")]
+    pub attributes: serde_json::Map<String, serde_json::Value>,
+}
+
 /// Reduces some dimensions, as a whole or group by group, with one or more functions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Aggregate {
-    /// What to reduce.
-    pub input: OperatorId,
+    /// What to reduce: one operator, whose arrays are reduced in turn. Functions of several
+    /// arguments, such as `cov`, take an operator with one array for each argument.
+    pub inputs: Vec<OperatorId>,
     /// The periods that are reduced one by one. If `None`, the whole selection is one group.
     #[serde(default)]
     pub grouping: Option<Grouping>,
-    /// The dimensions to reduce. If empty, time.
+    /// The dimensions to reduce, at least one. If `None`, each array's time axis.
     #[serde(default)]
-    pub over: Vec<String>,
+    pub over: Option<Vec<String>>,
     /// What to compute for each cell and group. There is at least one.
     pub functions: Vec<FunctionCall>,
-    /// The `method` of all its functions that take one: how quantiles interpolate.
-    #[serde(default, with = "scalar")]
-    pub method: QuantileMethod,
-    /// The `ddof` of all its functions that take one: a variance is divided by the count minus
-    /// this.
-    #[serde(default)]
-    pub ddof: u64,
     /// A cell with fewer valid values than this is NaN.
     #[serde(default, with = "scalar")]
     pub min_count: MinCount,
@@ -128,10 +166,6 @@ pub struct FunctionCall {
     /// their defaults.
     #[serde(default)]
     pub parameters: BTreeMap<String, ParameterValue>,
-    /// The variables that are its arguments. If empty, it is applied to each variable in turn,
-    /// which is all that a stage can run while it scans one variable.
-    #[serde(default)]
-    pub inputs: Vec<String>,
 }
 
 impl FunctionCall {
@@ -145,20 +179,38 @@ impl From<&Reduction> for FunctionCall {
     fn from(reduction: &Reduction) -> Self {
         let given = reduction.given_parameters();
         let parameters = given.map(|(name, value)| (name.into(), value.clone())).collect();
-        Self { name: reduction.name().into(), parameters, inputs: Vec::new() }
+        Self { name: reduction.name().into(), parameters }
     }
 }
 
-/// Stores its inputs in DEST, as one Zarr group.
+/// Stores arrays in DEST.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Write {
     /// What to store.
-    pub inputs: Vec<OperatorId>,
+    pub outputs: Vec<WriteOutput>,
     /// How a rechunk into periods of unequal length is stored.
     #[serde(default, with = "scalar")]
     pub layout: Layout,
     /// How result chunks are compressed.
     #[serde(default, with = "scalar")]
     pub codec: Codec,
+    /// Words to add to the result's `history` attribute, after the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_note: Option<String>,
+}
+
+/// The arrays of one operator that a [`Write`] stores.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WriteOutput {
+    /// The operator.
+    pub input: OperatorId,
+    /// A new name for its variable, of which it must have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The Zarr group to store them in. If `None`, the root, unless outputs disagree about a
+    /// dimension there. Each of them then gets a group that is named after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
 }

@@ -9,18 +9,20 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 
 use super::tiling::Tiling;
-use crate::sub_shuffle::{AxisGroups, AxisSlice};
+use crate::sub_shuffle::{AxisGroups, AxisSlice, TimeGrouping};
 
 /// The selection, input chunks, tiles and slices of one axis of a stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct AxisPlan {
     pub selection: Range<u64>,
-    /// The source's chunks, counted from the start of the array.
+    /// The input chunks, counted from the start of the array.
     pub inputs: AxisChunks,
     pub tiling: Tiling,
     /// The first tile of each slice, and last the number of tiles.
     bounds: Vec<u64>,
     pub tiles_per_shard: u64,
+    /// The stage's groupings, if it has several and this is its time axis. `tiling` has the longest.
+    pub groupings: Vec<TimeGrouping>,
 }
 
 impl AxisPlan {
@@ -28,16 +30,19 @@ impl AxisPlan {
     ///
     /// It may also cut through an input chunk, which the slices on both sides then read. It does so
     /// if that chunk is no longer than `max_reread_share` of the slice that it ends. Otherwise
-    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002).
+    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002). Without a share,
+    /// the axis is one slice.
     pub fn cut(
         selection: Range<u64>,
         inputs: AxisChunks,
         tiling: Tiling,
-        max_reread_share: f64,
+        max_reread_share: Option<f64>,
     ) -> Self {
         let mut bounds = vec![0];
         let mut slice_start = selection.start;
-        for tile in 1..tiling.tiles.count() {
+        for (tile, max_reread_share) in
+            (1..tiling.tiles.count()).map_while(|tile| Some((tile, max_reread_share?)))
+        {
             // An empty tile stays with the one before it, so that every slice has something to
             // read.
             let indices = tiling.tiles.range(tile);
@@ -53,7 +58,7 @@ impl AxisPlan {
             }
         }
         bounds.push(tiling.tiles.count());
-        Self { selection, inputs, tiling, bounds, tiles_per_shard: 1 }
+        Self { selection, inputs, tiling, bounds, tiles_per_shard: 1, groupings: Vec::new() }
     }
 
     /// Merges each run of `tiles` tiles into one. That number must divide each of the
@@ -68,10 +73,34 @@ impl AxisPlan {
     /// What the resume hash covers of this axis: everything except input chunks outside the
     /// selection, so that appending to the source does not change it.
     pub fn geometry(&self) -> impl Serialize {
-        let Self { selection, inputs, tiling, bounds, tiles_per_shard } = self;
+        let Self { selection, inputs, tiling, bounds, tiles_per_shard, groupings } = self;
         let read = inputs.chunks_in(selection.clone());
         let inputs = (read.start, inputs.range(read.start).start, inputs.window(&read));
-        (selection, inputs, tiling, bounds, tiles_per_shard)
+        (selection, inputs, tiling, bounds, tiles_per_shard, groupings)
+    }
+
+    /// The chunks of an output that has this `grouping`, as if all its Zarr groups were one array.
+    pub fn result_chunks(&self, grouping: usize) -> AxisChunks {
+        self.groupings
+            .get(grouping)
+            .map_or_else(|| self.tiling.result_chunks(), |own| own.in_tiles.clone())
+    }
+
+    /// The cells of such an output in each tile.
+    pub fn tile_cells(&self, grouping: usize) -> AxisChunks {
+        self.groupings.get(grouping).map_or_else(|| self.tiling.cells(), |own| own.in_tiles.clone())
+    }
+
+    /// The slice that holds `tile`.
+    pub fn slice_of(&self, tile: u64) -> u64 {
+        self.slice_boundaries().partition_point(|first| *first <= tile) as u64
+    }
+
+    /// The indices of each input chunk of each slice.
+    pub fn inputs_by_slice(&self) -> impl Iterator<Item = Range<u64>> {
+        (0..self.slices())
+            .flat_map(|slice| self.inputs_of(slice))
+            .map(|input| self.inputs.range(input))
     }
 
     pub fn slices(&self) -> u64 {
@@ -91,6 +120,7 @@ impl AxisPlan {
             first_input: inputs.start,
             tiles: self.tiling.tiles.window(&tiles),
             groups,
+            groupings: self.groupings.iter().map(|grouping| grouping.window(&tiles)).collect(),
             tiles_per_shard: self.tiles_per_shard,
             first_shard: if self.tiling.has_group_per_tile {
                 0

@@ -3,40 +3,47 @@
 use std::fmt;
 
 use gridshift_grid::{AxisChunks, Period, index::length};
-use gridshift_reduce::{Computation, ExchangeOptions};
+use gridshift_reduce::{Aggregation, ExchangeOptions, TileOp};
 use serde::Serialize;
 
-use super::{AxisRole, Branch, PhysicalPlan, Stage};
+use super::{output::Output, stage::Stage};
+use crate::{
+    bound::graph::AxisRole,
+    pipeline::{Origin, PipelineInput, Reader},
+};
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
 ///
-/// Shapes have one entry for each dimension of the scan, in its order.
+/// Shapes have one entry for each dimension of the stage. The arrays that are computed on a tile
+/// are numbered, and `#2` refers to one.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Explain(Vec<StageSummary>);
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 struct StageSummary {
     sub_shuffles: u64,
-    scan: ScanSummary,
-    branches: Vec<BranchSummary>,
+    dims: Vec<String>,
+    scans: Vec<ScanSummary>,
+    /// The expressions that readers compute, if any.
+    map: Vec<String>,
+    shuffle: ShuffleSummary,
+    branches: Vec<StepSummary>,
+    tile_ops: Vec<StepSummary>,
+    writes: Vec<WriteSummary>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 struct ScanSummary {
-    variable: String,
+    /// A variable of the source, or an intermediate output such as `0.1`: its stage and its place.
+    array: String,
+    /// The stage that it waits for, if it is an intermediate output.
+    stage: Option<usize>,
     dtype: &'static str,
-    dims: Vec<String>,
-    /// The start and the stop index of the selection on each dimension.
+    /// The dimension of each of the array's axes. `None` if only one index of it is read.
+    dims: Vec<Option<String>>,
+    /// The start and the stop index of the selection on each of those.
     indices: Vec<[u64; 2]>,
     input_chunks: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize)]
-struct BranchSummary {
-    shuffle: ShuffleSummary,
-    /// `None` for a plain rechunk.
-    aggregate: Option<AggregateSummary>,
-    write: WriteSummary,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -47,102 +54,195 @@ struct ShuffleSummary {
     tile: Vec<u64>,
 }
 
+/// A branch or a tile operation.
 #[derive(Clone, Debug, PartialEq, Serialize)]
-struct AggregateSummary {
-    functions: Vec<String>,
-    over: Vec<String>,
-    by: Option<&'static str>,
+struct StepSummary {
+    /// The tile arrays that it reads. A branch reads the shuffled elements.
+    inputs: Vec<usize>,
+    #[serde(flatten)]
+    operation: Operation,
+    /// The tile arrays that it makes. The last of an aggregate's is the count.
+    arrays: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Operation {
+    Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<&'static str> },
+    Map(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 struct WriteSummary {
+    /// The tile array.
+    array: usize,
+    /// Its path in the result, or its name as an intermediate output.
+    name: String,
+    is_intermediate: bool,
+    dtype: &'static str,
     /// Over all Zarr groups. A dimension that is reduced away has length 1.
     shape: Vec<u64>,
-    /// The longest result chunk on each dimension.
+    /// The longest chunk on each dimension.
     chunks: Vec<u64>,
     zarr_groups: usize,
     files: u64,
     codec: String,
 }
 
-impl PhysicalPlan {
-    /// Describes the stages.
-    pub fn explain(&self) -> Explain {
-        Explain(self.stages.iter().map(Stage::summary).collect())
+impl Explain {
+    pub(super) fn of(stages: &[Stage]) -> Self {
+        Self(stages.iter().enumerate().map(|(index, stage)| summary(index, stage)).collect())
     }
 }
 
-impl Stage {
-    fn summary(&self) -> StageSummary {
-        let scan = ScanSummary {
-            variable: self.name.clone(),
-            dtype: self.encoding.dtype.name(),
-            dims: self.dims.clone(),
-            indices: self.selection.0.iter().map(|range| [range.start, range.end]).collect(),
-            input_chunks: self.input_chunks(),
-        };
-        let branches = self.branches.iter().map(|branch| self.branch_summary(branch)).collect();
-        StageSummary { sub_shuffles: self.sub_shuffles(), scan, branches }
+fn summary(index: usize, stage: &Stage) -> StageSummary {
+    let (pipeline, program) = (&stage.pipeline, &stage.pipeline.program);
+    let options = ExchangeOptions {
+        aggregates_at_readers: true,
+        uses_feedback: true,
+        is_on_one_machine: false,
+    };
+    let tiles =
+        stage.axes.iter().map(|axis| axis.tiling.tiles.longest().min(length(&axis.selection)));
+    let (branches, tile_ops) = steps(stage);
+    StageSummary {
+        sub_shuffles: stage.sub_shuffles(),
+        dims: stage.dims.clone(),
+        scans: pipeline.inputs().iter().map(|input| scan(stage, input)).collect(),
+        map: match &pipeline.reader {
+            Reader::Stored(_) => Vec::new(),
+            Reader::Mapped { map, .. } => map.iter().map(ToString::to_string).collect(),
+        },
+        shuffle: ShuffleSummary {
+            exchange: program.exchange(&pipeline.encoding(), options).name(),
+            tile: tiles.collect(),
+        },
+        branches,
+        tile_ops,
+        writes: writes(index, stage),
     }
+}
 
-    fn branch_summary(&self, branch: &Branch) -> BranchSummary {
-        let tiles = self.axes.iter().map(|it| it.tiling.tiles.longest().min(length(&it.selection)));
-        let reduced = self.dims.iter().zip(&self.roles).filter(|it| *it.1 != AxisRole::Kept);
-        let chunks: Vec<_> = self.axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
-        let grouped = self.axes.iter().zip(&self.roles).find(|it| *it.1 == AxisRole::Grouped);
-        let options = ExchangeOptions {
-            aggregates_at_readers: true,
-            uses_feedback: true,
-            is_on_one_machine: false,
-        };
-        let exchange =
-            Computation::new(&self.encoding, &branch.reductions).exchange(options).name();
-        BranchSummary {
-            shuffle: ShuffleSummary { exchange, tile: tiles.collect() },
-            aggregate: (!branch.is_rechunk()).then(|| AggregateSummary {
-                functions: branch.reductions.iter().map(ToString::to_string).collect(),
-                over: reduced.map(|(dim, _)| dim.clone()).collect(),
-                by: grouped.and_then(|(axis, _)| axis.tiling.period).map(Period::name),
-            }),
-            write: WriteSummary {
-                shape: chunks.iter().map(AxisChunks::extent).collect(),
-                chunks: chunks.iter().map(AxisChunks::longest).collect(),
-                zarr_groups: self.output_groups.len(),
-                files: self.result_files(),
-                codec: branch.codec.to_string(),
-            },
-        }
+fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
+    let (array, earlier) = match &input.origin {
+        Origin::Source { variable } => (variable.clone(), None),
+        Origin::Stage { stage, output } => (format!("{stage}.{output}"), Some(*stage)),
+    };
+    ScanSummary {
+        array,
+        stage: earlier,
+        dtype: input.encoding.dtype.name(),
+        dims: input.axes.iter().map(|axis| Some(stage.dims[axis.along?].clone())).collect(),
+        indices: input
+            .region(&stage.selection)
+            .0
+            .iter()
+            .map(|range| [range.start, range.end])
+            .collect(),
+        input_chunks: stage.read_of(input).0,
     }
+}
+
+/// The branches and the tile operations of `stage`.
+fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
+    let reduced = stage.dims.iter().zip(&stage.roles).filter(|(_, role)| **role != AxisRole::Kept);
+    let reduced: Vec<_> = reduced.map(|(dim, _)| dim.clone()).collect();
+    let aggregate = |aggregation: &Aggregation, over: &[String]| {
+        let functions: Vec<_> = aggregation.reductions.iter().map(ToString::to_string).collect();
+        let arrays = functions.iter().filter(|function| *function != "count").count() + 1;
+        let by = stage.periods[aggregation.grouping].map(Period::name);
+        (Operation::Aggregate { functions, over: over.to_vec(), by }, arrays)
+    };
+    let mut next = 0;
+    let mut step = |inputs: &[usize], (operation, arrays)| {
+        next += arrays;
+        StepSummary { inputs: inputs.to_vec(), operation, arrays: (next - arrays..next).collect() }
+    };
+    let (program, time) = (&stage.pipeline.program, &stage.dims[stage.outer_axis()..][..1]);
+    let branches =
+        program.branches.iter().map(|branch| step(&[], aggregate(branch, &reduced))).collect();
+    let tile_ops = program.tile_ops.iter().map(|tile_op| match tile_op {
+        TileOp::Aggregate { inputs, aggregation } => step(inputs, aggregate(aggregation, time)),
+        TileOp::Map { inputs, expr } => step(inputs, (Operation::Map(expr.to_string()), 1)),
+    });
+    (branches, tile_ops.collect())
+}
+
+fn writes(index: usize, stage: &Stage) -> Vec<WriteSummary> {
+    let write = |(place, (array, grouping)): (usize, (gridshift_reduce::OutputArray, usize))| {
+        let Output { result, parts, .. } = &stage.outputs[place];
+        let chunks: Vec<_> = stage.axes.iter().map(|axis| axis.result_chunks(grouping)).collect();
+        WriteSummary {
+            array: stage.pipeline.program.outputs[place],
+            name: match result {
+                Some(result) => {
+                    format!("{}/{}", result.group, result.name).trim_start_matches('/').into()
+                }
+                None => format!("{index}.{place}"),
+            },
+            is_intermediate: result.is_none(),
+            dtype: array.dtype.name(),
+            shape: chunks.iter().map(AxisChunks::extent).collect(),
+            chunks: chunks.iter().map(AxisChunks::longest).collect(),
+            zarr_groups: parts.len(),
+            files: stage.shards(),
+            codec: stage.codec.to_string(),
+        }
+    };
+    stage.pipeline.outputs().into_iter().enumerate().map(write).collect()
 }
 
 impl fmt::Display for Explain {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (index, StageSummary { sub_shuffles, scan, branches }) in self.0.iter().enumerate() {
-            let ScanSummary { variable, dtype, dims, indices, input_chunks } = scan;
-            let ranges = dims
-                .iter()
-                .zip(indices)
-                .map(|(dim, [start, stop])| format!("{dim}={start}:{stop}"));
-            let ranges = ranges.collect::<Vec<_>>().join(", ");
-            writeln!(f, "Stage {index}: sub_shuffles={sub_shuffles}")?;
-            writeln!(f, "  Scan: {variable} {dtype} [{ranges}] input_chunks={input_chunks}")?;
-            for (index, branch) in branches.iter().enumerate() {
-                write!(f, "  Branch {index}\n{branch}")?;
-            }
+        for (index, stage) in self.0.iter().enumerate() {
+            writeln!(f, "Stage {index}: sub_shuffles={}", stage.sub_shuffles)?;
+            stage.scans.iter().try_for_each(|scan| writeln!(f, "  Scan: {scan}"))?;
+            stage.map.iter().try_for_each(|expr| writeln!(f, "  Map: {expr}"))?;
+            writeln!(f, "  Shuffle: {}, tile={:?}", stage.shuffle.exchange, stage.shuffle.tile)?;
+            stage.branches.iter().try_for_each(|step| writeln!(f, "  Branch: {step}"))?;
+            stage.tile_ops.iter().try_for_each(|step| writeln!(f, "  On the tile: {step}"))?;
+            stage.writes.iter().try_for_each(|write| writeln!(f, "  Write: {write}"))?;
         }
         Ok(())
     }
 }
 
-impl fmt::Display for BranchSummary {
+impl fmt::Display for ScanSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "    Shuffle: {}, tile={:?}", self.shuffle.exchange, self.shuffle.tile)?;
-        if let Some(AggregateSummary { functions, over, by }) = &self.aggregate {
-            let by = by.map(|period| format!(" by={period}")).unwrap_or_default();
-            writeln!(f, "    Aggregate: {} over=[{}]{by}", functions.join(" "), over.join(", "))?;
+        let Self { array, stage, dtype, dims, indices, input_chunks } = self;
+        let ranges = dims.iter().zip(indices).map(|(dim, [start, stop])| match dim {
+            Some(dim) => format!("{dim}={start}:{stop}"),
+            None => start.to_string(),
+        });
+        let (kind, ranges) =
+            (stage.map_or("", |_| "intermediate "), ranges.collect::<Vec<_>>().join(", "));
+        write!(f, "{kind}{array} {dtype} [{ranges}] input_chunks={input_chunks}")
+    }
+}
+
+impl fmt::Display for StepSummary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let numbered = |arrays: &[usize]| {
+            arrays.iter().map(|array| format!("#{array}")).collect::<Vec<_>>().join(" ")
+        };
+        write!(f, "{} = ", numbered(&self.arrays))?;
+        match &self.operation {
+            Operation::Map(expr) => f.write_str(expr)?,
+            Operation::Aggregate { functions, over, by } => {
+                let by = by.map(|period| format!(" by={period}")).unwrap_or_default();
+                write!(f, "{} over=[{}]{by}", functions.join(" "), over.join(", "))?;
+            }
         }
-        let WriteSummary { shape, chunks, zarr_groups, files, codec } = &self.write;
-        write!(f, "    Write: shape={shape:?} chunks={chunks:?} ")?;
-        writeln!(f, "zarr_groups={zarr_groups} files={files} codec={codec}")
+        if self.inputs.is_empty() { Ok(()) } else { write!(f, " of {}", numbered(&self.inputs)) }
+    }
+}
+
+impl fmt::Display for WriteSummary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { array, name, is_intermediate, dtype, shape, chunks, zarr_groups, files, codec } =
+            self;
+        let kind = if *is_intermediate { "intermediate " } else { "" };
+        write!(f, "#{array} as {kind}{name} {dtype} shape={shape:?} chunks={chunks:?} ")?;
+        write!(f, "zarr_groups={zarr_groups} files={files} codec={codec}")
     }
 }

@@ -1,100 +1,224 @@
-//! The physical plan: stages that are bound to a source, and cut into sub-shuffles.
+//! The physical plan: stages that are cut into tiles and sub-shuffles.
 //!
-//! `bind` finds the variables. For each, `tiling` cuts the selection into tiles, `axis` groups the
-//! tiles into slices, `sharding` groups them into files, and `stage` forms the product of the axes.
-//! `canonical` and `explain` describe the finished plan.
+//! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` cuts its
+//! selection into tiles, `axis` groups the tiles into slices, `sharding` groups them into files, and
+//! `stage` forms the product of the axes. `explain` describes the finished plan.
 
 mod axis;
-mod bind;
-mod branch;
-mod canonical;
+mod boxes;
+mod build;
 mod explain;
+mod output;
 mod result_period;
 mod sharding;
 mod stage;
 mod tiling;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use gridshift_grid::{
     Dataset, Input, InvalidRequest,
     index::{length, total},
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
+use self::build::StageBuilder;
 pub use self::{
-    branch::Branch,
     explain::Explain,
+    output::{Output, OutputPart},
     result_period::ResultPeriod,
-    stage::{OutputGroup, Stage},
-    tiling::AxisRole,
+    stage::Stage,
 };
-use crate::{LogicalPlan, SubShuffle, logical::LoweredStage, sub_shuffle::AxisSlice};
+use crate::{
+    bound::{
+        self,
+        graph::{AxisRole, Derivation, key},
+        write::GroupLabels,
+    },
+    flags::RequestFlags,
+    logical::LogicalPlan,
+    lower::lower,
+    options::{AbsentChunks, Grouping},
+    pipeline::{Origin, Pipeline, PipelineInput},
+    sub_shuffle::{AxisSlice, SubShuffle},
+};
 
 /// The most sub-shuffles in a job. Each has a label and a manifest, which are listed in memory.
 const MAX_SUB_SHUFFLES: u64 = 1 << 24;
-/// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
-/// plan then stay far from overflow.
-const MAX_TOTAL_BYTES: u64 = 1 << 56;
 
-/// A logical plan, bound to a source and cut into independent sub-shuffles. They are numbered by
-/// stage, then by time, then by the other axes.
+/// A logical plan, bound to a source and cut into sub-shuffles. They are numbered by stage, then by
+/// time, then by the other axes. One [needs](Self::needs) only some of those of earlier stages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
-    /// The stages, one for each variable.
     stages: Vec<Stage>,
-    /// What the stages were bound from. The canonical form is made of it.
-    lowered: LoweredStage,
+    /// The index of each stage's first sub-shuffle, and last the number of sub-shuffles.
+    firsts: Vec<u64>,
+    groups: BTreeMap<String, GroupLabels>,
+    derivations: Vec<Derivation>,
+    history: String,
     /// The cached value of [`Self::bytes_read`], which every progress report needs and which takes
     /// a step for each slice.
     bytes_read: u64,
 }
 
 impl PhysicalPlan {
-    /// Lowers `logical` and binds it to the source's metadata, or says what to change about it.
+    /// Binds `logical` to the source's metadata and lowers it, or says what to change about it.
     pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
-        let (scan, lowered) = logical.lower_for_execution()?;
-        let stages: Vec<_> = bind::variables(dataset, scan, &lowered)?
-            .into_iter()
-            .map(|(name, variable)| Stage::new(dataset, scan, &lowered, name, variable))
-            .collect::<Result<_, _>>()?;
-        let bytes_read = total(stages.iter().map(Stage::bytes_read));
-        let plan = Self { stages, lowered, bytes_read };
-        if plan.sub_shuffles() > MAX_SUB_SHUFFLES {
-            let problem = format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
-            return Err(InvalidRequest::option(
-                "--chunks",
-                problem,
-                "make them longer, or select less",
-            ));
+        let (graph, result) = bound::bind(dataset, logical)?;
+        let lowered = lower(&graph, &result.arrays)?;
+        let mut builder = StageBuilder::new(&graph, logical.write(), &result.arrays, &lowered);
+        let (mut waiting, mut firsts) = (VecDeque::from(lowered), vec![0]);
+        while let Some(stage) = waiting.pop_front() {
+            waiting.extend(builder.add(&stage)?);
+            let last = firsts.len() - 1;
+            firsts.push(total([firsts[last], builder.stages[last].sub_shuffles()]));
+            if firsts[last + 1] > MAX_SUB_SHUFFLES {
+                let problem =
+                    format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
+                return Err(InvalidRequest::option(
+                    "--chunks",
+                    problem,
+                    "make them longer, or select less",
+                ));
+            }
         }
-        Ok(plan)
+        let stages = builder.stages;
+        Ok(Self {
+            bytes_read: total(stages.iter().map(Stage::bytes_read)),
+            history: history(logical, &stages),
+            stages,
+            firsts,
+            groups: result.groups,
+            derivations: graph.derivations,
+        })
     }
 
-    /// The stages, one for each variable. None depends on another.
+    /// The stages, each after those whose outputs it reads.
     pub fn stages(&self) -> &[Stage] {
         &self.stages
     }
 
+    /// Whether a stage reads the output of another.
+    pub fn has_intermediates(&self) -> bool {
+        self.stages.iter().any(|stage| stage.pipeline.is_dependent())
+    }
+
+    /// The labels in each named Zarr group of the result. The root's name is empty.
+    pub fn groups(&self) -> &BTreeMap<String, GroupLabels> {
+        &self.groups
+    }
+
+    /// Where the attributes of the result's arrays come from.
+    pub fn derivations(&self) -> &[Derivation] {
+        &self.derivations
+    }
+
+    /// The options of `gridshift run` that ask for this result.
+    pub fn history(&self) -> &str {
+        &self.history
+    }
+
+    /// The variables of the source that it reads.
+    pub fn variables(&self) -> BTreeSet<&str> {
+        self.stages.iter().flat_map(source_variables).map(String::as_str).collect()
+    }
+
+    /// Equal for two plans of one source only if they write the same values to the same files, in
+    /// the same sub-shuffles. It is made of the pipelines and tiles that run, so no operator can be
+    /// left out of it, and no spelling of a request is in it.
+    pub fn identity(&self) -> impl Serialize {
+        let mut lineages = Vec::new();
+        for derivation in &self.derivations {
+            let (inputs, own) = match derivation {
+                Derivation::Variable(name) => (&[][..], name),
+                Derivation::Map { operands, attributes } => (&operands[..], attributes),
+                Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name),
+            };
+            let inputs: Vec<u128> = inputs.iter().map(|&input| lineages[input]).collect();
+            lineages.push(xxh3_128(key(&(inputs, own)).as_bytes()));
+        }
+        let of_stage = |stage: &Stage| {
+            // A job that failed on a missing chunk can resume with `fill`.
+            let mut pipeline = stage.pipeline.within(&stage.selection, &stage.selection);
+            pipeline
+                .inputs_mut()
+                .iter_mut()
+                .for_each(|input| input.absent_chunks = AbsentChunks::Error);
+            let mut outputs = stage.outputs.clone();
+            let results = outputs.iter_mut().filter_map(|output| output.result.as_mut());
+            let lineages: Vec<_> =
+                results.map(|result| lineages[std::mem::take(&mut result.derivation)]).collect();
+            (pipeline, outputs, lineages, stage.dims.clone(), stage.codec)
+        };
+        let stages: Vec<_> =
+            self.stages.iter().map(|stage| (of_stage(stage), stage.geometry())).collect();
+        (stages, &self.groups)
+    }
+
     /// The number of sub-shuffles, at least 1.
     pub fn sub_shuffles(&self) -> u64 {
-        self.sum(Stage::sub_shuffles)
+        self.firsts[self.stages.len()]
     }
 
     /// The sub-shuffle with this `index`, which must be below [`Self::sub_shuffles`].
     pub fn sub_shuffle(&self, index: u64) -> SubShuffle {
-        let (mut stage_index, mut number) = (0, index);
-        while let Some(rest) = number.checked_sub(self.stages[stage_index].sub_shuffles()) {
-            (stage_index, number) = (stage_index + 1, rest);
-        }
+        let stage_index = self.stage_at(index);
         let stage = &self.stages[stage_index];
-        let (output_group, mut label, slices) = stage.sub_shuffle(number);
+        let (part, mut label, slices) = stage.sub_shuffle(index - self.firsts[stage_index]);
         if self.stages.len() > 1 || label.is_empty() {
             label = format!("{} {label}", stage.name).trim_end().into();
         }
         let period_axis = Some(stage.outer_axis())
             .filter(|&at| stage.axes[at].tiling.period.is_some() && slices[at].tiles.count() > 1);
-        SubShuffle { index, stage: stage_index, output_group, label, slices, period_axis }
+        SubShuffle { index, stage: stage_index, part, label, slices, period_axis }
+    }
+
+    fn stage_at(&self, index: u64) -> usize {
+        self.firsts.partition_point(|first| *first <= index) - 1
+    }
+
+    /// The pipeline of `sub_shuffle`, without what only the stage's other sub-shuffles need.
+    pub fn pipeline_of(&self, sub_shuffle: &SubShuffle) -> Pipeline {
+        self.stage_of(sub_shuffle)
+            .pipeline
+            .within(&sub_shuffle.region(), &sub_shuffle.input_region())
+    }
+
+    /// The sub-shuffles that must be committed before the one with this `index` can start.
+    pub fn needs(&self, index: u64) -> Vec<Range<u64>> {
+        let pipeline = &self.stages[self.stage_at(index)].pipeline;
+        if !pipeline.is_dependent() {
+            return Vec::new();
+        }
+        let sub_shuffle = self.sub_shuffle(index);
+        pipeline.inputs().iter().filter_map(|input| self.writers_of(&sub_shuffle, input)).collect()
+    }
+
+    /// The sub-shuffles that write what `sub_shuffle` reads of `input`, unless that is in the source.
+    pub fn writers_of(
+        &self,
+        sub_shuffle: &SubShuffle,
+        input: &PipelineInput,
+    ) -> Option<Range<u64>> {
+        let Origin::Stage { stage, output } = input.origin else { return None };
+        let numbers =
+            self.stages[stage].writers_of(output, &input.region(&sub_shuffle.input_region()));
+        Some(self.firsts[stage] + numbers.start..self.firsts[stage] + numbers.end)
+    }
+
+    /// The periods in the result of the stage with this `index`, in order. A rechunk has one for
+    /// the first time of each sub-shuffle, and a result without time has one in all.
+    pub fn result_periods(&self, index: usize) -> impl Iterator<Item = ResultPeriod> {
+        self.stages[index].result_periods(self.firsts[index])
+    }
+
+    /// Describes the stages.
+    pub fn explain(&self) -> Explain {
+        Explain::of(&self.stages)
     }
 
     /// The stage that `sub_shuffle` is part of.
@@ -118,7 +242,7 @@ impl PhysicalPlan {
         }
     }
 
-    /// The first time in an `input` chunk of `sub_shuffle`, if its variable has dates.
+    /// The first time in an `input` chunk of `sub_shuffle`, if its stage has dates.
     pub fn time_of(&self, sub_shuffle: &SubShuffle, input: &Input) -> Option<String> {
         let stage = self.stage_of(sub_shuffle);
         Some(stage.times.as_ref()?.label(input.region.0[stage.outer_axis()].start))
@@ -139,14 +263,14 @@ impl PhysicalPlan {
         self.sum(|stage| stage.selection.elements())
     }
 
-    /// The size of all result arrays, before padding and compression.
+    /// The size of all outputs, before padding and compression.
     pub fn result_bytes(&self) -> u64 {
         self.sum(Stage::result_bytes)
     }
 
-    /// The number of chunk or shard files in all result arrays.
+    /// The number of chunk or shard files in all outputs.
     pub fn result_files(&self) -> u64 {
-        self.sum(Stage::result_files)
+        self.sum(|stage| stage.shards().saturating_mul(stage.outputs.len() as u64))
     }
 
     /// The sub-shuffles that need the largest budgets. For each stage, they are those with the most
@@ -157,10 +281,9 @@ impl PhysicalPlan {
             |slice| length(&slice.tile(slice.longest_tile())),
             |slice| slice.inputs.longest(),
         ];
-        let (mut indices, mut first) = (BTreeSet::new(), 0);
-        for stage in &self.stages {
+        let mut indices = BTreeSet::new();
+        for (stage, first) in self.stages.iter().zip(&self.firsts) {
             indices.extend(measures.map(|measure| first + stage.argmax(measure)));
-            first += stage.sub_shuffles();
         }
         indices.into_iter().map(|index| self.sub_shuffle(index)).collect()
     }
@@ -168,4 +291,36 @@ impl PhysicalPlan {
     fn sum(&self, measure: impl Fn(&Stage) -> u64) -> u64 {
         total(self.stages.iter().map(measure))
     }
+}
+
+fn source_variables(stage: &Stage) -> impl Iterator<Item = &String> {
+    stage.pipeline.inputs().iter().filter_map(|input| match &input.origin {
+        Origin::Source { variable } => Some(variable),
+        Origin::Stage { .. } => None,
+    })
+}
+
+/// The flags that write `logical`, with the variables and dimensions that they leave to the source
+/// written out. If there are none, the plan itself.
+fn history(logical: &LogicalPlan, stages: &[Stage]) -> String {
+    let Some(flags) = RequestFlags::spelling(logical) else { return format!("--plan {logical}") };
+    let dims_where = |matches: fn(AxisRole) -> bool| {
+        let axes = stages.iter().flat_map(|stage| stage.dims.iter().zip(&stage.roles));
+        let dims: BTreeSet<_> =
+            axes.filter(|(_, role)| matches(**role)).map(|(dim, _)| dim).collect();
+        dims.into_iter().cloned().collect::<Vec<_>>()
+    };
+    let mut grouped = dims_where(|role| role == AxisRole::Grouped);
+    let grouped_dim = grouped.pop().filter(|_| grouped.is_empty());
+    let flags = RequestFlags {
+        vars: stages.iter().flat_map(source_variables).cloned().collect(),
+        by: flags.by.map(|grouping| Grouping { dim: grouped_dim, ..grouping }),
+        over: dims_where(|role| role != AxisRole::Kept),
+        ..flags
+    };
+    logical
+        .write()
+        .history_note
+        .iter()
+        .fold(flags.to_string(), |flags, note| format!("{flags} {note}"))
 }

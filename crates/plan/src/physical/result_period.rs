@@ -2,44 +2,47 @@
 
 use std::ops::Range;
 
-use super::{AxisRole, PhysicalPlan, Stage};
+use super::stage::Stage;
+use crate::bound::graph::AxisRole;
 
 /// One period of one stage's result, such as a year.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ResultPeriod {
     /// The period's label, or its time. Empty if the result has no time.
     pub label: String,
-    /// The index of the period's output group in its stage.
-    pub group: usize,
-    /// The index of the period's first cell in that group, on each source axis.
+    /// The index of the part of the stage's outputs that holds the period.
+    pub part: usize,
+    /// The index of the period's first cell in that part, on each of the stage's axes.
     pub origin: Vec<u64>,
     /// The sub-shuffles that write the period.
     pub sub_shuffles: Range<u64>,
 }
 
-impl PhysicalPlan {
-    /// The periods in the result of the stage with this `index`, in order. A rechunk has one for
-    /// the first time of each sub-shuffle, and a result without time has one in all.
-    pub fn result_periods(&self, index: usize) -> impl Iterator<Item = ResultPeriod> {
-        let first: u64 = self.stages[..index].iter().map(Stage::sub_shuffles).sum();
-        let stage = &self.stages[index];
-        let slices = stage.time_axis().map_or(1, |time| stage.axes[time].slices());
-        let per_slice = stage.sub_shuffles() / slices;
+impl Stage {
+    /// The periods of the stage's longest grouping, if its `first` sub-shuffle has this index.
+    pub(super) fn result_periods(&self, first: u64) -> impl Iterator<Item = ResultPeriod> {
+        let slices = self.time_axis().map_or(1, |time| self.axes[time].slices());
+        let per_slice = self.sub_shuffles() / slices;
         (0..slices).flat_map(move |slice| {
-            stage.steps(slice).map(move |(label, step)| {
-                let (group, step) =
-                    if stage.output_groups.len() > 1 { (slice, 0) } else { (0, step) };
-                let mut origin = vec![0; stage.dims.len()];
-                origin[stage.outer_axis()] = step;
+            self.steps(slice).map(move |(label, step)| {
+                let (part, step) =
+                    if self.outputs[0].parts.len() > 1 { (slice, 0) } else { (0, step) };
+                let mut origin = vec![0; self.dims.len()];
+                origin[self.outer_axis()] = step;
                 let sub_shuffles = first + slice * per_slice..first + (slice + 1) * per_slice;
-                ResultPeriod { label, group: group as usize, origin, sub_shuffles }
+                ResultPeriod { label, part: part as usize, origin, sub_shuffles }
             })
         })
     }
-}
 
-impl Stage {
-    /// The source axis that has dates, if there is one.
+    /// Whether the first output is a result that has the stage's longest grouping, so that
+    /// [`ResultPeriod`]s describe it.
+    pub fn has_result_periods(&self) -> bool {
+        let (output, time) = (&self.outputs[0], self.outer_axis());
+        output.result.is_some() && output.tiles[time] == self.axes[time].tiling.cells()
+    }
+
+    /// The axis that has dates, if there is one.
     pub fn time_axis(&self) -> Option<usize> {
         self.times.is_some().then(|| self.outer_axis())
     }

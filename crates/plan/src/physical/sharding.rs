@@ -10,7 +10,7 @@
 //!
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/>
 
-use gridshift_grid::{AxisChunks, index::product};
+use gridshift_grid::index::product;
 use gridshift_reduce::OutputArray;
 
 use super::{axis::AxisPlan, tiling::MAX_AUTO_TILE_BYTES};
@@ -41,7 +41,7 @@ const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
-    arrays: &[OutputArray],
+    arrays: &[(OutputArray, usize)],
     element_bytes: u64,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
@@ -49,8 +49,11 @@ pub(super) fn choose_shards(
         .iter()
         .zip(&chunks)
         .any(|(axis, grid)| grid.step().is_none() && !axis.tiling.has_group_per_tile);
-    let cell_bytes = arrays.iter().map(OutputArray::cell_bytes).max();
-    let chunk_bytes = product(chunks.iter().map(AxisChunks::longest).chain(cell_bytes));
+    let chunk_bytes = |(array, grouping): &(OutputArray, usize)| {
+        let lengths = axes.iter().map(|axis| axis.result_chunks(*grouping).longest());
+        product(lengths.chain([array.cell_bytes()]))
+    };
+    let chunk_bytes = arrays.iter().map(chunk_bytes).max().unwrap_or(0);
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
     let has_many_files = |shard: &ShardDimensions| {
@@ -145,6 +148,8 @@ impl ShardSide {
             input_length: axis.inputs.longest(),
         };
         side.grow();
+        // The tiles of a shard have chunks of one shape, which groupings along this axis may not give.
+        side.next = side.next.filter(|_| axis.groupings.is_empty());
         side
     }
 

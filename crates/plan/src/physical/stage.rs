@@ -1,161 +1,102 @@
-//! A stage: the scan of one variable, and the branch that it feeds.
+//! A stage: one shuffle, with the pipeline around it.
 
 use std::{cmp::Reverse, ops::Range};
 
 use gridshift_grid::{
-    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Region, Times, Variable,
+    AxisChunks, InvalidRequest, Period, Region, Times,
     index::{length, product, ravel, total, unravel},
-    list, select,
 };
-use gridshift_reduce::{MinCount, OutputArray, output_arrays};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Branch, MAX_TOTAL_BYTES,
-    axis::AxisPlan,
-    bind, sharding,
-    tiling::{self, AxisRequest, AxisRole, Tiling},
-};
+use super::{axis::AxisPlan, output::Output};
 use crate::{
-    AbsentChunks,
-    logical::{LoweredBranch, LoweredStage},
-    operator::Scan,
+    bound::{graph::AxisRole, scan::MAX_TOTAL_BYTES},
+    options::Codec,
+    pipeline::{InputAxis, Pipeline, PipelineInput, Reader},
     sub_shuffle::AxisSlice,
 };
 
-/// The factor by which reading may grow, over all axes, when input chunks are read twice to make
-/// sub-shuffles smaller (journal 002).
-const MAX_READ_AMPLIFICATION: f64 = 1.05;
-
-/// The part of a stage's result that lies in one Zarr group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OutputGroup {
-    /// The Zarr group's name: a period such as `2019` if the groups layout splits time, and
-    /// otherwise empty, for the root.
-    pub group: String,
-    /// The source elements that go into this group.
-    pub region: Region,
-    /// The result's length on each source axis, 1 where that is collapsed.
-    pub shape: Vec<u64>,
-    /// The result's chunks on each source axis.
-    pub chunks: Vec<AxisChunks>,
-    /// The shape of a shard, in chunks. All 1 if the result is not sharded.
-    pub chunks_per_shard: Vec<u64>,
-    /// Whether tiles are coalesced: a shard is then one tile, which is split into chunks as it is
-    /// written. Otherwise each chunk is a tile.
-    pub is_coalesced: bool,
-}
-
-/// The scan of one variable and what is computed from it, cut into sub-shuffles.
+/// One shuffle of a plan, cut into sub-shuffles: what it reads, what it makes of each tile, and what
+/// it writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    /// The variable's name in the source.
+    /// What messages call it: the variable that it writes, or its number if it writes no result.
     pub name: String,
-    /// The variable's dimensions, in the source's order.
+    /// The dimensions of the elements that it shuffles.
     pub dims: Vec<String>,
     /// The selected elements.
     pub selection: Region,
-    /// How the variable's stored bits become values.
-    pub encoding: Encoding,
-    /// What a missing input chunk means.
-    pub absent_chunks: AbsentChunks,
-    /// What is computed from the scan. The executor runs one branch, so there is exactly one.
-    pub branches: Vec<Branch>,
-    /// Whether each axis is kept, grouped or reduced away.
+    /// What it computes.
+    pub pipeline: Pipeline,
+    /// Whether each axis is kept, grouped or reduced away, in its longest grouping.
     pub roles: Vec<AxisRole>,
-    /// If an axis is grouped, the start of each period and then the end of the last, in
-    /// [`gridshift_grid::PERIOD_UNITS`]. Periods without times are included, as in xarray's
-    /// `resample`.
-    pub period_edges: Option<Vec<i64>>,
-    /// The Zarr groups that the result lies in. There is at least one.
-    pub output_groups: Vec<OutputGroup>,
+    /// The arrays that it writes, in the order of the pipeline's outputs.
+    pub outputs: Vec<Output>,
+    /// How their chunks are compressed.
+    pub codec: Codec,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
+    /// The period of each of its groupings that has one.
+    pub(super) periods: Vec<Option<Period>>,
     pub(super) axes: Vec<AxisPlan>,
     /// The axes from slowest to fastest in the numbering of sub-shuffles: time first, and then
     /// the others in their own order.
-    order: Vec<usize>,
+    pub(super) order: Vec<usize>,
     /// The dates of the time axis, if it has any.
     pub(super) times: Option<Times>,
-    /// The size of one cell in each result array.
-    cell_bytes_by_array: Vec<u64>,
 }
 
 impl Stage {
-    pub(super) fn new(
-        dataset: &Dataset,
-        scan: &Scan,
-        lowered: &LoweredStage,
-        name: &str,
-        variable: &Variable,
-    ) -> Result<Self, InvalidRequest> {
-        let branch = &lowered.branches[0];
-        let time = bind::time_axis(dataset, branch, variable);
-        let times = time.and_then(|axis| dataset.times(&variable.dims[axis]));
-        let roles = roles(branch, name, &variable.dims, time)?;
-        let request = |(axis, dim): (usize, _)| {
-            let labels = dataset.labels.get(dim);
-            Ok(AxisRequest {
-                dim,
-                selection: select(&lowered.sel, &lowered.isel, dim, variable.shape[axis], labels)?,
-                role: roles[axis],
-                size: branch.chunks.get(dim).copied(),
-                times: times.filter(|_| time == Some(axis)),
-                stored_length: variable.chunks[axis].longest(),
-            })
-        };
-        let dims = variable.dims.iter().map(String::as_str);
-        let requests: Vec<_> = dims.enumerate().map(request).collect::<Result<_, _>>()?;
-        let bound = Branch::bind(branch, dataset, &requests)?;
-        let element_bytes = variable.encoding.dtype.bytes() as u64;
-        let tilings = tiling::tile(&requests, branch, element_bytes)?;
-
-        let mut order: Vec<_> = (0..requests.len()).collect();
-        order.sort_by_key(|axis| time != Some(*axis));
-        let mut axes = cut_axes(&requests, &variable.chunks, &tilings, &order);
-        let encoding = encoding_for(&variable.encoding, branch, &tilings);
-        let arrays = output_arrays(&bound.reductions, &encoding);
-        sharding::choose_shards(&mut axes, order[0], &arrays, element_bytes);
-
-        let mut stage = Self {
-            name: name.into(),
-            dims: variable.dims.clone(),
-            selection: Region(axes.iter().map(|axis| axis.selection.clone()).collect()),
-            encoding,
-            absent_chunks: scan.absent_chunks,
-            branches: vec![bound],
-            roles,
-            period_edges: axes[order[0]].tiling.period_edges.take(),
-            output_groups: Vec::new(),
-            ascending: variable.dims.iter().map(|dim| dataset.ascends(dim)).collect(),
-            axes,
-            order,
-            times: times.cloned(),
-            cell_bytes_by_array: arrays.iter().map(OutputArray::cell_bytes).collect(),
-        };
-        stage.check_size()?;
-        stage.output_groups = stage.split_into_output_groups();
-        Ok(stage)
+    /// The length of a shard on each axis, in tiles.
+    pub fn tiles_per_shard(&self) -> Vec<u64> {
+        self.axes.iter().map(|axis| axis.tiles_per_shard).collect()
     }
 
-    /// The stage's only branch.
-    pub fn branch(&self) -> &Branch {
-        &self.branches[0]
+    /// The input chunks of a later stage that reads `output`: its files, along each of its own axes.
+    /// What lies before its first cell is one chunk, which is never read.
+    pub(super) fn files_of(&self, output: usize) -> Vec<AxisChunks> {
+        let (Output { axes, origin, tiles, .. }, layers) =
+            (&self.outputs[output], self.layers_of(output));
+        let files = |&at: &usize| {
+            let (tiles, step) = (&tiles[at], self.axes[at].tiles_per_shard);
+            let lengths = (0..tiles.count()).step_by(step as usize).map(|first| {
+                let stored = tiles.stored_range(&(first..(first + step).min(tiles.count())));
+                stored.end.min(tiles.extent()) - stored.start
+            });
+            AxisChunks::from_lengths(
+                Some(origin[at]).filter(|cells| *cells > 0).into_iter().chain(lengths),
+            )
+        };
+        let of_layers = (layers > 1).then(|| AxisChunks::regular(layers, layers));
+        of_layers.into_iter().chain(axes.iter().map(files)).collect()
     }
 
-    /// Whether a cell may be left without a result by `min_count`, or by a period without time steps.
-    pub fn may_leave_cells_empty(&self) -> bool {
-        self.branch().min_count != MinCount::default()
-            || self.axes.iter().any(|axis| axis.tiling.has_empty_group())
+    /// The numbers in the stage from the first to the last sub-shuffle that writes `cells` of `output`,
+    /// which are given along its own axes.
+    pub(super) fn writers_of(&self, output: usize, cells: &Region) -> Range<u64> {
+        let Output { axes, origin, tiles, .. } = &self.outputs[output];
+        let cells = &cells.0[cells.0.len() - axes.len()..];
+        let number = |pick: fn(&Range<u64>) -> u64| {
+            ravel(self.order.iter().map(|&at| {
+                let own = axes.iter().position(|axis| *axis == at);
+                let tile = own.map_or(0, |own| tiles[at].chunk_at(pick(&cells[own]) - origin[at]));
+                (self.axes[at].slice_of(tile), self.axes[at].slices())
+            }))
+        };
+        number(|cells| cells.start)..number(|cells| cells.end - 1) + 1
+    }
+
+    fn layers_of(&self, output: usize) -> u64 {
+        self.pipeline.outputs()[output].0.layers
     }
 
     /// What the resume hash covers of the stage: which input chunks are read, and how their
     /// elements form tiles, periods and sub-shuffles. It leaves out all that is not selected.
-    pub fn geometry(&self) -> impl Serialize {
+    pub(super) fn geometry(&self) -> impl Serialize {
         (&self.order, self.axes.iter().map(AxisPlan::geometry).collect::<Vec<_>>())
     }
 
-    /// The slowest axis in the numbering of sub-shuffles: time, if the variable has it.
+    /// The slowest axis in the numbering of sub-shuffles: time, if the stage has it.
     pub(super) fn outer_axis(&self) -> usize {
         self.order[0]
     }
@@ -164,33 +105,60 @@ impl Stage {
         self.volume(AxisPlan::slices)
     }
 
+    /// How many chunks of `input` are read, and how many elements they store.
+    pub(super) fn read_of(&self, input: &PipelineInput) -> (u64, u64) {
+        if matches!(self.pipeline.reader, Reader::Stored(_)) {
+            return (self.volume(AxisPlan::inputs_read), self.volume(AxisPlan::length_read));
+        }
+        let along = |own: &InputAxis| {
+            let Some(at) = own.along else { return (1, own.longest_chunk()) };
+            let chunks =
+                self.axes[at].inputs_by_slice().map(|indices| own.chunks_in(own.shifted(&indices)));
+            chunks.fold((0, 0), |(count, len), chunks| {
+                (count + length(&chunks), total([len, length(&own.stored(&chunks))]))
+            })
+        };
+        // Each sub-shuffle reads a broadcast input anew.
+        let is_broadcast = |at: &usize| !input.stage_axes().contains(&Some(*at));
+        let repeats =
+            product((0..self.axes.len()).filter(is_broadcast).map(|at| self.axes[at].slices()));
+        let (counts, lengths): (Vec<_>, Vec<_>) =
+            input.axes.iter().map(along).chain([(repeats, repeats)]).unzip();
+        (product(counts), product(lengths))
+    }
+
     pub(super) fn input_chunks(&self) -> u64 {
-        self.volume(AxisPlan::inputs_read)
+        total(self.pipeline.inputs().iter().map(|input| self.read_of(input).0))
     }
 
     pub(super) fn bytes_read(&self) -> u64 {
-        self.volume(AxisPlan::length_read).saturating_mul(self.encoding.dtype.bytes() as u64)
+        let bytes = |input: &PipelineInput| {
+            self.read_of(input).1.saturating_mul(input.encoding.dtype.bytes() as u64)
+        };
+        total(self.pipeline.inputs().iter().map(bytes))
     }
 
     pub(super) fn result_bytes(&self) -> u64 {
-        let cell_bytes = total(self.cell_bytes_by_array.iter().copied());
-        self.volume(|axis| axis.tiling.result_chunks().extent()).saturating_mul(cell_bytes)
+        total(self.pipeline.outputs().into_iter().map(|(array, grouping)| {
+            self.volume(|axis| axis.result_chunks(grouping).extent())
+                .saturating_mul(array.cell_bytes())
+        }))
     }
 
-    pub(super) fn result_files(&self) -> u64 {
-        let shards = self.volume(|axis| axis.tiling.tiles.count().div_ceil(axis.tiles_per_shard));
-        shards.saturating_mul(self.cell_bytes_by_array.len() as u64)
+    /// The number of files of each output.
+    pub(super) fn shards(&self) -> u64 {
+        self.volume(|axis| axis.tiling.tiles.count().div_ceil(axis.tiles_per_shard))
     }
 
-    /// The output group, the label and the slices of the sub-shuffle with this `number` in the
+    /// The part of its outputs, the label and the slices of the sub-shuffle with this `number` in the
     /// stage.
     pub(super) fn sub_shuffle(&self, number: u64) -> (usize, String, Vec<AxisSlice>) {
         let point = unravel(number, self.order.iter().map(|axis| self.axes[*axis].slices()));
-        let output_group = if self.output_groups.len() > 1 { point[0] as usize } else { 0 };
+        let part = if self.outputs[0].parts.len() > 1 { point[0] as usize } else { 0 };
         let point = in_source_order(point, &self.order);
         let slices: Vec<_> =
             self.axes.iter().zip(point).map(|(axis, slice)| axis.slice(slice)).collect();
-        (output_group, self.label(&slices), slices)
+        (part, self.label(&slices), slices)
     }
 
     /// The number of the first sub-shuffle whose slice is, on every axis, the greatest by
@@ -228,40 +196,13 @@ impl Stage {
         Some(if first == last { first } else { format!("{first}..{last}") })
     }
 
-    fn split_into_output_groups(&self) -> Vec<OutputGroup> {
-        let chunks: Vec<_> = self.axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
-        let chunks_per_shard = |axis: &AxisPlan| axis.tiles_per_shard * axis.tiling.chunks_per_tile;
-        let mut whole = OutputGroup {
-            group: String::new(),
-            region: self.selection.clone(),
-            shape: chunks.iter().map(AxisChunks::extent).collect(),
-            chunks,
-            chunks_per_shard: self.axes.iter().map(chunks_per_shard).collect(),
-            is_coalesced: self.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
-        };
-        let (at, time) = (self.outer_axis(), &self.axes[self.outer_axis()]);
-        let (true, Some(period), Some(times)) =
-            (time.tiling.has_group_per_tile, time.tiling.period, &self.times)
-        else {
-            return vec![whole];
-        };
-        let output_group = |slice| {
-            let indices = time.indices_of(slice);
-            whole.group = times.period_label(period, indices.start);
-            whole.shape[at] = length(&indices);
-            whole.chunks[at] = AxisChunks::from_lengths([length(&indices)]);
-            whole.region.0[at] = indices;
-            whole.clone()
-        };
-        (0..time.slices()).map(output_group).collect()
-    }
-
     /// Refuses a stage that is too large. After this check, no count within a sub-shuffle can
     /// overflow.
-    fn check_size(&self) -> Result<(), InvalidRequest> {
+    pub(super) fn check_size(&self) -> Result<(), InvalidRequest> {
         let limits = [
             (self.volume(AxisPlan::max_tiles), u32::MAX.into(), "tiles in one sub-shuffle"),
             (self.volume(AxisPlan::max_inputs), u32::MAX.into(), "input chunks in one sub-shuffle"),
+            (self.volume(AxisPlan::length_read), MAX_TOTAL_BYTES, "bytes to read"),
             (self.bytes_read(), MAX_TOTAL_BYTES, "bytes to read"),
             (self.result_bytes(), MAX_TOTAL_BYTES, "bytes to write"),
         ];
@@ -281,74 +222,8 @@ impl Stage {
     }
 }
 
-/// The source's encoding, but with `min` and `max` in `float64` if the result needs NaN for an
-/// empty cell. Masked 64-bit integers are times, which use `NaT`. Plain integers have no such value
-/// (journal 042).
-fn encoding_for(source: &Encoding, branch: &LoweredBranch, tilings: &[Tiling]) -> Encoding {
-    let may_have_empty_cells = tilings.iter().any(Tiling::has_empty_group)
-        || matches!(branch.count_rules.min_count, MinCount::AtLeast(2..));
-    let needs_nan = may_have_empty_cells && source.missing.is_empty();
-    let extreme_type = if needs_nan { Dtype::F64 } else { source.extreme_type };
-    Encoding { extreme_type, ..source.clone() }
-}
-
-/// Cuts the axes into slices. Each axis in `order` may use the part of [`MAX_READ_AMPLIFICATION`]
-/// that those before it have left.
-fn cut_axes(
-    requests: &[AxisRequest],
-    inputs: &[AxisChunks],
-    tilings: &[Tiling],
-    order: &[usize],
-) -> Vec<AxisPlan> {
-    let mut amplification_left = MAX_READ_AMPLIFICATION;
-    let cut = |&at: &usize| {
-        let (selection, max_reread_share) =
-            (requests[at].selection.clone(), amplification_left - 1.0);
-        let axis =
-            AxisPlan::cut(selection, inputs[at].clone(), tilings[at].clone(), max_reread_share);
-        amplification_left /= axis.read_amplification();
-        axis
-    };
-    in_source_order(order.iter().map(cut).collect(), order)
-}
-
 /// Rearranges `items`, which are in `order`, by source axis. Only the first is out of place.
-fn in_source_order<T>(mut items: Vec<T>, order: &[usize]) -> Vec<T> {
+pub(super) fn in_source_order<T>(mut items: Vec<T>, order: &[usize]) -> Vec<T> {
     items[..=order[0]].rotate_left(1);
     items
-}
-
-/// The role of each of the `dims` of the variable `name`, whose time axis is `time`.
-fn roles(
-    branch: &LoweredBranch,
-    name: &str,
-    dims: &[String],
-    time: Option<usize>,
-) -> Result<Vec<AxisRole>, InvalidRequest> {
-    let mut roles = vec![AxisRole::Kept; dims.len()];
-    if branch.is_rechunk() {
-        return Ok(roles);
-    }
-    let lacks = |what: &str| {
-        let advice = format!("its dimensions, for --over, are {}", list(dims));
-        InvalidRequest::variable(name, format!("has no {what}"), advice)
-    };
-    for dim in &branch.over {
-        let axis = dims.iter().position(|known| known == dim);
-        roles[axis.ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] = AxisRole::Collapsed;
-    }
-    if branch.over.is_empty() || branch.grouping.is_some() {
-        let time = time.ok_or_else(|| lacks("time dimension"))?;
-        if !branch.over.is_empty() && roles[time] == AxisRole::Kept {
-            let advice = format!("add {} to --over, or leave out --by", dims[time]);
-            return Err(InvalidRequest::option(
-                "--by",
-                "it groups times, but --over keeps them",
-                advice,
-            ));
-        }
-        roles[time] =
-            if branch.grouping.is_some() { AxisRole::Grouped } else { AxisRole::Collapsed };
-    }
-    Ok(roles)
 }

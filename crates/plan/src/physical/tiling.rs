@@ -1,6 +1,6 @@
 //! Cuts the selection of each axis into tiles.
 //!
-//! A kept axis is cut as the branch's `chunks` say. A reduced axis is first cut into *groups*, each
+//! A kept axis is cut as the plan's rechunks say. A reduced axis is first cut into *groups*, each
 //! of which becomes one element of the result. A tile then takes whole groups.
 
 use std::ops::Range;
@@ -9,36 +9,52 @@ use gridshift_grid::{
     AxisChunks, InvalidRequest, Period, Times,
     index::{length, product},
 };
-use gridshift_reduce::Reduction;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSize, Layout, logical::LoweredBranch, sub_shuffle::AxisGroups};
+use crate::{
+    bound::{
+        aggregate::{check_count, period_numbers},
+        graph::AxisRole,
+    },
+    options::ChunkSize,
+    sub_shuffle::AxisGroups,
+};
 
-/// The most tiles or periods on one axis. Planning takes time in proportion to their number.
-const MAX_TILES_PER_AXIS: u64 = 1 << 22;
 /// The most input in a tile whose size the planner chooses. A year of 75 x 75 hourly float32
 /// values, 197 MB, fits.
 pub(super) const MAX_AUTO_TILE_BYTES: u64 = 256_000_000;
 /// The number of cells in a tile whose size the planner chooses: that of the main job.
 const DEFAULT_TILE_CELLS: u64 = 75 * 75;
 
-/// Whether the result keeps an axis, groups it, or reduces it away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AxisRole {
-    /// The result has each selected element of the axis.
-    Kept,
-    /// The result has one element for each period.
-    Grouped,
-    /// The axis is reduced to one value, and the result does not have it.
-    Collapsed,
+/// The most cells in a tile's grouping whose chunks the plan does not ask for, such as the daily
+/// maxima on the way to a yearly quantile. Each takes an accumulator at the tile's owner.
+const MAX_INNER_CELLS: u64 = 1 << 19;
+
+/// What decides the tiles of a stage, beside what is asked of each axis.
+#[allow(clippy::struct_excessive_bools, reason = "they are independent")]
+pub(super) struct TileRules {
+    /// Whether the stage has a branch.
+    pub reduces: bool,
+    /// Whether a branch needs all of a cell's values in one place.
+    pub keeps_values: bool,
+    /// Whether unequal periods may be stored on a rectilinear grid.
+    pub is_rectilinear: bool,
+    /// Whether unequal periods may be stored in a Zarr group each.
+    pub may_split: bool,
+    /// The size of one shuffled element.
+    pub element_bytes: u64,
 }
 
-/// What a branch asks of one axis.
+/// What a stage asks of one axis.
 pub(super) struct AxisRequest<'a> {
     pub dim: &'a str,
     pub selection: Range<u64>,
     pub role: AxisRole,
+    /// The longest period by which the stage groups its time axis.
+    pub by: Option<Period>,
     pub size: Option<ChunkSize>,
+    /// The length of a tile in those periods, if it is asked for in place of `size`.
+    pub groups_per_tile: Option<u64>,
     /// The dates of the axis, if it is the time axis and has them.
     pub times: Option<&'a Times>,
     /// The length of the longest input chunk, which tiles keep unless `size` says otherwise.
@@ -61,45 +77,49 @@ pub(super) struct Tiling {
     pub chunks_per_tile: u64,
 }
 
-/// The tiles of all axes of a variable whose elements take `element_bytes`.
+/// The tiles of all axes of a stage. Given the tiling of the `time` axis, `inner_groups` returns the
+/// most groups along it in a tile, if the stage has groupings whose chunks nobody asked for.
 pub(super) fn tile(
     requests: &[AxisRequest],
-    branch: &LoweredBranch,
-    element_bytes: u64,
+    rules: &TileRules,
+    time: usize,
+    inner_groups: impl FnOnce(&Tiling) -> Option<u64>,
 ) -> Result<Vec<Tiling>, InvalidRequest> {
     let mut tilings: Vec<_> =
-        requests.iter().map(|axis_request| axis_request.tile(branch)).collect::<Result<_, _>>()?;
-    if !branch.is_rechunk() {
-        shrink_for_reduction(requests, &mut tilings, &branch.reduce, element_bytes);
-        lengthen_series(requests, &mut tilings, element_bytes);
+        requests.iter().map(|request| request.tile(rules)).collect::<Result<_, _>>()?;
+    if rules.reduces {
+        let inner_cells =
+            inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
+        shrink_for_reduction(requests, &mut tilings, rules, inner_cells.max(1));
+        lengthen_series(requests, &mut tilings, rules.element_bytes);
     }
-    for (axis_request, tiling) in requests.iter().zip(&tilings) {
-        axis_request.check_count("tiles", tiling.tiles.count())?;
+    for (request, tiling) in requests.iter().zip(&tilings) {
+        check_count(request.dim, "tiles", tiling.tiles.count())?;
     }
     Ok(tilings)
 }
 
 /// Cuts large tiles to about 75 x 75 cells, along the axes for which the request gives no length.
-/// Otherwise a year of the whole globe would be one tile, with one owner.
+/// Otherwise a year of the whole globe would be one tile, with one owner. No such tile gets more
+/// than `cell_limit` cells.
 fn shrink_for_reduction(
     requests: &[AxisRequest],
     tilings: &mut [Tiling],
-    reduce: &[Reduction],
-    element_bytes: u64,
+    rules: &TileRules,
+    cell_limit: u64,
 ) {
     let volume = |axes: &[usize]| product(axes.iter().map(|axis| tilings[*axis].tiles.longest()));
     let (free, fixed): (Vec<_>, Vec<_>) = (0..requests.len())
         .partition(|axis| requests[*axis].role == AxisRole::Kept && requests[*axis].size.is_none());
-    let max_cells = MAX_AUTO_TILE_BYTES / element_bytes / volume(&fixed);
+    let max_cells = (MAX_AUTO_TILE_BYTES / rules.element_bytes / volume(&fixed)).min(cell_limit);
     if volume(&free) <= max_cells {
         return;
     }
     // A quantile needs all of a cell's values in one place, so its tiles may have to be smaller
     // still. The other reductions keep only an accumulator for each cell.
-    let keeps_values = reduce.iter().any(|op| op.spec().is_order_statistic());
-    // The last two axes come first, so that a piece is made of long rows.
     let mut cells =
-        if keeps_values { max_cells.clamp(1, DEFAULT_TILE_CELLS) } else { DEFAULT_TILE_CELLS };
+        DEFAULT_TILE_CELLS.min(if rules.keeps_values { max_cells.max(1) } else { cell_limit });
+    // The last two axes come first, so that a piece is made of long rows.
     for pair in free.rchunks(2) {
         let mut pair = pair.to_vec();
         pair.sort_by_key(|axis| tilings[*axis].tiles.longest());
@@ -136,11 +156,11 @@ fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_byt
 }
 
 impl AxisRequest<'_> {
-    fn tile(&self, branch: &LoweredBranch) -> Result<Tiling, InvalidRequest> {
+    fn tile(&self, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
         let len = length(&self.selection);
-        match (self.role, &branch.grouping, self.size) {
-            (AxisRole::Grouped, Some(by), _) => self.grouped(by.period),
-            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, branch),
+        match (self.role, self.by, self.size) {
+            (AxisRole::Grouped, Some(by), _) => self.grouped(by),
+            (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, rules),
             (AxisRole::Kept, _, size) => {
                 let step = match size {
                     None => self.stored_length,
@@ -157,17 +177,14 @@ impl AxisRequest<'_> {
     }
 
     /// A tile for each period that holds any times.
-    fn in_periods(&self, period: Period, branch: &LoweredBranch) -> Result<Tiling, InvalidRequest> {
+    fn in_periods(&self, period: Period, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
         let (times, numbers) = self.periods(period)?;
         let periods = times.split(period, numbers, &self.selection);
         let unequal = AxisChunks::from_lengths(periods.lengths().filter(|len| *len > 0));
         let regular = AxisChunks::regular(unequal.extent(), unequal.longest());
-        // Periods are regular if only the last is shorter, as a selection's last day may be.
-        let is_regular = regular.count() == unequal.count()
-            && (0..regular.count())
-                .all(|tile| regular.range(tile).start == unequal.range(tile).start);
-        let has_group_per_tile = !is_regular && branch.layout == Layout::Groups;
-        if has_group_per_tile && !branch.is_rechunk() {
+        let is_regular = regular_if_possible(unequal.clone()) == regular;
+        let has_group_per_tile = !is_regular && !rules.is_rectilinear;
+        if has_group_per_tile && !rules.may_split {
             // Only a rechunk is split into groups. Here chunks are as long as the longest period.
             return Ok(Tiling::kept(regular));
         }
@@ -183,7 +200,7 @@ impl AxisRequest<'_> {
         let (times, numbers) = self.periods(by)?;
         let extents = times.split(by, numbers.clone(), &self.selection);
         let per_tile = match self.size {
-            None => 1,
+            None => self.groups_per_tile.unwrap_or(1),
             Some(ChunkSize::All) => extents.count(),
             Some(ChunkSize::Length(step)) => max_whole_groups(&extents, step),
             Some(ChunkSize::Period(outer)) => {
@@ -200,34 +217,18 @@ impl AxisRequest<'_> {
     }
 
     fn periods(&self, period: Period) -> Result<(&Times, Range<i64>), InvalidRequest> {
-        let dim = self.dim;
-        let refuse = |problem, advice| {
-            let option = match self.role {
-                AxisRole::Grouped => format!("--by {period}"),
-                _ => format!("--chunks {dim}={period}"),
-            };
-            InvalidRequest::option(option, format!("`{dim}` {problem}"), advice)
-        };
-        let times = self.times.ok_or_else(|| {
-            refuse("is not a time axis with CF dates", "give a length in --chunks, and no --by")
-        })?;
-        let numbers = times.periods(period, &self.selection).ok_or_else(|| {
-            refuse("has times that go backwards", "select a stretch in which they ascend")
-        })?;
-        self.check_count("periods", numbers.start.abs_diff(numbers.end))?;
-        Ok((times, numbers))
+        let option = format!("--chunks {}={period}", self.dim);
+        period_numbers(&option, self.dim, self.times, period, &self.selection)
     }
+}
 
-    fn check_count(&self, what: &str, count: u64) -> Result<(), InvalidRequest> {
-        if count <= MAX_TILES_PER_AXIS {
-            return Ok(());
-        }
-        let problem = format!(
-            "`{}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}",
-            self.dim
-        );
-        Err(InvalidRequest::option("--chunks", problem, "make them longer, or select less"))
-    }
+/// `chunks` as a regular grid if only the last is shorter, as a selection's last day may be.
+fn regular_if_possible(chunks: AxisChunks) -> AxisChunks {
+    let regular = AxisChunks::regular(chunks.extent(), chunks.longest());
+    let is_regular = regular.count() == chunks.count()
+        && (0..regular.count())
+            .all(|chunk| regular.range(chunk).start == chunks.range(chunk).start);
+    if is_regular { regular } else { chunks }
 }
 
 /// The most groups that lie wholly within any one chunk of `step`.
@@ -241,9 +242,19 @@ fn max_whole_groups(groups: &AxisChunks, step: u64) -> u64 {
 }
 
 impl Tiling {
-    /// Whether the axis is reduced by periods, one of which has no time step.
-    pub fn has_empty_group(&self) -> bool {
-        self.groups.as_ref().is_some_and(|groups| groups.extents.lengths().any(|len| len == 0))
+    /// How many of the periods with these `starts` lie in each tile. They must be no longer than the
+    /// tiling's own. The result is a regular grid if only the last tile has fewer.
+    pub fn periods_in_tiles(&self, starts: &[i64]) -> AxisChunks {
+        let count = starts.len() as u64;
+        let (Some(edges), Some(groups)) = (&self.period_edges, &self.groups) else {
+            return AxisChunks::regular(count, count);
+        };
+        let before =
+            |group: u64| starts.partition_point(|start| *start < edges[group as usize]) as u64;
+        let lengths = (0..self.tiles.count()).map(|tile| groups.of_tiles(tile..tile + 1));
+        regular_if_possible(AxisChunks::from_lengths(
+            lengths.map(|held| before(held.end) - before(held.start)),
+        ))
     }
 
     fn kept(tiles: AxisChunks) -> Self {
@@ -276,6 +287,13 @@ impl Tiling {
             self.tiles = AxisChunks::regular(self.tiles.extent(), self.tiles.longest() * tiles);
         }
         self.chunks_per_tile = tiles;
+    }
+
+    /// The result's cells in each tile.
+    pub fn cells(&self) -> AxisChunks {
+        let of_groups =
+            |groups: &AxisGroups| AxisChunks::regular(groups.extents.count(), groups.per_tile);
+        self.groups.as_ref().map_or_else(|| self.tiles.clone(), of_groups)
     }
 
     /// The result's chunks along this axis, as if all its Zarr groups were one array.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use gridshift_grid::{AxisChunks, index::length};
 use serde::{Deserialize, Serialize};
 
+use super::time_grouping::TimeGrouping;
+
 /// Consecutive whole tiles on one axis, and the input chunks that they overlap. Both are numbered
 /// from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub(crate) struct AxisSlice {
     pub tiles: AxisChunks,
     /// The groups of a reduced axis. `None` if the axis is kept.
     pub groups: Option<AxisGroups>,
+    /// The stage's groupings, if it has several and this is its time axis. `groups` has the longest.
+    pub groupings: Vec<TimeGrouping>,
     /// The length of a shard on this axis, in tiles.
     pub tiles_per_shard: u64,
     /// The number of the first shard on the result array's axis.

@@ -2,6 +2,7 @@
 
 mod axis_slice;
 mod cells;
+mod time_grouping;
 
 use std::ops::Range;
 
@@ -12,8 +13,11 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-pub(crate) use self::axis_slice::{AxisGroups, AxisSlice};
 pub use self::cells::CommonCells;
+pub(crate) use self::{
+    axis_slice::{AxisGroups, AxisSlice},
+    time_grouping::TimeGrouping,
+};
 
 /// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
 /// it a partial rechunk. It is complete without its plan, and small enough to send to every node.
@@ -26,8 +30,8 @@ pub struct SubShuffle {
     pub index: u64,
     /// The index of its stage in the plan.
     pub stage: usize,
-    /// The index of its output group in its stage.
-    pub output_group: usize,
+    /// The index of the part of its stage's outputs that it writes.
+    pub part: usize,
     /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,
     /// The slice of each source axis.
@@ -69,16 +73,25 @@ impl SubShuffle {
                 add(&[slice.tile(tile).end, slice.chunk_length(tile)]);
                 add(&slice.group_lengths(tile).unwrap_or_default());
             }
+            for TimeGrouping { reduces_cells, first: _, extents, in_tiles } in &slice.groupings {
+                add(&[u64::from(*reduces_cells)]);
+                add(&extents.lengths().collect::<Vec<_>>());
+                add(&in_tiles.lengths().collect::<Vec<_>>());
+            }
         }
         hash.digest128()
     }
 
-    /// The indices and the extents of its input chunks.
+    /// The extents of its input chunks.
     pub fn input_grid(&self) -> impl Serialize {
-        let slices = self.slices.iter();
-        slices
-            .map(|slice| (slice.first_input, slice.input_origin, &slice.inputs))
-            .collect::<Vec<_>>()
+        self.slices.iter().map(|slice| (slice.input_origin, &slice.inputs)).collect::<Vec<_>>()
+    }
+
+    /// The elements that its input chunks store, selected or not.
+    pub fn input_region(&self) -> Region {
+        let stored =
+            |slice: &AxisSlice| slice.input_origin..slice.input(slice.inputs.count() - 1).end;
+        Region(self.slices.iter().map(stored).collect())
     }
 
     /// The number of input chunks.
@@ -103,11 +116,27 @@ impl SubShuffle {
     /// The tile with this number.
     pub fn tile(&self, tile: u32) -> Tile {
         let point = self.tile_point(tile);
-        Tile::new(
+        let tile = Tile::new(
             Region(self.along(&point, AxisSlice::tile).collect()),
             self.along(&point, AxisSlice::group_lengths).collect(),
             self.along(&point, AxisSlice::chunk_length).collect(),
-        )
+        );
+        self.with_groupings(tile, |grouping, tile, axis| grouping.apply(tile, axis, point[axis]))
+    }
+
+    /// `tile`, or if the stage has several groupings, what `apply` makes of it for each.
+    fn with_groupings(
+        &self,
+        tile: Tile,
+        apply: impl Fn(&TimeGrouping, &Tile, usize) -> Tile,
+    ) -> Tile {
+        let Some(axis) = self.slices.iter().position(|slice| !slice.groupings.is_empty()) else {
+            return tile;
+        };
+        let mut groupings =
+            self.slices[axis].groupings.iter().map(|grouping| apply(grouping, &tile, axis));
+        let first = groupings.next().expect("the axis has groupings");
+        Tile { further: groupings.collect(), ..first }
     }
 
     /// The number of shards.
@@ -184,11 +213,12 @@ impl SubShuffle {
                 |groups| start..start + groups.iter().sum::<u64>(),
             )
         };
-        Tile::new(
+        let tile = Tile::new(
             Region(self.slices.iter().zip(&groups).map(indices).collect()),
             groups,
             self.slices.iter().map(|slice| slice.chunk_length(slice.longest_tile())).collect(),
-        )
+        );
+        self.with_groupings(tile, TimeGrouping::apply_to_largest)
     }
 
     fn volume(&self, measure: impl Fn(&AxisSlice) -> u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use gridshift_grid::{Labels, RawTimes, Times};
 
-use crate::sources::{labelled, plan, source, times};
+use crate::sources::{labelled, period_edges, plan, source, times};
 
 fn rows<const N: usize>(table: &str) -> impl Iterator<Item = [&str; N]> {
     assert!(table.lines().count() > 100);
@@ -23,7 +23,7 @@ fn dates_and_month_starts_are_those_of_cftime() {
 
         let dataset = labelled(source(&[("time", 1, 1)]), "time", Labels::Times(times));
         let plan = plan(&dataset, "--by month --reduce sum").unwrap();
-        let start = plan.stages()[0].period_edges.as_ref().unwrap()[0];
+        let start = period_edges(&plan)[0];
         assert_eq!(start.to_string(), month, "{row:?}");
     }
 }

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_grid::{AxisChunks, Dataset, Region};
+use gridshift_grid::{AxisChunks, Dataset, Period, Region};
 use gridshift_plan::{AxisRole, PhysicalPlan, SubShuffle};
-use gridshift_reduce::output_arrays;
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use crate::sources::{labelled, plan, points, source, times};
@@ -102,14 +101,11 @@ fn check_result_grid(plan: &PhysicalPlan) {
     let variable = &plan.stages()[0];
     let (mut written, mut files) = (BTreeSet::new(), BTreeSet::new());
     for sub in sub_shuffles(plan) {
-        let part = &variable.output_groups[sub.output_group];
+        let part = &variable.outputs[0].parts[sub.part];
         assert_eq!(part.region.intersect(&sub.region()), Some(sub.region()));
         for number in 0..sub.shards() {
             let shard = sub.shard(number);
-            assert!(
-                files.insert((sub.output_group, shard.index.clone())),
-                "a shard has two writers"
-            );
+            assert!(files.insert((sub.part, shard.index.clone())), "a shard has two writers");
             for (tile, place) in shard.tiles {
                 assert_eq!(sub.shard_of(tile), number);
                 let (tile, mut chunk) = (sub.tile(tile), Vec::new());
@@ -129,16 +125,16 @@ fn check_result_grid(plan: &PhysicalPlan) {
                         ),
                     }
                 }
-                assert!(written.insert((sub.output_group, chunk)));
+                assert!(written.insert((sub.part, chunk)));
             }
         }
     }
-    let chunks = variable
-        .output_groups
+    let chunks = variable.outputs[0]
+        .parts
         .iter()
         .map(|part| part.chunks.iter().map(AxisChunks::count).product::<u64>());
     assert_eq!(written.len() as u64, chunks.sum::<u64>());
-    let fields = output_arrays(&variable.branch().reductions, &variable.encoding);
+    let fields = variable.pipeline.outputs();
     assert_eq!(plan.result_files(), (files.len() * fields.len()) as u64);
 }
 
@@ -184,7 +180,7 @@ proptest! {
         let once: u64 = stored.values().sum();
         let is_uncut = components(tiles).iter().all(|members| members.len() == 1);
         prop_assert_eq!(is_uncut, plan.bytes_read() == once);
-        if plan.stages()[0].output_groups.len() == 1 {
+        if plan.stages()[0].outputs[0].parts.len() == 1 {
             prop_assert!(plan.bytes_read() * 100 <= once * 105);
         }
     }
@@ -208,7 +204,7 @@ proptest! {
     ) {
         let dataset = source(&[("time", 900, 1), ("y", rows + skip, stored), ("x", 55, 55)]);
         let plan = plan(&dataset, &format!("--isel y={skip}: --chunks time=all,y=1,x=1 {reduce}")).unwrap();
-        let part = &plan.stages()[0].output_groups[0];
+        let part = &plan.stages()[0].outputs[0].parts[0];
         prop_assert!(part.is_coalesced && part.chunks[1..].iter().all(|cuts| cuts.step() == Some(1)));
         let (mut files, mut elements) = (BTreeSet::new(), 0);
         for sub in sub_shuffles(&plan) {
@@ -233,7 +229,7 @@ proptest! {
         let Some(axis) = variable.roles.iter().position(|role| *role == AxisRole::Grouped) else {
             return Ok(());
         };
-        let period = plan.canonical_flags().by.unwrap().period;
+        let period = *Period::ALL.iter().find(|period| plan.history().contains(&format!("--by time={period}"))).unwrap();
         let name = |index| dataset.times("time").unwrap().period_label(period, index);
         for sub in sub_shuffles(&plan) {
             for tile in (0..sub.tiles()).map(|tile| sub.tile(tile)) {

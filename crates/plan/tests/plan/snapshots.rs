@@ -3,12 +3,12 @@
 use gridshift_grid::{AxisChunks, Dataset};
 use gridshift_plan::PhysicalPlan;
 
-use crate::sources::{archive, labelled, plan, source, times};
+use crate::sources::{archive, labelled, period_edges, plan, source, times};
 
 const MAIN_JOB: &str = "--chunks time=year,lat=75,lon=75 --by year --reduce quantile:0.9";
 
 fn summary(plan: &PhysicalPlan) -> String {
-    let (first, parts) = (plan.sub_shuffle(0), &plan.stages()[0].output_groups);
+    let (first, parts) = (plan.sub_shuffle(0), &plan.stages()[0].outputs[0].parts);
     let chunk: Vec<_> = parts[0].chunks.iter().map(AxisChunks::longest).collect();
     format!(
         "{} sub-shuffles read {}; `{}` has {} tiles of {:?} in {} shards; {} x {:?} in {chunk:?} x {:?}",
@@ -102,9 +102,9 @@ fn unequal_years_follow_the_layout() {
     let archive = archive(1);
     let parts = |options: &str| {
         let plan = plan(&archive, &format!("--chunks time=year {options}")).unwrap();
-        let parts = plan.stages()[0].output_groups.iter();
+        let parts = plan.stages()[0].outputs[0].parts.iter();
         let shown = parts.map(|part| {
-            format!("{}{:?}", part.group, part.chunks[0].lengths().collect::<Vec<_>>())
+            format!("{}{:?}", part.period, part.chunks[0].lengths().collect::<Vec<_>>())
         });
         shown.collect::<Vec<_>>().join(" ")
     };
@@ -134,7 +134,7 @@ fn periods_without_times_are_tiles_without_inputs() {
         times([5, 65], "days since 2000-1-1", "360_day"),
     );
     let plan = plan(&dataset, "--by month --reduce mean").unwrap();
-    assert_eq!(plan.stages()[0].period_edges, Some(vec![10_800, 10_830, 10_860, 10_890]));
+    assert_eq!(period_edges(&plan), [10_800, 10_830, 10_860, 10_890]);
     let first = plan.sub_shuffle(0);
     assert_eq!((first.tile(1).groups, first.inputs_of(1).count()), (vec![Some(vec![0])], 0));
 }

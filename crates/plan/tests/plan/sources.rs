@@ -5,7 +5,7 @@ use std::ops::Range;
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times, Variable,
 };
-use gridshift_plan::{PhysicalPlan, RequestFlags};
+use gridshift_plan::{PhysicalPlan, RequestFlags, ResultLabels};
 
 /// Hours from 1980 to 2024.
 const HOURS: u64 = 394_488;
@@ -50,8 +50,8 @@ pub fn request(options: &str) -> Result<RequestFlags, InvalidRequest> {
             "--by" => request.by = Some(value.parse()?),
             "--over" => request.over = items.map(String::from).collect(),
             "--method" => request.method = value.parse()?,
-            "--ddof" => request.count_rules.ddof = value.parse().unwrap(),
-            "--min-count" => request.count_rules.min_count = value.parse()?,
+            "--ddof" => request.ddof = value.parse().unwrap(),
+            "--min-count" => request.min_count = value.parse()?,
             "--absent-chunks" => request.absent_chunks = value.parse()?,
             "--layout" => request.layout = value.parse()?,
             "--codec" => request.codec = value.parse()?,
@@ -71,4 +71,12 @@ pub fn points(ranges: &[Range<u64>]) -> Vec<Vec<u64>> {
         let extend = |point: Vec<u64>| range.clone().map(move |at| [&point[..], &[at]].concat());
         points.into_iter().flat_map(extend).collect()
     })
+}
+
+/// The edges of the periods along `time` in the root of the result.
+pub fn period_edges(plan: &PhysicalPlan) -> &[i64] {
+    let ResultLabels::Periods(edges) = &plan.groups()[""]["time"] else {
+        panic!("time is not grouped")
+    };
+    edges
 }

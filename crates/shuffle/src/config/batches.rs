@@ -158,7 +158,7 @@ impl Batches {
         let Some(placement) = &attempt.local_cache else {
             return Self::in_order(order, batching);
         };
-        let array = ArrayKey::new(&task.source.identity());
+        let array = ArrayKey::new(&task.arrays[0].identity());
         let inputs = (0..task.sub_shuffle.inputs()).map(|input| task.sub_shuffle.input(input));
         let home_of_input = placement.homes(inputs.map(|input| array.chunk(&input)));
         // Other exchanges keep neighbours together, because a batch then overlaps few tiles and cells.

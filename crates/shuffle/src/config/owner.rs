@@ -1,6 +1,5 @@
 //! The memory that an owner needs, and whether it compacts its tiles.
 
-use gridshift_reduce::output_arrays;
 use gridshift_runtime::size_class;
 use serde::{Deserialize, Serialize};
 
@@ -128,8 +127,10 @@ fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u
         return StreamMemory::min(task, largest, tile.streaming_bytes)
             .reservation_bytes(optional_bytes);
     }
-    let (fields, shard_tiles) =
-        (output_arrays(&task.reduce, &task.encoding), task.sub_shuffle.shard(0).tiles.len());
+    let (fields, shard_tiles) = (
+        task.pipeline.outputs().into_iter().map(|(array, _)| array).collect::<Vec<_>>(),
+        task.sub_shuffle.shard(0).tiles.len(),
+    );
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
     let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);

@@ -98,7 +98,7 @@ pub(super) struct Flow<'a> {
 
 impl<'a> Sizer<'a> {
     pub fn new(task: &'a Task, source: &'a dyn Source, gang: Gang) -> Self {
-        let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.encoding.dtype.bytes() as u64);
+        let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.pipeline.element_bytes());
         let tile_inputs =
             (0..sub_shuffle.tiles()).map(|tile| sub_shuffle.input_box(tile).elements());
         let (largest_tile, max_tile_inputs) =

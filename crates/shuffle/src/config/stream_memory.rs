@@ -81,7 +81,7 @@ impl StreamMemory {
     pub fn ideal(task: &Task, tile: &Tile, streaming_bytes: u64, longest_range: u64) -> Self {
         // Lengths are rounded so that one tile's buffers fit the next.
         let min = Self::min(task, tile, size_class(streaming_bytes));
-        let range_bytes = longest_range * task.encoding.dtype.bytes() as u64;
+        let range_bytes = longest_range * task.pipeline.element_bytes();
         let band_bytes = (RANGES_PER_BAND * range_bytes).next_power_of_two();
         Self {
             band_bytes: band_bytes.max(min.band_bytes).min(min.whole_band_bytes()),
@@ -107,5 +107,5 @@ impl StreamMemory {
 }
 
 fn chunk_bytes(task: &Task, tile: &Tile) -> u64 {
-    tile.chunk_shape.iter().product::<u64>() * task.encoding.dtype.bytes() as u64
+    tile.chunk_shape.iter().product::<u64>() * task.pipeline.element_bytes()
 }

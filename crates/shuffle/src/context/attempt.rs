@@ -71,7 +71,7 @@ impl AttemptContext {
 
     /// The size of one stored element of the input.
     pub fn element_bytes(&self) -> u64 {
-        self.attempt.task.encoding.dtype.bytes() as u64
+        self.attempt.task.pipeline.element_bytes()
     }
 
     pub fn sizing(&self) -> &Sizing {

@@ -87,7 +87,7 @@ impl WorkerContext {
         task: &Task,
         since: RecentSince,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        self.sources.source(&task.source, task.absent_chunks, since)
+        task.open(|array, absent| self.sources.source(array, absent, since))
     }
 
     /// A timer for this node's part in `attempt`, which a timeline shows as `label`.

@@ -324,8 +324,10 @@ impl LeaderDriver {
     }
 
     async fn check_source(&self) -> Result<(), Outcome> {
-        let array = &self.attempt.task.source;
-        source_check::check(&self.worker, self.scope.host(), array).await
+        for array in &self.attempt.task.arrays {
+            source_check::check(&self.worker, self.scope.host(), array).await?;
+        }
+        Ok(())
     }
 
     /// Waits for the state machine's next action. Returns `None` when reading has ended, and the

@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use gridshift_reduce::{BandedFinish, OutputArray, output_arrays};
+use gridshift_reduce::{BandedFinish, OutputArray};
 use gridshift_runtime::{Buffer, Reservation, SubPool};
 use gridshift_storage::Destination;
 use tokio::sync::Semaphore;
@@ -46,7 +46,7 @@ impl OwnerContext {
         let (task, sizing, capacity) = (&attempt.task, &attempt.sizing, budgets.capacity);
         let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         Ok(Self {
-            fields: output_arrays(&task.reduce, &task.encoding),
+            fields: task.pipeline.outputs().into_iter().map(|(array, _)| array).collect(),
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
                 .copying_within(worker.copy_budget.clone()),
             memory: OwnerMemory {

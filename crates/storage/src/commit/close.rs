@@ -70,6 +70,26 @@ impl Destination {
         }
     }
 
+    /// Removes the files that only later stages read. Every sub-shuffle must have a manifest under
+    /// `claim`, so that no job will read them again.
+    pub async fn remove_intermediates(&self, claim: Claim) -> Result<()> {
+        self.check_claim(claim.id).await?;
+        self.client.remove_tree(&layout::intermediates()).await
+    }
+
+    /// The manifest of `sub_shuffle`, which the job of `claim` or an earlier one has committed.
+    pub async fn manifest(&self, claim: Claim, sub_shuffle: u64) -> Result<Manifest> {
+        let newest = SlotId::new(claim, sub_shuffle);
+        for generation in (0..=claim.generation).rev() {
+            let content = self.read_slot(SlotId { generation, ..newest }, &claim.limits).await?;
+            if let Some(committed) = content.committed() {
+                return Ok(*committed.manifest);
+            }
+        }
+        self.check_claim(claim.id).await?;
+        Err(self.client.damaged(&newest.record(), "it was removed while a job ran"))
+    }
+
     /// The manifests committed so far, in order, published or not. Writes nothing. It trusts DEST's
     /// own record of their size and number, so only clients may call it, and nodes must not.
     pub async fn manifests(&self) -> Result<Vec<Manifest>> {
@@ -202,7 +222,11 @@ impl Destination {
         let (bookkeeping, metadata) = (layout::bookkeeping(), layout::metadata_staging(id));
         let staging = layout::staging(id);
         let other_claim = |child| match child {
-            ListedChild::Folder(home) if home != layout::home(id) => Some(home),
+            ListedChild::Folder(home)
+                if home != layout::home(id) && home != layout::intermediates() =>
+            {
+                Some(home)
+            }
             _ => None,
         };
         let (others, (), ()) = try_join!(

@@ -86,6 +86,8 @@ impl Destination {
         let problem = match self.client.durable_len(key).await? {
             Some(len) if len == file.len => return Ok(()),
             Some(len) => format!("it has {len} bytes, and {} were committed", file.len),
+            // If a stage still needs the file, its readers report it.
+            None if file.is_intermediate() => return Ok(()),
             None => "it was committed, and has been lost since".to_owned(),
         };
         Err(self.client.damaged(key, problem))

@@ -187,10 +187,12 @@ impl Destination {
             Err(Error::DamagedResult { .. }) => None,
             content => content?.committed(),
         };
-        let Some(manifest) = committed.map(|committed| committed.manifest) else {
+        let Some(mut manifest) = committed.map(|committed| committed.manifest) else {
             let problem = Problem { key: slot.record().to_string(), kind: ProblemKind::Damaged };
             return Ok(ManifestCheck { problems: vec![problem], ..ManifestCheck::default() });
         };
+        // The stages that read an intermediate file have compared its checksum.
+        manifest.files.retain(|file| !file.is_intermediate());
         let problems = each(&manifest.files, concurrency, |file| async {
             let kind = self.verify_file(slot, file, deep).await?;
             Ok(kind.map(|kind| Problem { key: file.key.clone(), kind }))

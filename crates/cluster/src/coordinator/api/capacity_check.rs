@@ -40,9 +40,9 @@ async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) ->
             None => sleep(context.timeouts.coordinator_poll_interval()).await,
         }
     };
-    let (plan, tuning) = (plan.clone(), context.tuning);
+    let (plan, tuning, scope) = (plan.clone(), context.tuning, context.scope.clone());
     let check = move || {
-        let fits = |node| plan.estimate(nodes.len(), node, tuning).map(drop);
+        let fits = |node| plan.estimate(scope.host().stores(), nodes.len(), node, tuning).map(drop);
         largest_nodes(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
     };
     context.scope.blocking(check).await.map_err(|error| match error {

@@ -179,6 +179,10 @@ impl SubmissionPipeline {
             Arc::new(JobPlan::decode(&plan, self.context.scope.host().stores())?),
             format!("{hash:032x}"),
         );
+        if submission.sink && plan.physical.has_intermediates() {
+            let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
+            return Err(Error::Refused(problem.into()));
+        }
         let user = match &caller {
             Caller::User(user) => user.clone(),
             Caller::Operator => submission.user.clone().unwrap_or_else(|| OPERATOR.to_owned()),

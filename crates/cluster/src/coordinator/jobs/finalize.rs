@@ -49,6 +49,9 @@ impl Finalizer {
         // A new snapshot, since the job's clock has run on.
         let Some(job) = self.snapshot(id) else { return };
         let reason = reason.after_fence(&fence, job.is_complete(&fence.manifests));
+        if reason.state == JobState::Committed {
+            self.remove_intermediates(&job).await;
+        }
         let job = self.add_manifests(job, fence).await;
         let status = job.final_status(Instant::now(), &reason);
         (self.on_job_end)(&job.output());
@@ -56,6 +59,18 @@ impl Finalizer {
         let _no_save = job.save_lock().lock_owned().await;
         self.record_ending(status).await;
         self.context.scheduler.update(|it, _| it.on_finalized(id));
+    }
+
+    /// Removes what only the stages of `job` read. Its result is complete, and a failure here does
+    /// not change that: the next run of the request tries again.
+    async fn remove_intermediates(&self, job: &Job) {
+        let record = job.record();
+        if let Some(claim) = record.claim.filter(|_| job.plan().physical.has_intermediates())
+            && let Ok(dest) = self.context.destination(&record.submission.dest)
+            && let Err(error) = dest.remove_intermediates(claim).await
+        {
+            tracing::warn!(%error, "intermediate results are left in DEST");
+        }
     }
 
     fn snapshot(&self, id: JobId) -> Option<Job> {
@@ -82,9 +97,12 @@ impl Finalizer {
     /// it runs on a compute thread.
     async fn add_chunk_time(&self, job: &Job, error: String) -> String {
         let Some(attempt) = job.failed_attempt().cloned() else { return error };
-        let plan = job.plan().clone();
+        let (plan, scope) = (job.plan().clone(), self.context.scope.clone());
         let add = move || {
-            panics::catch(|| plan.add_chunk_time(&attempt.task, error.clone())).unwrap_or(error)
+            panics::catch(|| {
+                plan.add_chunk_time(scope.host().stores(), &attempt.task, error.clone())
+            })
+            .unwrap_or(error)
         };
         self.context.scope.blocking(add).await
     }

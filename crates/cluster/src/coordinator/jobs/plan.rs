@@ -1,13 +1,15 @@
 //! A request that is bound to its source: where a job's sub-shuffles and its estimate come from.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::OnceLock};
 
-use gridshift_formats::{Catalog, ResultEncoder, Source, SourceArray, open_catalog};
+use gridshift_formats::{Catalog, IntermediateArray, ResultEncoder, SourceArray, open_catalog};
 use gridshift_local_cache::{ArrayKey, ChunkKey};
-use gridshift_plan::{Explain, LogicalPlan, PhysicalPlan, Stage, SubShuffle};
+use gridshift_plan::{
+    Explain, LogicalPlan, Origin, PhysicalPlan, PipelineInput, Reader, Stage, SubShuffle,
+};
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
-use gridshift_storage::{Location, StoreProvider};
+use gridshift_storage::{Claim, Location, StoreProvider};
 use gridshift_tuning::Tuning;
 use serde::Serialize;
 
@@ -28,15 +30,19 @@ const SUB_SHUFFLE_BYTES: u64 = 64;
 const DECODED_SIZE_FACTOR: u64 = 4;
 
 /// What an encoded plan holds, after the version of its format.
-pub(crate) type StoredPlan = (PhysicalPlan, Vec<SourceArray>);
+pub(crate) type StoredPlan = (PhysicalPlan, Vec<StageArrays>);
+
+/// The array of each input of a stage that lies in the source.
+type StageArrays = Vec<Option<SourceArray>>;
 
 /// A job's plan and its source arrays. Nothing in it grows with the number of chunks.
 pub(crate) struct JobPlan {
     pub physical: PhysicalPlan,
     /// An upper bound on the coordinator's memory for a job with this plan.
     pub memory_bytes: u64,
-    /// The array that each stage reads.
-    arrays: Vec<(SourceArray, Arc<dyn Source>)>,
+    arrays: Vec<StageArrays>,
+    /// Where its intermediate outputs lie, once the job has claimed its DEST.
+    claimed: OnceLock<(Location, Claim)>,
 }
 
 impl JobPlan {
@@ -56,34 +62,45 @@ impl JobPlan {
         plan: PhysicalPlan,
         stores: &dyn StoreProvider,
     ) -> Result<Self, Error> {
-        let array = |it: &Stage| catalog.array(&it.name).within(&it.selection);
-        let arrays = plan.stages().iter().map(array).collect();
+        let arrays_of = |stage: &Stage| {
+            let array = |input: &PipelineInput| match &input.origin {
+                Origin::Source { variable } => {
+                    Some(catalog.array(variable).within(&input.region(&stage.selection)))
+                }
+                Origin::Stage { .. } => None,
+            };
+            stage.pipeline.inputs().iter().map(array).collect()
+        };
+        let arrays = plan.stages().iter().map(arrays_of).collect();
         Self::open(plan, arrays, stores)
     }
 
-    /// Opens the `arrays`, which reads nothing from the source.
+    /// Checks that the `arrays` can be opened, which reads nothing from the source.
     fn open(
         plan: PhysicalPlan,
-        arrays: Vec<SourceArray>,
+        arrays: Vec<StageArrays>,
         stores: &dyn StoreProvider,
     ) -> Result<Self, Error> {
         let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
-        let parts: usize = plan.stages().iter().map(|variable| variable.output_groups.len()).sum();
+        let parts: usize = plan.stages().iter().map(|stage| stage.outputs[0].parts.len()).sum();
         let memory_bytes = JOB_BYTES
             + DECODED_SIZE_FACTOR * encoded_bytes.expect("plans are plain data") as u64
             + OUTPUT_GROUP_BYTES * parts as u64
             + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
-        let open = |(it, stage): (SourceArray, &Stage)| {
-            it.open(stores, stage.absent_chunks).map(|open| (it, open))
-        };
-        let arrays = arrays.into_iter().zip(plan.stages()).map(open).collect::<Result<_, _>>()?;
-        Ok(Self { physical: plan, memory_bytes, arrays })
+        for array in arrays.iter().flatten().flatten() {
+            array.open(stores, gridshift_plan::AbsentChunks::default())?;
+        }
+        Ok(Self { physical: plan, memory_bytes, arrays, claimed: OnceLock::new() })
+    }
+
+    /// Tells the plan where its job commits, which is where later stages find earlier ones' outputs.
+    pub fn set_claim(&self, dest: &Location, claim: Claim) {
+        self.claimed.get_or_init(|| (dest.clone(), claim));
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let arrays: Vec<_> = self.arrays.iter().map(|(array, _)| array).collect();
         let version = PLAN_FORMAT.to_le_bytes().to_vec();
-        postcard::to_extend(&(&self.physical, arrays), version).expect("plans are plain data")
+        postcard::to_extend(&(&self.physical, &self.arrays), version).expect("plans are plain data")
     }
 
     /// Whether `bytes` begin with the version of the format that [`Self::decode`] reads.
@@ -100,17 +117,31 @@ impl JobPlan {
     }
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
-        let stage = self.physical.stage_of(&sub_shuffle);
-        let region = sub_shuffle.region();
-        Task {
-            source: self.arrays[sub_shuffle.stage].0.clone().within(&region),
-            absent_chunks: stage.absent_chunks,
-            encoding: stage.encoding.clone(),
-            reduce: stage.branch().reductions.iter().map(|it| it.within(&region)).collect(),
-            min_count: stage.branch().min_count,
-            encoder: ResultEncoder::new(&self.physical, &sub_shuffle),
-            sub_shuffle,
-        }
+        let (pipeline, region) = (self.physical.pipeline_of(&sub_shuffle), sub_shuffle.region());
+        let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
+        let arrays = inputs.map(|(input, array)| match array {
+            Some(array) => array.clone().within(&input.region(&region)),
+            None => self.intermediate(&sub_shuffle, input),
+        });
+        let (arrays, encoder) =
+            (arrays.collect(), ResultEncoder::new(&self.physical, &sub_shuffle));
+        Task { sub_shuffle, pipeline, arrays, encoder }
+    }
+
+    /// What `sub_shuffle` reads of `input`, which is an earlier stage's output.
+    fn intermediate(&self, sub_shuffle: &SubShuffle, input: &PipelineInput) -> SourceArray {
+        let (&Origin::Stage { stage, output }, Some(writers)) =
+            (&input.origin, self.physical.writers_of(sub_shuffle, input))
+        else {
+            unreachable!("every input in the source has an array")
+        };
+        // An estimate has no DEST and reads nothing, so any location will do.
+        let source = self.arrays[0][0].as_ref().expect("the first stage reads only the source");
+        let claimed = self.claimed.get();
+        let (dest, claim) =
+            claimed.map_or((source.location(), None), |(dest, claim)| (dest, Some(*claim)));
+        let array = IntermediateArray::new(&self.physical, (stage, output), writers, dest, claim);
+        SourceArray::Intermediate(Box::new(array))
     }
 
     /// The task of sub-shuffle `index`.
@@ -121,7 +152,13 @@ impl JobPlan {
     /// The local cache's keys of the first and the last input of sub-shuffle `index`, if it has any.
     pub fn first_and_last_chunk(&self, index: u64) -> Option<[ChunkKey; 2]> {
         let sub_shuffle = self.physical.sub_shuffle(index);
-        let array = ArrayKey::new(&self.arrays[sub_shuffle.stage].0.identity());
+        let (Reader::Stored(_), [Some(array)]) = (
+            &self.physical.stage_of(&sub_shuffle).pipeline.reader,
+            &self.arrays[sub_shuffle.stage][..],
+        ) else {
+            return None;
+        };
+        let array = ArrayKey::new(&array.identity());
         let last = sub_shuffle.inputs().checked_sub(1)?;
         Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
     }
@@ -136,26 +173,35 @@ impl JobPlan {
     pub fn mean_work_bytes(&self) -> f64 {
         let selected =
             self.physical.stages().iter().map(|stage| {
-                stage.selection.elements() as f64 * stage.encoding.dtype.bytes() as f64
+                stage.selection.elements() as f64 * stage.pipeline.element_bytes() as f64
             });
         let sub_shuffles = self.physical.sub_shuffles().max(1) as f64;
         self.mean_input_bytes().midpoint(selected.sum::<f64>() / sub_shuffles)
     }
 
-    /// The names of the result's groups, in the `groups` layout.
+    /// The names of the result's Zarr groups: periods, or outputs that disagree about a dimension.
     pub fn output_groups(&self) -> Vec<String> {
-        let groups = self.physical.stages().iter().flat_map(|stage| &stage.output_groups);
-        let names: BTreeSet<_> = groups.map(|it| &it.group).filter(|it| !it.is_empty()).collect();
-        names.into_iter().cloned().collect()
-    }
-
-    fn source(&self, task: &Task) -> &dyn Source {
-        &*self.arrays[task.sub_shuffle.stage].1
+        let parts = self.physical.stages().iter().flat_map(|stage| &stage.outputs[0].parts);
+        let names = parts.map(|part| &part.period).chain(self.physical.groups().keys());
+        names
+            .filter(|name| !name.is_empty())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .cloned()
+            .collect()
     }
 
     /// Adds its time to the input chunk that `error` names. Nodes know chunks only by their keys.
-    pub fn add_chunk_time(&self, task: &Task, mut error: String) -> String {
-        let (sub_shuffle, source) = (&task.sub_shuffle, self.source(task));
+    pub fn add_chunk_time(
+        &self,
+        stores: &dyn StoreProvider,
+        task: &Task,
+        mut error: String,
+    ) -> String {
+        let Ok(source) = task.open(|array, absent| array.open(stores, absent)) else {
+            return error;
+        };
+        let sub_shuffle = &task.sub_shuffle;
         let named = (0..sub_shuffle.inputs()).find_map(|input| {
             let input = sub_shuffle.input(input);
             let name = source.name(&input);
@@ -178,6 +224,7 @@ impl JobPlan {
     /// cannot run on them.
     pub fn estimate(
         &self,
+        stores: &dyn StoreProvider,
         nodes: usize,
         node: Capacity,
         tuning: Tuning,
@@ -191,7 +238,7 @@ impl JobPlan {
                 GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
             let width = demand.desired_width(&task, &tuning).min(nodes as u32);
             let (source, gang) = (
-                self.source(&task),
+                &*task.open(|array, absent| array.open(stores, absent))?,
                 Gang {
                     width,
                     node,
@@ -276,21 +323,24 @@ pub async fn estimate(
     let plan =
         JobPlan::new(&*open_catalog(stores, source, &request.into()).await?, request, stores)?;
     if let Some((nodes, options)) = budgets {
-        return plan.estimate(nodes.max(1), options.capacity(), options.sharing.tuning);
+        return plan.estimate(stores, nodes.max(1), options.capacity(), options.sharing.tuning);
     }
     let tuning = Tuning::default();
     let node = Capacity { scratch_bytes: 1 << 60, ..NodeOptions::defaults(1).capacity() };
     let nodes = plan.largest().map(|task| {
-        let bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
+        let bytes = task.sub_shuffle.elements() * task.pipeline.element_bytes();
         bytes
             .div_ceil(ASSUMED_NODE_BYTES)
             .min(GangDemand::alone(node).desired_width(&task, &tuning).into()) as usize
     });
     let nodes = nodes.max().unwrap_or(1).max(1);
-    match plan.estimate(nodes, node, tuning) {
-        Err(Error::NoPlanFits { min_memory_bytes, .. }) => {
-            plan.estimate(nodes, Capacity { memory_bytes: min_memory_bytes, ..node }, tuning)
-        }
+    match plan.estimate(stores, nodes, node, tuning) {
+        Err(Error::NoPlanFits { min_memory_bytes, .. }) => plan.estimate(
+            stores,
+            nodes,
+            Capacity { memory_bytes: min_memory_bytes, ..node },
+            tuning,
+        ),
         estimate => estimate,
     }
 }

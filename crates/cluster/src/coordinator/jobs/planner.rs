@@ -147,7 +147,7 @@ impl PlanRequest {
             // The coordinator will size this plan too. If that can kill a process, it should be
             // this one. The estimate is dropped, since only the coordinator knows the nodes.
             let options = NodeOptions::defaults(1);
-            plan.estimate(1, options.capacity(), options.sharing.tuning).ok();
+            plan.estimate(stores, 1, options.capacity(), options.sharing.tuning).ok();
         }
         let metadata = result_metadata(&*catalog, &plan.physical, source).await?;
         // The descriptors now also cover the coordinates that were copied into the result.

@@ -414,7 +414,8 @@ impl DispatchRound<'_> {
             self.state.cache.describe(key, &task);
         }
         let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
-        let local_cache = if reuse.needs_no_gang() { None } else { self.cache_placement(next) };
+        let reads_stored_chunks = !reuse.needs_no_gang() && task.stored_array().is_some();
+        let local_cache = if reads_stored_chunks { self.cache_placement(next) } else { None };
         let attempt = Attempt {
             id,
             job: next.job.0,

@@ -62,11 +62,12 @@ impl ThumbnailIndex {
 fn entries(output: &CommittedOutput) -> Vec<ThumbnailEntry> {
     let (plan, Some(dest)) = (&output.plan.physical, &output.dest) else { return Vec::new() };
     let maps = plan.stages().iter().enumerate().filter(|(_, stage)| map_axes(stage).is_some());
-    let periods = maps.flat_map(|(at, stage)| plan.result_periods(at).map(move |it| (stage, it)));
+    let periods =
+        maps.flat_map(|(stage, _)| plan.result_periods(stage).map(move |period| (stage, period)));
     let shown = periods.take(MAX_THUMBNAILS_PER_JOB).enumerate();
     let entries = shown.filter_map(|(number, (stage, period))| {
         period.sub_shuffles.clone().all(|index| output.is_committed(index)).then_some(())?;
-        let layout = panics::catch(|| ThumbnailLayout::new(stage, &period, dest)).ok()??;
+        let layout = panics::catch(|| ThumbnailLayout::new(plan, stage, &period, dest)).ok()??;
         Some(ThumbnailEntry { number, label: period.label, layout })
     });
     entries.collect()

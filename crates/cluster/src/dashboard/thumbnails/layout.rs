@@ -4,7 +4,7 @@
 
 use gridshift_formats::{ResultReader, read_chunks};
 use gridshift_grid::{AxisChunks, Input, Region};
-use gridshift_plan::{AxisRole, ResultPeriod, Stage};
+use gridshift_plan::{AxisRole, PhysicalPlan, ResultPeriod, Stage};
 use gridshift_storage::Location;
 use serde::Serialize;
 
@@ -31,10 +31,15 @@ pub(super) struct Thumbnail {
 pub(crate) fn map_axes(stage: &Stage) -> Option<[usize; 2]> {
     let is_space = |&axis: &usize| {
         stage.roles[axis] == AxisRole::Kept
-            && stage.output_groups[0].shape[axis] > 1
+            && stage.outputs[0].parts[0].shape[axis] > 1
             && Some(axis) != stage.time_axis()
     };
-    (0..stage.dims.len()).filter(is_space).collect::<Vec<_>>().last_chunk().copied()
+    (0..stage.dims.len())
+        .filter(is_space)
+        .collect::<Vec<_>>()
+        .last_chunk()
+        .copied()
+        .filter(|_| stage.has_result_periods())
 }
 
 /// The rows or the columns of a thumbnail.
@@ -74,11 +79,17 @@ pub(crate) struct ThumbnailLayout {
 }
 
 impl ThumbnailLayout {
-    /// The layout for one `period` of the first array of `stage`, in the result at `dest`. `None` if
-    /// the result is not a map, or its chunks are too large.
-    pub fn new(stage: &Stage, period: &ResultPeriod, dest: &Location) -> Option<Self> {
-        let (axes, group) = (map_axes(stage)?, &stage.output_groups[period.group]);
-        let array = ResultReader::first_array(stage, group, dest);
+    /// The layout for one `period` of the first array of the stage with this `index`, in the result at
+    /// `dest`. `None` if the result is not a map, or its chunks are too large.
+    pub fn new(
+        plan: &PhysicalPlan,
+        index: usize,
+        period: &ResultPeriod,
+        dest: &Location,
+    ) -> Option<Self> {
+        let stage = &plan.stages()[index];
+        let (axes, group) = (map_axes(stage)?, &stage.outputs[0].parts[period.part]);
+        let array = ResultReader::first_array(plan, index, period.part, dest);
         let longest = array.chunks.iter().map(AxisChunks::longest);
         let chunk_bytes = longest.fold(array.element_bytes() as u64, u64::saturating_mul);
         if chunk_bytes > MAX_CHUNK_BYTES {

@@ -143,8 +143,8 @@ async fn plan(input: &[u8]) -> Result<()> {
         for sub_shuffle in plan.largest() {
             ResultEncoder::new(&plan, &sub_shuffle);
         }
-        for stage in plan.stages() {
-            ResultReader::first_array(stage, &stage.output_groups[0], &location);
+        for stage in 0..plan.stages().len() {
+            ResultReader::first_array(&plan, stage, 0, &location);
         }
     }
     Ok(())

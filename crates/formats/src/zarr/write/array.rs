@@ -1,46 +1,49 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
 use gridshift_grid::Dtype;
-use gridshift_plan::{AxisRole, OutputGroup, Stage};
-use gridshift_reduce::{OutputArray, output_arrays};
-use gridshift_storage::key_in;
+use gridshift_plan::{Derivation, Output, OutputPart, PhysicalPlan, QUANTILE, Stage};
+use gridshift_reduce::OutputArray;
+use gridshift_storage::{INTERMEDIATES, key_in};
 use serde_json::{Value, json};
 
-use crate::cf::attributes::QUANTILE;
 use crate::{Attributes, codec::compress};
 
-/// One field of one variable, in one group.
-pub(crate) struct ResultArray<'a> {
-    pub variable: &'a Stage,
-    pub part: &'a OutputGroup,
+/// One part of one output of a stage.
+pub(crate) struct ZarrOutput<'a> {
+    pub stage: &'a Stage,
+    pub output: &'a Output,
+    pub part: &'a OutputPart,
     pub field: OutputArray,
+    /// The path of the array's group in DEST.
+    pub group: String,
+    pub name: String,
+    /// Whether it holds the stored values of a variable of the source.
+    pub is_rechunk: bool,
 }
 
-impl<'a> ResultArray<'a> {
-    /// The arrays of `part`, in the order of [`output_arrays`].
-    pub fn all(variable: &'a Stage, part: &'a OutputGroup) -> Vec<Self> {
-        let fields = output_arrays(&variable.branch().reductions, &variable.encoding);
-        fields.into_iter().map(|field| Self { variable, part, field }).collect()
-    }
-
-    /// The array's name: `t2m` if it is the only reduction of that variable, and otherwise like
-    /// `t2m_mean`.
-    pub fn name(&self) -> String {
-        match &self.variable.branch().reductions[..] {
-            [] => self.variable.name.clone(),
-            [op] if op.name() == self.field.suffix => self.variable.name.clone(),
-            _ => format!("{}_{}", self.variable.name, self.field.suffix),
-        }
+impl<'a> ZarrOutput<'a> {
+    /// This `part` of each output of the plan's stage with this `index`.
+    pub fn all(plan: &'a PhysicalPlan, index: usize, part: usize) -> Vec<Self> {
+        let stage = &plan.stages()[index];
+        let zarr_output = |(number, (output, (field, _))): (usize, (&'a Output, _))| {
+            let part = &output.parts[part];
+            let (group, name) = match &output.result {
+                Some(result) if part.period.is_empty() => {
+                    (result.group.clone(), result.name.clone())
+                }
+                Some(result) => (part.period.clone(), result.name.clone()),
+                None => (INTERMEDIATES.to_owned(), format!("{index}.{number}")),
+            };
+            let derivation =
+                output.result.as_ref().map(|result| &plan.derivations()[result.derivation]);
+            let is_rechunk = matches!(derivation, Some(Derivation::Variable(_)));
+            Self { stage, output, part, field, group, name, is_rechunk }
+        };
+        stage.outputs.iter().zip(stage.pipeline.outputs()).enumerate().map(zarr_output).collect()
     }
 
     pub fn path(&self) -> String {
-        key_in(&self.part.group, &self.name())
-    }
-
-    /// The source axes that are not collapsed.
-    pub fn axes(&self) -> impl Iterator<Item = usize> {
-        let roles = &self.variable.roles;
-        (0..roles.len()).filter(|&axis| roles[axis] != AxisRole::Collapsed)
+        key_in(&self.group, &self.name)
     }
 
     pub fn is_sharded(&self) -> bool {
@@ -59,14 +62,14 @@ impl<'a> ResultArray<'a> {
             "fill_value": self.fill_value(&attributes),
             "codecs": self.codecs(),
             "attributes": Value::Object(attributes),
-            "dimension_names": self.each_axis(QUANTILE, |axis| &self.variable.dims[axis]),
+            "dimension_names": self.each_axis(QUANTILE, |axis| &self.stage.dims[axis]),
         })
     }
 
     /// One item for each axis of the array, which starts with the quantiles if there are several.
-    pub fn each_axis<T>(&self, quantiles: T, of_source_axis: impl Fn(usize) -> T) -> Vec<T> {
+    pub fn each_axis<T>(&self, quantiles: T, of_stage_axis: impl Fn(usize) -> T) -> Vec<T> {
         let quantiles = (self.field.layers > 1).then_some(quantiles);
-        quantiles.into_iter().chain(self.axes().map(of_source_axis)).collect()
+        quantiles.into_iter().chain(self.output.axes.iter().copied().map(of_stage_axis)).collect()
     }
 
     /// The array's chunk grid, which has a cell for each file.
@@ -88,7 +91,7 @@ impl<'a> ResultArray<'a> {
     }
 
     fn codecs(&self) -> Value {
-        let compressor = compress::metadata(self.variable.branch().codec, self.field.dtype);
+        let compressor = compress::metadata(self.stage.codec, self.field.dtype);
         let of_a_chunk: Value = [little_endian()].into_iter().chain(compressor).collect();
         if !self.is_sharded() {
             return of_a_chunk;
@@ -114,12 +117,12 @@ impl<'a> ResultArray<'a> {
             Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64 => json!(bits),
             _ => json!((bits << spare) as i64 >> spare),
         };
-        let is_rechunk = self.variable.branch().is_rechunk();
+        let (is_rechunk, encoding) = (self.is_rechunk, self.stage.pipeline.encoding());
         if dtype.is_float() {
             let number = Some(f64::from_bits(fill)).filter(|it| !is_rechunk && !it.is_nan());
             return number.map_or(json!("NaN"), |number| json!(number));
         }
-        let masks = self.variable.encoding.missing.iter().filter(|_| is_rechunk);
+        let masks = encoding.missing.iter().filter(|_| is_rechunk);
         let declared_first = |mask: &Value| Some(mask) != attributes.get("_FillValue");
         masks.copied().map(integer).min_by_key(declared_first).unwrap_or_else(|| integer(fill))
     }

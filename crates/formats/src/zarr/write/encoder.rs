@@ -3,25 +3,23 @@
 use std::io;
 
 use gridshift_grid::{Dtype, Shard, Tile};
-use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
+use gridshift_plan::{Codec, PhysicalPlan};
 use gridshift_reduce::OutputArray;
 use serde::{Deserialize, Serialize};
 
-use super::{array::ResultArray, decode::ChunkDecompressor, shard::ShardShape};
+use super::{array::ZarrOutput, decode::ChunkDecompressor, shard::ShardShape};
 use crate::{ChunkCompressor, Error, Result, TileEncoder, codec::compress};
 
 /// The [`TileEncoder`] that writes the chunks or shards of Zarr v3 arrays.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ZarrEncoder {
     codec: Codec,
     targets: Vec<EncoderTarget>,
-    /// The source axes that the result still has.
-    axes: Vec<usize>,
     files: FileLayout,
 }
 
 /// What one file of the result holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum FileLayout {
     /// One tile's chunk.
     Plain,
@@ -32,28 +30,29 @@ enum FileLayout {
 }
 
 /// The array that one field goes to.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct EncoderTarget {
     path: String,
     dtype: Dtype,
     layers: u64,
+    /// The stage's axes that the array has.
+    axes: Vec<usize>,
 }
 
 impl ZarrEncoder {
-    /// The encoder for one of the plan's sub-shuffles.
-    pub(super) fn new(plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> Self {
-        let variable = &plan.stages()[sub_shuffle.stage];
-        let arrays = ResultArray::all(variable, &variable.output_groups[sub_shuffle.output_group]);
-        let target = |array: &ResultArray| EncoderTarget {
+    /// The encoder for one `part` of the outputs of the plan's `stage`.
+    pub(crate) fn new(plan: &PhysicalPlan, stage: usize, part: usize) -> Self {
+        let arrays = ZarrOutput::all(plan, stage, part);
+        let target = |array: &ZarrOutput| EncoderTarget {
             path: array.path(),
+            axes: array.output.axes.clone(),
             dtype: array.field.dtype,
             layers: array.field.layers,
         };
         let shape = ShardShape(arrays[0].part.chunks_per_shard.clone());
         Self {
-            codec: variable.branch().codec,
+            codec: arrays[0].stage.codec,
             targets: arrays.iter().map(target).collect(),
-            axes: arrays[0].axes().collect(),
             files: match arrays[0].part.is_coalesced {
                 true => FileLayout::SubChunked(shape),
                 false if arrays[0].is_sharded() => FileLayout::OfTiles(shape),
@@ -66,24 +65,30 @@ impl ZarrEncoder {
     pub(crate) fn for_cache(&self, arrays: &[OutputArray]) -> Self {
         let target = |(at, array): (usize, &OutputArray)| EncoderTarget {
             path: at.to_string(),
+            axes: self.targets[0].axes.clone(),
             dtype: array.dtype,
             layers: array.layers,
         };
         Self {
             codec: Codec::Zstd(1),
             targets: arrays.iter().enumerate().map(target).collect(),
-            axes: self.axes.clone(),
             files: match &self.files {
                 FileLayout::SubChunked(_) => FileLayout::Plain,
                 files => files.clone(),
             },
         }
     }
+
+    /// The folder in DEST of the files of `field`.
+    pub(crate) fn path(&self, field: usize) -> &str {
+        &self.targets[field].path
+    }
 }
 
 impl TileEncoder for ZarrEncoder {
     fn identity(&self) -> String {
-        let Self { codec, targets: _, axes, files } = self;
+        let Self { codec, targets, files } = self;
+        let axes: Vec<_> = targets.iter().map(|target| &target.axes).collect();
         serde_json::json!(["zarr", codec, axes, files]).to_string()
     }
 
@@ -112,7 +117,7 @@ impl TileEncoder for ZarrEncoder {
     }
 
     fn encode(&self, field: usize, tile: &Tile, chunk: &[u8], out: &mut [u8]) -> Result<usize> {
-        let EncoderTarget { path, dtype, layers } = &self.targets[field];
+        let EncoderTarget { path, dtype, layers, .. } = &self.targets[field];
         let elements = layers * tile.chunk_shape.iter().product::<u64>();
         assert_eq!(chunk.len(), elements as usize * dtype.bytes(), "not a chunk of {path}");
         match &self.files {
@@ -166,7 +171,7 @@ impl TileEncoder for ZarrEncoder {
     fn key(&self, field: usize, shard: &Shard) -> String {
         let target = &self.targets[field];
         let quantiles = (target.layers > 1).then_some(0);
-        let index = quantiles.into_iter().chain(self.axes.iter().map(|&axis| shard.index[axis]));
+        let index = quantiles.into_iter().chain(target.axes.iter().map(|&axis| shard.index[axis]));
         index.fold(format!("{}/c", target.path), |key, at| format!("{key}/{at}"))
     }
 

@@ -45,6 +45,14 @@ impl Hierarchy {
         }
     }
 
+    /// Refuses a group whose name an array of the root has too.
+    pub fn check_group_names(&self) -> Result<(), InvalidRequest> {
+        self.groups.keys().find(|group| self.has_array("", group)).map_or(Ok(()), |name| {
+            let problem = "would be the name of an array and of a group in the result";
+            Err(InvalidRequest::variable(name, problem, "name the group otherwise"))
+        })
+    }
+
     pub(crate) fn has_array(&self, group: &str, name: &str) -> bool {
         self.arrays.get(group).is_some_and(|arrays| arrays.contains_key(name))
     }

@@ -1,22 +1,22 @@
 //! The metadata and the coordinates of a Zarr result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use bytes::Bytes;
-use gridshift_grid::Region;
-use gridshift_plan::{AxisRole, OutputGroup, PhysicalPlan, Stage};
-use gridshift_reduce::Reduction;
+use gridshift_plan::{
+    GroupLabels, Origin, PhysicalPlan, PipelineInput, QUANTILE, Reader, ResultLabels,
+};
 
 use super::{
     SPLIT_ATTRIBUTE,
-    array::ResultArray,
+    array::ZarrOutput,
     coordinates::{self, DimRanges, SelectedCoordinate, failed},
     hierarchy::Hierarchy,
     periods,
 };
 use crate::{
     Attributes, Catalog, Coordinate, Result,
-    cf::attributes::{self, QUANTILE},
+    cf::{attributes, derivation::DerivedAttributes},
 };
 
 /// The metadata and the coordinates of the result of `plan`, by key, with the root's document last.
@@ -24,66 +24,140 @@ pub(super) async fn objects(
     catalog: &dyn Catalog,
     plan: &PhysicalPlan,
 ) -> Result<Vec<(String, Bytes)>> {
-    let request = plan.canonical_flags();
-    let selection = extent(plan.stages().iter().map(|variable| (variable, &variable.selection)));
-    let mut inherited = attributes::of_group(catalog.attributes(), &request);
+    check_dates(catalog, plan)?;
     let auxiliary = auxiliary_coordinates(catalog);
-    let (mut hierarchy, mut selected) = (Hierarchy::default(), BTreeMap::new());
-    for (name, members) in groups(plan) {
-        let group = ResultGroup { catalog, plan, name, members, auxiliary: &auxiliary };
-        let extent = extent(group.members.iter().map(|(variable, part)| (*variable, &part.region)));
+    let derived =
+        DerivedAttributes::new(catalog, plan, |name| attributes_of(catalog, &auxiliary, name))?;
+    let variables = &catalog.dataset().variables;
+    let read_dims = plan.variables().into_iter().flat_map(|name| &variables[name].dims).collect();
+    let inherited = attributes::of_group(catalog.attributes(), plan.history());
+    let (mut hierarchy, mut selected, mut split) =
+        (Hierarchy::default(), BTreeMap::new(), BTreeSet::new());
+    hierarchy.add_group("", inherited.clone());
+    for (name, arrays) in groups(plan) {
+        let named = arrays[0].output.result.as_ref().map_or("", |result| &result.group);
+        let labels = &plan.groups()[named];
+        let arrays = arrays.into_iter().map(|array| {
+            let result = array.output.result.as_ref().expect("only results are in groups");
+            (derived.of_result(result, array.field), array)
+        });
+        let group = ResultGroup {
+            catalog,
+            name: &name,
+            labels,
+            arrays: arrays.collect(),
+            auxiliary: &auxiliary,
+            read_dims: &read_dims,
+        };
+        let (selection, extent) = (group.selection(), group.extent());
         for name in group.carried_coordinates().into_keys() {
-            if !selected.contains_key(name) {
-                selected.insert(name, SelectedCoordinate::read(name, catalog, &selection).await?);
-            }
-            let selected = selected.get_mut(name).expect("it has just been read");
+            // The groups of all periods take their parts from one read.
+            let selected = match selected.entry((named, name)) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    new.insert(SelectedCoordinate::read(name, catalog, &selection).await?)
+                }
+            };
             hierarchy.add_coordinate(
                 group.name,
                 name,
                 selected.within(&extent).map_err(failed(name))?,
             )?;
         }
+        split.extend(
+            extent.iter().filter(|(dim, part)| selection[*dim] != **part).map(|(dim, _)| *dim),
+        );
         group.add_quantiles(&mut hierarchy)?;
-        group.add_arrays(&mut hierarchy)?;
+        for (attributes, array) in &group.arrays {
+            hierarchy.add_array(group.name, &array.name, array.metadata(attributes.clone()))?;
+        }
         // xarray treats what the group's `coordinates` attribute names as a coordinate, and not as
         // data.
-        let bounds = group.add_periods(&mut hierarchy)?;
-        attributes::add_coordinates(&mut inherited, bounds.iter().map(String::as_str));
-        hierarchy.add_group(name, inherited.clone());
+        let (bounds, mut attributes) = (group.add_periods(&mut hierarchy)?, inherited.clone());
+        attributes::add_coordinates(&mut attributes, bounds.iter().map(String::as_str));
+        hierarchy.add_group(group.name, attributes);
     }
-    hierarchy.add_group("", root_attributes(inherited, plan));
+    if !split.is_empty() {
+        let mut attributes = inherited;
+        attributes.insert(SPLIT_ATTRIBUTE.into(), Vec::from_iter(split).join(" ").into());
+        hierarchy.add_group("", attributes);
+    }
+    hierarchy.check_group_names()?;
     Ok(hierarchy.into_objects())
 }
 
-type GroupStages<'a> = Vec<(&'a Stage, &'a OutputGroup)>;
-
-/// One Zarr group of the result, with its share of each variable.
-struct ResultGroup<'a> {
-    catalog: &'a dyn Catalog,
-    plan: &'a PhysicalPlan,
-    name: &'a str,
-    members: GroupStages<'a>,
-    auxiliary: &'a BTreeSet<&'a str>,
+/// Refuses the reductions of dates that could not show an empty cell.
+fn check_dates(catalog: &dyn Catalog, plan: &PhysicalPlan) -> Result<()> {
+    for stage in plan.stages() {
+        if let Reader::Stored(PipelineInput { origin: Origin::Source { variable }, .. }) =
+            &stage.pipeline.reader
+        {
+            for reduction in
+                stage.pipeline.program.branches.iter().flat_map(|branch| &branch.reductions)
+            {
+                attributes::check_empty_dates_are_visible(
+                    catalog.variable_attributes(variable),
+                    stage,
+                    reduction,
+                )?;
+            }
+        }
+    }
+    Ok(())
 }
 
-impl<'a> ResultGroup<'a> {
+/// One Zarr group of the result.
+struct ResultGroup<'a, 'b> {
+    catalog: &'a dyn Catalog,
+    name: &'b str,
+    labels: &'a GroupLabels,
+    /// The group's arrays, each with its attributes.
+    arrays: Vec<(Attributes, ZarrOutput<'a>)>,
+    auxiliary: &'a BTreeSet<&'a str>,
+    /// The dimensions of all the variables that the plan reads.
+    read_dims: &'a BTreeSet<&'a String>,
+}
+
+impl<'a> ResultGroup<'a, '_> {
+    /// The indices of the source's labels along each dimension that has those.
+    fn selection(&self) -> DimRanges<'a> {
+        let of_source = self.labels.iter().filter_map(|(dim, labels)| match labels {
+            ResultLabels::Source(indices) => Some((dim.as_str(), indices.clone())),
+            _ => None,
+        });
+        of_source.collect()
+    }
+
+    /// The part of the selection that lies in this group, which is less if the group is a period.
+    fn extent(&self) -> DimRanges<'a> {
+        let mut extent = self.selection();
+        for (_, array) in self.arrays.iter().filter(|(_, array)| !array.part.period.is_empty()) {
+            for (dim, indices) in array.stage.dims.iter().zip(&array.part.region.0) {
+                extent.entry(dim).and_modify(|known| *known = indices.clone());
+            }
+        }
+        extent
+    }
+
     /// The source's coordinates that lie along no reduced dimension: those that xarray attaches to
-    /// the variables, and the bounds and grid mappings that any of these name.
+    /// the arrays, and the bounds and grid mappings that any of these name.
     fn carried_coordinates(&self) -> BTreeMap<&'a str, &'a Coordinate> {
-        let variables = || self.members.iter().map(|(variable, _)| *variable);
-        let roles: BTreeMap<_, _> =
-            variables().flat_map(|variable| variable.dims.iter().zip(&variable.roles)).collect();
-        let all = self.catalog.coordinates().iter().map(|(name, it)| (name.as_str(), it));
+        let kept = self.selection();
+        let all =
+            self.catalog.coordinates().iter().map(|(name, coordinate)| (name.as_str(), coordinate));
         let unreduced = all.filter(|(_, coordinate)| {
-            coordinate.dims.iter().all(|dim| roles.get(dim).is_none_or(|it| **it == AxisRole::Kept))
+            coordinate
+                .dims
+                .iter()
+                .all(|dim| kept.contains_key(dim.as_str()) || !self.read_dims.contains(dim))
         });
         let (mut carried, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
-            unreduced.partition(|(name, it)| {
-                (it.dims == [*name] || self.auxiliary.contains(name))
-                    && it.dims.iter().all(|dim| roles.contains_key(dim))
+            unreduced.partition(|(name, coordinate)| {
+                (coordinate.dims == [*name] || self.auxiliary.contains(name))
+                    && coordinate.dims.iter().all(|dim| kept.contains_key(dim.as_str()))
             });
-        let named: BTreeSet<_> = (carried.values().map(|it| &it.attributes))
-            .chain(variables().map(|variable| self.catalog.variable_attributes(&variable.name)))
+        let named: BTreeSet<_> = (carried.values().map(|coordinate| &coordinate.attributes))
+            .chain(self.arrays.iter().map(|(attributes, _)| attributes))
             .flat_map(attributes::references)
             .collect();
         carried.extend(others.into_iter().filter(|(name, _)| named.contains(name)));
@@ -96,75 +170,45 @@ impl<'a> ResultGroup<'a> {
 
     /// Adds the coordinate of each dimension that is grouped, and returns the names of their bounds.
     fn add_periods(&self, hierarchy: &mut Hierarchy) -> Result<Vec<String>> {
-        let grouped = self.members.iter().filter_map(|(variable, _)| {
-            let axis = variable.roles.iter().position(|role| *role == AxisRole::Grouped)?;
-            Some((&variable.dims[axis], variable.period_edges.as_ref()?))
-        });
-        let add = |(dim, edges): (&String, &Vec<i64>)| {
-            periods::add(
-                hierarchy,
-                self.name,
-                dim,
-                &self.catalog.coordinates()[dim].attributes,
-                edges,
-            )
-        };
-        grouped.collect::<BTreeMap<_, _>>().into_iter().map(add).collect()
+        let mut bounds = Vec::new();
+        for (dim, labels) in self.labels {
+            if let ResultLabels::Periods(edges) = labels {
+                let source = &self.catalog.coordinates()[dim].attributes;
+                bounds.push(periods::add(hierarchy, self.name, dim, source, edges)?);
+            }
+        }
+        Ok(bounds)
     }
 
     fn add_quantiles(&self, hierarchy: &mut Hierarchy) -> Result<()> {
-        if let Some(levels) = self.quantiles() {
-            let dims = Vec::from_iter((levels.len() > 1).then(|| QUANTILE.to_owned()));
+        if let Some((dims, levels)) = self.quantiles() {
             let quantile = coordinates::floats(&dims, levels, Attributes::new());
             hierarchy.add_coordinate(self.name, QUANTILE, quantile.map_err(failed(QUANTILE))?)?;
         }
         Ok(())
     }
 
-    fn add_arrays(&self, hierarchy: &mut Hierarchy) -> Result<()> {
-        for (variable, part) in &self.members {
-            let source = &self.attributes_of(variable);
-            let arrays = ResultArray::all(variable, part);
-            let count = arrays.last().map(ResultArray::name).unwrap_or_default();
-            for array in &arrays {
-                attributes::check_empty_dates_are_visible(source, array.variable, array.field)?;
-                let of_coordinate =
-                    |dim: &str| Some(&self.catalog.coordinates().get(dim)?.attributes);
-                let metadata = array.metadata(attributes::of_array(
-                    source,
-                    array.variable,
-                    array.field,
-                    &count,
-                    of_coordinate,
-                ));
-                hierarchy.add_array(self.name, &array.name(), metadata)?;
-            }
+    /// The dimensions and the values of the coordinate `quantile`, if the plan makes one.
+    fn quantiles(&self) -> Option<(Vec<String>, &'a [f64])> {
+        match self.labels.get(QUANTILE)? {
+            ResultLabels::Quantiles(levels) => Some((vec![QUANTILE.to_owned()], levels)),
+            ResultLabels::Quantile(level) => Some((Vec::new(), std::slice::from_ref(level))),
+            _ => None,
         }
-        Ok(())
     }
+}
 
-    /// The variable's attributes, naming every auxiliary coordinate that applies to it. In the
-    /// source another variable may have named them, which the result need not include.
-    fn attributes_of(&self, variable: &Stage) -> Attributes {
-        let mut attributes = self.catalog.variable_attributes(&variable.name).clone();
-        let applies = |name: &&str| {
-            let coordinate = self.catalog.coordinates().get(*name);
-            coordinate.is_some_and(|it| it.dims.iter().all(|dim| variable.dims.contains(dim)))
-        };
-        attributes::add_coordinates(
-            &mut attributes,
-            self.auxiliary.iter().copied().filter(applies),
-        );
-        attributes
-    }
-
-    fn quantiles(&self) -> Option<&'a [f64]> {
-        self.plan
-            .stages()
-            .iter()
-            .flat_map(|stage| &stage.branch().reductions)
-            .find_map(Reduction::quantile_levels)
-    }
+/// The attributes of `variable`, naming every auxiliary coordinate that applies to it. In the
+/// source another variable may have named them, which the result need not include.
+fn attributes_of(catalog: &dyn Catalog, auxiliary: &BTreeSet<&str>, variable: &str) -> Attributes {
+    let mut attributes = catalog.variable_attributes(variable).clone();
+    let dims = &catalog.dataset().variables[variable].dims;
+    let applies = |name: &&str| {
+        let coordinate = catalog.coordinates().get(*name);
+        coordinate.is_some_and(|coordinate| coordinate.dims.iter().all(|dim| dims.contains(dim)))
+    };
+    attributes::add_coordinates(&mut attributes, auxiliary.iter().copied().filter(applies));
+    attributes
 }
 
 /// The arrays that any `coordinates` attribute of the source names.
@@ -173,34 +217,15 @@ fn auxiliary_coordinates(catalog: &dyn Catalog) -> BTreeSet<&str> {
     of_variables.chain([catalog.attributes()]).flat_map(attributes::coordinates).collect()
 }
 
-fn groups(plan: &PhysicalPlan) -> BTreeMap<&str, GroupStages<'_>> {
-    let mut groups = BTreeMap::<_, GroupStages>::new();
-    for variable in plan.stages() {
-        for part in &variable.output_groups {
-            groups.entry(part.group.as_str()).or_default().push((variable, part));
+/// The arrays of each Zarr group.
+fn groups(plan: &PhysicalPlan) -> BTreeMap<String, Vec<ZarrOutput<'_>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (index, stage) in plan.stages().iter().enumerate() {
+        let arrays =
+            (0..stage.outputs[0].parts.len()).flat_map(|part| ZarrOutput::all(plan, index, part));
+        for array in arrays.filter(|array| array.output.result.is_some()) {
+            groups.entry(array.group.clone()).or_default().push(array);
         }
     }
     groups
-}
-
-fn extent<'a>(regions: impl Iterator<Item = (&'a Stage, &'a Region)>) -> DimRanges<'a> {
-    let axes = regions.flat_map(|(variable, region)| variable.dims.iter().zip(&region.0));
-    axes.map(|(dim, range)| (dim.as_str(), range.clone())).collect()
-}
-
-fn root_attributes(mut attributes: Attributes, plan: &PhysicalPlan) -> Attributes {
-    let split = plan.stages().iter().flat_map(|variable| {
-        let axes = variable.output_groups[0]
-            .region
-            .0
-            .iter()
-            .zip(&variable.selection.0)
-            .zip(&variable.dims);
-        axes.filter(|((part, whole), _)| part != whole).map(|(_, dim)| dim.as_str())
-    });
-    let split = Vec::from_iter(split.collect::<BTreeSet<_>>());
-    if !split.is_empty() {
-        attributes.insert(SPLIT_ATTRIBUTE.into(), split.join(" ").into());
-    }
-    attributes
 }

@@ -9,7 +9,8 @@
 //!     t2m_count/c/0/2/5                                                  ┘ after the manifest
 //! ```
 //!
-//! In the groups layout there is such a group for each period. Every byte is a function of the
+//! In the groups layout there is such a group for each period, and outputs that disagree about a
+//! dimension each have one. Every byte is a function of the
 //! source and the plan, and a chunk that is absent does not read as data (journal 007).
 
 pub(crate) mod array;
@@ -30,6 +31,7 @@ mod tests;
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridshift_plan::{PhysicalPlan, SubShuffle};
+use gridshift_storage::INTERMEDIATES;
 
 use self::encoder::ZarrEncoder;
 use crate::{Catalog, Result, ResultEncoder, ResultSink, sink::json_bytes};
@@ -52,12 +54,15 @@ impl ResultSink for ZarrSink {
 
     /// A chunk's key has its array's folder, and a number for each axis and for the quantile.
     fn max_key_bytes(&self, plan: &PhysicalPlan, metadata: &[(String, Bytes)]) -> u64 {
-        let axes = plan.stages().iter().map(|it| it.dims.len() as u64 + 1).max().unwrap_or(0);
+        let axes = plan.stages().iter().map(|stage| stage.dims.len() as u64 + 1).max().unwrap_or(0);
         let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
-        metadata.iter().map(|(key, _)| json_bytes(key)).max().unwrap_or(0) + index_bytes
+        let intermediate =
+            plan.has_intermediates().then(|| format!("{INTERMEDIATES}/{0}.{0}/c", u32::MAX));
+        let keys = metadata.iter().map(|(key, _)| key).chain(&intermediate);
+        keys.map(|key| json_bytes(key)).max().unwrap_or(0) + index_bytes
     }
 
     fn encoder(&self, plan: &PhysicalPlan, sub_shuffle: &SubShuffle) -> ResultEncoder {
-        ResultEncoder::Zarr(ZarrEncoder::new(plan, sub_shuffle))
+        ResultEncoder::Zarr(ZarrEncoder::new(plan, sub_shuffle.stage, sub_shuffle.part))
     }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use gridshift_grid::{AxisChunks, Encoding};
-use gridshift_plan::{AbsentChunks, OutputGroup, Stage};
+use gridshift_plan::{AbsentChunks, PhysicalPlan};
 use gridshift_storage::{Location, OsStores};
 
-use super::array::ResultArray;
+use super::array::ZarrOutput;
 use crate::{
     ArrayDescriptor, Attributes, Result, Source, cf::decode::masked_value, zarr::ZarrArray,
 };
@@ -19,25 +19,26 @@ pub struct ResultReader {
     pub name: String,
     /// The chunk grid along each of the array's axes.
     pub chunks: Vec<AxisChunks>,
-    /// The source axis that each of the array's axes stands for. `None` for one that a reduction adds.
+    /// The stage's axis that each of the array's axes stands for. `None` for one that a reduction adds.
     pub source_axes: Vec<Option<usize>>,
     array: ZarrArray,
     encoding: Encoding,
 }
 
 impl ResultReader {
-    /// A reader for the first array that `stage` writes into `group`, in the result at `dest`.
-    pub fn first_array(stage: &Stage, group: &OutputGroup, dest: &Location) -> Self {
-        let array = ResultArray::all(stage, group).swap_remove(0);
+    /// A reader for the first array that the plan's `stage` writes, in one `part` of the result at
+    /// `dest`.
+    pub fn first_array(plan: &PhysicalPlan, stage: usize, part: usize, dest: &Location) -> Self {
+        let array = ZarrOutput::all(plan, stage, part).swap_remove(0);
         let (layers, dtype) = (array.field.layers, array.field.dtype);
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
         let added_axis = AxisChunks::regular(layers, layers);
         Self {
-            name: array.name(),
-            chunks: array.each_axis(added_axis, |axis| group.chunks[axis].clone()),
+            name: array.name.clone(),
+            chunks: array.each_axis(added_axis, |axis| array.part.chunks[axis].clone()),
             source_axes: array.each_axis(None, Some),
             array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
-            encoding: if stage.branch().is_rechunk() { stage.encoding.clone() } else { reduced },
+            encoding: if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced },
         }
     }
 

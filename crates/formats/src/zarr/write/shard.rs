@@ -19,7 +19,7 @@ const INDEX_ENTRY_BYTES: u64 = 16;
 const INDEX_CHECKSUM_BYTES: u64 = 4;
 
 /// The length of a shard on each source axis, in chunks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardShape(pub Vec<u64>);
 
 impl ShardShape {

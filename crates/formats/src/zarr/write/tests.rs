@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use gridshift_grid::{Period, Tile};
-use gridshift_plan::{AbsentChunks, Codec, Layout, PhysicalPlan, RequestFlags};
-use gridshift_reduce::{EXAMPLE_REDUCTION, MinCount, OutputArray, Reduction, output_arrays};
+use gridshift_plan::{AbsentChunks, Codec, Layout, LogicalPlan, PhysicalPlan, RequestFlags};
+use gridshift_reduce::OutputArray;
 use gridshift_storage::{Location, OsStores};
 use serde_json::{Value, json};
 use zarrs::{
@@ -13,9 +13,7 @@ use zarrs::{
     storage::{StoreKey, WritableStorageTraits, store::MemoryStore},
 };
 
-use crate::{
-    Attributes, Catalog, ResultEncoder, cf::attributes, open_catalog, request_hash, result_metadata,
-};
+use crate::{Catalog, ResultEncoder, open_catalog, request_hash, result_metadata};
 
 const SOURCE: &str = "synth://?years=2018..2021&grid=41x53&seed=7";
 
@@ -62,10 +60,8 @@ impl Written {
         let wire = postcard::to_stdvec(&ResultEncoder::new(&self.plan, &sub_shuffle)).unwrap();
         let encoder: ResultEncoder = postcard::from_bytes(&wire).unwrap();
         let variable = &self.plan.stages()[0];
-        let part = &variable.output_groups[sub_shuffle.output_group];
-        for (number, field) in
-            output_arrays(&variable.branch().reductions, &variable.encoding).iter().enumerate()
-        {
+        let part = &variable.outputs[0].parts[sub_shuffle.part];
+        for (number, (field, _)) in variable.pipeline.outputs().iter().enumerate() {
             for shard in (0..sub_shuffle.shards()).map(|shard| sub_shuffle.shard(shard)) {
                 let (mut file, mut lengths) = (Vec::new(), Vec::new());
                 for (tile, place) in &shard.tiles {
@@ -127,7 +123,7 @@ async fn ragged_shards_read_back_in_every_codec() {
         let (by, codec) = (Some(Period::Month), codec.parse().unwrap());
         let written =
             Written::new(&RequestFlags { by: by.map(Into::into), codec, ..request }).await;
-        assert!(!written.plan.stages()[0].output_groups[0].is_coalesced);
+        assert!(!written.plan.stages()[0].outputs[0].parts[0].is_coalesced);
         assert_eq!(written.metadata("t2m_mean")["codecs"][0]["name"], "sharding_indexed");
         written.assert_in_place("t2m_mean", &[3, 41, 53]);
         written.assert_in_place("t2m_quantile", &[3, 3, 41, 53]);
@@ -139,7 +135,7 @@ async fn ragged_shards_read_back_in_every_codec() {
 async fn sub_chunked_tiles_read_back_in_chunks_of_the_size_asked_for() {
     let sub_chunked = async |request: RequestFlags, chunk: &[u64]| {
         let written = Written::new(&request).await;
-        assert!(written.plan.stages()[0].output_groups[0].is_coalesced);
+        assert!(written.plan.stages()[0].outputs[0].parts[0].is_coalesced);
         let sharding = &written.metadata("t2m")["codecs"][0]["configuration"];
         assert_eq!(sharding["chunk_shape"], json!(chunk));
         written
@@ -191,20 +187,22 @@ async fn a_lone_count_keeps_the_name() {
 
 #[tokio::test]
 async fn an_integer_result_is_masked_only_if_a_cell_may_have_none() {
-    let (_, plan, _) = planned(&request("time=2019", "", "sum")).await;
-    let (mut stage, count_above) =
-        (plan.stages()[0].clone(), Reduction::example(EXAMPLE_REDUCTION));
-    let array = OutputArray::of(&count_above, &stage.encoding);
-    stage.branches[0].reductions = vec![count_above];
-    let source =
-        Attributes::from_iter([("units".into(), "K".into()), ("_FillValue".into(), 9.into())]);
-    for (min_count, mask) in [
-        (MinCount::default(), None),
-        (MinCount::AtLeast(1), Some(json!(i64::MIN))),
-        (MinCount::All, Some(json!(i64::MIN))),
-    ] {
-        stage.branches[0].min_count = min_count;
-        let found = attributes::of_array(&source, &stage, array, "t2m_count", |_| None);
+    for (min_count, mask) in
+        [("0", None), ("1", Some(json!(i64::MIN))), ("all", Some(json!(i64::MIN)))]
+    {
+        let request = json!({"version": 2, "operators": [
+            {"op": "scan"},
+            {"op": "map", "inputs": [0], "expr": [{"input": 0}, {"constant": "273"}, {"call": ["less", [0, 1]]}]},
+            {"op": "aggregate", "inputs": [1], "functions": [{"name": "sum"}], "min_count": min_count},
+            {"op": "write", "outputs": [{"input": 2}]},
+        ]});
+        let (request, source) =
+            (&LogicalPlan::from_json(&request.to_string()).unwrap(), SOURCE.parse().unwrap());
+        let catalog = open_catalog(&OsStores, &source, &request.into()).await.unwrap();
+        let plan = PhysicalPlan::new(catalog.dataset(), request).unwrap();
+        let objects = result_metadata(&*catalog, &plan, &source).await.unwrap().objects;
+        let (_, document) = objects.iter().find(|(key, _)| key == "t2m/zarr.json").unwrap();
+        let found = &serde_json::from_slice::<Value>(document).unwrap()["attributes"];
         assert_eq!((found.get("_FillValue"), &found["units"]), (mask.as_ref(), &json!("1")));
     }
 }

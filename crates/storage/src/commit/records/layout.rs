@@ -11,6 +11,7 @@
 //!                staging/7.1/WRITER.KEY.SUM a result file that awaits its manifest
 //!                staging/7.1/WRITER.KEY.new a streamed file, until its checksum is known
 //!                outline/WRITER.KEY.SUM     metadata on its way to its key
+//! __gridshift/intermediate/0.1/...          output 1 of stage 0, until the result is complete
 //! ```
 //!
 //! Fences and abort records are empty, so that a job which filled the disk can still clean up.
@@ -23,6 +24,14 @@ use crate::{Claim, Staged};
 /// The folder in DEST that holds the commit protocol's records. Sinks must keep variables from
 /// taking this name.
 pub const BOOKKEEPING: &str = "__gridshift";
+
+/// The folder in DEST for the files that only later stages of the job read. They are committed and
+/// published like any other, and removed once the result is complete (journal 093).
+pub const INTERMEDIATES: &str = "__gridshift/intermediate";
+
+pub(crate) fn intermediates() -> Path {
+    Path::from(INTERMEDIATES)
+}
 
 pub(crate) fn bookkeeping() -> Path {
     Path::from(BOOKKEEPING)

@@ -153,3 +153,12 @@ pub struct Staged {
     /// The XXH3 hash of the file's contents.
     pub checksum: u64,
 }
+
+impl Staged {
+    /// Whether only later stages of the job read the file. A complete result no longer has it.
+    pub(crate) fn is_intermediate(&self) -> bool {
+        self.key
+            .strip_prefix(super::layout::INTERMEDIATES)
+            .is_some_and(|rest| rest.starts_with('/'))
+    }
+}

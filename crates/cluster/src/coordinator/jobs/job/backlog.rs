@@ -4,6 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_storage::CacheKey;
 
+/// The cursor stops while so many sub-shuffles wait for earlier stages. That bounds their memory, and
+/// the time of one call under the scheduler's lock.
+const MAX_BLOCKED: usize = 1024;
+
 /// The sub-shuffles that a job has yet to start, kept as a cursor into the plan and the exceptions
 /// to it. So a queued job takes no space for each of its sub-shuffles.
 #[derive(Clone, Default)]
@@ -16,6 +20,8 @@ pub(super) struct Backlog {
     awaited: BTreeMap<u64, CacheKey>,
     /// Sub-shuffles whose manifests a new coordinator has listed, until a leader confirms them.
     listed: BTreeSet<u64>,
+    /// Sub-shuffles that read an earlier stage's output, each with one of that stage that it waits for.
+    blocked: BTreeMap<u64, u64>,
 }
 
 impl Backlog {
@@ -24,17 +30,31 @@ impl Backlog {
     }
 
     /// The next of `len` sub-shuffles to start, passing over those that are taken: running or
-    /// committed. Those with a listed manifest come first, since they need no gang.
-    pub fn next(&mut self, len: u64, is_taken: impl Fn(u64) -> bool) -> Option<u64> {
+    /// committed. Those with a listed manifest come first, since they need no gang. `unmet_need`
+    /// gives a sub-shuffle that must commit before the one that it is called with, if there is one.
+    pub fn next(
+        &mut self,
+        len: u64,
+        is_taken: impl Fn(u64) -> bool,
+        unmet_need: impl Fn(u64) -> Option<u64>,
+    ) -> Option<u64> {
         if let Some(&listed) = self.listed.iter().find(|&&index| !is_taken(index)) {
             return Some(listed);
         }
         let is_taken = |index| self.awaited.contains_key(&index) || is_taken(index);
         self.requeued.retain(|&index| !is_taken(index));
-        while is_taken(self.cursor) {
-            self.cursor += 1;
+        loop {
+            while is_taken(self.cursor) {
+                self.cursor += 1;
+            }
+            let fresh =
+                Some(self.cursor).filter(|&index| index < len && self.blocked.len() < MAX_BLOCKED);
+            let index = self.requeued.first().copied().or(fresh)?;
+            let Some(needed) = unmet_need(index) else { return Some(index) };
+            self.blocked.insert(index, needed);
+            self.requeued.remove(&index);
+            self.cursor += u64::from(index == self.cursor);
         }
-        self.requeued.first().copied().or(Some(self.cursor).filter(|&index| index < len))
     }
 
     pub fn requeue(&mut self, index: u64) {
@@ -47,6 +67,13 @@ impl Backlog {
 
     pub fn set_listed(&mut self, indices: BTreeSet<u64>) {
         self.listed = indices;
+    }
+
+    /// Sub-shuffle `index` is committed and published, so those that waited for it are looked at again.
+    pub fn on_committed(&mut self, index: u64) {
+        self.unlist(index);
+        let unblocked = self.blocked.extract_if(.., |_, needed| *needed == index);
+        self.requeued.extend(unblocked.map(|(waiting, _)| waiting));
     }
 
     pub fn unlist(&mut self, index: u64) {

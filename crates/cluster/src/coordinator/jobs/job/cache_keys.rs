@@ -60,11 +60,15 @@ impl Cacheability {
         limit_bytes: u64,
         tuning: &Tuning,
     ) -> Self {
-        let input_bytes = task.sub_shuffle.elements() * task.encoding.dtype.bytes() as u64;
+        let input_bytes = task.sub_shuffle.elements() * task.pipeline.element_bytes();
         let worthwhile_bytes = (input_bytes / CACHED_INPUT_DIVISOR).max(tuning.small_result_bytes);
         let result_bytes = task.max_result_bytes();
         let max_bytes = max_disk_bytes(task, description);
-        if result_bytes > worthwhile_bytes || max_bytes > limit_bytes {
+        // Whoever owns DEST decides what an intermediate input holds, so no other job may rely on it.
+        if task.pipeline.is_dependent()
+            || result_bytes > worthwhile_bytes
+            || max_bytes > limit_bytes
+        {
             return Self::NotCached;
         }
         Self::Cached(CacheCandidate::new(task, description))

@@ -96,6 +96,9 @@ pub(crate) struct Job {
 impl Job {
     /// A job that is `age` old at `now`.
     pub fn new(now: Instant, age: Duration, record: JobRecord, plan: Arc<JobPlan>) -> Self {
+        if let Some(claim) = record.claim {
+            plan.set_claim(&record.submission.dest, claim);
+        }
         Self {
             is_saved_as_running: record.running_in_term.is_some(),
             save_lock: Arc::default(),
@@ -182,10 +185,19 @@ impl Job {
         self.backlog.has_begun()
     }
 
-    /// The first sub-shuffle that is neither committed nor running, for this job or for another.
+    /// The first sub-shuffle that is neither committed nor running, for this job or for another,
+    /// and whose inputs from earlier stages are committed.
     pub fn next_sub_shuffle(&mut self, is_running: impl Fn(u64) -> bool) -> Option<u64> {
         let is_taken = |index| self.tally.contains(index) || is_running(index);
-        self.backlog.next(self.plan.physical.sub_shuffles(), is_taken)
+        let plan = &self.plan.physical;
+        let unmet_need = |index| {
+            plan.needs(index)
+                .into_iter()
+                .flatten()
+                .rev()
+                .find(|&needed| !self.tally.contains(needed))
+        };
+        self.backlog.next(plan.sub_shuffles(), is_taken, unmet_need)
     }
 
     /// A listing of DEST has shown manifests for these sub-shuffles. Leaders must confirm them.
@@ -223,7 +235,7 @@ impl Job {
     pub fn commit(&mut self, index: u64, counts: Counts, valid: &[u64], costs: Option<Costs>) {
         Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
         self.leader_failures.remove(&index);
-        self.backlog.unlist(index);
+        self.backlog.on_committed(index);
     }
 
     /// An attempt's hits in the local cache have grown from `before` to `after`.

@@ -46,7 +46,7 @@ impl GangDemand {
         let sub_shuffle = &task.sub_shuffle;
         let (narrow, wide) = (tuning.narrow_gang_width, tuning.wide_gang_width);
         let (inputs, shards) = (u64::from(sub_shuffle.inputs()), u64::from(sub_shuffle.shards()));
-        let chunk_bytes = sub_shuffle.largest_input_elements() * task.encoding.dtype.bytes() as u64;
+        let chunk_bytes = sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
         let bytes = inputs * (chunk_bytes + FETCH_OVERHEAD_BYTES);
         let portions = bytes.div_ceil(MIN_MEMBER_INPUT_BYTES);
         // Each further member takes work from the others, but costs every one of them messages.

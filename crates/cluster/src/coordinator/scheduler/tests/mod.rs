@@ -175,7 +175,7 @@ impl TestCluster {
 }
 
 fn size(request: &SizingRequest) -> SizedSubShuffle {
-    request.run(|task| task.source.open(&OsStores, task.absent_chunks)).unwrap()
+    request.run(|task| task.open(|array, absent| array.open(&OsStores, absent))).unwrap()
 }
 
 async fn job(id: u64, user: &str, variable: u64, years: &str) -> Job {

@@ -27,6 +27,17 @@ pub enum ChunkSize {
     Period(Period),
 }
 
+impl ChunkSize {
+    /// Refuses a length of 0 along `dim`.
+    pub(crate) fn check(self, dim: &str) -> Result<(), InvalidRequest> {
+        if self != Self::Length(0) {
+            return Ok(());
+        }
+        let option = format!("--chunks {dim}=0");
+        Err(InvalidRequest::option(option, "a chunk cannot be empty", "give at least 1"))
+    }
+}
+
 impl fmt::Display for ChunkRule {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}={}", self.dim, self.size)

@@ -1,0 +1,108 @@
+//! The attributes of a result's arrays, which follow from the source's by the plan's derivations.
+
+use gridshift_grid::InvalidRequest;
+use gridshift_plan::{Derivation, PhysicalPlan, ResultArray};
+use gridshift_reduce::{OutputArray, ResultType};
+
+use super::attributes::{self, ReducedArray};
+use crate::{Attributes, Catalog};
+
+/// The attributes of every array that a plan computes, written or not.
+pub(crate) struct DerivedAttributes<'a> {
+    catalog: &'a dyn Catalog,
+    derivations: &'a [Derivation],
+    /// For each derivation: its attributes, and whether a cell may have no result.
+    derived: Vec<(Attributes, bool)>,
+}
+
+impl<'a> DerivedAttributes<'a> {
+    /// `of_variable` gives the attributes of a variable of the source. Refuses to compute with
+    /// dates and durations where the result would be plain numbers.
+    pub fn new(
+        catalog: &'a dyn Catalog,
+        plan: &'a PhysicalPlan,
+        of_variable: impl Fn(&str) -> Attributes,
+    ) -> Result<Self, InvalidRequest> {
+        let mut all = Self { catalog, derivations: plan.derivations(), derived: Vec::new() };
+        for (index, derivation) in plan.derivations().iter().enumerate() {
+            let derived = match derivation {
+                Derivation::Variable(name) => (of_variable(name), false),
+                Derivation::Map { operands, attributes } => {
+                    let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
+                    if sources.iter().any(|source| attributes::holds_times(source)) {
+                        let problem = "an operand of a map holds dates or durations; \
+                                       write it, and compute with it in xarray";
+                        return Err(InvalidRequest::Plan(problem.into()));
+                    }
+                    let given = serde_json::from_str(attributes).unwrap_or_default();
+                    (
+                        attributes::of_map(&sources, &given),
+                        operands.iter().any(|&at| all.derived[at].1),
+                    )
+                }
+                Derivation::Reduce { input, name, may_leave_cells_empty, .. } => {
+                    let is_computed = !matches!(all.derivations[*input], Derivation::Variable(_));
+                    if is_computed && attributes::holds_dates(&all.derived[*input].0) {
+                        let advice = "write it, and reduce it in xarray";
+                        return Err(InvalidRequest::variable(name, "holds computed dates", advice));
+                    }
+                    (all.of_reduction(index, None), *may_leave_cells_empty)
+                }
+            };
+            all.derived.push(derived);
+        }
+        Ok(all)
+    }
+
+    /// The attributes of `result`, whose elements are those of `output`.
+    pub fn of_result(&self, result: &ResultArray, output: OutputArray) -> Attributes {
+        let (derived, may_have_empty_cells) = &self.derived[result.derivation];
+        let (mut attributes, has_no_other_mask) = match &self.derivations[result.derivation] {
+            Derivation::Variable(_) => return derived.clone(),
+            Derivation::Map { .. } => (derived.clone(), output.numpy_type.is_some()),
+            Derivation::Reduce { reduction, .. } => (
+                self.of_reduction(result.derivation, Some((result, output))),
+                matches!(reduction.spec().result, ResultType::Integer | ResultType::Float),
+            ),
+        };
+        if result.has_scalar_quantile {
+            attributes::add_coordinates(&mut attributes, [gridshift_plan::QUANTILE]);
+        }
+        if output.numpy_type.is_none() && output.dtype.bytes() == 1 {
+            attributes.insert("dtype".into(), "bool".into());
+        }
+        // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
+        if has_no_other_mask && *may_have_empty_cells && !output.dtype.is_float() {
+            attributes.insert("_FillValue".into(), output.fill.cast_signed().into());
+        }
+        attributes
+    }
+
+    /// The attributes of the derivation `index`, which is a reduction, and may be `written`.
+    fn of_reduction(
+        &self,
+        index: usize,
+        written: Option<(&ResultArray, OutputArray)>,
+    ) -> Attributes {
+        let Derivation::Reduce { input, name, reduction, dims, reduces_periods, .. } =
+            &self.derivations[index]
+        else {
+            unreachable!("the derivation is a reduction")
+        };
+        let mut coordinate = self
+            .catalog
+            .coordinates()
+            .get(&dims[0])
+            .map(|coordinate| coordinate.attributes.clone());
+        if let Some(coordinate) = coordinate.as_mut().filter(|_| *reduces_periods) {
+            coordinate.insert("units".into(), gridshift_grid::PERIOD_UNITS.into());
+        }
+        let reduced = ReducedArray {
+            name,
+            attributes: &self.derived[*input].0,
+            dims,
+            coordinate: coordinate.as_ref(),
+        };
+        attributes::of_reduction(&reduced, reduction, written)
+    }
+}

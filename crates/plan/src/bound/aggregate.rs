@@ -1,0 +1,284 @@
+//! Binding an `Aggregate`: the role of each axis, the periods, and the type of each function's result.
+
+use std::{ops::Range, rc::Rc};
+
+use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Period, Times, list};
+use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
+
+use super::{
+    graph::{
+        AggregateNode, Array, Axis, AxisLabels, AxisRole, Derivation, Graph, Node, NodeId,
+        NodeKind, Periods, QUANTILE, repeated,
+    },
+    map,
+};
+use crate::logical::{
+    invalid_operator,
+    operator::{Aggregate, FunctionCall, OperatorId},
+};
+
+/// The most tiles or periods on one axis. Planning takes time in proportion to their number.
+pub(crate) const MAX_TILES_PER_AXIS: u64 = 1 << 22;
+
+/// An array for each function and each array of the input.
+pub(super) fn bind(
+    graph: &mut Graph,
+    id: OperatorId,
+    aggregate: &Aggregate,
+    inputs: &[&[Array]],
+) -> Result<Vec<Array>, InvalidRequest> {
+    let reductions = resolve(id, aggregate)?;
+    let input = if let [only] = inputs {
+        only.to_vec()
+    } else {
+        let arguments: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
+        vec![map::combine(graph, id, inputs, &[], &arguments)?]
+    };
+    let grouped_dim = aggregate.grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
+    for dim in aggregate.over.iter().flatten().chain(grouped_dim) {
+        graph.check_dim(&input, dim)?;
+    }
+    let mut arrays = Vec::new();
+    for array in &input {
+        let counting = count_of(graph, aggregate, array)?;
+        let count = add_reduction(graph, array, counting.clone())?;
+        for reduction in &reductions {
+            let reduction = bind_labels(graph, reduction.clone(), &counting)?;
+            let single = reduction.quantile_levels().filter(|levels| levels.len() == 1);
+            let (function, level) = (Some(reduction.name()), single.map(|levels| levels[0]));
+            let (node, derivation) =
+                add_reduction(graph, array, AggregateNode { reduction, ..counting.clone() })?;
+            let has_dim = graph.nodes[node].axis(QUANTILE).is_some();
+            arrays.push(Array {
+                function,
+                has_siblings: reductions.len() > 1,
+                count: Some(count),
+                quantile: level.or(array.quantile).filter(|_| !has_dim),
+                chunks: Rc::clone(&array.chunks),
+                ..Array::new(&array.name(), node, derivation)
+            });
+        }
+    }
+    Ok(arrays)
+}
+
+/// The reductions of `aggregate`. Refuses an operator that makes no sense for any input.
+fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, InvalidRequest> {
+    if aggregate.over.as_ref().is_some_and(Vec::is_empty) {
+        return Err(invalid_operator(id, "`over` names no dimension; leave it out to reduce time"));
+    }
+    let reductions: Vec<_> =
+        aggregate.functions.iter().map(FunctionCall::resolve).collect::<Result<_, _>>()?;
+    if reductions.is_empty() {
+        return Err(invalid_operator(id, "it has no function"));
+    }
+    let refuse = |name, problem: &str, advice: &str| {
+        Err(InvalidRequest::option(format!("--reduce {name}"), problem, advice))
+    };
+    if let Some(name) = repeated(reductions.iter().map(Reduction::name)) {
+        let has_levels = |reduction: &Reduction| {
+            reduction.name() == name && reduction.quantile_levels().is_some()
+        };
+        let advice = if reductions.iter().any(has_levels) {
+            format!("give several quantiles at once, as in {name}:0.1,0.9")
+        } else {
+            "give it once, and run another job for other parameters".to_owned()
+        };
+        return refuse(
+            name,
+            "it is given twice, and a result has one array for each reduction",
+            &advice,
+        );
+    }
+    let given = aggregate.inputs.len();
+    if let Some(spec) = reductions.iter().map(Reduction::spec).find(|spec| spec.inputs != given) {
+        let problem = format!("it takes {} variables, and is given {given}", spec.inputs);
+        return refuse(
+            spec.name,
+            &problem,
+            "give them in Python, or as the inputs of a plan's aggregate",
+        );
+    }
+    Ok(reductions)
+}
+
+/// The node that counts the valid values in each of the groups that `aggregate` makes of `array`.
+fn count_of(
+    graph: &mut Graph,
+    aggregate: &Aggregate,
+    array: &Array,
+) -> Result<AggregateNode, InvalidRequest> {
+    let Aggregate { inputs: _, grouping, over, functions: _, min_count } = aggregate;
+    let Node { axes, encoding, .. } = graph.nodes[array.node].clone();
+    let position = |dim: &String| axes.iter().position(|axis| axis.dim == *dim);
+    let named = over.as_deref().unwrap_or_default();
+    let time = match grouping.as_ref().and_then(|grouping| grouping.dim.as_ref()) {
+        Some(dim) => position(dim),
+        None => graph.time_axis(&axes, &array.chunks, named),
+    };
+    let lacks = |what: &str| {
+        let advice =
+            format!("its dimensions, for --over, are {}", list(axes.iter().map(|axis| &axis.dim)));
+        InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
+    };
+    let (mut roles, mut grouped) = (vec![AxisRole::Kept; axes.len()], None);
+    for dim in named {
+        roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] =
+            AxisRole::Collapsed;
+    }
+    if over.is_none() {
+        roles[time.ok_or_else(|| lacks("time dimension"))?] = AxisRole::Collapsed;
+    }
+    if let Some(grouping) = grouping {
+        let time = time.ok_or_else(|| lacks("time dimension"))?;
+        if roles[time] == AxisRole::Kept {
+            let advice = format!("add {} to --over, or leave out --by", axes[time].dim);
+            return Err(InvalidRequest::option(
+                "--by",
+                "it groups times, but --over keeps them",
+                advice,
+            ));
+        }
+        let (axis, period) = (&axes[time], grouping.period);
+        roles[time] = AxisRole::Grouped;
+        grouped = Some(graph.grouped(axis, period, |graph| split(graph, axis, period))?);
+    }
+    // Plain integers have no value for an empty cell, so their extremes are then `float64`. Masked
+    // 64-bit integers are times, which use `NaT` (journal 042).
+    let may_be_empty =
+        has_empty_period(graph, grouped.as_ref()) || matches!(min_count, MinCount::AtLeast(2..));
+    let is_scan = matches!(graph.nodes[array.node].kind, NodeKind::Scan { .. });
+    let needs_nan = may_be_empty && is_scan && encoding.missing.is_empty();
+    Ok(AggregateNode {
+        input: array.node,
+        roles,
+        time,
+        grouped,
+        reduction: Reduction::of("count"),
+        min_count: *min_count,
+        extreme_type: if needs_nan { Dtype::F64 } else { encoding.extreme_type },
+    })
+}
+
+fn has_empty_period(graph: &Graph, grouped: Option<&Axis>) -> bool {
+    grouped
+        .and_then(|axis| graph.periods_of(axis))
+        .is_some_and(|periods| periods.extents.shortest() == 0)
+}
+
+fn split(graph: &Graph, axis: &Axis, period: Period) -> Result<Periods, InvalidRequest> {
+    let option = format!("--by {period}");
+    let (times, numbers) =
+        period_numbers(&option, &axis.dim, graph.times(axis), period, &axis.range)?;
+    let edges = times.edges(period, &numbers);
+    let labels = Labels::Times(times.of_days(&edges[..edges.len() - 1]));
+    Ok(Periods { period, edges, labels, extents: times.split(period, numbers, &axis.range) })
+}
+
+/// The numbers of the periods that the `indices` of `dim` span. A refusal names `option`.
+pub(crate) fn period_numbers<'a>(
+    option: &str,
+    dim: &str,
+    times: Option<&'a Times>,
+    period: Period,
+    indices: &Range<u64>,
+) -> Result<(&'a Times, Range<i64>), InvalidRequest> {
+    let refuse =
+        |problem, advice| InvalidRequest::option(option, format!("`{dim}` {problem}"), advice);
+    let times = times.ok_or_else(|| {
+        refuse("is not a time axis with CF dates", "give a length in --chunks, and no --by")
+    })?;
+    let numbers = times.periods(period, indices).ok_or_else(|| {
+        refuse("has times that go backwards", "select a stretch in which they ascend")
+    })?;
+    check_count(dim, "periods", numbers.start.abs_diff(numbers.end))?;
+    Ok((times, numbers))
+}
+
+/// Refuses more than [`MAX_TILES_PER_AXIS`] of `what` along `dim`.
+pub(crate) fn check_count(dim: &str, what: &str, count: u64) -> Result<(), InvalidRequest> {
+    if count <= MAX_TILES_PER_AXIS {
+        return Ok(());
+    }
+    let problem =
+        format!("`{dim}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}");
+    Err(InvalidRequest::option("--chunks", problem, "make them longer, or select less"))
+}
+
+/// Checks that `reduction` can run on the groups of `counting`, and gives it the labels that it needs.
+fn bind_labels(
+    graph: &Graph,
+    reduction: Reduction,
+    counting: &AggregateNode,
+) -> Result<Reduction, InvalidRequest> {
+    let (spec, axes) = (reduction.spec(), &graph.nodes[counting.input].axes);
+    let refuse = |problem: String, advice: &str| {
+        Err(InvalidRequest::option(format!("--reduce {}", spec.name), problem, advice))
+    };
+    if !spec.uses_position {
+        return Ok(reduction);
+    }
+    let reduced: Vec<_> =
+        (0..axes.len()).filter(|&at| counting.roles[at] != AxisRole::Kept).collect();
+    let [only] = reduced[..] else {
+        let dims = list(reduced.iter().map(|&at| &axes[at].dim));
+        return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
+    };
+    if spec.result != ResultType::Coordinate {
+        return Ok(reduction);
+    }
+    let Axis { dim, range, .. } = &axes[only];
+    match graph.labels(&axes[only]).and_then(|labels| NumericLabels::new(labels, range)) {
+        Some(labels) => Ok(reduction.with_labels(only, labels)),
+        None => refuse(
+            format!(
+                "it gives a label of `{dim}`, which has no coordinate of dates, floats or int64"
+            ),
+            "add such a coordinate to the source",
+        ),
+    }
+}
+
+/// Adds the node and the derivation of one reduction of `array`.
+fn add_reduction(
+    graph: &mut Graph,
+    array: &Array,
+    aggregate: AggregateNode,
+) -> Result<(NodeId, usize), InvalidRequest> {
+    let AggregateNode { roles, grouped, reduction, min_count, extreme_type, .. } = &aggregate;
+    let input = &graph.nodes[array.node];
+    let (mut kept, mut reduced) = (Vec::new(), Vec::new());
+    for (axis, role) in input.axes.iter().zip(roles) {
+        match role {
+            AxisRole::Kept => kept.push(axis.clone()),
+            AxisRole::Grouped => kept.extend(grouped.clone()),
+            AxisRole::Collapsed => {}
+        }
+        reduced.extend((*role != AxisRole::Kept).then_some(axis));
+    }
+    if let Some(levels @ [_, _, ..]) = reduction.quantile_levels() {
+        if kept.iter().any(|axis| axis.dim == QUANTILE) {
+            let advice = "ask for one quantile, or reduce that dimension too";
+            return Err(InvalidRequest::variable(
+                &array.name(),
+                "has a dimension `quantile` already",
+                advice,
+            ));
+        }
+        let labels = AxisLabels::Quantiles(levels.to_vec());
+        kept.insert(0, Axis { dim: QUANTILE.into(), range: 0..levels.len() as u64, labels });
+    }
+    let input_encoding = Encoding { extreme_type: *extreme_type, ..input.encoding.clone() };
+    let encoding = OutputArray::of(reduction, &input_encoding).encoding();
+    let derivation = Derivation::Reduce {
+        input: array.derivation,
+        name: array.name(),
+        reduction: reduction.clone(),
+        dims: reduced.iter().map(|axis| axis.dim.clone()).collect(),
+        reduces_periods: reduced.iter().any(|axis| graph.periods_of(axis).is_some()),
+        may_leave_cells_empty: *min_count != MinCount::default()
+            || has_empty_period(graph, grouped.as_ref()),
+    };
+    let (kind, chunks) = (NodeKind::Aggregate(Box::new(aggregate)), Rc::clone(&array.chunks));
+    Ok((graph.add_node(Node { kind, axes: kept, encoding, chunks })?, graph.derive(derivation)))
+}

@@ -1,0 +1,335 @@
+//! The graph of a bound plan: one node for each distinct array that it computes, with its schema.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    rc::Rc,
+};
+
+use gridshift_grid::{
+    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, Period, Times, index::length,
+};
+use gridshift_reduce::{Expr, MinCount, Reduction};
+use serde::{Deserialize, Serialize};
+
+use crate::options::{AbsentChunks, ChunkSize};
+
+/// The most nodes in a graph, and the most arrays that all operators yield together. Both multiply
+/// with the number of variables, and selections can double the nodes at each operator.
+pub(super) const MAX_ARRAYS: usize = 1 << 19;
+
+/// The name of the dimension, or of the scalar coordinate, that holds the levels of quantiles.
+pub const QUANTILE: &str = "quantile";
+
+/// A node's index in its graph. A node's inputs have lower indices.
+pub(crate) type NodeId = usize;
+
+/// One dimension of an array.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) struct Axis {
+    pub dim: String,
+    /// The indices of the array's elements among `labels`. A selection only narrows this.
+    pub range: Range<u64>,
+    pub labels: AxisLabels,
+}
+
+impl Axis {
+    pub fn len(&self) -> u64 {
+        length(&self.range)
+    }
+}
+
+/// What the indices of an [`Axis`] count.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) enum AxisLabels {
+    /// The elements of the source's dimension.
+    Source,
+    /// The periods in this entry of [`Graph::periods`].
+    Periods(usize),
+    /// These quantiles.
+    Quantiles(Vec<f64>),
+}
+
+/// The periods into which an aggregate groups an axis, from the first with a time step to the last.
+pub(crate) struct Periods {
+    pub period: Period,
+    /// The start of each period and then the end of the last, in [`gridshift_grid::PERIOD_UNITS`].
+    pub edges: Vec<i64>,
+    /// The start of each period.
+    pub labels: Labels,
+    /// How many elements of the grouped axis each period holds.
+    pub extents: AxisChunks,
+}
+
+/// Whether an aggregate keeps an axis, groups it, or reduces it away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AxisRole {
+    /// The result has each selected element of the axis.
+    Kept,
+    /// The result has one element for each period.
+    Grouped,
+    /// The axis is reduced to one value, and the result does not have it.
+    Collapsed,
+}
+
+/// One array: its schema, and how it is computed.
+#[derive(Clone)]
+pub(crate) struct Node {
+    pub kind: NodeKind,
+    pub axes: Vec<Axis>,
+    pub encoding: Encoding,
+    /// The tile lengths that were asked for when the node was made. They apply if a later stage
+    /// reads it.
+    pub chunks: Rc<TileLengths>,
+}
+
+impl Node {
+    pub fn axis(&self, dim: &str) -> Option<&Axis> {
+        self.axes.iter().find(|axis| axis.dim == dim)
+    }
+}
+
+/// How a [`Node`] is computed.
+#[derive(Clone, Serialize)]
+pub(crate) enum NodeKind {
+    /// The selected elements of a variable of the source.
+    Scan { variable: String, absent_chunks: AbsentChunks },
+    /// Expressions of `operands`, none of which is a map. There are several only if they are the
+    /// arguments of one reduction.
+    Map { operands: Vec<Operand>, exprs: Vec<Expr> },
+    /// One reduction.
+    Aggregate(Box<AggregateNode>),
+    /// A selection from the aggregate `whole`. `pushed_down` computes the same from less input, if
+    /// that is possible. Lowering chooses between the two.
+    Window { whole: NodeId, pushed_down: Option<NodeId> },
+}
+
+/// One input of a map.
+#[derive(Clone, PartialEq, Serialize)]
+pub(crate) struct Operand {
+    pub node: NodeId,
+    /// The node's dimensions, all of length 1, that take no part in broadcasting.
+    pub dropped: BTreeSet<String>,
+}
+
+/// One reduction of one input.
+#[derive(Clone, Serialize)]
+pub(crate) struct AggregateNode {
+    pub input: NodeId,
+    /// The role of each of the input's axes.
+    pub roles: Vec<AxisRole>,
+    /// The input's time axis, if it has one.
+    pub time: Option<usize>,
+    /// What the time axis becomes, if it is grouped.
+    pub grouped: Option<Axis>,
+    pub reduction: Reduction,
+    pub min_count: MinCount,
+    /// The type in which `min` and `max` of the input are written.
+    pub extreme_type: Dtype,
+}
+
+/// The tile length that is asked for along each dimension, with what a length counts there.
+pub(crate) type TileLengths = BTreeMap<String, (ChunkSize, AxisLabels)>;
+
+/// Where an array's attributes come from. Its numbers are indices of earlier derivations.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Derivation {
+    /// The array holds the stored values of this variable of the source.
+    Variable(String),
+    /// The array is an expression of others.
+    Map {
+        /// The derivations of the operands.
+        operands: Vec<usize>,
+        /// The attributes that the plan gives it, as a JSON object.
+        attributes: String,
+    },
+    /// The array is a reduction of another.
+    Reduce {
+        /// The derivation of the reduced array.
+        input: usize,
+        /// The name of the reduced array.
+        name: String,
+        /// The reduction.
+        reduction: Reduction,
+        /// The reduced dimensions.
+        dims: Vec<String>,
+        /// Whether one of them is labelled by the periods of an earlier reduction.
+        reduces_periods: bool,
+        /// Whether `min_count`, or a period without time steps, may leave a cell without a result.
+        may_leave_cells_empty: bool,
+    },
+}
+
+/// One of the arrays that an operator yields: a node, and what is said about it. Many arrays may
+/// share a node.
+#[derive(Clone)]
+pub(crate) struct Array {
+    /// The name of its variable.
+    pub variable: String,
+    /// The function that made it, if it is a reduction.
+    pub function: Option<&'static str>,
+    /// Whether other functions were applied beside that one, so that its name must say which it is.
+    pub has_siblings: bool,
+    pub node: NodeId,
+    /// Its index among the graph's derivations.
+    pub derivation: usize,
+    /// The node and the derivation of its count of valid values, if it is a reduction.
+    pub count: Option<(NodeId, usize)>,
+    /// The level of the one quantile that it is computed from: its scalar coordinate.
+    pub quantile: Option<f64>,
+    pub chunks: Rc<TileLengths>,
+}
+
+impl Array {
+    pub fn new(variable: &str, node: NodeId, derivation: usize) -> Self {
+        Self {
+            variable: variable.into(),
+            function: None,
+            has_siblings: false,
+            node,
+            derivation,
+            count: None,
+            quantile: None,
+            chunks: Rc::default(),
+        }
+    }
+
+    /// The array's name, such as `t2m` or `t2m_mean`.
+    pub fn name(&self) -> String {
+        match self.function.filter(|_| self.has_siblings) {
+            Some(function) => format!("{}_{function}", self.variable),
+            None => self.variable.clone(),
+        }
+    }
+}
+
+/// The nodes of a plan. Equal nodes are stored once (hash consing), so a step that several
+/// operators spell out is computed once.
+pub(crate) struct Graph<'a> {
+    pub dataset: &'a Dataset,
+    pub nodes: Vec<Node>,
+    pub periods: Vec<Periods>,
+    pub derivations: Vec<Derivation>,
+    node_ids: BTreeMap<String, NodeId>,
+    period_ids: BTreeMap<String, usize>,
+}
+
+impl<'a> Graph<'a> {
+    pub fn new(dataset: &'a Dataset) -> Self {
+        Self {
+            dataset,
+            nodes: Vec::new(),
+            periods: Vec::new(),
+            derivations: Vec::new(),
+            node_ids: BTreeMap::new(),
+            period_ids: BTreeMap::new(),
+        }
+    }
+
+    /// The node of this `kind` and schema, which is added unless it is there.
+    pub fn add(
+        &mut self,
+        kind: NodeKind,
+        axes: Vec<Axis>,
+        encoding: Encoding,
+    ) -> Result<NodeId, InvalidRequest> {
+        self.add_node(Node { kind, axes, encoding, chunks: Rc::default() })
+    }
+
+    pub fn add_node(&mut self, node: Node) -> Result<NodeId, InvalidRequest> {
+        check_array_count(self.nodes.len())?;
+        let id = *self.node_ids.entry(key(&(&node.kind, &node.axes))).or_insert(self.nodes.len());
+        if id == self.nodes.len() {
+            self.nodes.push(node);
+        }
+        Ok(id)
+    }
+
+    pub fn derive(&mut self, derivation: Derivation) -> usize {
+        self.derivations.push(derivation);
+        self.derivations.len() - 1
+    }
+
+    /// What `axis` becomes when it is grouped by `period`. `split` is called the first time.
+    pub fn grouped(
+        &mut self,
+        axis: &Axis,
+        period: Period,
+        split: impl FnOnce(&Self) -> Result<Periods, InvalidRequest>,
+    ) -> Result<Axis, InvalidRequest> {
+        let key = key(&(axis, period));
+        if !self.period_ids.contains_key(&key) {
+            self.periods.push(split(self)?);
+            self.period_ids.insert(key.clone(), self.periods.len() - 1);
+        }
+        let id = self.period_ids[&key];
+        let range = 0..self.periods[id].extents.count();
+        Ok(Axis { dim: axis.dim.clone(), range, labels: AxisLabels::Periods(id) })
+    }
+
+    /// The periods that label `axis`, if any do.
+    pub fn periods_of(&self, axis: &Axis) -> Option<&Periods> {
+        if let AxisLabels::Periods(id) = axis.labels { Some(&self.periods[id]) } else { None }
+    }
+
+    /// The labels of `axis`, unless they are quantiles or the source has none.
+    pub fn labels(&self, axis: &Axis) -> Option<&Labels> {
+        match axis.labels {
+            AxisLabels::Source => self.dataset.labels.get(&axis.dim),
+            AxisLabels::Periods(id) => Some(&self.periods[id].labels),
+            AxisLabels::Quantiles(_) => None,
+        }
+    }
+
+    /// The labels of `axis`, if they are dates.
+    pub fn times(&self, axis: &Axis) -> Option<&Times> {
+        if let Labels::Times(times) = self.labels(axis)? { Some(times) } else { None }
+    }
+
+    /// The time axis among `axes`: the one that a chunk period and an absent `over` refer to.
+    ///
+    /// It is the one whose labels are dates. Among several, such as a forecast's start and validity,
+    /// one that is chunked by period wins, then one that is reduced, then one that is named `time`.
+    pub fn time_axis(&self, axes: &[Axis], chunks: &TileLengths, over: &[String]) -> Option<usize> {
+        let priority = |axis: &Axis| {
+            let is_in_periods = matches!(chunks.get(&axis.dim), Some((ChunkSize::Period(_), _)));
+            (
+                self.times(axis).is_some(),
+                is_in_periods,
+                over.contains(&axis.dim),
+                axis.dim == "time",
+            )
+        };
+        let candidates =
+            (0..axes.len()).filter(|&at| self.times(&axes[at]).is_some() || axes[at].dim == "time");
+        candidates.rev().max_by_key(|&at| priority(&axes[at]))
+    }
+
+    /// Refuses `dim` unless one of `arrays` has it.
+    pub fn check_dim(&self, arrays: &[Array], dim: &str) -> Result<(), InvalidRequest> {
+        let axes = || arrays.iter().flat_map(|array| &self.nodes[array.node].axes);
+        if axes().any(|axis| axis.dim == dim) {
+            return Ok(());
+        }
+        let known: BTreeSet<_> = axes().map(|axis| &axis.dim).collect();
+        Err(InvalidRequest::unknown("dimension", dim, known))
+    }
+}
+
+pub(super) fn check_array_count(count: usize) -> Result<(), InvalidRequest> {
+    if count < MAX_ARRAYS {
+        return Ok(());
+    }
+    Err(InvalidRequest::Plan(format!("its operators yield more than {MAX_ARRAYS} arrays")))
+}
+
+/// Text that is equal for two values only if they are, for use as the key of a map.
+pub(crate) fn key(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("nodes are plain data")
+}
+
+/// The first of `names` that occurs twice.
+pub(super) fn repeated<T: Ord + Clone>(mut names: impl Iterator<Item = T>) -> Option<T> {
+    let mut seen = BTreeSet::new();
+    names.find(|name| !seen.insert(name.clone()))
+}

@@ -1,0 +1,72 @@
+//! Binding: gives every operator its output schema, from its inputs' schemas and the source's
+//! metadata (journal 092).
+//!
+//! An operator yields named arrays. Each refers to a node of one [`Graph`], which has its
+//! dimensions, their labels and its type. There is a file for each operator. Binding also applies
+//! three standard rewrites: selections are pushed down to the scans, maps of maps are inlined, and
+//! equal nodes are merged (common subexpression elimination).
+
+pub(crate) mod aggregate;
+pub(crate) mod graph;
+mod map;
+pub(crate) mod scan;
+mod select;
+pub(crate) mod write;
+
+use std::rc::Rc;
+
+use gridshift_grid::{Dataset, InvalidRequest};
+
+use self::{
+    graph::{Array, Graph, check_array_count},
+    write::BoundResult,
+};
+use crate::logical::{
+    LogicalPlan,
+    operator::{Operator, Rechunk},
+};
+
+/// Binds `plan` to `dataset`, or says what to change about it.
+pub(crate) fn bind<'a>(
+    dataset: &'a Dataset,
+    plan: &LogicalPlan,
+) -> Result<(Graph<'a>, BoundResult), InvalidRequest> {
+    let (mut graph, mut yielded) = (Graph::new(dataset), Vec::<Vec<Array>>::new());
+    for (id, operator) in plan.operators().iter().enumerate() {
+        let inputs: Vec<_> =
+            operator.inputs().into_iter().map(|input| &yielded[input][..]).collect();
+        let arrays = match operator {
+            Operator::Scan(scan) => scan::bind(&mut graph, plan, id, scan)?,
+            Operator::Select(select) => select::bind(&mut graph, select, inputs[0])?,
+            Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,
+            Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
+            Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
+            Operator::Write(write) => {
+                return write::bind(&graph, id, write, &inputs).map(|result| (graph, result));
+            }
+        };
+        yielded.push(arrays);
+        check_array_count(yielded.iter().map(Vec::len).sum())?;
+    }
+    unreachable!("a plan ends with a write")
+}
+
+/// A rechunk changes no node. Its lengths go with the arrays, to the stages that compute them.
+fn bind_rechunk(
+    graph: &Graph,
+    rechunk: &Rechunk,
+    input: &[Array],
+) -> Result<Vec<Array>, InvalidRequest> {
+    rechunk.chunks.keys().try_for_each(|dim| graph.check_dim(input, dim))?;
+    let mut arrays = input.to_vec();
+    for array in &mut arrays {
+        for axis in &graph.nodes[array.node].axes {
+            if let Some(&size) = rechunk.chunks.get(&axis.dim) {
+                size.check(&axis.dim)?;
+                Rc::make_mut(&mut array.chunks)
+                    .insert(axis.dim.clone(), (size, axis.labels.clone()));
+            }
+        }
+    }
+    Ok(arrays)
+}

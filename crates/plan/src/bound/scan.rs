@@ -1,0 +1,141 @@
+//! Binding a `Scan`: finds its variables in the source's metadata, and checks them.
+
+use std::collections::BTreeSet;
+
+use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
+
+use super::graph::{Array, Axis, AxisLabels, Derivation, Graph, NodeKind, repeated};
+use crate::logical::{
+    LogicalPlan,
+    operator::{Operator, OperatorId, Scan},
+};
+
+/// The most bytes that a stage may read or write: 72 PB. Sums and small multiples of any size in a
+/// plan then stay far from overflow.
+pub(crate) const MAX_TOTAL_BYTES: u64 = 1 << 56;
+
+/// The arrays of `scan`, which is the operator `id` of `plan`.
+pub(super) fn bind(
+    graph: &mut Graph,
+    plan: &LogicalPlan,
+    id: OperatorId,
+    scan: &Scan,
+) -> Result<Vec<Array>, InvalidRequest> {
+    let dataset = graph.dataset;
+    if let Some(name) = repeated(scan.variables.iter().map(String::as_str)) {
+        let option = format!("--var {name}");
+        return Err(InvalidRequest::option(option, "it is given twice", "give it once"));
+    }
+    let find = |name: &String| {
+        let found = dataset.variables.get_key_value(name);
+        found.ok_or_else(|| InvalidRequest::unknown("variable", name, dataset.variables.keys()))
+    };
+    let chosen = match &scan.variables[..] {
+        [] => suitable_variables(dataset, plan, id)?,
+        names => names.iter().map(find).collect::<Result<_, _>>()?,
+    };
+    let bind_variable = |(name, variable): (&String, &Variable)| {
+        check_variable(dataset, name, variable)?;
+        let axes = variable.dims.iter().zip(&variable.shape);
+        let axes = axes.map(|(dim, &len)| Axis {
+            dim: dim.clone(),
+            range: 0..len,
+            labels: AxisLabels::Source,
+        });
+        let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
+        let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
+        Ok(Array::new(name, node, graph.derive(Derivation::Variable(name.clone()))))
+    };
+    chosen.into_iter().map(bind_variable).collect()
+}
+
+/// The variables that have all the dimensions which the operators after the scan `id` need, up to
+/// the first aggregate.
+fn suitable_variables<'a>(
+    dataset: &'a Dataset,
+    plan: &LogicalPlan,
+    id: OperatorId,
+) -> Result<Vec<(&'a String, &'a Variable)>, InvalidRequest> {
+    let (mut reached, mut named, mut needs_time) = (BTreeSet::from([id]), Vec::new(), false);
+    for (reader, operator) in plan.operators().iter().enumerate() {
+        match operator {
+            _ if !operator.inputs().iter().any(|input| reached.contains(input)) => {}
+            Operator::Select(select) => {
+                named.push(&select.dim);
+                reached.insert(reader);
+            }
+            Operator::Rechunk(rechunk) => {
+                named.extend(rechunk.chunks.keys());
+                reached.insert(reader);
+            }
+            Operator::Aggregate(aggregate) => {
+                let grouped = aggregate.grouping.as_ref().map(|grouping| grouping.dim.as_ref());
+                named.extend(aggregate.over.iter().flatten().chain(grouped.flatten()));
+                needs_time |= grouped.map_or(aggregate.over.is_none(), |dim| dim.is_none());
+            }
+            _ => {}
+        }
+    }
+    let dims: BTreeSet<_> =
+        dataset.variables.values().flat_map(|variable| &variable.dims).collect();
+    if let Some(dim) = named.iter().find(|dim| !dims.contains(*dim)) {
+        return Err(InvalidRequest::unknown("dimension", dim, dims));
+    }
+    let is_suitable = |Variable { dims, .. }: &Variable| {
+        !dims.is_empty()
+            && named.iter().all(|dim| dims.contains(dim))
+            && (!needs_time || dims.iter().any(|dim| dataset.times(dim).is_some() || dim == "time"))
+    };
+    let suitable: Vec<_> =
+        dataset.variables.iter().filter(|(_, variable)| is_suitable(variable)).collect();
+    if suitable.is_empty() {
+        let shapes = dataset
+            .variables
+            .iter()
+            .map(|(name, variable)| format!("{name}({})", list(&variable.dims)));
+        let problem = "no variable has all the dimensions that the request needs";
+        let advice = format!("the source has {}", list(shapes));
+        return Err(InvalidRequest::option("--var", problem, advice));
+    }
+    Ok(suitable)
+}
+
+/// Refuses inconsistent metadata. It is untrusted, and the rest of the planner relies on these
+/// checks.
+fn check_variable(
+    dataset: &Dataset,
+    name: &str,
+    variable: &Variable,
+) -> Result<(), InvalidRequest> {
+    let Variable { dims, shape, chunks, .. } = variable;
+    let broken =
+        |problem: String| Err(InvalidRequest::variable(name, problem, "correct its metadata"));
+    if dims.is_empty() || shape.contains(&0) {
+        return Err(InvalidRequest::variable(
+            name,
+            "is a scalar or is empty",
+            "choose others with --var",
+        ));
+    }
+    if shape.len() != dims.len() || chunks.len() != dims.len() {
+        return broken("has a shape or chunks that do not match its dimensions".into());
+    }
+    if let Some(dim) = repeated(dims.iter().map(String::as_str)) {
+        return broken(format!("has the dimension `{dim}` twice"));
+    }
+    for ((dim, len), grid) in dims.iter().zip(shape).zip(chunks) {
+        let all = 0..grid.count();
+        let stored =
+            if all.is_empty() || grid.shortest() == 0 { 0 } else { grid.stored_range(&all).end };
+        if !(*len..=MAX_TOTAL_BYTES).contains(&stored) {
+            return broken(format!("has chunks that do not fit the {len} elements of `{dim}`"));
+        }
+        if let Some(labels) = dataset.labels.get(dim).filter(|labels| labels.count() != *len) {
+            return broken(format!(
+                "has {len} elements along `{dim}`, but {} labels",
+                labels.count()
+            ));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! Binding a `Select`: finds its indices, and pushes it down to the scans.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use gridshift_grid::{InvalidRequest, Labels, select};
+
+use super::graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind};
+use crate::logical::operator::{Select, Selection};
+
+/// The selected part of each array of `input`. One that lacks the dimension is left as it is.
+pub(super) fn bind(
+    graph: &mut Graph,
+    operator: &Select,
+    input: &[Array],
+) -> Result<Vec<Array>, InvalidRequest> {
+    graph.check_dim(input, &operator.dim)?;
+    let mut pushdown = Pushdown { graph, dim: &operator.dim, done: BTreeMap::new() };
+    let mut arrays = input.to_vec();
+    for array in &mut arrays {
+        let Some(axis) = pushdown.graph.nodes[array.node].axis(&operator.dim) else { continue };
+        let positions = positions(pushdown.graph, axis, operator)?;
+        array.node = pushdown.narrow(array.node, &positions)?;
+        if let Some((count, _)) = &mut array.count {
+            *count = pushdown.narrow(*count, &positions)?;
+        }
+    }
+    Ok(arrays)
+}
+
+/// The elements of `axis` that `operator` keeps, counted from the axis's first.
+fn positions(graph: &Graph, axis: &Axis, operator: &Select) -> Result<Range<u64>, InvalidRequest> {
+    let quantiles = match &axis.labels {
+        AxisLabels::Quantiles(levels) => {
+            Some(Labels::Floats { values: levels.clone(), single_precision: false })
+        }
+        _ => None,
+    };
+    let indices = match operator.selection() {
+        Selection::ByLabel(sel) => {
+            select::by_label(&sel, quantiles.as_ref().or(graph.labels(axis)), axis.range.clone())?
+        }
+        Selection::ByIndex(isel) => select::by_index(&isel, &axis.range)?,
+    };
+    Ok(indices.start - axis.range.start..indices.end - axis.range.start)
+}
+
+/// The rewriting of nodes for one selection.
+struct Pushdown<'a, 'b> {
+    graph: &'a mut Graph<'b>,
+    dim: &'a str,
+    /// What each node has become for a start and an end position, so that a node which many paths
+    /// lead to is rewritten once.
+    done: BTreeMap<(NodeId, u64, u64), NodeId>,
+}
+
+impl Pushdown<'_, '_> {
+    /// The node that has only these `positions` of the node `id`.
+    fn narrow(&mut self, id: NodeId, positions: &Range<u64>) -> Result<NodeId, InvalidRequest> {
+        let key = (id, positions.start, positions.end);
+        if let Some(&narrowed) = self.done.get(&key) {
+            return Ok(narrowed);
+        }
+        let mut node = self.graph.nodes[id].clone();
+        let is_cut = |axis: &&mut Axis| axis.dim == self.dim && *positions != (0..axis.len());
+        let Some(axis) = node.axes.iter_mut().find(is_cut) else { return Ok(id) };
+        axis.range = axis.range.start + positions.start..axis.range.start + positions.end;
+        match &mut node.kind {
+            NodeKind::Scan { .. } | NodeKind::Window { pushed_down: None, .. } => {}
+            NodeKind::Window { pushed_down: Some(pushed_down), .. } => {
+                *pushed_down = self.narrow(*pushed_down, positions)?;
+            }
+            NodeKind::Map { operands, .. } => {
+                for operand in
+                    operands.iter_mut().filter(|operand| !operand.dropped.contains(self.dim))
+                {
+                    operand.node = self.narrow(operand.node, positions)?;
+                }
+            }
+            NodeKind::Aggregate(aggregate) => {
+                let aggregate = (**aggregate).clone();
+                let pushed_down = self.through(aggregate, &node, positions)?;
+                node.kind = NodeKind::Window { whole: id, pushed_down };
+            }
+        }
+        let narrowed = self.graph.add_node(node)?;
+        self.done.insert(key, narrowed);
+        Ok(narrowed)
+    }
+
+    /// `aggregate`, over only the input that its `narrowed` result needs. `None` for a selection of
+    /// quantiles, and for one that begins or ends with an empty period: no input stands for those.
+    fn through(
+        &mut self,
+        mut aggregate: AggregateNode,
+        narrowed: &Node,
+        positions: &Range<u64>,
+    ) -> Result<Option<NodeId>, InvalidRequest> {
+        let axis = narrowed.axis(self.dim).expect("the node has been narrowed along it");
+        let mut positions = positions.clone();
+        if matches!(axis.labels, AxisLabels::Quantiles(_)) {
+            return Ok(None);
+        }
+        if let Some(grouped) = aggregate.grouped.as_mut().filter(|grouped| grouped.dim == self.dim)
+        {
+            let periods = self.graph.periods_of(axis).expect("a grouped axis has periods");
+            let is_empty = |period| periods.extents.range(period).is_empty();
+            if is_empty(axis.range.start) || is_empty(axis.range.end - 1) {
+                return Ok(None);
+            }
+            let skipped = periods.extents.range(grouped.range.start).start;
+            let elements = periods.extents.stored_range(&axis.range);
+            positions = elements.start - skipped..elements.end - skipped;
+            grouped.range = axis.range.clone();
+        }
+        aggregate.input = self.narrow(aggregate.input, &positions)?;
+        let kind = NodeKind::Aggregate(Box::new(aggregate));
+        self.graph.add_node(Node { kind, ..narrowed.clone() }).map(Some)
+    }
+}

@@ -1,0 +1,278 @@
+//! The request flags of the command line, which are only a short way to write a plan.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
+use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
+
+use crate::{
+    logical::{
+        LogicalPlan,
+        operator::{
+            Aggregate, FunctionCall, Operator, OperatorId, Rechunk, Scan, Select, Selection,
+            Selector, Write, WriteOutput,
+        },
+    },
+    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, Grouping, Layout},
+};
+
+/// The request flags of `gridshift run`: a shorthand for a [`LogicalPlan`] that is one chain of
+/// operators. It prints as those flags.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RequestFlags {
+    /// The variables. If empty, all that have the dimensions which the request names.
+    pub vars: Vec<String>,
+    /// Selections by label.
+    pub sel: Vec<Sel>,
+    /// Selections by index, applied after those by label.
+    pub isel: Vec<Isel>,
+    /// The shape of a tile.
+    pub chunks: Vec<ChunkRule>,
+    /// The reductions. If empty, the request is a plain rechunk.
+    pub reduce: Vec<Reduction>,
+    /// The periods that are reduced one by one. If `None`, the whole selection is one group.
+    pub by: Option<Grouping>,
+    /// The dimensions to reduce. If empty, time.
+    pub over: Vec<String>,
+    /// The `method` of each reduction that takes one, unless this is the default.
+    pub method: QuantileMethod,
+    /// The `ddof` of each reduction that takes one, unless this is 0.
+    pub ddof: u64,
+    /// With fewer valid values than this, a cell's results are NaN.
+    pub min_count: MinCount,
+    /// What a missing input chunk means.
+    pub absent_chunks: AbsentChunks,
+    /// How a rechunk into periods of unequal length is stored.
+    pub layout: Layout,
+    /// How result chunks are compressed.
+    pub codec: Codec,
+}
+
+impl RequestFlags {
+    /// Builds the chain Scan, Select..., Rechunk, Aggregate, Write, without the operators that have
+    /// nothing to do. Refuses flags that contradict each other.
+    pub fn to_plan(&self) -> Result<LogicalPlan, InvalidRequest> {
+        let scan = Scan { variables: self.vars.clone(), absent_chunks: self.absent_chunks };
+        let mut operators = vec![Operator::Scan(scan)];
+        for (dim, by) in self.selectors() {
+            operators.push(Operator::Select(Select {
+                input: operators.len() - 1,
+                dim: dim.clone(),
+                by,
+            }));
+        }
+        if !self.chunks.is_empty() {
+            let chunks = self.chunk_sizes()?;
+            operators.push(Operator::Rechunk(Rechunk { input: operators.len() - 1, chunks }));
+        }
+        if self.reduce.is_empty() {
+            self.check_rechunk()?;
+        } else {
+            operators.push(Operator::Aggregate(Aggregate {
+                inputs: vec![operators.len() - 1],
+                grouping: self.by.clone(),
+                over: Some(self.over.clone()).filter(|over| !over.is_empty()),
+                functions: self.reductions()?.iter().map(FunctionCall::from).collect(),
+                min_count: self.min_count,
+            }));
+        }
+        let is_method_unused = self.method != QuantileMethod::default() && !self.takes("method");
+        operators.push(Operator::Write(Write {
+            outputs: vec![WriteOutput { input: operators.len() - 1, name: None, group: None }],
+            layout: self.layout,
+            codec: self.codec,
+            history_note: is_method_unused.then(|| format!("--method {}", self.method)),
+        }));
+        LogicalPlan::new(operators)
+    }
+
+    /// The flags that write `plan`, if there are any. Selections are sorted by dimension, and
+    /// `absent_chunks` is left out.
+    pub(crate) fn spelling(plan: &LogicalPlan) -> Option<Self> {
+        let write = plan.write();
+        let mut chains = write.outputs.iter().map(|output| {
+            let is_plain = output.name.is_none() && output.group.is_none();
+            Self::of_chain(plan, output.input).filter(|_| is_plain)
+        });
+        let mut flags = chains.next()??;
+        for chain in chains {
+            let chain = chain?;
+            let is_alike = Self { reduce: flags.reduce.clone(), ..chain.clone() } == flags;
+            if !is_alike || flags.reduce.is_empty() || chain.reduce.is_empty() {
+                return None;
+            }
+            flags.reduce.extend(chain.reduce);
+        }
+        // The sorts are stable, because the order of selections on one dimension matters.
+        flags.sel.sort_by(|a, b| a.dim.cmp(&b.dim));
+        flags.isel.sort_by(|a, b| a.dim.cmp(&b.dim));
+        flags.method = flags.take_common("method").unwrap_or_default();
+        flags.ddof = flags.take_common("ddof").unwrap_or_default();
+        Some(Self { layout: write.layout, codec: write.codec, ..flags })
+    }
+
+    /// The flags for the operators from a scan to `last`, if these are a chain that flags can write.
+    fn of_chain(plan: &LogicalPlan, last: OperatorId) -> Option<Self> {
+        let mut flags = match &plan.operators()[last] {
+            Operator::Scan(scan) => Self { vars: scan.variables.clone(), ..Self::default() },
+            operator => match operator.inputs()[..] {
+                [input] => Self::of_chain(plan, input).filter(|flags| flags.reduce.is_empty())?,
+                _ => return None,
+            },
+        };
+        match &plan.operators()[last] {
+            Operator::Scan(_) => {}
+            Operator::Select(select) => match select.selection() {
+                Selection::ByIndex(isel) => flags.isel.push(isel),
+                Selection::ByLabel(sel) if flags.isel.iter().all(|isel| isel.dim != sel.dim) => {
+                    flags.sel.push(sel);
+                }
+                Selection::ByLabel(_) => return None,
+            },
+            Operator::Rechunk(rechunk) => {
+                let mut sizes = flags.chunk_sizes().ok()?;
+                sizes.extend(rechunk.chunks.clone());
+                flags.chunks =
+                    sizes.into_iter().map(|(dim, size)| ChunkRule { dim, size }).collect();
+            }
+            Operator::Aggregate(aggregate) => {
+                let reductions = aggregate.functions.iter().map(FunctionCall::resolve);
+                flags.reduce = reductions.collect::<Result<_, _>>().ok()?;
+                flags.by.clone_from(&aggregate.grouping);
+                flags.over = aggregate.over.clone().unwrap_or_default();
+                flags.min_count = aggregate.min_count;
+            }
+            _ => return None,
+        }
+        Some(flags)
+    }
+
+    /// If all reductions that take `parameter` have the same value for it, resets it in them and
+    /// returns that value.
+    fn take_common<T: FromStr>(&mut self, parameter: &str) -> Option<T> {
+        let mut values = self.reduce.iter().filter_map(|reduction| reduction.parameter(parameter));
+        let first = values.next()?;
+        let common = values.all(|value| value == first).then(|| first.to_string().parse().ok())?;
+        for reduction in &mut self.reduce {
+            if let Some(default) =
+                reduction.spec().parameter(parameter).and_then(|spec| spec.default)
+            {
+                *reduction = reduction.with(parameter, default).expect("defaults are valid");
+            }
+        }
+        common
+    }
+
+    fn takes(&self, parameter: &str) -> bool {
+        self.reduce.iter().any(|reduction| reduction.parameter(parameter).is_some())
+    }
+
+    /// The reductions, with `method` and `ddof` given to those that take them.
+    fn reductions(&self) -> Result<Vec<Reduction>, InvalidRequest> {
+        if self.ddof > 0 && !self.takes("ddof") {
+            let takers = ReductionSpec::available().filter(|spec| spec.parameter("ddof").is_some());
+            let names: Vec<_> =
+                takers.filter(|spec| spec.inputs == 1).map(|spec| spec.name).collect();
+            let advice = format!("add --reduce {}, or leave this out", names.join(" or "));
+            let problem = "there is no variance to apply it to";
+            return Err(InvalidRequest::option("--ddof", problem, advice));
+        }
+        let for_all = [
+            (self.method != QuantileMethod::default()).then(|| ("method", self.method.to_string())),
+            (self.ddof > 0).then(|| ("ddof", self.ddof.to_string())),
+        ];
+        let mut reductions = self.reduce.clone();
+        for (name, value) in for_all.into_iter().flatten() {
+            for reduction in &mut reductions {
+                if reduction.given_parameters().any(|(given, _)| given == name) {
+                    let problem = format!("`{name}` is given both for one reduction and for all");
+                    return Err(InvalidRequest::option(
+                        format!("--{name}"),
+                        problem,
+                        "give it once",
+                    ));
+                }
+                if reduction.parameter(name).is_some() {
+                    *reduction = reduction.with(name, &value)?;
+                }
+            }
+        }
+        Ok(reductions)
+    }
+
+    fn selectors(&self) -> impl Iterator<Item = (&String, Selector)> {
+        let by_label = self.sel.iter().map(|Sel { dim, wanted }| match wanted.clone() {
+            LabelQuery::Label(label) => (dim, Selector::Label(label)),
+            LabelQuery::Between(first, last) => (dim, Selector::Between(first, last)),
+            LabelQuery::Nearest(label) => (dim, Selector::Nearest(label)),
+        });
+        by_label.chain(
+            self.isel.iter().map(|isel| (&isel.dim, Selector::Indices(isel.start, isel.stop))),
+        )
+    }
+
+    fn chunk_sizes(&self) -> Result<BTreeMap<String, ChunkSize>, InvalidRequest> {
+        let mut sizes = BTreeMap::new();
+        for ChunkRule { dim, size } in &self.chunks {
+            if sizes.insert(dim.clone(), *size).is_some() {
+                let problem = format!("`{dim}` is given twice");
+                return Err(InvalidRequest::option("--chunks", problem, "give it once"));
+            }
+        }
+        Ok(sizes)
+    }
+
+    /// Refuses the flags that mean nothing without a reduction.
+    fn check_rechunk(&self) -> Result<(), InvalidRequest> {
+        let given = [
+            ("--by", self.by.is_some()),
+            ("--over", !self.over.is_empty()),
+            ("--ddof", self.ddof > 0),
+            ("--min-count", self.min_count != MinCount::default()),
+        ];
+        given.into_iter().find(|(_, is_given)| *is_given).map_or(Ok(()), |(flag, _)| {
+            let advice = "add one, such as --reduce mean, or leave this out";
+            Err(InvalidRequest::option(flag, "there is no reduction to apply it to", advice))
+        })
+    }
+}
+
+/// A result's `history` attribute holds this text, so a change here changes result bytes.
+impl fmt::Display for RequestFlags {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fn changed<T: Default + PartialEq>(value: T) -> Option<T> {
+            (value != T::default()).then_some(value)
+        }
+        fn each(flag: &str, values: impl IntoIterator<Item: fmt::Display>) -> Vec<String> {
+            values
+                .into_iter()
+                .map(|value| format!("--{flag} {}", quoted(value.to_string())))
+                .collect()
+        }
+        let chunks: Vec<_> = self.chunks.iter().map(ChunkRule::to_string).collect();
+        let options = [
+            each("var", &self.vars),
+            each("sel", &self.sel),
+            each("isel", &self.isel),
+            each("chunks", changed(chunks.join(","))),
+            each("by", &self.by),
+            each("over", changed(self.over.join(","))),
+            each("reduce", &self.reduce),
+            each("method", changed(self.method)),
+            each("ddof", changed(self.ddof)),
+            each("min-count", changed(self.min_count)),
+            each("absent-chunks", changed(self.absent_chunks)),
+            each("layout", changed(self.layout)),
+            each("codec", changed(self.codec)),
+        ];
+        f.write_str(&options.concat().join(" "))
+    }
+}
+
+/// Quotes `word` for a POSIX shell, if it needs that.
+fn quoted(word: String) -> String {
+    if word.chars().all(|c| c.is_alphanumeric() || "=.,:_-+/".contains(c)) {
+        return word;
+    }
+    format!("'{}'", word.replace('\'', r"'\''"))
+}

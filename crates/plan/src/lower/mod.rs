@@ -1,0 +1,196 @@
+//! Lowering: cuts a bound plan into stages, each of which is one shuffle (journal 092).
+//!
+//! ```text
+//!            ┌► max by day ─► mean by year ───────────────────────► Write      stage 0
+//!   Scan x ──┼► quantile ──────┐                                      ▲        stage 0
+//!            └─────────────► x > that ─► sum by year ─────────────────┘        stage 1
+//! ```
+//!
+//! A *stage* reads some arrays, maps them, and shuffles the elements into tiles. Each aggregate of
+//! those elements is a *branch* of the stage. What follows from a tile's own cells is a *tile
+//! operation*. Any other reader of a result is a later stage, and the result becomes an
+//! *intermediate* output of the stage that computes it.
+
+mod placement;
+mod program;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use gridshift_grid::{Encoding, InvalidRequest};
+use gridshift_reduce::{Expr, Program};
+
+use self::placement::{Placements, Shuffle};
+pub(crate) use self::{
+    placement::rank,
+    program::{Grouping, Target},
+};
+use crate::bound::{
+    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, TileLengths, key},
+    write::Written,
+};
+
+/// A stage, before it is cut into tiles.
+pub(crate) struct LoweredStage {
+    /// The axes of the elements that it shuffles.
+    pub axes: Vec<Axis>,
+    /// Whether it reduces each of them.
+    pub is_reduced: Vec<bool>,
+    /// Its time axis, if it has one.
+    pub time: Option<usize>,
+    pub inputs: Vec<LoweredInput>,
+    /// `None` if the stored bits of its one input are shuffled.
+    pub map: Option<Vec<Expr>>,
+    pub program: Program,
+    /// The program's groupings, by their numbers.
+    pub groupings: Vec<Grouping>,
+    /// What each of the program's outputs is.
+    pub targets: Vec<Target>,
+    pub chunks: Rc<TileLengths>,
+}
+
+/// One input of a stage.
+pub(crate) struct LoweredInput {
+    /// The elements that are read.
+    pub operand: Operand,
+    /// The node whose chunks hold them: a scan, or an output of an earlier stage.
+    pub stored: NodeId,
+    pub encoding: Encoding,
+}
+
+/// The stages that compute `written`, each after those whose outputs it reads.
+pub(crate) fn lower(
+    graph: &Graph,
+    written: &[Written],
+) -> Result<Vec<LoweredStage>, InvalidRequest> {
+    let placements = Placements::new(graph, written.iter().map(|written| written.node));
+    let mut lowering = Lowering {
+        graph,
+        placements: &placements,
+        drafts: Vec::new(),
+        draft_ids: BTreeMap::new(),
+        intermediates: BTreeSet::new(),
+    };
+    for (index, Written { node, chunks, .. }) in written.iter().enumerate() {
+        lowering.add(Target { node: placements.resolve(*node), written: Some(index) }, chunks);
+    }
+    let mut drafts = lowering.drafts;
+    drafts.sort_by_key(|draft| placements.depth(draft.shuffle.reader));
+    drafts.into_iter().map(|draft| draft.finish(graph, &placements)).collect()
+}
+
+impl LoweredStage {
+    /// The stage that copies the intermediate output `target.node` into the result, with `chunks`.
+    pub fn copy(graph: &Graph, target: Target, chunks: TileLengths) -> Self {
+        let node = &graph.nodes[target.node];
+        let operand = Operand { node: target.node, dropped: BTreeSet::new() };
+        Self {
+            axes: node.axes.clone(),
+            is_reduced: vec![false; node.axes.len()],
+            time: graph.time_axis(&node.axes, &chunks, &[]),
+            inputs: vec![LoweredInput {
+                operand,
+                stored: target.node,
+                encoding: node.encoding.clone(),
+            }],
+            map: None,
+            program: program::gather(),
+            groupings: Vec::new(),
+            targets: vec![target],
+            chunks: Rc::new(chunks),
+        }
+    }
+}
+
+/// A stage that may still get more targets.
+struct Draft {
+    shuffle: Shuffle,
+    chunks: Rc<TileLengths>,
+    targets: Vec<Target>,
+}
+
+struct Lowering<'a> {
+    graph: &'a Graph<'a>,
+    placements: &'a Placements<'a>,
+    drafts: Vec<Draft>,
+    draft_ids: BTreeMap<String, usize>,
+    /// The nodes that some stage stores for later ones.
+    intermediates: BTreeSet<NodeId>,
+}
+
+impl Lowering<'_> {
+    /// Adds `target` to the stage that computes it, and adds what that stage reads to earlier ones.
+    fn add(&mut self, target: Target, chunks: &Rc<TileLengths>) {
+        let (graph, next) = (self.graph, self.drafts.len());
+        let (shuffle, id) = if let Some(shuffle) = self.placements.shuffle_of(target.node) {
+            (shuffle.clone(), *self.draft_ids.entry(key(&(shuffle, &**chunks))).or_insert(next))
+        } else {
+            (Shuffle::gather(graph, target.node, chunks), next)
+        };
+        if id < next {
+            self.drafts[id].targets.push(target);
+            return;
+        }
+        let inputs = inputs_of(graph, self.placements, &shuffle);
+        self.drafts.push(Draft { shuffle, chunks: Rc::clone(chunks), targets: vec![target] });
+        for LoweredInput { stored, .. } in inputs {
+            let node = &graph.nodes[stored];
+            if !matches!(node.kind, NodeKind::Scan { .. }) && self.intermediates.insert(stored) {
+                self.add(Target { node: stored, written: None }, &node.chunks);
+            }
+        }
+    }
+}
+
+fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<LoweredInput> {
+    let input = |Operand { node, dropped }: &Operand| {
+        let node = placements.resolve(*node);
+        let stored = match graph.nodes[node].kind {
+            NodeKind::Window { whole, .. } => whole,
+            _ => node,
+        };
+        let encoding = graph.nodes[node].encoding.clone();
+        LoweredInput { operand: Operand { node, dropped: dropped.clone() }, stored, encoding }
+    };
+    if let NodeKind::Map { operands, .. } = &graph.nodes[shuffle.reader].kind {
+        return operands.iter().map(input).collect();
+    }
+    let mut only = input(&Operand { node: shuffle.reader, dropped: BTreeSet::new() });
+    only.encoding.extreme_type = shuffle.extreme_type;
+    vec![only]
+}
+
+impl Draft {
+    fn finish(
+        self,
+        graph: &Graph,
+        placements: &Placements,
+    ) -> Result<LoweredStage, InvalidRequest> {
+        let Self { shuffle, chunks, mut targets } = self;
+        let reader = &graph.nodes[shuffle.reader];
+        let (program, groupings) = program::build(graph, placements, &shuffle, &mut targets)?;
+        let mut stage = LoweredStage {
+            axes: reader.axes.clone(),
+            inputs: inputs_of(graph, placements, &shuffle),
+            is_reduced: shuffle.is_reduced,
+            time: shuffle.time,
+            map: if let NodeKind::Map { exprs, .. } = &reader.kind {
+                Some(exprs.clone())
+            } else {
+                None
+            },
+            program,
+            groupings,
+            targets,
+            chunks,
+        };
+        if stage.axes.is_empty() {
+            // A tile needs an axis. The output of a map of scalars does not have this one.
+            stage.axes.push(Axis { dim: String::new(), range: 0..1, labels: AxisLabels::Source });
+            stage.is_reduced.push(false);
+        }
+        Ok(stage)
+    }
+}

@@ -1,0 +1,185 @@
+//! Decides where each node of a bound plan is computed: in which shuffle, and on which of a tile's
+//! groupings.
+
+use std::collections::BTreeSet;
+
+use gridshift_grid::{Dtype, Period};
+use serde::Serialize;
+
+use crate::bound::graph::{
+    AggregateNode, Axis, AxisRole, Graph, NodeId, NodeKind, Operand, TileLengths, key,
+};
+
+/// The elements that a stage shuffles, and the axes along which its tiles must be whole. Aggregates
+/// that have the same can share one read.
+#[derive(Clone, PartialEq, Serialize)]
+pub(super) struct Shuffle {
+    pub reader: NodeId,
+    /// Whether each of the reader's axes is reduced.
+    pub is_reduced: Vec<bool>,
+    pub time: Option<usize>,
+    pub extreme_type: Dtype,
+}
+
+impl Shuffle {
+    /// The shuffle that stores the elements of `node` as they are.
+    pub fn gather(graph: &Graph, node: NodeId, chunks: &TileLengths) -> Self {
+        let axes = &graph.nodes[node].axes;
+        Self {
+            reader: node,
+            is_reduced: vec![false; axes.len()],
+            time: graph.time_axis(axes, chunks, &[]),
+            extreme_type: graph.nodes[node].encoding.extreme_type,
+        }
+    }
+}
+
+/// Where a node that a tile's owner can compute is computed.
+#[derive(Clone, PartialEq)]
+struct OnTile {
+    shuffle: Shuffle,
+    /// What each aggregate on the way to the node makes of the time axis, if it groups it.
+    groupings: Vec<Option<Axis>>,
+}
+
+/// The placement of every node of a graph.
+pub(super) struct Placements<'a> {
+    graph: &'a Graph<'a>,
+    /// For each node, the one that is computed in its place.
+    resolved: Vec<NodeId>,
+    /// For each node, the most aggregates on a path from a scan to it.
+    depths: Vec<u32>,
+    /// `None` for the nodes that only a reader can give: scans, windows, and maps of those.
+    on_tile: Vec<Option<OnTile>>,
+}
+
+impl<'a> Placements<'a> {
+    pub fn new(graph: &'a Graph, written: impl Iterator<Item = NodeId>) -> Self {
+        let computed = computed_groups(graph, written);
+        let mut placements =
+            Self { graph, resolved: Vec::new(), depths: Vec::new(), on_tile: Vec::new() };
+        for (id, node) in graph.nodes.iter().enumerate() {
+            let (mut resolved, mut on_tile) = (id, None);
+            let depth = match &node.kind {
+                NodeKind::Scan { .. } => 0,
+                NodeKind::Map { operands, exprs } => {
+                    on_tile = placements.place_map(operands).filter(|_| exprs.len() == 1);
+                    operands.iter().map(|operand| placements.depth(operand.node)).max().unwrap_or(0)
+                }
+                NodeKind::Aggregate(aggregate) => {
+                    on_tile = Some(placements.place_aggregate(aggregate));
+                    placements.depth(aggregate.input) + 1
+                }
+                NodeKind::Window { whole, pushed_down } => {
+                    // A part of what is computed anyway is read from there, and not computed again.
+                    let is_shared =
+                        groups_key(graph, *whole).is_some_and(|key| computed.contains(&key));
+                    resolved = pushed_down
+                        .filter(|_| !is_shared)
+                        .map_or(id, |node| placements.resolve(node));
+                    placements.depth(*whole)
+                }
+            };
+            placements.resolved.push(resolved);
+            placements.depths.push(depth);
+            placements.on_tile.push(on_tile);
+        }
+        placements
+    }
+
+    pub fn resolve(&self, node: NodeId) -> NodeId {
+        self.resolved[node]
+    }
+
+    pub fn depth(&self, node: NodeId) -> u32 {
+        self.depths[node]
+    }
+
+    /// The shuffle on whose tiles the resolved `node` is computed, if there is one.
+    pub fn shuffle_of(&self, node: NodeId) -> Option<&Shuffle> {
+        self.on_tile[node].as_ref().map(|on_tile| &on_tile.shuffle)
+    }
+
+    /// What each aggregate on the way to the resolved `node` makes of its stage's time axis.
+    pub fn groupings_of(&self, node: NodeId) -> &[Option<Axis>] {
+        self.on_tile[node].as_ref().map_or(&[], |on_tile| &on_tile.groupings)
+    }
+
+    /// The placement of `node`, if a tile operation can read it: it has one value for each cell.
+    fn readable(&self, node: NodeId) -> Option<&OnTile> {
+        let node = self.resolve(node);
+        let has_layers = matches!(&self.graph.nodes[node].kind, NodeKind::Aggregate(aggregate)
+            if aggregate.reduction.quantile_levels().is_some_and(|levels| levels.len() > 1));
+        self.on_tile[node].as_ref().filter(|_| !has_layers)
+    }
+
+    /// A map is a tile operation if all its operands have the same cells of the same tiles.
+    fn place_map(&self, operands: &[Operand]) -> Option<OnTile> {
+        let place =
+            |operand: &Operand| self.readable(operand.node).filter(|_| operand.dropped.is_empty());
+        let first = place(operands.first()?)?;
+        operands.iter().all(|operand| place(operand) == Some(first)).then(|| first.clone())
+    }
+
+    /// An aggregate is a tile operation if it only joins periods of its input into longer ones. To
+    /// reduce any other axis there, a tile would have to be whole along that too, and a few owners
+    /// would get all the input. So every other aggregate is a branch of a shuffle of its own.
+    fn place_aggregate(&self, aggregate: &AggregateNode) -> OnTile {
+        let AggregateNode { input, roles, time, grouped, extreme_type, .. } = aggregate;
+        let is_reduced: Vec<_> = roles.iter().map(|role| *role != AxisRole::Kept).collect();
+        let axes = self.graph.nodes[*input].axes.iter().zip(&is_reduced);
+        let reduced: Vec<_> =
+            axes.filter_map(|(axis, is_reduced)| is_reduced.then_some(axis)).collect();
+        if let Some(earlier) = self.readable(*input)
+            && let Some(Some(periods)) = earlier.groupings.last()
+            && reduced == [periods]
+            && self.rank(grouped.as_ref()) >= self.rank(Some(periods))
+        {
+            let groupings = earlier.groupings.iter().chain([grouped]).cloned().collect();
+            return OnTile { shuffle: earlier.shuffle.clone(), groupings };
+        }
+        let reader = self.resolve(*input);
+        let shuffle = Shuffle { reader, is_reduced, time: *time, extreme_type: *extreme_type };
+        OnTile { shuffle, groupings: vec![grouped.clone()] }
+    }
+
+    fn rank(&self, grouped: Option<&Axis>) -> u8 {
+        rank(grouped.and_then(|axis| self.graph.periods_of(axis)).map(|periods| periods.period))
+    }
+}
+
+/// Orders periods by their length. `None` is the whole selection. Each holds whole shorter ones.
+pub(crate) fn rank(period: Option<Period>) -> u8 {
+    match period {
+        Some(Period::Day) => 0,
+        Some(Period::Month) => 1,
+        Some(Period::Year) => 2,
+        None => 3,
+    }
+}
+
+/// Equal for the aggregates that make the same groups of the same input.
+fn groups_key(graph: &Graph, node: NodeId) -> Option<String> {
+    let NodeKind::Aggregate(aggregate) = &graph.nodes[node].kind else { return None };
+    Some(key(&(aggregate.input, &aggregate.roles, &aggregate.grouped)))
+}
+
+/// The [`groups_key`] of each aggregate that `written` needs, if selections are pushed down.
+fn computed_groups(graph: &Graph, written: impl Iterator<Item = NodeId>) -> BTreeSet<String> {
+    let mut needed: BTreeSet<_> = written.collect();
+    let mut groups = BTreeSet::new();
+    while let Some(id) = needed.pop_last() {
+        groups.extend(groups_key(graph, id));
+        match &graph.nodes[id].kind {
+            NodeKind::Scan { .. } => {}
+            NodeKind::Map { operands, .. } => {
+                needed.extend(operands.iter().map(|operand| operand.node));
+            }
+            NodeKind::Aggregate(aggregate) => needed.extend([aggregate.input]),
+            NodeKind::Window { whole, pushed_down } => {
+                needed.extend([pushed_down.unwrap_or(*whole)]);
+            }
+        }
+    }
+    groups
+}

@@ -1,0 +1,141 @@
+//! Chooses the boxes in which a stage with a map reads its inputs (journal 092).
+//!
+//! A box must be decoded whole from every input. So boxes end where all inputs' chunks end, and each
+//! chunk is then read once. Where that would make a box too large for a reader, boxes cut through
+//! some chunks, which are read once for each box.
+//!
+//! ```text
+//! u      |--|--|--|--|--|--|
+//! v      |-----|-----|-----|
+//! boxes  |-----|-----|-----|
+//! ```
+
+use std::ops::Range;
+
+use gridshift_grid::{
+    AxisChunks, InvalidRequest,
+    index::{length, product, total},
+};
+
+use crate::{
+    bound::{aggregate::check_count, graph::Axis},
+    pipeline::{InputAxis, PipelineInput},
+};
+
+/// The most elements in a box that is larger than every chunk: 128 MiB of `float64`.
+const MAX_BOX_ELEMENTS: u64 = 1 << 24;
+/// A map is refused if its inputs would be read more often than this.
+const MAX_READ_AMPLIFICATION: f64 = 16.0;
+
+/// The start of each box on one axis, and then the end of the last.
+type Edges = Vec<u64>;
+
+/// The boxes along each of `axes`, counted from index 0: what lies before the selection is one box.
+pub(super) fn choose(
+    axes: &[Axis],
+    inputs: &[PipelineInput],
+) -> Result<Vec<AxisChunks>, InvalidRequest> {
+    // A broadcast input is small beside the others, and readers keep it, so its chunks do not count.
+    let rank =
+        |input: &PipelineInput| input.axes.iter().filter(|axis| axis.along.is_some()).count();
+    let max_rank = inputs.iter().map(rank).max().unwrap_or(0);
+    let large: Vec<_> = inputs.iter().filter(|input| rank(input) == max_rank).collect();
+    let grids: Vec<_> = axes
+        .iter()
+        .enumerate()
+        .map(|(at, axis)| chunk_edges(at, axis, &large))
+        .collect::<Result<_, _>>()?;
+    let mut boxes: Vec<_> =
+        grids.iter().zip(axes).map(|(grids, axis)| common(grids, &axis.range)).collect();
+
+    let largest_chunk = large.iter().map(|input| input.largest_chunk_elements()).max().unwrap_or(0);
+    let once = elements_read(&large, &boxes);
+    while product(boxes.iter().map(|edges| longest(edges))) > MAX_BOX_ELEMENTS.max(largest_chunk) {
+        let halved = (0..axes.len()).filter_map(|at| {
+            let mut smaller = boxes.clone();
+            smaller[at] = shorter(&grids[at], longest(&boxes[at]) / 2)?;
+            Some((elements_read(&large, &smaller), smaller))
+        });
+        let Some((_, cheapest)) = halved.min_by_key(|(elements, _)| *elements) else { break };
+        boxes = cheapest;
+    }
+    let amplification = elements_read(&large, &boxes) as f64 / once as f64;
+    if amplification > MAX_READ_AMPLIFICATION {
+        return Err(InvalidRequest::Plan(format!(
+            "the operands of a map are chunked so differently that they would be read \
+             {amplification:.0} times; rechunk one of them first"
+        )));
+    }
+    let from_zero = |edges: &Edges| {
+        let before = Some(edges[0]).filter(|start| *start > 0);
+        AxisChunks::from_lengths(
+            before.into_iter().chain(ranges(edges).map(|range| length(&range))),
+        )
+    };
+    Ok(boxes.iter().map(from_zero).collect())
+}
+
+/// The chunks of each of `inputs` that runs along `axis`, which is the stage's axis `at`.
+fn chunk_edges(
+    at: usize,
+    axis: &Axis,
+    inputs: &[&PipelineInput],
+) -> Result<Vec<Edges>, InvalidRequest> {
+    let edges = |own: &InputAxis| {
+        let chunks = own.chunks_in(own.shifted(&axis.range));
+        check_count(&axis.dim, "input chunks", length(&chunks))?;
+        let start = |chunk| own.stored(&(chunk..chunk + 1)).start.wrapping_add_signed(-own.shift);
+        let inner = chunks.skip(1).map(start);
+        Ok([axis.range.start].into_iter().chain(inner).chain([axis.range.end]).collect())
+    };
+    inputs
+        .iter()
+        .flat_map(|input| &input.axes)
+        .filter(|own| own.along == Some(at))
+        .map(edges)
+        .collect()
+}
+
+/// The edges that all `grids` have.
+fn common(grids: &[Edges], selection: &Range<u64>) -> Edges {
+    let Some((first, others)) = grids.split_first() else {
+        return vec![selection.start, selection.end];
+    };
+    let is_common = |edge: &u64| others.iter().all(|edges| edges.binary_search(edge).is_ok());
+    first.iter().copied().filter(is_common).collect()
+}
+
+/// Boxes of at most `max_length`, made of the longest chunks among `grids` that fit.
+fn shorter(grids: &[Edges], max_length: u64) -> Option<Edges> {
+    let fitting = grids.iter().filter(|edges| longest(edges) <= max_length);
+    let edges = fitting.max_by_key(|edges| longest(edges))?;
+    let (end, starts) = edges.split_last()?;
+    Some(
+        starts
+            .iter()
+            .step_by((max_length / longest(edges)) as usize)
+            .chain([end])
+            .copied()
+            .collect(),
+    )
+}
+
+/// The stored elements that reading every one of `boxes` takes.
+fn elements_read(inputs: &[&PipelineInput], boxes: &[Edges]) -> u64 {
+    let along = |own: &InputAxis| match own.along {
+        Some(at) => total(
+            ranges(&boxes[at])
+                .map(|range| length(&own.stored(&own.chunks_in(own.shifted(&range))))),
+        ),
+        None => own.longest_chunk(),
+    };
+    total(inputs.iter().map(|input| product(input.axes.iter().map(along))))
+}
+
+fn ranges(edges: &[u64]) -> impl Iterator<Item = Range<u64>> {
+    edges.windows(2).map(|pair| pair[0]..pair[1])
+}
+
+fn longest(edges: &[u64]) -> u64 {
+    ranges(edges).map(|range| length(&range)).max().unwrap_or(0)
+}

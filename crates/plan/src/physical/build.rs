@@ -1,0 +1,355 @@
+//! Makes a [`Stage`] of a lowered one: finds its inputs' chunks, and cuts it into tiles and slices.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use gridshift_grid::{AxisChunks, InvalidRequest, Period, Region, index::length};
+
+use super::{
+    axis::AxisPlan,
+    boxes,
+    output::{Output, OutputPart},
+    sharding,
+    stage::{Stage, in_source_order},
+    tiling::{self, AxisRequest, TileRules, Tiling},
+};
+use crate::{
+    bound::{
+        graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind},
+        write::Written,
+    },
+    logical::operator::Write,
+    lower::{Grouping, LoweredInput, LoweredStage, Target, rank},
+    options::{AbsentChunks, ChunkSize, Layout},
+    pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
+    sub_shuffle::TimeGrouping,
+};
+
+/// The factor by which reading may grow, over all axes, when input chunks are read twice to make
+/// sub-shuffles smaller (journal 002).
+const MAX_READ_AMPLIFICATION: f64 = 1.05;
+
+/// Builds the stages of one plan, in order.
+pub(super) struct StageBuilder<'a> {
+    graph: &'a Graph<'a>,
+    write: &'a Write,
+    written: &'a [Written],
+    /// Whether the result may have a Zarr group for each period: it is made only of rechunks that
+    /// lie in the root.
+    may_split: bool,
+    pub stages: Vec<Stage>,
+    /// The stage and the output that store each intermediate node.
+    intermediates: BTreeMap<NodeId, (usize, usize)>,
+}
+
+impl<'a> StageBuilder<'a> {
+    pub fn new(
+        graph: &'a Graph,
+        write: &'a Write,
+        written: &'a [Written],
+        lowered: &[LoweredStage],
+    ) -> Self {
+        let mut writers = lowered
+            .iter()
+            .filter(|stage| stage.targets.iter().any(|target| target.written.is_some()));
+        let may_split = writers.all(|stage| stage.program.branches.is_empty())
+            && written
+                .iter()
+                .all(|array| array.array.group.is_empty() && array.chunks == written[0].chunks);
+        Self {
+            graph,
+            write,
+            written,
+            may_split,
+            stages: Vec::new(),
+            intermediates: BTreeMap::new(),
+        }
+    }
+
+    /// Adds the stage of `lowered`. Returns the stages that must follow it to complete its results.
+    pub fn add(&mut self, lowered: &LoweredStage) -> Result<Vec<LoweredStage>, InvalidRequest> {
+        let (inputs, grids): (Vec<_>, Vec<_>) =
+            lowered.inputs.iter().map(|input| self.input(&lowered.axes, input)).unzip();
+        let (grid, reader) = match (lowered.map.clone(), inputs, grids) {
+            (Some(map), inputs, _) => {
+                (boxes::choose(&lowered.axes, &inputs)?, Reader::Mapped { inputs, map })
+            }
+            (None, mut inputs, mut grids) => (grids.remove(0), Reader::Stored(inputs.remove(0))),
+        };
+        let pipeline = Pipeline { reader, program: lowered.program.clone() };
+        let periods: Vec<_> =
+            lowered.groupings.iter().map(|grouping| self.period(grouping)).collect();
+        let mut order: Vec<_> = (0..lowered.axes.len()).collect();
+        order.sort_by_key(|axis| lowered.time != Some(*axis));
+        let by = periods.iter().copied().max_by_key(|period| rank(*period)).flatten();
+        let requests = self.requests(lowered, &grid, by);
+        let axes = self.cut(lowered, &pipeline, &requests, &grid, &order)?;
+
+        let variable =
+            lowered.targets.iter().find_map(|target| Some(&self.written[target.written?].variable));
+        let ascends = |axis: &Axis| {
+            axis.labels == AxisLabels::Source && self.graph.dataset.ascends(&axis.dim)
+        };
+        let mut stage = Stage {
+            name: variable.cloned().unwrap_or_else(|| format!("stage {}", self.stages.len())),
+            dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
+            selection: Region(lowered.axes.iter().map(|axis| axis.range.clone()).collect()),
+            pipeline,
+            roles: requests.iter().map(|request| request.role).collect(),
+            outputs: Vec::new(),
+            codec: self.write.codec,
+            ascending: lowered.axes.iter().map(ascends).collect(),
+            periods,
+            times: requests[order[0]].times.cloned(),
+            axes,
+            order,
+        };
+        stage.check_size()?;
+        let copies = self.add_outputs(&mut stage, lowered);
+        self.stages.push(stage);
+        Ok(copies)
+    }
+
+    fn period(&self, grouping: &Grouping) -> Option<Period> {
+        Some(self.graph.periods_of(grouping.periods.as_ref()?)?.period)
+    }
+
+    /// `input` as a stage with these `axes` reads it, and all its chunks along each of its own axes.
+    fn input(&self, axes: &[Axis], input: &LoweredInput) -> (PipelineInput, Vec<AxisChunks>) {
+        let LoweredInput { operand, stored, encoding } = input;
+        let (origin, absent_chunks, grid) =
+            if let NodeKind::Scan { variable, absent_chunks } = &self.graph.nodes[*stored].kind {
+                let grid = self.graph.dataset.variables[variable].chunks.clone();
+                (Origin::Source { variable: variable.clone() }, *absent_chunks, grid)
+            } else {
+                let (stage, output) = self.intermediates[stored];
+                (
+                    Origin::Stage { stage, output },
+                    AbsentChunks::Error,
+                    self.stages[stage].files_of(output),
+                )
+            };
+        let input_axis = |(own, chunks): (&Axis, &AxisChunks)| {
+            let along = axes
+                .iter()
+                .position(|axis| axis.dim == own.dim && !operand.dropped.contains(&own.dim));
+            let stage_start = along.map_or(0, |at| axes[at].range.start);
+            let shift = own.range.start.cast_signed() - stage_start.cast_signed();
+            InputAxis::new(along, shift, chunks, own.range.clone())
+        };
+        let mut own: Vec<_> =
+            self.graph.nodes[operand.node].axes.iter().zip(&grid).map(input_axis).collect();
+        if own.is_empty() {
+            own.push(InputAxis::new(None, 0, &AxisChunks::regular(1, 1), 0..1));
+        }
+        (PipelineInput { origin, encoding: encoding.clone(), absent_chunks, axes: own }, grid)
+    }
+
+    /// What is asked of each axis of `lowered`, whose longest groups are periods of `by`.
+    fn requests<'b>(
+        &'b self,
+        lowered: &'b LoweredStage,
+        grid: &[AxisChunks],
+        by: Option<Period>,
+    ) -> Vec<AxisRequest<'b>> {
+        let is_intermediate = lowered.targets.iter().all(|target| target.written.is_none());
+        let request = |(at, axis): (usize, &'b Axis)| {
+            let is_time = lowered.time == Some(at);
+            let role = match by.filter(|_| is_time) {
+                Some(_) => AxisRole::Grouped,
+                None if lowered.is_reduced[at] => AxisRole::Collapsed,
+                None => AxisRole::Kept,
+            };
+            let (mut size, mut groups_per_tile) = (None, None);
+            match lowered.chunks.get(&axis.dim) {
+                // The length counts the periods of a result, and not the elements that are read.
+                Some((ChunkSize::Length(len), counted)) if *counted != axis.labels => {
+                    let is_by = matches!(counted, AxisLabels::Periods(id) if Some(self.graph.periods[*id].period) == by);
+                    groups_per_tile = is_by.then_some(*len);
+                }
+                Some((asked, _)) => size = Some(*asked),
+                // Nobody sees these chunks, and a sub-shuffle for each day would be slow.
+                None if is_intermediate && role == AxisRole::Grouped => {
+                    size = Some(ChunkSize::Period(Period::Year));
+                }
+                None => {}
+            }
+            let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
+            let is_source =
+                matches!(self.graph.nodes[lowered.inputs[0].stored].kind, NodeKind::Scan { .. });
+            AxisRequest {
+                dim: &axis.dim,
+                selection: axis.range.clone(),
+                role,
+                by,
+                size,
+                groups_per_tile,
+                times: self.graph.times(axis).filter(|_| is_time),
+                stored_length: if is_source && lowered.map.is_none() {
+                    grid[at].longest()
+                } else {
+                    read.longest()
+                },
+            }
+        };
+        lowered.axes.iter().enumerate().map(request).collect()
+    }
+
+    /// Cuts each axis into tiles, slices and shards.
+    fn cut(
+        &self,
+        lowered: &LoweredStage,
+        pipeline: &Pipeline,
+        requests: &[AxisRequest],
+        grid: &[AxisChunks],
+        order: &[usize],
+    ) -> Result<Vec<AxisPlan>, InvalidRequest> {
+        let is_intermediate = lowered.targets.iter().all(|target| target.written.is_none());
+        let groupings = |tiling: &Tiling| match &lowered.groupings[..] {
+            [] | [_] => Vec::new(),
+            all => all
+                .iter()
+                .map(|grouping| self.time_grouping(grouping, &requests[order[0]].selection, tiling))
+                .collect(),
+        };
+        let groups_in_tile = |tiling: &Tiling| {
+            let own =
+                tiling.groups.as_ref().filter(|_| is_intermediate).map(|groups| groups.per_tile);
+            groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
+        };
+        let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
+        let rules = TileRules {
+            reduces: !lowered.program.branches.is_empty(),
+            keeps_values: reductions.any(|reduction| reduction.spec().is_order_statistic()),
+            is_rectilinear: self.write.layout == Layout::Rectilinear,
+            may_split: self.may_split && !is_intermediate,
+            element_bytes: pipeline.element_bytes(),
+        };
+        let tilings = tiling::tile(requests, &rules, order[0], groups_in_tile)?;
+
+        // Intermediate files are small, so a sub-shuffle for each would cost more than its work.
+        let reads_source =
+            pipeline.inputs().iter().any(|input| matches!(input.origin, Origin::Source { .. }));
+        let mut amplification_left = MAX_READ_AMPLIFICATION;
+        let cut = |&at: &usize| {
+            let may_cut = lowered.time == Some(at) || reads_source && !is_intermediate;
+            let share = may_cut.then_some(amplification_left - 1.0);
+            let axis = AxisPlan::cut(
+                requests[at].selection.clone(),
+                grid[at].clone(),
+                tilings[at].clone(),
+                share,
+            );
+            amplification_left /= axis.read_amplification();
+            axis
+        };
+        let mut axes = in_source_order(order.iter().map(cut).collect(), order);
+        axes[order[0]].groupings = groupings(&tilings[order[0]]);
+        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), rules.element_bytes);
+        Ok(axes)
+    }
+
+    /// `grouping` on the tiles of `tiling`, which cover `selection` and hold whole groups of it.
+    fn time_grouping(
+        &self,
+        grouping: &Grouping,
+        selection: &Range<u64>,
+        tiling: &Tiling,
+    ) -> TimeGrouping {
+        let reduced = grouping.of_cells.as_ref().map_or(selection, |cells| &cells.range);
+        let periods = grouping
+            .periods
+            .as_ref()
+            .and_then(|axis| Some((&axis.range, self.graph.periods_of(axis)?)));
+        let (extents, in_tiles) = match periods {
+            Some((range, periods)) => {
+                let starts = &periods.edges[range.start as usize..range.end as usize];
+                (periods.extents.window(range), tiling.periods_in_tiles(starts))
+            }
+            None => (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(1, 1)),
+        };
+        TimeGrouping {
+            reduces_cells: grouping.of_cells.is_some(),
+            first: reduced.start,
+            extents,
+            in_tiles,
+        }
+    }
+
+    /// Gives `stage` its outputs. A result whose tiles have unequal numbers of periods, as years have
+    /// of days, fits no regular chunk grid. It becomes an intermediate output, and the stage that
+    /// copies it into the result is returned.
+    fn add_outputs(&mut self, stage: &mut Stage, lowered: &LoweredStage) -> Vec<LoweredStage> {
+        let (mut copies, time) = (Vec::new(), stage.outer_axis());
+        for (target, (_, grouping)) in lowered.targets.iter().zip(stage.pipeline.outputs()) {
+            let Target { node, mut written } = *target;
+            let own_axis = |dim: &String| self.graph.nodes[node].axis(dim);
+            let kept: Vec<_> = lowered.axes.iter().zip(&lowered.is_reduced).collect();
+            let has_axis = |&at: &usize| {
+                let (axis, is_reduced) = kept[at];
+                let is_grouped = at == time
+                    && lowered
+                        .groupings
+                        .get(grouping)
+                        .is_some_and(|grouping| grouping.periods.is_some());
+                is_grouped || !is_reduced && own_axis(&axis.dim).is_some()
+            };
+            let axes: Vec<_> = (0..kept.len()).filter(has_axis).collect();
+            let origin = |at| {
+                own_axis(&stage.dims[at])
+                    .filter(|_| axes.contains(&at))
+                    .map_or(0, |axis| axis.range.start)
+            };
+            let tiles: Vec<_> = stage.axes.iter().map(|axis| axis.tile_cells(grouping)).collect();
+            if written.is_some()
+                && !stage.axes[time].groupings.is_empty()
+                && tiles[time].step().is_none()
+            {
+                let mut chunks = (*lowered.chunks).clone();
+                let labels =
+                    own_axis(&stage.dims[time]).expect("its tiles have periods").labels.clone();
+                chunks.insert(
+                    stage.dims[time].clone(),
+                    (ChunkSize::Length(tiles[time].longest()), labels),
+                );
+                copies.push(LoweredStage::copy(self.graph, *target, chunks));
+                written = None;
+            }
+            if written.is_none() {
+                self.intermediates.insert(node, (self.stages.len(), stage.outputs.len()));
+            }
+            let (origin, parts) = ((0..kept.len()).map(origin).collect(), parts(stage, grouping));
+            let result = written.map(|index| self.written[index].array.clone());
+            stage.outputs.push(Output { result, axes, parts, origin, tiles });
+        }
+        copies
+    }
+}
+
+/// The parts of an output of `stage` that has this `grouping`.
+fn parts(stage: &Stage, grouping: usize) -> Vec<OutputPart> {
+    let chunks: Vec<_> = stage.axes.iter().map(|axis| axis.result_chunks(grouping)).collect();
+    let chunks_per_shard = |axis: &AxisPlan| axis.tiles_per_shard * axis.tiling.chunks_per_tile;
+    let mut whole = OutputPart {
+        period: String::new(),
+        region: stage.selection.clone(),
+        shape: chunks.iter().map(AxisChunks::extent).collect(),
+        chunks,
+        chunks_per_shard: stage.axes.iter().map(chunks_per_shard).collect(),
+        is_coalesced: stage.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
+    };
+    let (at, time) = (stage.outer_axis(), &stage.axes[stage.outer_axis()]);
+    let (true, Some(period), Some(times)) =
+        (time.tiling.has_group_per_tile, time.tiling.period, &stage.times)
+    else {
+        return vec![whole];
+    };
+    let part = |slice| {
+        let indices = time.indices_of(slice);
+        whole.period = times.period_label(period, indices.start);
+        whole.shape[at] = length(&indices);
+        whole.chunks[at] = AxisChunks::from_lengths([length(&indices)]);
+        whole.region.0[at] = indices;
+        whole.clone()
+    };
+    (0..time.slices()).map(part).collect()
+}

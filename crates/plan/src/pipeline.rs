@@ -1,0 +1,240 @@
+//! What a task computes: a small typed pipeline, which is the same for every tile (journal 092).
+//!
+//! ```text
+//!            at a reader                                     at the tile's owner
+//!   inputs ─► map ─► exchange ═══ blocks ═══► branches ─► tile operations ─► outputs
+//!   └─ Reader ──┘    └──────────────────────── Program ─────────────────────────────┘
+//! ```
+
+use std::{ops::Range, slice};
+
+use gridshift_grid::{AxisChunks, Encoding, Input, Region};
+use gridshift_reduce::{Expr, MinCount, OutputArray, Program, Reduction};
+use serde::{Deserialize, Serialize};
+
+use crate::options::AbsentChunks;
+
+/// All that decides the values of a stage's outputs, apart from its tiles and its input data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pipeline {
+    /// What the input chunks of a sub-shuffle hold.
+    pub reader: Reader,
+    /// What is made of each tile.
+    pub program: Program,
+}
+
+/// The elements that a stage shuffles.
+///
+/// An exchange compares and sums the *stored* bits of one encoding. Inputs that are packed
+/// differently cannot be put together without a map, and a map's elements are never packed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reader {
+    /// The stored bits of one input, which has the stage's axes.
+    Stored(PipelineInput),
+    /// Expressions of decoded inputs. The sub-shuffle's input chunks are then boxes, which may each
+    /// overlap several chunks of an input.
+    Mapped {
+        /// The inputs, each with its own encoding and chunks.
+        inputs: Vec<PipelineInput>,
+        /// An expression for each argument of the exchange.
+        map: Vec<Expr>,
+    },
+}
+
+/// One array that a stage reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PipelineInput {
+    /// Where the array is.
+    pub origin: Origin,
+    /// How its stored bits become values.
+    pub encoding: Encoding,
+    /// What a missing chunk of it means.
+    pub absent_chunks: AbsentChunks,
+    /// Its own axes, in its own order. It is broadcast along the stage's other axes.
+    pub axes: Vec<InputAxis>,
+}
+
+/// Where an input of a stage is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// In the source.
+    Source {
+        /// The variable's name.
+        variable: String,
+    },
+    /// Among the intermediate results of the job.
+    Stage {
+        /// The index of the earlier stage that commits it.
+        stage: usize,
+        /// Its index among that stage's outputs.
+        output: usize,
+    },
+}
+
+/// One axis of an input, and those of its chunks that the stage may read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputAxis {
+    /// The stage's axis that it runs along. If `None`, only the index `shift` is read.
+    pub along: Option<usize>,
+    /// What is added to an index of the stage to give one of this axis.
+    pub shift: i64,
+    /// The number of the first of `chunks` on the whole axis.
+    first_chunk: u64,
+    /// The index at which the first of `chunks` starts.
+    origin: u64,
+    chunks: AxisChunks,
+}
+
+impl Pipeline {
+    /// The arrays that it reads.
+    pub fn inputs(&self) -> &[PipelineInput] {
+        match &self.reader {
+            Reader::Stored(input) => slice::from_ref(input),
+            Reader::Mapped { inputs, .. } => inputs,
+        }
+    }
+
+    pub(crate) fn inputs_mut(&mut self) -> &mut [PipelineInput] {
+        match &mut self.reader {
+            Reader::Stored(input) => slice::from_mut(input),
+            Reader::Mapped { inputs, .. } => inputs,
+        }
+    }
+
+    /// The encoding of the elements that its exchange is given.
+    pub fn encoding(&self) -> Encoding {
+        match &self.reader {
+            Reader::Stored(input) => input.encoding.clone(),
+            Reader::Mapped { inputs, map } => {
+                let encodings: Vec<_> = inputs.iter().map(|input| input.encoding.clone()).collect();
+                Expr::common_result(map, &encodings).expect("the planner has checked the types")
+            }
+        }
+    }
+
+    /// The size of one element that its exchange is given, with all its arguments.
+    pub fn element_bytes(&self) -> u64 {
+        (self.encoding().dtype.bytes() * self.program.arguments()) as u64
+    }
+
+    /// The type of each output, and the grouping of a tile that gives its shape.
+    pub fn outputs(&self) -> Vec<(OutputArray, usize)> {
+        self.program.outputs(&self.encoding())
+    }
+
+    /// Whether it reads the output of an earlier stage.
+    pub fn is_dependent(&self) -> bool {
+        self.inputs().iter().any(|input| matches!(input.origin, Origin::Stage { .. }))
+    }
+
+    /// Its input, its reductions and their minimum count, if it does no more than reduce one variable
+    /// of the source and write all the arrays that this gives.
+    pub fn single_aggregate(&self) -> Option<(&PipelineInput, &[Reduction], MinCount)> {
+        let (Reader::Stored(input), [branch]) = (&self.reader, &self.program.branches[..]) else {
+            return None;
+        };
+        let is_plain = self.program == Program::new(branch.reductions.clone(), branch.min_count);
+        (is_plain && !self.is_dependent()).then_some((input, &branch.reductions, branch.min_count))
+    }
+
+    /// The same pipeline, with only the labels in `selected` and the chunks in `read`. It is then
+    /// small enough to send, and is equal in all requests that have this part.
+    #[must_use]
+    pub fn within(&self, selected: &Region, read: &Region) -> Self {
+        let mut part = self.clone();
+        for reduction in part.program.branches.iter_mut().flat_map(|branch| &mut branch.reductions)
+        {
+            *reduction = reduction.within(selected);
+        }
+        for axis in part.inputs_mut().iter_mut().flat_map(|input| &mut input.axes) {
+            axis.keep_only(axis.indices(read));
+        }
+        part
+    }
+}
+
+impl PipelineInput {
+    /// The part of the input that the stage's `region` is made from, on the input's own axes.
+    pub fn region(&self, region: &Region) -> Region {
+        Region(self.axes.iter().map(|axis| axis.indices(region)).collect())
+    }
+
+    /// The input's stored chunks that the stage's `region` is made from, in C order.
+    pub fn chunks(&self, region: &Region) -> Vec<Input> {
+        let mut chunks = vec![Input { index: Vec::new(), region: Region(Vec::new()) }];
+        for axis in &self.axes {
+            let along = |chunk: &Input| {
+                let numbers = axis.chunks_in(axis.indices(region));
+                let extend = |number| {
+                    let mut chunk = chunk.clone();
+                    chunk.index.push(number);
+                    chunk.region.0.push(axis.stored(&(number..number + 1)));
+                    chunk
+                };
+                numbers.map(extend).collect::<Vec<_>>()
+            };
+            chunks = chunks.iter().flat_map(along).collect();
+        }
+        chunks
+    }
+
+    /// For each of the input's axes, the stage's axis that it runs along.
+    pub fn stage_axes(&self) -> Vec<Option<usize>> {
+        self.axes.iter().map(|axis| axis.along).collect()
+    }
+
+    /// The number of elements in the largest of its chunks that the stage may read.
+    pub fn largest_chunk_elements(&self) -> u64 {
+        gridshift_grid::index::product(self.axes.iter().map(InputAxis::longest_chunk))
+    }
+}
+
+impl InputAxis {
+    /// An axis that is stored in `chunks`, of which those that hold `indices` are read.
+    pub(crate) fn new(
+        along: Option<usize>,
+        shift: i64,
+        chunks: &AxisChunks,
+        indices: Range<u64>,
+    ) -> Self {
+        let mut axis = Self { along, shift, first_chunk: 0, origin: 0, chunks: chunks.clone() };
+        axis.keep_only(indices);
+        axis
+    }
+
+    /// The length of the longest chunk that the stage may read.
+    pub fn longest_chunk(&self) -> u64 {
+        self.chunks.longest()
+    }
+
+    fn keep_only(&mut self, indices: Range<u64>) {
+        let kept = self.chunks.chunks_in(indices.start - self.origin..indices.end - self.origin);
+        self.first_chunk += kept.start;
+        self.origin += self.chunks.range(kept.start).start;
+        self.chunks = self.chunks.window(&kept);
+    }
+
+    /// The indices of this axis that the stage's `region` is made from.
+    pub(crate) fn indices(&self, region: &Region) -> Range<u64> {
+        self.shifted(self.along.map_or(&(0..1), |axis| &region.0[axis]))
+    }
+
+    /// The indices of this axis that stand for these `indices` of the stage.
+    pub(crate) fn shifted(&self, indices: &Range<u64>) -> Range<u64> {
+        indices.start.wrapping_add_signed(self.shift)..indices.end.wrapping_add_signed(self.shift)
+    }
+
+    /// The numbers of the chunks that hold `indices`.
+    pub(crate) fn chunks_in(&self, indices: Range<u64>) -> Range<u64> {
+        let held = self.chunks.chunks_in(indices.start - self.origin..indices.end - self.origin);
+        self.first_chunk + held.start..self.first_chunk + held.end
+    }
+
+    /// The indices that the chunks with these `numbers` store.
+    pub(crate) fn stored(&self, numbers: &Range<u64>) -> Range<u64> {
+        let stored = self
+            .chunks
+            .stored_range(&(numbers.start - self.first_chunk..numbers.end - self.first_chunk));
+        self.origin + stored.start..self.origin + stored.end
+    }
+}
