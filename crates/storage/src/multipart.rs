@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, path::Path};
 
-use crate::commit::with_deadline;
+use crate::retry::with_deadline;
 
 /// How many parts of one multipart upload are sent at once.
 pub(crate) const CONCURRENT_UPLOAD_PARTS: usize = 4;

@@ -1,9 +1,11 @@
-//! Retrying transient errors with exponential backoff.
+//! Retrying transient errors with exponential backoff, and giving up on a request.
 //!
 //! An S3 client also retries each request by itself, but a file system does not, and nor does the
 //! client retry a body that breaks off or an object that changes between two ranges.
 
 use std::{fmt::Display, time::Duration};
+
+use tokio::time::{Instant, timeout};
 
 /// How often a read of a source is retried after a transient error.
 const MAX_READ_RETRIES: u32 = 4;
@@ -95,4 +97,32 @@ where
             outcome => return outcome,
         }
     }
+}
+
+/// Awaits `request` for the time that is `allowed`, and adds the wait to `waited`. A time in which
+/// this process was stopped says nothing about the store, so it counts as one second.
+pub(crate) async fn within<T>(
+    allowed: Duration,
+    waited: &mut Duration,
+    mut request: impl Future<Output = object_store::Result<T>> + Unpin,
+) -> object_store::Result<T> {
+    const TICK: Duration = Duration::from_secs(1);
+    for _ in 0..allowed.as_secs() {
+        let start = Instant::now();
+        let answer = timeout(TICK, &mut request).await;
+        *waited += start.elapsed().min(TICK);
+        if let Ok(answer) = answer {
+            return answer;
+        }
+    }
+    let source = format!("no answer in {} s", allowed.as_secs()).into();
+    Err(object_store::Error::Generic { store: "store", source })
+}
+
+/// Awaits a request that cannot be repeated, for up to the whole seconds of `allowed`.
+pub(crate) async fn with_deadline<T>(
+    allowed: Duration,
+    request: impl Future<Output = object_store::Result<T>> + Unpin,
+) -> object_store::Result<T> {
+    within(allowed, &mut Duration::default(), request).await
 }

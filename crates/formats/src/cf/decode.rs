@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::{
     mask::{FILL_VALUE, MISSING_VALUE, Masks},
-    scalar::StoredNumber,
+    scalar::{StoredNumber, numbers},
 };
 use crate::Attributes;
 
@@ -144,23 +144,6 @@ pub(crate) fn bits_of(element: &[u8]) -> u64 {
     } else {
         element.iter().fold(0, append)
     }
-}
-
-/// The values of the attribute `key`, which may be absent, one value or a list.
-pub(super) fn values<'a>(attributes: &'a Attributes, key: &str) -> impl Iterator<Item = &'a Value> {
-    let values = match attributes.get(key) {
-        None => &[],
-        Some(Value::Array(values)) => values.as_slice(),
-        Some(value) => std::slice::from_ref(value),
-    };
-    values.iter().filter(|value| !value.is_null())
-}
-
-pub(super) fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<StoredNumber>, String> {
-    let parse = |value| {
-        StoredNumber::parse(value).ok_or_else(|| format!("its {key} {value} is not a number"))
-    };
-    values(attributes, key).map(parse).collect()
 }
 
 fn number(attributes: &Attributes, key: &str) -> Result<Option<f64>, String> {

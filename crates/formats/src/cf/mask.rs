@@ -8,10 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use gridshift_grid::{Dtype, Encoding};
 use serde_json::Value;
 
-use super::{
-    decode::{numbers, values},
-    scalar::StoredNumber,
-};
+use super::scalar::{StoredNumber, numbers, values};
 use crate::{Attributes, json};
 
 pub(super) const FILL_VALUE: &str = "_FillValue";

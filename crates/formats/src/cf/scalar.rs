@@ -5,7 +5,7 @@ use gridshift_grid::Dtype;
 use half::f16;
 use serde_json::Value;
 
-use crate::json;
+use crate::{Attributes, json};
 
 /// A value of any stored type, exactly.
 #[derive(Clone, Copy)]
@@ -115,4 +115,21 @@ impl StoredNumber {
 fn nearest_f16(value: f64) -> f16 {
     let bits = value.to_bits();
     f16::from_f64_const(f64::from_bits(bits | u64::from(bits as u32 != 0) << 32))
+}
+
+/// The values of the attribute `key`, which may be absent, one value or a list.
+pub(super) fn values<'a>(attributes: &'a Attributes, key: &str) -> impl Iterator<Item = &'a Value> {
+    let values = match attributes.get(key) {
+        None => &[],
+        Some(Value::Array(values)) => values.as_slice(),
+        Some(value) => std::slice::from_ref(value),
+    };
+    values.iter().filter(|value| !value.is_null())
+}
+
+pub(super) fn numbers(attributes: &Attributes, key: &str) -> Result<Vec<StoredNumber>, String> {
+    let parse = |value| {
+        StoredNumber::parse(value).ok_or_else(|| format!("its {key} {value} is not a number"))
+    };
+    values(attributes, key).map(parse).collect()
 }

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use super::{CacheLookup, links::CallKind};
+use super::CacheLookup;
 use crate::{
     ChunkKey,
     wire::{
@@ -27,6 +27,14 @@ use crate::{
 const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
 /// The most bytes that are copied or checksummed at once, on a thread that also serves the network.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
+
+/// Gets and puts have limits and circuit breakers of their own, so that a disk which is slow to
+/// write is still read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CallKind {
+    Get,
+    Put,
+}
 
 /// One request and its response. It may be run again on another link.
 pub(super) trait CacheCall: Send {

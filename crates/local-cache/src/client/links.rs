@@ -17,7 +17,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::calls::CacheCall;
+use super::calls::{CacheCall, CallKind};
 use crate::{PREFACE, holder::Holder};
 
 /// How many gets a node has under way at once, and how many puts.
@@ -28,14 +28,6 @@ const MAX_IDLE_LINKS: usize = 96;
 const IDLE_LINK_LIFETIME: Duration = Duration::from_secs(20);
 /// The buffer of the pipe through which a node reaches its own cache.
 const PIPE_BYTES: usize = 64 << 10;
-
-/// Gets and puts have limits and circuit breakers of their own, so that a disk which is slow to
-/// write is still read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum CallKind {
-    Get,
-    Put,
-}
 
 struct IdleLink {
     home: NodeId,

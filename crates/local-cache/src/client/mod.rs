@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::{
-    calls::{ChunkSlot, GetCall, PutCall, SLICE_BYTES, transfer_time},
-    links::{CallKind, HomeLinks},
+    calls::{CallKind, ChunkSlot, GetCall, PutCall, SLICE_BYTES, transfer_time},
+    links::HomeLinks,
 };
 use crate::{
     CachePlacement, ChunkKey, LocalCacheGrant,

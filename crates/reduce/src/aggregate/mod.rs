@@ -28,7 +28,7 @@ pub(crate) use self::{
     superaccumulator::{ExactSum, Superaccumulators},
 };
 use crate::{
-    Error, Reduction, block::check::CheckedBlocks, layout::cells::Cells, registry::Algorithm,
+    Error, Reduction, block::check::CheckedBlocks, layout::cells::Cells,
     values::decode::ValueDecoder,
 };
 
@@ -40,21 +40,10 @@ const ACCUMULATOR_OVERHEAD_BYTES: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Aggregates(pub Vec<(usize, Reduction)>);
 
-/// The accumulator of `reduction` for so many `cells`, if it is a partial aggregate.
-pub(crate) fn accumulator_of(
-    reduction: &Reduction,
-    decoder: &ValueDecoder,
-    cells: usize,
-) -> Option<Box<dyn Accumulator>> {
-    let Algorithm::PartialAggregate(new) = reduction.spec().algorithm else { return None };
-    let (range, is_wide_integer) = (decoder.range(), decoder.is_wide_integer());
-    Some(new(&AccumulatorArgs { reduction, cells, range, is_wide_integer }))
-}
-
 impl Aggregates {
     /// A new accumulator of each reduction.
     fn accumulators(&self, decoder: &ValueDecoder, cells: usize) -> Vec<Box<dyn Accumulator>> {
-        let each = self.0.iter().map(|(_, reduction)| accumulator_of(reduction, decoder, cells));
+        let each = self.0.iter().map(|(_, reduction)| reduction.accumulator(decoder, cells));
         each.collect::<Option<_>>().expect("only partial aggregates are listed")
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Exchange, composite::CompositeExchange, outputs::Outputs};
 use crate::{
     InstructionSet, MinCount, Reduction,
-    aggregate::{Aggregates, PartialAggregation, accumulator_of},
+    aggregate::{Aggregates, PartialAggregation},
     gather::Gather,
     output_arrays,
     quantile::{OrderStatistics, Quantiles, Statistic},
@@ -111,7 +111,7 @@ impl<'a> Computation<'a> {
         if !(options.aggregates_at_readers && options.uses_feedback) {
             let decoder = self.decoder(false);
             accumulated.retain(|(array, reduction)| {
-                match accumulator_of(reduction, &decoder, 0).and_then(|it| it.as_quantile()) {
+                match reduction.accumulator(&decoder, 0).and_then(|it| it.as_quantile()) {
                     Some(0.0) => !groups.first_mut().is_some_and(|low| low.add_minimum(*array)),
                     Some(1.0) => !groups.last_mut().is_some_and(|high| high.add_maximum(*array)),
                     _ => true,

@@ -20,7 +20,8 @@ use crate::{
     },
     simd::{LANES, Lanes, Simd, WRITE_AHEAD_BYTES, prefetch_near, vectorised},
     values::{
-        decode::{ValueDecoder, with_type},
+        decode::ValueDecoder,
+        dtype::with_type,
         key::{SortKey, Stored, key_of, mask, unaligned},
     },
 };

@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use gridshift_grid::{InvalidRequest, NumericLabels, Region};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use super::{ParameterKind, ParameterValue, ReductionSpec, StatisticKey};
+use super::{Algorithm, ParameterKind, ParameterValue, ReductionSpec, StatisticKey};
+use crate::{
+    aggregate::{Accumulator, AccumulatorArgs},
+    values::decode::ValueDecoder,
+};
 
 /// A reduction with a valid value for each of its parameters. No other kind can be made.
 ///
@@ -30,6 +34,17 @@ pub struct Reduction {
 }
 
 impl Reduction {
+    /// A new accumulator for so many `cells`, if this reduction is a partial aggregate.
+    pub(crate) fn accumulator(
+        &self,
+        decoder: &ValueDecoder,
+        cells: usize,
+    ) -> Option<Box<dyn Accumulator>> {
+        let Algorithm::PartialAggregate(new) = self.spec().algorithm else { return None };
+        let (range, is_wide_integer) = (decoder.range(), decoder.is_wide_integer());
+        Some(new(&AccumulatorArgs { reduction: self, cells, range, is_wide_integer }))
+    }
+
     /// The reduction `name`, with these parameters and the defaults of the others. Values are
     /// checked in the form in which they print, so they may be text or [`ParameterValue`]s.
     pub fn new(

@@ -120,18 +120,14 @@ mod tests {
     use gridshift_grid::{Dtype, Encoding};
 
     use super::*;
-    use crate::{
-        aggregate::{Scalar, accumulator_of},
-        registry::EXAMPLE_REDUCTION,
-        values::decode::ValueDecoder,
-    };
+    use crate::{aggregate::Scalar, registry::EXAMPLE_REDUCTION, values::decode::ValueDecoder};
 
     #[test]
     fn an_integer_reduction_has_a_result_where_all_values_are_missing() {
         let decoder = ValueDecoder::new(&Encoding::plain(Dtype::F32), false);
         let specs = REDUCTIONS.iter().chain([&EXAMPLE_REDUCTION]);
         for spec in specs.filter(|spec| spec.result == ResultType::Integer) {
-            let accumulator = accumulator_of(&Reduction::example(spec), &decoder, 0).unwrap();
+            let accumulator = Reduction::example(spec).accumulator(&decoder, 0).unwrap();
             assert!(
                 matches!(accumulator.finish_without_values(), Scalar::Integer(_)),
                 "{} must return an integer from `finish_without_values`",

@@ -9,28 +9,11 @@ use num_traits::AsPrimitive;
 use crate::{
     simd::{InstructionSet, LANES, Lanes, vectorised},
     values::{
+        dtype::with_type,
         exclusion::Exclusion,
         key::{SortKey, Stored, mask, unaligned},
     },
 };
-
-/// Evaluates `$body` with `$T` as the Rust type of a [`Dtype`].
-macro_rules! with_type {
-    ($dtype:expr, $T:ident => $body:expr) => {
-        with_type!($dtype, $T, $body,
-            I8 i8, I16 i16, I32 i32, I64 i64, U8 u8, U16 u16, U32 u32, U64 u64,
-            F16 half::f16, F32 f32, F64 f64)
-    };
-    ($dtype:expr, $T:ident, $body:expr, $($variant:ident $type:ty),*) => {
-        match $dtype {
-            $(gridshift_grid::Dtype::$variant => {
-                type $T = $type;
-                $body
-            })*
-        }
-    };
-}
-pub(crate) use with_type;
 
 /// The bits that finite values of a variable can have. It decides how wide an exact sum must be.
 #[derive(Clone, Copy, Debug)]

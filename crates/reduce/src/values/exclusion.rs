@@ -6,7 +6,7 @@ use gridshift_grid::Encoding;
 use num_traits::AsPrimitive;
 
 use super::{
-    decode::with_type,
+    dtype::with_type,
     key::{Stored, unaligned},
 };
 

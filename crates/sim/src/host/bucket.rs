@@ -4,17 +4,12 @@
 
 use std::{fmt, io, sync::Arc, time::Duration};
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use futures::FutureExt;
 use gridshift_storage::Location;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    memory::InMemory, path::Path, prefix::PrefixStore,
+    Error, ObjectStore, ObjectStoreExt, PutOptions, PutResult, Result, memory::InMemory,
+    path::Path, prefix::PrefixStore,
 };
 use parking_lot::Mutex;
 
@@ -24,7 +19,7 @@ use crate::{
     host::{
         locations::{BUCKET, CLUSTER},
         source::InputData,
-        zarr::{self, SOURCE_PREFIX},
+        zarr,
     },
     world::{
         World,
@@ -34,7 +29,7 @@ use crate::{
 };
 
 pub(crate) struct Bucket {
-    objects: InMemory,
+    pub(super) objects: InMemory,
     pub auditor: Mutex<Auditor>,
     /// The input of each workload. Those in [`SourceFormat::Zarr`] are stored here.
     inputs: Vec<Arc<InputData>>,
@@ -54,11 +49,11 @@ enum MetadataState {
     Restored(Duration),
 }
 
-fn resolve_now<T>(request: impl Future<Output = T>) -> T {
+pub(super) fn resolve_now<T>(request: impl Future<Output = T>) -> T {
     request.now_or_never().expect("memory answers at once")
 }
 
-fn reset() -> Error {
+pub(super) fn reset() -> Error {
     let source = io::Error::from(io::ErrorKind::ConnectionReset).into();
     Error::Generic { store: "simulated", source }
 }
@@ -151,9 +146,9 @@ impl Bucket {
 
 #[derive(Clone)]
 pub(super) struct SimStore {
-    bucket: Arc<Bucket>,
-    world: Arc<World>,
-    pid: Pid,
+    pub bucket: Arc<Bucket>,
+    pub world: Arc<World>,
+    pub pid: Pid,
 }
 
 impl SimStore {
@@ -243,7 +238,7 @@ impl SimStore {
     }
 
     /// Deletes the object at `key`, or flips one of its bits.
-    fn damage(&self, key: &Path) {
+    pub(super) fn damage(&self, key: &Path) {
         let objects = &self.bucket.objects;
         let Ok(object) = resolve_now(objects.get(key)) else { return };
         let mut bytes = resolve_now(object.bytes()).expect("memory answers").to_vec();
@@ -256,89 +251,9 @@ impl SimStore {
         }
     }
 
-    fn remove(&self, key: &Path) -> Result<Path> {
+    pub(super) fn remove(&self, key: &Path) -> Result<Path> {
         self.audit(key, Auditor::delete);
         resolve_now(self.bucket.objects.delete(key)).map(|()| key.clone())
-    }
-}
-
-#[async_trait]
-impl ObjectStore for SimStore {
-    async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        // Copy the bytes, because the caller's buffer holds a reservation of the node's memory.
-        let bytes = Bytes::copy_from_slice(&Bytes::from(data));
-        self.fire_triggers(key, bytes.len());
-        self.request(key, |this, key| this.write(key, bytes, how)).await
-    }
-
-    async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
-        self.fire_triggers(to, 0);
-        let from = from.clone();
-        let copy = move |this: &Self, to: &Path| {
-            let bytes = resolve_now(resolve_now(this.bucket.objects.get(&from))?.bytes())?;
-            this.write(to, bytes, PutOptions::default()).map(drop)
-        };
-        self.request(to, copy).await
-    }
-
-    async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
-        if key.as_ref().starts_with(SOURCE_PREFIX) {
-            let is_chunk = key.as_ref().contains("/t2m/c/");
-            let phase = if is_chunk { FaultPhase::Reading } else { FaultPhase::Claiming };
-            self.world.triggers.fire(phase, self.pid);
-        }
-        if key.as_ref().starts_with("cluster/cache/") {
-            if key.filename().is_some_and(|name| name.parse::<u64>().is_ok()) {
-                self.world.triggers.fire(FaultPhase::Copying, self.pid);
-            }
-            if self.world.has(Condition::DamagedCache(self.pid)) && self.world.one_in(4) {
-                self.damage(key);
-            }
-        }
-        self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
-    }
-
-    async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
-        let list = |this: &Self, folder: &Path| {
-            resolve_now(this.bucket.objects.list_with_delimiter(Some(folder)))
-        };
-        self.request(&folder.cloned().unwrap_or_default(), list).await
-    }
-
-    fn delete_stream(
-        &self,
-        keys: BoxStream<'static, Result<Path>>,
-    ) -> BoxStream<'static, Result<Path>> {
-        let this = self.clone();
-        // One request deletes all the keys, as on S3, and it may fail for some of them.
-        let deleted = async move {
-            let keys: Vec<Path> = keys.try_collect().await?;
-            let first = keys.first().cloned().unwrap_or_default();
-            let delete = move |this: &Self, _: &Path| {
-                let Self { world, pid, .. } = this;
-                let is_partial = world.has(Condition::FlakyStore(*pid)) && world.one_in(8);
-                let remove = |key| {
-                    if is_partial && world.one_in(2) { Err(reset()) } else { this.remove(key) }
-                };
-                Ok(stream::iter(keys.iter().map(remove).collect::<Vec<_>>()))
-            };
-            this.request(&first, delete).await
-        };
-        stream::once(deleted).try_flatten().boxed()
-    }
-
-    async fn put_multipart_opts(
-        &self,
-        key: &Path,
-        _: PutMultipartOptions,
-    ) -> Result<Box<dyn MultipartUpload>> {
-        Ok(Box::new(super::upload::SimUpload::begin(self, key).await?))
-    }
-
-    fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (this, folder) = (self.clone(), folder.cloned().unwrap_or_default());
-        let list = |this: &Self, folder: &Path| Ok(this.bucket.objects.list(Some(folder)));
-        stream::once(async move { this.request(&folder, list).await }).try_flatten().boxed()
     }
 }
 

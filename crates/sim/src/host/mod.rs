@@ -5,6 +5,7 @@ pub(crate) mod cache_disk;
 pub(crate) mod disk;
 pub(crate) mod locations;
 pub(crate) mod network;
+mod object_store;
 pub(crate) mod process;
 pub(crate) mod source;
 mod throttle;

@@ -38,7 +38,6 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 
 use self::client::DestClient;
-pub(crate) use self::client::with_deadline;
 pub use self::metadata_format::MetadataFormat;
 pub use self::{
     claim::{Claim, RESULT_FORMAT, ResultMetadata},

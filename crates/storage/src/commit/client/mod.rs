@@ -11,10 +11,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_tuning::Tuning;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, path::Path};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
 
 use super::{RecordBudget, records::envelope};
-use crate::{Backoff, Error, Location, Result, fs::SyncBeforeRead, read::bulk_stat::bulk_stat};
+use crate::{
+    Backoff, Error, Location, Result, fs::SyncBeforeRead, read::bulk_stat::bulk_stat, retry::within,
+};
 
 /// How long one attempt at a request to DEST may take, apart from its transfer.
 const COMMIT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -223,34 +224,6 @@ impl DestClient {
     pub fn damaged(&self, key: &Path, problem: impl Into<String>) -> Error {
         Error::DamagedResult { object: self.name(key), problem: problem.into() }
     }
-}
-
-/// Awaits `request` for the time that is `allowed`, and adds the wait to `waited`. A time in which
-/// this process was stopped says nothing about the store, so it counts as one second.
-async fn within<T>(
-    allowed: Duration,
-    waited: &mut Duration,
-    mut request: impl Future<Output = object_store::Result<T>> + Unpin,
-) -> object_store::Result<T> {
-    const TICK: Duration = Duration::from_secs(1);
-    for _ in 0..allowed.as_secs() {
-        let start = Instant::now();
-        let answer = timeout(TICK, &mut request).await;
-        *waited += start.elapsed().min(TICK);
-        if let Ok(answer) = answer {
-            return answer;
-        }
-    }
-    let source = format!("no answer in {} s", allowed.as_secs()).into();
-    Err(object_store::Error::Generic { store: "store", source })
-}
-
-/// Awaits a request that cannot be repeated, for up to the whole seconds of `allowed`.
-pub(crate) async fn with_deadline<T>(
-    allowed: Duration,
-    request: impl Future<Output = object_store::Result<T>> + Unpin,
-) -> object_store::Result<T> {
-    within(allowed, &mut Duration::default(), request).await
 }
 
 /// How long one attempt at a request that moves `len` bytes may take.

@@ -1,0 +1,102 @@
+//! The simulated bucket as an [`ObjectStore`]: each operation is one request, which faults can strike.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, path::Path,
+};
+
+use crate::{
+    FaultPhase,
+    host::{
+        bucket::{SimStore, reset, resolve_now},
+        upload::SimUpload,
+        zarr::SOURCE_PREFIX,
+    },
+    world::condition::Condition,
+};
+
+#[async_trait]
+impl ObjectStore for SimStore {
+    async fn put_opts(&self, key: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
+        // Copy the bytes, because the caller's buffer holds a reservation of the node's memory.
+        let bytes = Bytes::copy_from_slice(&Bytes::from(data));
+        self.fire_triggers(key, bytes.len());
+        self.request(key, |this, key| this.write(key, bytes, how)).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, _: CopyOptions) -> Result<()> {
+        self.fire_triggers(to, 0);
+        let from = from.clone();
+        let copy = move |this: &Self, to: &Path| {
+            let bytes = resolve_now(resolve_now(this.bucket.objects.get(&from))?.bytes())?;
+            this.write(to, bytes, PutOptions::default()).map(drop)
+        };
+        self.request(to, copy).await
+    }
+
+    async fn get_opts(&self, key: &Path, how: GetOptions) -> Result<GetResult> {
+        if key.as_ref().starts_with(SOURCE_PREFIX) {
+            let is_chunk = key.as_ref().contains("/t2m/c/");
+            let phase = if is_chunk { FaultPhase::Reading } else { FaultPhase::Claiming };
+            self.world.triggers.fire(phase, self.pid);
+        }
+        if key.as_ref().starts_with("cluster/cache/") {
+            if key.filename().is_some_and(|name| name.parse::<u64>().is_ok()) {
+                self.world.triggers.fire(FaultPhase::Copying, self.pid);
+            }
+            if self.world.has(Condition::DamagedCache(self.pid)) && self.world.one_in(4) {
+                self.damage(key);
+            }
+        }
+        self.request(key, |this, key| resolve_now(this.bucket.objects.get_opts(key, how))).await
+    }
+
+    async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
+        let list = |this: &Self, folder: &Path| {
+            resolve_now(this.bucket.objects.list_with_delimiter(Some(folder)))
+        };
+        self.request(&folder.cloned().unwrap_or_default(), list).await
+    }
+
+    fn delete_stream(
+        &self,
+        keys: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let this = self.clone();
+        // One request deletes all the keys, as on S3, and it may fail for some of them.
+        let deleted = async move {
+            let keys: Vec<Path> = keys.try_collect().await?;
+            let first = keys.first().cloned().unwrap_or_default();
+            let delete = move |this: &Self, _: &Path| {
+                let Self { world, pid, .. } = this;
+                let is_partial = world.has(Condition::FlakyStore(*pid)) && world.one_in(8);
+                let remove = |key| {
+                    if is_partial && world.one_in(2) { Err(reset()) } else { this.remove(key) }
+                };
+                Ok(stream::iter(keys.iter().map(remove).collect::<Vec<_>>()))
+            };
+            this.request(&first, delete).await
+        };
+        stream::once(deleted).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        key: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Ok(Box::new(SimUpload::begin(self, key).await?))
+    }
+
+    fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (this, folder) = (self.clone(), folder.cloned().unwrap_or_default());
+        let list = |this: &Self, folder: &Path| Ok(this.bucket.objects.list(Some(folder)));
+        stream::once(async move { this.request(&folder, list).await }).try_flatten().boxed()
+    }
+}
