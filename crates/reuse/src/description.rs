@@ -71,7 +71,7 @@ impl ResultDescription {
     /// or less than reduce one variable of the source, or its result is beyond the limits.
     pub fn of(task: &Task) -> Option<Self> {
         // No `..` here: whoever adds a field must decide whether it changes a cell's values.
-        let Task { sub_shuffle, pipeline, arrays, encoder } = task;
+        let Task { sub_shuffle, pipeline, arrays, encoder, upstream: _ } = task;
         let (input, reduce, min_count) = pipeline.single_aggregate()?;
         let (source, absent_chunks, encoding) = (&arrays[0], input.absent_chunks, &input.encoding);
         if !encoder.can_decode()

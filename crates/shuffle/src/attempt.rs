@@ -25,6 +25,9 @@ pub struct Task {
     pub arrays: Vec<SourceArray>,
     /// How result chunks become files.
     pub encoder: ResultEncoder,
+    /// The tasks of earlier stages whose inputs must be unchanged since they were committed. They
+    /// have none themselves.
+    pub upstream: Vec<Task>,
 }
 
 impl Task {
@@ -33,7 +36,7 @@ impl Task {
     /// key wherever it falls in a request.
     pub fn recipe(&self) -> Vec<u8> {
         // No `..` here: whoever adds a field must decide whether it changes the answer.
-        let Self { sub_shuffle, pipeline, arrays, encoder } = self;
+        let Self { sub_shuffle, pipeline, arrays, encoder, upstream: _ } = self;
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
         let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
         let input = (arrays, sub_shuffle.input_grid());

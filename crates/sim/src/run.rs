@@ -214,7 +214,8 @@ async fn check_cleanup(sim: &SimCluster, users: &[User]) -> Result<(), Violation
             Promise::Cleanup.check(kept.is_none(), || format!("{kept:?} was not swept"))?;
             user.run_until_committed().await;
         }
-        let kept = staging().pop();
+        let intermediate = sim.bucket.auditor.lock().intermediate(&user.dest);
+        let kept = staging().pop().map(|(key, _)| key).or(intermediate);
         Promise::Cleanup.check(kept.is_none(), || format!("{kept:?} was not swept"))?;
     }
     Ok(())

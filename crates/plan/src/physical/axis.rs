@@ -30,19 +30,20 @@ impl AxisPlan {
     ///
     /// It may also cut through an input chunk, which the slices on both sides then read. It does so
     /// if that chunk is no longer than `max_reread_share` of the slice that it ends. Otherwise
-    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002). Without a share,
-    /// the axis is one slice.
+    /// chunks of 31 hours would join all years into one sub-shuffle (journal 002).
+    ///
+    /// It passes over boundaries so as to make at most `max_slices`, unless each tile is a Zarr group.
     pub fn cut(
         selection: Range<u64>,
         inputs: AxisChunks,
         tiling: Tiling,
-        max_reread_share: Option<f64>,
+        max_reread_share: f64,
+        max_slices: u64,
     ) -> Self {
         let mut bounds = vec![0];
         let mut slice_start = selection.start;
-        for (tile, max_reread_share) in
-            (1..tiling.tiles.count()).map_while(|tile| Some((tile, max_reread_share?)))
-        {
+        let min_length = length(&selection).div_ceil(max_slices);
+        for tile in 1..tiling.tiles.count() {
             // An empty tile stays with the one before it, so that every slice has something to
             // read.
             let indices = tiling.tiles.range(tile);
@@ -50,9 +51,9 @@ impl AxisPlan {
             let input = inputs.range(inputs.chunk_at(boundary));
             let is_cheap =
                 length(&input) as f64 <= max_reread_share * (boundary - slice_start) as f64;
-            if !indices.is_empty()
-                && (input.start == boundary || is_cheap || tiling.has_group_per_tile)
-            {
+            let pays =
+                (input.start == boundary || is_cheap) && boundary - slice_start >= min_length;
+            if !indices.is_empty() && (pays || tiling.has_group_per_tile) {
                 bounds.push(tile);
                 slice_start = boundary;
             }

@@ -28,6 +28,10 @@ use crate::{
 /// sub-shuffles smaller (journal 002).
 const MAX_READ_AMPLIFICATION: f64 = 1.05;
 
+/// The most sub-shuffles in a stage that writes or reads an intermediate output. Each of a later
+/// stage may have to look at all of an earlier one, so their numbers multiply (journal 093).
+const MAX_LINKED_SUB_SHUFFLES: u64 = 64;
+
 /// Builds the stages of one plan, in order.
 pub(super) struct StageBuilder<'a> {
     graph: &'a Graph<'a>,
@@ -229,21 +233,30 @@ impl<'a> StageBuilder<'a> {
         // Intermediate files are small, so a sub-shuffle for each would cost more than its work.
         let reads_source =
             pipeline.inputs().iter().any(|input| matches!(input.origin, Origin::Source { .. }));
+        let time_groupings = groupings(&tilings[order[0]]);
+        let is_linked = pipeline.is_dependent()
+            || lowered.targets.iter().any(|target| target.written.is_none())
+            || pipeline
+                .outputs()
+                .iter()
+                .any(|(_, number)| time_groupings.get(*number).is_some_and(needs_copy));
+        let mut slices_left = if is_linked { MAX_LINKED_SUB_SHUFFLES } else { u64::MAX };
         let mut amplification_left = MAX_READ_AMPLIFICATION;
         let cut = |&at: &usize| {
-            let may_cut = lowered.time == Some(at) || reads_source && !is_intermediate;
-            let share = may_cut.then_some(amplification_left - 1.0);
+            let may_cut = lowered.time == Some(at) || reads_source;
             let axis = AxisPlan::cut(
                 requests[at].selection.clone(),
                 grid[at].clone(),
                 tilings[at].clone(),
-                share,
+                amplification_left - 1.0,
+                if may_cut { slices_left.max(1) } else { 1 },
             );
             amplification_left /= axis.read_amplification();
+            slices_left /= axis.slices();
             axis
         };
         let mut axes = in_source_order(order.iter().map(cut).collect(), order);
-        axes[order[0]].groupings = groupings(&tilings[order[0]]);
+        axes[order[0]].groupings = time_groupings;
         sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), rules.element_bytes);
         Ok(axes)
     }
@@ -275,9 +288,8 @@ impl<'a> StageBuilder<'a> {
         }
     }
 
-    /// Gives `stage` its outputs. A result whose tiles have unequal numbers of periods, as years have
-    /// of days, fits no regular chunk grid. It becomes an intermediate output, and the stage that
-    /// copies it into the result is returned.
+    /// Gives `stage` its outputs. A result that [`needs_copy`] becomes an intermediate output, and the
+    /// stage that copies it into the result is returned.
     fn add_outputs(&mut self, stage: &mut Stage, lowered: &LoweredStage) -> Vec<LoweredStage> {
         let (mut copies, time) = (Vec::new(), stage.outer_axis());
         for (target, (_, grouping)) in lowered.targets.iter().zip(stage.pipeline.outputs()) {
@@ -300,9 +312,7 @@ impl<'a> StageBuilder<'a> {
                     .map_or(0, |axis| axis.range.start)
             };
             let tiles: Vec<_> = stage.axes.iter().map(|axis| axis.tile_cells(grouping)).collect();
-            if written.is_some()
-                && !stage.axes[time].groupings.is_empty()
-                && tiles[time].step().is_none()
+            if written.is_some() && stage.axes[time].groupings.get(grouping).is_some_and(needs_copy)
             {
                 let mut chunks = (*lowered.chunks).clone();
                 let labels =
@@ -323,6 +333,12 @@ impl<'a> StageBuilder<'a> {
         }
         copies
     }
+}
+
+/// Whether a result with this `grouping` fits no regular chunk grid, because its tiles have unequal
+/// numbers of periods, as years have of days.
+fn needs_copy(grouping: &TimeGrouping) -> bool {
+    grouping.in_tiles.step().is_none()
 }
 
 /// The parts of an output of `stage` that has this `grouping`.

@@ -2,12 +2,15 @@
 //!
 //! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` cuts its
 //! selection into tiles, `axis` groups the tiles into slices, `sharding` groups them into files, and
-//! `stage` forms the product of the axes. `explain` describes the finished plan.
+//! `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
+//! finished plan.
 
 mod axis;
 mod boxes;
 mod build;
+mod dependencies;
 mod explain;
+mod identity;
 mod output;
 mod result_period;
 mod sharding;
@@ -24,7 +27,6 @@ use gridshift_grid::{
     index::{length, total},
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use self::build::StageBuilder;
 pub use self::{
@@ -34,15 +36,9 @@ pub use self::{
     stage::Stage,
 };
 use crate::{
-    bound::{
-        self,
-        graph::{AxisRole, Derivation, key},
-        write::GroupLabels,
-    },
-    flags::RequestFlags,
+    bound::{self, graph::Derivation, write::GroupLabels},
     logical::LogicalPlan,
     lower::lower,
-    options::{AbsentChunks, Grouping},
     pipeline::{Origin, Pipeline, PipelineInput},
     sub_shuffle::{AxisSlice, SubShuffle},
 };
@@ -57,6 +53,8 @@ pub struct PhysicalPlan {
     stages: Vec<Stage>,
     /// The index of each stage's first sub-shuffle, and last the number of sub-shuffles.
     firsts: Vec<u64>,
+    /// For each stage, the earlier ones whose inputs it [rechecks](Self::rechecked_by).
+    rechecked: Vec<BTreeSet<usize>>,
     groups: BTreeMap<String, GroupLabels>,
     derivations: Vec<Derivation>,
     history: String,
@@ -89,7 +87,8 @@ impl PhysicalPlan {
         let stages = builder.stages;
         Ok(Self {
             bytes_read: total(stages.iter().map(Stage::bytes_read)),
-            history: history(logical, &stages),
+            history: identity::history(logical, &stages),
+            rechecked: dependencies::rechecked_stages(&stages)?,
             stages,
             firsts,
             groups: result.groups,
@@ -124,39 +123,14 @@ impl PhysicalPlan {
 
     /// The variables of the source that it reads.
     pub fn variables(&self) -> BTreeSet<&str> {
-        self.stages.iter().flat_map(source_variables).map(String::as_str).collect()
+        self.stages.iter().flat_map(Stage::variables).map(String::as_str).collect()
     }
 
     /// Equal for two plans of one source only if they write the same values to the same files, in
     /// the same sub-shuffles. It is made of the pipelines and tiles that run, so no operator can be
     /// left out of it, and no spelling of a request is in it.
     pub fn identity(&self) -> impl Serialize {
-        let mut lineages = Vec::new();
-        for derivation in &self.derivations {
-            let (inputs, own) = match derivation {
-                Derivation::Variable(name) => (&[][..], name),
-                Derivation::Map { operands, attributes } => (&operands[..], attributes),
-                Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name),
-            };
-            let inputs: Vec<u128> = inputs.iter().map(|&input| lineages[input]).collect();
-            lineages.push(xxh3_128(key(&(inputs, own)).as_bytes()));
-        }
-        let of_stage = |stage: &Stage| {
-            // A job that failed on a missing chunk can resume with `fill`.
-            let mut pipeline = stage.pipeline.within(&stage.selection, &stage.selection);
-            pipeline
-                .inputs_mut()
-                .iter_mut()
-                .for_each(|input| input.absent_chunks = AbsentChunks::Error);
-            let mut outputs = stage.outputs.clone();
-            let results = outputs.iter_mut().filter_map(|output| output.result.as_mut());
-            let lineages: Vec<_> =
-                results.map(|result| lineages[std::mem::take(&mut result.derivation)]).collect();
-            (pipeline, outputs, lineages, stage.dims.clone(), stage.codec)
-        };
-        let stages: Vec<_> =
-            self.stages.iter().map(|stage| (of_stage(stage), stage.geometry())).collect();
-        (stages, &self.groups)
+        (identity::of_stages(&self.stages, &self.derivations), &self.groups)
     }
 
     /// The number of sub-shuffles, at least 1.
@@ -196,6 +170,20 @@ impl PhysicalPlan {
         }
         let sub_shuffle = self.sub_shuffle(index);
         pipeline.inputs().iter().filter_map(|input| self.writers_of(&sub_shuffle, input)).collect()
+    }
+
+    /// The earlier sub-shuffles whose inputs must be unchanged when `sub_shuffle` commits. Without
+    /// that, `x > x.quantile(...)` could compare one version of a chunk with the quantile of another.
+    pub fn rechecked_by(&self, sub_shuffle: &SubShuffle) -> BTreeSet<u64> {
+        let stages = &self.rechecked[sub_shuffle.stage];
+        let (mut upstream, mut open) = (BTreeSet::new(), vec![sub_shuffle.index]);
+        while let Some(index) = open.pop().filter(|_| !stages.is_empty()) {
+            open.extend(
+                self.needs(index).into_iter().flatten().filter(|needed| upstream.insert(*needed)),
+            );
+        }
+        upstream.retain(|index| stages.contains(&self.stage_at(*index)));
+        upstream
     }
 
     /// The sub-shuffles that write what `sub_shuffle` reads of `input`, unless that is in the source.
@@ -291,36 +279,4 @@ impl PhysicalPlan {
     fn sum(&self, measure: impl Fn(&Stage) -> u64) -> u64 {
         total(self.stages.iter().map(measure))
     }
-}
-
-fn source_variables(stage: &Stage) -> impl Iterator<Item = &String> {
-    stage.pipeline.inputs().iter().filter_map(|input| match &input.origin {
-        Origin::Source { variable } => Some(variable),
-        Origin::Stage { .. } => None,
-    })
-}
-
-/// The flags that write `logical`, with the variables and dimensions that they leave to the source
-/// written out. If there are none, the plan itself.
-fn history(logical: &LogicalPlan, stages: &[Stage]) -> String {
-    let Some(flags) = RequestFlags::spelling(logical) else { return format!("--plan {logical}") };
-    let dims_where = |matches: fn(AxisRole) -> bool| {
-        let axes = stages.iter().flat_map(|stage| stage.dims.iter().zip(&stage.roles));
-        let dims: BTreeSet<_> =
-            axes.filter(|(_, role)| matches(**role)).map(|(dim, _)| dim).collect();
-        dims.into_iter().cloned().collect::<Vec<_>>()
-    };
-    let mut grouped = dims_where(|role| role == AxisRole::Grouped);
-    let grouped_dim = grouped.pop().filter(|_| grouped.is_empty());
-    let flags = RequestFlags {
-        vars: stages.iter().flat_map(source_variables).cloned().collect(),
-        by: flags.by.map(|grouping| Grouping { dim: grouped_dim, ..grouping }),
-        over: dims_where(|role| role != AxisRole::Kept),
-        ..flags
-    };
-    logical
-        .write()
-        .history_note
-        .iter()
-        .fold(flags.to_string(), |flags, note| format!("{flags} {note}"))
 }

@@ -12,7 +12,7 @@ use super::{axis::AxisPlan, output::Output};
 use crate::{
     bound::{graph::AxisRole, scan::MAX_TOTAL_BYTES},
     options::Codec,
-    pipeline::{InputAxis, Pipeline, PipelineInput, Reader},
+    pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::AxisSlice,
 };
 
@@ -47,6 +47,14 @@ pub struct Stage {
 }
 
 impl Stage {
+    /// The variables of the source that it reads.
+    pub(super) fn variables(&self) -> impl Iterator<Item = &String> {
+        self.pipeline.inputs().iter().filter_map(|input| match &input.origin {
+            Origin::Source { variable } => Some(variable),
+            Origin::Stage { .. } => None,
+        })
+    }
+
     /// The length of a shard on each axis, in tiles.
     pub fn tiles_per_shard(&self) -> Vec<u64> {
         self.axes.iter().map(|axis| axis.tiles_per_shard).collect()

@@ -9,3 +9,4 @@ mod properties;
 mod refusals;
 mod snapshots;
 mod sources;
+mod stages;

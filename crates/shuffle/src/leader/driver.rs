@@ -186,9 +186,7 @@ impl LeaderDriver {
             // An earlier leader of this same job wrote the manifest, and has checked the inputs.
             (Slot::Committed(ours), _) if ours.manifest().job == attempt.job => (ours, None),
             (Slot::Committed(committed), _) => {
-                let since = format!("{} was committed", sub_shuffle.label);
-                let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
-                inputs.check_digest(committed.manifest().versions, &since, advice).await?;
+                inputs.check_committed(committed.manifest()).await?;
                 (committed, None)
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
@@ -315,12 +313,26 @@ impl LeaderDriver {
         };
         let advice = "Run the same command again once the source is at rest.";
         let unchanged = async {
+            self.check_upstream(inputs).await?;
             inputs.check(&versions, "the job began", advice).await?;
             Ok(inputs.with_contents(versions).await?)
         };
         let source_unchanged = self.check_source();
         let (versions, (), receipts) = futures::try_join!(unchanged, source_unchanged, staged)?;
         Ok((receipts, versions))
+    }
+
+    /// Fails if a chunk that an earlier stage read has changed since. This runs between the two looks
+    /// at the attempt's own inputs, so a chunk that both read was in the same version for both.
+    async fn check_upstream(&self, inputs: &Inputs<'_>) -> Result<(), Outcome> {
+        let (Attempt { task, dest, claim, .. }, host) = (&*self.attempt, self.scope.host());
+        for earlier in &task.upstream {
+            let claim = claim.expect("a job with several stages has a claim");
+            let dest = Destination::new(host.store(dest)?, dest.clone());
+            let manifest = dest.manifest(claim, earlier.sub_shuffle.index).await?;
+            inputs.of_upstream(earlier)?.check_committed(&manifest).await?;
+        }
+        Ok(())
     }
 
     async fn check_source(&self) -> Result<(), Outcome> {

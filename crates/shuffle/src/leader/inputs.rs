@@ -5,12 +5,11 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_events::Event;
 use gridshift_formats::{Result, Source};
-use gridshift_plan::SubShuffle;
 use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
-use gridshift_storage::{RecentInputs, RecentSince, Version, VersionDigest};
+use gridshift_storage::{Manifest, RecentInputs, RecentSince, Version, VersionDigest};
 
 use super::Outcome;
-use crate::{Attempt, context::WorkerContext};
+use crate::{Attempt, Task, context::WorkerContext};
 
 /// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
 /// bytes.
@@ -29,7 +28,8 @@ const INPUTS_PER_PERMIT: usize = 16;
 /// The input chunks of one attempt.
 pub struct Inputs<'a> {
     source: Arc<dyn Source>,
-    sub_shuffle: &'a SubShuffle,
+    /// The attempt's task, or one that is upstream of it.
+    task: &'a Task,
     worker: &'a WorkerContext,
     scope: &'a Scope,
     attempt: &'a Attempt,
@@ -44,13 +44,21 @@ impl<'a> Inputs<'a> {
         priority: &'a Priority,
     ) -> Result<Self> {
         let source = worker.open_source(&attempt.task, attempt.recent_since)?;
-        let sub_shuffle = &attempt.task.sub_shuffle;
-        Ok(Self { source, sub_shuffle, worker, scope, attempt, priority })
+        Ok(Self { source, task: &attempt.task, worker, scope, attempt, priority })
+    }
+
+    /// The inputs of `task`, which is upstream of the attempt's own.
+    pub(super) fn of_upstream(&self, task: &'a Task) -> Result<Self> {
+        Ok(Self {
+            source: self.worker.open_source(task, self.attempt.recent_since)?,
+            task,
+            ..*self
+        })
     }
 
     /// The key of an input chunk, for messages.
     pub(super) fn name(&self, input: u32) -> String {
-        self.source.name(&self.sub_shuffle.input(input))
+        self.source.name(&self.task.sub_shuffle.input(input))
     }
 
     /// The current version of each input, with the contents of recent files.
@@ -64,7 +72,7 @@ impl<'a> Inputs<'a> {
         let none = RecentInputs { since: RecentSince::NEVER, count: 0 };
         let RecentInputs { since, count } = digest.recent.unwrap_or(none);
         let since = since.checked_in(self.attempt.recent_since);
-        let then = Self { source: self.worker.open_source(&self.attempt.task, since)?, ..*self };
+        let then = Self { source: self.worker.open_source(self.task, since)?, ..*self };
         // If more files count as recent than did then, the digest cannot match, and there may be a
         // whole archive of them. One more is read, so that a single change can still be named.
         then.hash_recent(then.listed().await?, count as usize + 1).await
@@ -86,7 +94,7 @@ impl<'a> Inputs<'a> {
         let hash = |first: usize| {
             let numbers = recent[first..].iter().take(INPUTS_PER_PERMIT);
             let inputs: Vec<_> =
-                numbers.map(|&input| self.sub_shuffle.input(input as u32)).collect();
+                numbers.map(|&input| self.task.sub_shuffle.input(input as u32)).collect();
             async move {
                 let permit = self.worker.budgets.cpu_permits.acquire(self.priority).await;
                 let source = self.source.clone();
@@ -106,7 +114,7 @@ impl<'a> Inputs<'a> {
             }
         }
         if !recent.is_empty() {
-            let label = self.sub_shuffle.label.clone();
+            let label = self.task.sub_shuffle.label.clone();
             Event::RecentInputsChecked { label, inputs: recent.len() }.emit();
         }
         Ok(versions)
@@ -114,13 +122,13 @@ impl<'a> Inputs<'a> {
 
     /// The current version of each input, as a listing shows it. Reads no data.
     pub(super) async fn listed(&self) -> Result<Vec<Version>> {
-        let (count, mut versions) = (self.sub_shuffle.inputs(), Vec::new());
+        let (count, mut versions) = (self.task.sub_shuffle.inputs(), Vec::new());
         let reservation = self.reserve_for_listing();
         let reserved = reservation.as_ref().map_or(0, Buffer::leftover_bytes) / LISTED_INPUT_BYTES;
         let at_once = reserved as usize + UNRESERVED_VERSION_LOOKUPS as usize;
         for first in (0..count).step_by(at_once) {
             let some = (first..count).take(at_once);
-            let some: Vec<_> = some.map(|input| self.sub_shuffle.input(input)).collect();
+            let some: Vec<_> = some.map(|input| self.task.sub_shuffle.input(input)).collect();
             versions.extend(self.source.versions(&some).await?);
         }
         Ok(versions)
@@ -129,7 +137,7 @@ impl<'a> Inputs<'a> {
     /// Borrows memory for a bulk listing of the inputs' versions. `None` if the store cannot list
     /// them, they are few enough to need no reservation, or no memory is free.
     fn reserve_for_listing(&self) -> Option<Buffer> {
-        let listed = self.sub_shuffle.inputs().min(MAX_VERSION_LOOKUPS);
+        let listed = self.task.sub_shuffle.inputs().min(MAX_VERSION_LOOKUPS);
         let more = listed
             .checked_sub(UNRESERVED_VERSION_LOOKUPS)
             .filter(|_| self.source.lists_versions())?;
@@ -142,14 +150,11 @@ impl<'a> Inputs<'a> {
         Some(buffer_pool.buffer(reservation, 0))
     }
 
-    /// Fails unless all inputs still have the `versions` that a manifest recorded. If only one has
+    /// Fails unless all inputs still have the versions that their `manifest` recorded. If only one has
     /// changed, the error names it.
-    pub(super) async fn check_digest(
-        &self,
-        versions: VersionDigest,
-        since: &str,
-        advice: &str,
-    ) -> Result<(), Outcome> {
+    pub(super) async fn check_committed(&self, manifest: &Manifest) -> Result<(), Outcome> {
+        let (versions, label) = (manifest.versions, &self.task.sub_shuffle.label);
+        let advice = "Write to a new DEST, or remove this one, to compute it afresh.";
         let now = self.versions_as_in(&versions).await?;
         if versions.matches(&now) {
             return Ok(());
@@ -158,7 +163,7 @@ impl<'a> Inputs<'a> {
             Some(input) => format!("input chunk {} has", self.name(input as u32)),
             None => "several input chunks have".to_owned(),
         };
-        Err(Outcome::Failed(format!("{what} changed since {since}\n  {advice}")))
+        Err(Outcome::Failed(format!("{what} changed since {label} was committed\n  {advice}")))
     }
 
     /// Fails, naming a chunk, unless all inputs are still listed with these `versions`.

@@ -33,7 +33,7 @@ pub enum Promise {
     Fenced,
     /// Once faults stop every job ends, and it fails only if it could not finish.
     Liveness,
-    /// No staged file, spill or reservation is left after the jobs have ended.
+    /// No staged or intermediate file, spill or reservation is left after the jobs have ended.
     Cleanup,
     /// No node is treated as failed without a fault, and no owner ever finds invalid blocks.
     NoFalseAlarm,
@@ -76,6 +76,8 @@ pub(crate) enum DestKey {
     Intent,
     Staged(String),
     Chunk,
+    /// A chunk that only later stages read.
+    Intermediate,
 }
 
 impl DestKey {
@@ -87,7 +89,8 @@ impl DestKey {
             [BOOKKEEPING, _, "staging", _, "intent"] => Self::Intent,
             [BOOKKEEPING, folder, "staging", slot, _] => Self::Staged(record(folder, slot)),
             [BOOKKEEPING, _, "generations", name] if name.contains("closed") => Self::Closed,
-            [array, "c", ..] if array.starts_with("t2m") => Self::Chunk,
+            [BOOKKEEPING, "intermediate", ..] => Self::Intermediate,
+            [array, "c", ..] | [_, array, "c", ..] if array.starts_with("t2m") => Self::Chunk,
             _ => Self::Metadata,
         }
     }
@@ -156,7 +159,7 @@ impl Auditor {
                 self.manifests.extend(dest.claim.as_ref().map(|(_, at)| (*at, manifest.clone())));
                 dest.manifests.insert(slot, manifest);
             }
-            DestKey::Chunk => dest.check_chunk(key, &bytes)?,
+            DestKey::Chunk | DestKey::Intermediate => dest.check_chunk(key, &bytes)?,
             // A former coordinator may write a fence again, even one that has been wiped since.
             // That write does not oblige it to delete staged files.
             DestKey::Closed
@@ -182,6 +185,9 @@ impl Auditor {
                 dest.check_sweep(&slot, key, xxh3_64(&bytes))
             }
             DestKey::Slot(slot) if !dest.is_claimed_for(&slot) => Ok(()),
+            DestKey::Intermediate => Promise::StagingKept.check(dest.is_complete(), || {
+                format!("{key} was deleted before the result was complete")
+            }),
             DestKey::Claim | DestKey::Slot(_) | DestKey::Chunk => {
                 Promise::ManifestFirst.check(false, || format!("{key} was deleted"))
             }
@@ -199,6 +205,12 @@ impl Auditor {
         let objects = self.dests.get(dest).map(|dest| dest.objects.clone()).unwrap_or_default();
         let visible = objects.into_iter().filter(|(key, _)| !key.starts_with(BOOKKEEPING));
         self.successes.push((workload, visible.collect()));
+    }
+
+    /// One of the intermediate files in `dest`, if it has any.
+    pub fn intermediate(&self, dest: &str) -> Option<String> {
+        let mut keys = self.dests[dest].objects.keys();
+        keys.find(|key| matches!(DestKey::of(key), DestKey::Intermediate)).cloned()
     }
 
     /// The staged objects in `dest`, each with whether it arrived after the last job began to
@@ -230,6 +242,17 @@ impl AuditedDest {
         taken.as_u64().expect("a job's id")
     }
 
+    /// Whether every sub-shuffle of the current claim has a manifest.
+    fn is_complete(&self) -> bool {
+        let contents = self
+            .claim
+            .as_ref()
+            .and_then(|(folder, _)| self.objects.get(&format!("{folder}contents.json")));
+        contents.is_some_and(|contents| {
+            record(contents)["limits"]["sub_shuffles"] == self.manifests.len()
+        })
+    }
+
     fn holds(&self, key: &str, checksum: u64) -> bool {
         self.objects.get(key).is_some_and(|bytes| xxh3_64(bytes) == checksum)
     }
@@ -258,7 +281,10 @@ impl AuditedDest {
         let mut files = self.manifests.get(slot).into_iter().flat_map(|manifest| &manifest.files);
         let is_needed = files.any(|file| {
             let name = format!("/{:016x}.{:016x}.", file.writer, xxh3_64(file.key.as_bytes()));
-            key.contains(&name) && file.checksum == checksum && !self.holds(&file.key, checksum)
+            key.contains(&name)
+                && file.checksum == checksum
+                && !self.holds(&file.key, checksum)
+                && !(matches!(DestKey::of(&file.key), DestKey::Intermediate) && self.is_complete())
         });
         Promise::StagingKept.check(!is_needed, || format!("{key} was swept before its publish"))
     }

@@ -1,11 +1,19 @@
 //! The test oracle: the result that a workload must have, and checks of a run against it.
 
+use std::{cmp::Ordering, sync::Arc};
+
 use gridshift_plan::Codec;
 use gridshift_reduce::Reduction;
-use gridshift_storage::Manifest;
+use gridshift_storage::{INTERMEDIATES, Manifest};
 use xxhash_rust::xxh3::xxh3_64;
+use zarrs::{
+    array::{Array, ArrayBytes},
+    storage::{StoreKey, WritableStorageTraits, store::MemoryStore},
+};
 
-use crate::{Promise, Violation, Workload, checks::auditor::DestObjects, host::source::InputData};
+use crate::{
+    Formula, Promise, Violation, Workload, checks::auditor::DestObjects, host::source::InputData,
+};
 
 /// A workload's result from a fault-free run on one node.
 pub(crate) struct ReferenceResult {
@@ -30,7 +38,12 @@ impl ReferenceResult {
         });
         Promise::ExactlyOnce.check(is_same, || format!("{label} was committed with {counts:?}"))?;
         files.iter().try_for_each(|file| {
-            let is_same = self.objects.get(&file.key).map(|b| xxh3_64(b)) == Some(file.checksum);
+            let is_same = if file.key.starts_with(INTERMEDIATES) {
+                let mut files = expected.iter().flat_map(|expected| &expected.files);
+                files.any(|other| (&other.key, other.checksum) == (&file.key, file.checksum))
+            } else {
+                self.objects.get(&file.key).map(|b| xxh3_64(b)) == Some(file.checksum)
+            };
             Promise::SameBytes.check(is_same, || {
                 format!("{} of {label} is not what the inputs in its manifest give", file.key)
             })
@@ -53,6 +66,11 @@ impl ReferenceResult {
         let cells = (rows.start * columns) as usize..(rows.end * columns) as usize;
         let selected = |hour| data.hour(hour).take(cells.end).skip(cells.start).collect();
         let hours: Vec<Vec<f32>> = (0..workload.hours).map(selected).collect();
+        if !workload.formulas.is_empty() {
+            let mut formulas = workload.formulas.iter().enumerate();
+            return formulas
+                .try_for_each(|(number, formula)| self.check_formula(number, formula, &hours));
+        }
         let valid = hours.iter().flatten().filter(|value| !value.is_nan()).count() as u64;
         let counted: u64 = self.manifests.iter().map(|manifest| manifest.counts.valid).sum();
         Promise::ExactlyOnce
@@ -64,6 +82,44 @@ impl ReferenceResult {
             return Promise::SameBytes.check(is_same, || "the rechunk changed a value".into());
         }
         workload.reductions().try_for_each(|op| self.check_reduction(workload, op, &hours))
+    }
+
+    /// Compares the output with this `number`, as zarrs reads it, with a naive evaluation of `formula`.
+    fn check_formula(
+        &self,
+        number: usize,
+        formula: &Formula,
+        hours: &[Vec<f32>],
+    ) -> Result<(), Violation> {
+        let store = Arc::new(MemoryStore::new());
+        for (key, bytes) in &self.objects {
+            store.set(&StoreKey::new(key).expect("a key"), bytes.clone()).expect("memory");
+        }
+        let name = Formula::name(number);
+        let open = |path: String| Array::open(store.clone(), &path);
+        let array = open(format!("/{name}/{name}"))
+            .or_else(|_| open(format!("/{name}")))
+            .expect("the output");
+        let bytes: ArrayBytes =
+            array.retrieve_array_subset(&array.subset_all()).expect("its chunks");
+        let bytes = bytes.into_fixed().expect("numbers");
+        let data_type = serde_json::json!(array.metadata())["data_type"].take();
+        let stored: Vec<f64> = match data_type.as_str().unwrap_or_default() {
+            "int8" => bytes.iter().map(|&byte| byte.into()).collect(),
+            "int64" => {
+                bytes.as_chunks().0.iter().map(|&bits| i64::from_ne_bytes(bits) as f64).collect()
+            }
+            "float32" => {
+                bytes.as_chunks().0.iter().map(|&bits| f32::from_ne_bytes(bits).into()).collect()
+            }
+            _ => bytes.as_chunks().0.iter().map(|&bits| f64::from_ne_bytes(bits)).collect(),
+        };
+        let expected = formula.evaluate(hours).rows.concat();
+        let is_equal = |(a, b): (&f64, &f64)| {
+            a.partial_cmp(b).map_or(a.is_nan() && b.is_nan(), Ordering::is_eq)
+        };
+        let is_same = stored.len() == expected.len() && stored.iter().zip(&expected).all(is_equal);
+        Promise::SameBytes.check(is_same, || format!("{formula:?} is not the oracle's"))
     }
 
     /// Compares the result of `op` with a naive sort or sum of the input's `hours`.

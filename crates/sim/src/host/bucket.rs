@@ -199,7 +199,7 @@ impl SimStore {
             DestKey::Staged(_) => FaultPhase::Staging,
             DestKey::Slot(_) if len > 0 => FaultPhase::Committing,
             DestKey::Slot(_) | DestKey::Closed => FaultPhase::Closing,
-            DestKey::Chunk => FaultPhase::Publishing,
+            DestKey::Chunk | DestKey::Intermediate => FaultPhase::Publishing,
         };
         self.world.triggers.fire(phase, self.pid);
     }

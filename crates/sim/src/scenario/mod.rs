@@ -1,6 +1,7 @@
 //! A scenario: everything about a run that is decided before it begins.
 
 pub(crate) mod faults;
+pub(crate) mod formula;
 pub(crate) mod random;
 mod tuning;
 pub(crate) mod workload;
@@ -204,6 +205,20 @@ impl Scenario {
         }
         scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
         scenario = scenario.with_spare_memory(pick(rng, [0, MIB, 4 * MIB, 48 * MIB]));
+        let others = 0..scenario.other_sizes.len();
+        scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
+        scenario
+    }
+
+    /// Generates the random scenario of `seed`, but its requests are [`Formula`]s: maps, chains of
+    /// aggregates, and stages that depend on others.
+    pub fn draw_with_formulas(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
+        for workload in &mut scenario.workloads {
+            workload.draw_formulas(rng);
+        }
+        scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
+        scenario = scenario.with_spare_memory(draw_spare_bytes(rng));
         let others = 0..scenario.other_sizes.len();
         scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
         scenario

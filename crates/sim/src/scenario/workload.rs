@@ -10,7 +10,7 @@ use rand::{Rng, RngExt};
 
 use crate::{
     host::{locations, zarr},
-    scenario::random::pick,
+    scenario::{formula::Formula, random::pick},
 };
 
 /// One request on one source.
@@ -29,8 +29,10 @@ pub struct Workload {
     pub tile: (u64, u64),
     /// The reduction, or `None` for a rechunk.
     pub reduce: Option<Reduction>,
-    /// Further reductions of the same request, which make it one scan with several branches.
+    /// Further reductions of the same request, which share its one read.
     pub more_reductions: Vec<Reduction>,
+    /// The outputs of the request, in place of the reductions or the rechunk, unless there are none.
+    pub formulas: Vec<Formula>,
     /// The periods of a reduction. A rechunk's chunks are as long as the first of them.
     pub by: Option<Period>,
     /// The result's codec.
@@ -107,6 +109,7 @@ impl Workload {
             tile: (6, 6),
             reduce,
             more_reductions: Vec::new(),
+            formulas: Vec::new(),
             by: None,
             codec: Codec::None,
             reuse: false,
@@ -145,6 +148,7 @@ impl Workload {
                 ],
             ),
             more_reductions: Vec::new(),
+            formulas: Vec::new(),
             by,
             codec: pick(rng, [Codec::None, Codec::None, Codec::Zstd(1)]),
             reuse: rng.random(),
@@ -188,6 +192,16 @@ impl Workload {
         self.hours *= 3;
     }
 
+    /// Replaces the request by one or two formulas.
+    pub(crate) fn draw_formulas(&mut self, rng: &mut impl Rng) {
+        (self.hours, self.more_reductions) = (rng.random_range(800..1800), Vec::new());
+        self.formulas = vec![Formula::draw(rng, self.hours, 4)];
+        // Two outputs may be independent stages, which may rightly see a chunk in two versions.
+        if self.chunk_fault.is_none() && rng.random_ratio(1, 2) {
+            self.formulas.push(Formula::draw(rng, self.hours, 2));
+        }
+    }
+
     /// All reductions of the request.
     pub(crate) fn reductions(&self) -> impl Iterator<Item = &Reduction> {
         self.reduce.iter().chain(&self.more_reductions)
@@ -207,7 +221,7 @@ impl Workload {
         let rule =
             |dim: &str, length| ChunkRule { dim: dim.into(), size: ChunkSize::Length(length) };
         let mut chunks = vec![rule("lat", self.tile.0), rule("lon", self.tile.1)];
-        if self.reduce.is_none() {
+        if self.reduce.is_none() && self.formulas.is_empty() {
             chunks.push(rule("time", self.periods()[0]));
         }
         let mut isel =
@@ -217,16 +231,20 @@ impl Workload {
             start: Some(rows.start as i64),
             stop: Some(rows.end as i64),
         }));
-        let request = RequestFlags {
+        let flags = RequestFlags {
             isel,
             chunks,
             reduce: self.reductions().cloned().collect(),
             by: self.by.filter(|_| self.reduce.is_some()).map(Into::into),
             codec: self.codec,
             ..RequestFlags::default()
-        }
-        .to_plan()
-        .expect("the flags are consistent");
+        };
+        let request = match &self.formulas[..] {
+            [] => flags.to_plan().expect("the flags are consistent"),
+            formulas => {
+                Formula::plan(formulas, &RequestFlags { reduce: Vec::new(), by: None, ..flags })
+            }
+        };
         Submission {
             source: self.source(index).parse().expect("a plain URL"),
             dest: locations::location(dest),

@@ -117,6 +117,12 @@ impl JobPlan {
     }
 
     pub fn task(&self, sub_shuffle: SubShuffle) -> Task {
+        let rechecked = self.physical.rechecked_by(&sub_shuffle).into_iter();
+        let upstream = rechecked.map(|index| self.task_alone(self.physical.sub_shuffle(index)));
+        Task { upstream: upstream.collect(), ..self.task_alone(sub_shuffle) }
+    }
+
+    fn task_alone(&self, sub_shuffle: SubShuffle) -> Task {
         let (pipeline, region) = (self.physical.pipeline_of(&sub_shuffle), sub_shuffle.region());
         let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
         let arrays = inputs.map(|(input, array)| match array {
@@ -125,7 +131,7 @@ impl JobPlan {
         });
         let (arrays, encoder) =
             (arrays.collect(), ResultEncoder::new(&self.physical, &sub_shuffle));
-        Task { sub_shuffle, pipeline, arrays, encoder }
+        Task { sub_shuffle, pipeline, arrays, encoder, upstream: Vec::new() }
     }
 
     /// What `sub_shuffle` reads of `input`, which is an earlier stage's output.

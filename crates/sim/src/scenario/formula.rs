@@ -1,0 +1,234 @@
+//! Random requests that flags cannot write, and their values by the plainest possible evaluation.
+//!
+//! Inputs are multiples of 1/64 and quantiles are quartiles, so every step is exact, and the engine's
+//! result must be equal to the last bit.
+
+use std::ops::Range;
+
+use gridshift_grid::Period;
+use gridshift_plan::{LogicalPlan, RequestFlags};
+use rand::{Rng, RngExt};
+use serde_json::{Value, json};
+
+use crate::scenario::random::pick;
+
+/// A computation on the hours of one variable, from the start of 2019.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Formula {
+    /// The variable.
+    Input,
+    /// These time steps of the operand.
+    Steps(Range<usize>, Box<Self>),
+    /// `min`, `max`, `median`, `sum` or `quantile` (the upper quartile) over time, by a period or as a
+    /// whole.
+    OverTime(&'static str, Option<Period>, Box<Self>),
+    /// The same over all cells.
+    OverSpace(&'static str, Box<Self>),
+    /// `subtract`, `add` or `greater`.
+    Binary(&'static str, Box<Self>, Box<Self>),
+}
+
+/// The values of a [`Formula`].
+#[derive(Clone, Debug)]
+pub struct Values {
+    /// The hour at which each row starts. `None` if there is no time, and then there is one row.
+    pub hours: Option<Vec<u64>>,
+    /// The cells of each time step. There is one if there is no space.
+    pub rows: Vec<Vec<f64>>,
+}
+
+/// The time steps of a formula.
+#[derive(Clone, Copy, PartialEq)]
+enum Steps {
+    Hourly,
+    By(Period),
+    None,
+}
+
+impl Formula {
+    /// A formula that is at most `depth` levels deep, apart from its last steps, for so many `hours`.
+    pub fn draw(rng: &mut impl Rng, hours: u64, depth: u32) -> Self {
+        let by = pick(rng, [None, Some(Period::Day), Some(Period::Month), Some(Period::Month)]);
+        let steps = by.map_or(Steps::None, Steps::By);
+        match rng.random_range(0..8) {
+            0 => Self::OverSpace("max", Self::with_steps(rng, hours, steps, depth).into()),
+            1 => Self::Steps(
+                1..2,
+                Self::with_steps(rng, hours, Steps::By(by.unwrap_or(Period::Day)), depth).into(),
+            ),
+            2 | 3 => {
+                let finer = Self::finer(rng, steps);
+                let operand = Self::with_steps(rng, hours, finer, depth.saturating_sub(2));
+                let threshold = Self::OverTime("quantile", None, operand.clone().into());
+                Self::OverTime(
+                    "sum",
+                    by,
+                    Self::Binary("greater", operand.into(), threshold.into()).into(),
+                )
+            }
+            _ => Self::with_steps(rng, hours, steps, depth),
+        }
+    }
+
+    fn finer(rng: &mut impl Rng, steps: Steps) -> Steps {
+        match steps {
+            Steps::None => {
+                pick(rng, [Steps::Hourly, Steps::By(Period::Day), Steps::By(Period::Month)])
+            }
+            Steps::By(Period::Month) => pick(rng, [Steps::Hourly, Steps::By(Period::Day)]),
+            _ => Steps::Hourly,
+        }
+    }
+
+    /// A formula that has every cell, and these `steps` over all the `hours`.
+    fn with_steps(rng: &mut impl Rng, hours: u64, steps: Steps, depth: u32) -> Self {
+        let below = depth.saturating_sub(1);
+        if depth > 1 && rng.random_ratio(2, 5) {
+            let first = Self::with_steps(rng, hours, steps, below);
+            let second = match rng.random_range(0..4) {
+                0 => Self::with_steps(rng, hours, Steps::None, below),
+                1 => Self::OverSpace("min", Self::with_steps(rng, hours, steps, below - 1).into()),
+                _ => Self::with_steps(rng, hours, steps, below),
+            };
+            return Self::Binary(pick(rng, ["subtract", "add"]), first.into(), second.into());
+        }
+        let by = match steps {
+            Steps::Hourly => return Self::Input,
+            Steps::By(period) => Some(period),
+            Steps::None => None,
+        };
+        let finer = if depth > 1 { Self::finer(rng, steps) } else { Steps::Hourly };
+        let mut operand = Self::with_steps(rng, hours, finer, below);
+        if by.is_none() && finer != Steps::By(Period::Month) && rng.random() {
+            let half = hours as usize / if finer == Steps::Hourly { 2 } else { 48 };
+            operand = Self::Steps(pick(rng, [0..half, half..2 * half]), operand.into());
+        }
+        Self::OverTime(pick(rng, ["min", "max", "median"]), by, operand.into())
+    }
+
+    /// The name of the output with this `number`.
+    pub(crate) fn name(number: usize) -> String {
+        format!("t2m{number}")
+    }
+
+    /// The plan that writes `formulas`. Their input is what the rechunk `input` would write.
+    pub fn plan(formulas: &[Self], input: &RequestFlags) -> LogicalPlan {
+        let mut plan = json!(input.to_plan().expect("the flags are consistent"));
+        let operators = plan["operators"].as_array_mut().expect("a plan has operators");
+        let mut write = operators.pop().expect("a plan ends with a write");
+        operators[0]["variables"] = json!(["t2m"]);
+        let input = operators.len() - 1;
+        let output = |(number, formula): (usize, &Self)| json!({"input": formula.add_to(operators, input), "name": Self::name(number)});
+        write["outputs"] = formulas.iter().enumerate().map(output).collect();
+        operators.push(write);
+        serde_json::from_value(plan).expect("a formula is a plan")
+    }
+
+    /// Adds the formula's operators, and returns the index of its last. `input` is that of the variable.
+    fn add_to(&self, operators: &mut Vec<Value>, input: usize) -> usize {
+        let call = |name: &str| match name {
+            "quantile" => json!([{"name": name, "parameters": {"q": [0.75]}}]),
+            _ => json!([{"name": name}]),
+        };
+        let mut add = |operand: &Self| operand.add_to(operators, input);
+        let operator = match self {
+            Self::Input => return input,
+            Self::Steps(steps, operand) => {
+                json!({"op": "select", "input": add(operand), "dim": "time", "by": {"indices": [steps.start, steps.end]}})
+            }
+            Self::OverTime(name, by, operand) => {
+                let grouping = by.map(|period| json!({"period": period}));
+                json!({"op": "aggregate", "inputs": [add(operand)], "grouping": grouping, "functions": call(name)})
+            }
+            Self::OverSpace(name, operand) => {
+                json!({"op": "aggregate", "inputs": [add(operand)], "over": ["lat", "lon"], "functions": call(name)})
+            }
+            Self::Binary(name, first, second) => {
+                let expr = json!([{"input": 0}, {"input": 1}, {"call": [name, [0, 1]]}]);
+                json!({"op": "map", "inputs": [add(first), add(second)], "expr": expr})
+            }
+        };
+        operators.push(operator);
+        operators.len() - 1
+    }
+
+    /// The formula's values, given the cells of each hour of the `input`.
+    pub fn evaluate(&self, input: &[Vec<f32>]) -> Values {
+        match self {
+            Self::Input => Values {
+                hours: Some((0..input.len() as u64).collect()),
+                rows: input
+                    .iter()
+                    .map(|hour| hour.iter().copied().map(f64::from).collect())
+                    .collect(),
+            },
+            Self::Steps(steps, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values {
+                    hours: hours.map(|hours| hours[steps.clone()].to_vec()),
+                    rows: rows[steps.clone()].to_vec(),
+                }
+            }
+            Self::OverTime(name, by, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                let starts =
+                    hours.expect("it has time").into_iter().map(|hour| period_start(*by, hour));
+                let steps: Vec<_> = starts.zip(rows).collect();
+                let period = |steps: &[(u64, Vec<f64>)]| {
+                    let cell = |cell| reduce(name, steps.iter().map(|(_, row)| row[cell]));
+                    (steps[0].0, (0..steps[0].1.len()).map(cell).collect())
+                };
+                let (hours, rows): (Vec<_>, _) =
+                    steps.chunk_by(|a, b| a.0 == b.0).map(period).unzip();
+                Values { hours: by.map(|_| hours), rows }
+            }
+            Self::OverSpace(name, operand) => {
+                let Values { hours, rows } = operand.evaluate(input);
+                Values {
+                    hours,
+                    rows: rows.into_iter().map(|row| vec![reduce(name, row.into_iter())]).collect(),
+                }
+            }
+            Self::Binary(name, first, second) => {
+                let (Values { hours, mut rows }, second) =
+                    (first.evaluate(input), second.evaluate(input));
+                for (row, others) in rows.iter_mut().zip(second.rows.iter().cycle()) {
+                    for (value, other) in row.iter_mut().zip(others.iter().cycle()) {
+                        *value = match *name {
+                            "subtract" => *value - other,
+                            "add" => *value + other,
+                            _ => f64::from(*value > *other),
+                        };
+                    }
+                }
+                Values { hours, rows }
+            }
+        }
+    }
+}
+
+/// The hour at which the period that holds `hour` starts.
+fn period_start(by: Option<Period>, hour: u64) -> u64 {
+    let months = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334].map(|day| 24 * day);
+    match by {
+        Some(Period::Day) => hour / 24 * 24,
+        Some(Period::Month) => months[months.partition_point(|start| *start <= hour) - 1],
+        _ => 0,
+    }
+}
+
+fn reduce(name: &str, values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<_> = values.filter(|value| !value.is_nan()).collect();
+    let level = match name {
+        "sum" => return values.iter().sum(),
+        _ if values.is_empty() => return f64::NAN,
+        "min" => 0.0,
+        "median" => 0.5,
+        "quantile" => 0.75,
+        _ => 1.0,
+    };
+    let place = (values.len() - 1) as f64 * level;
+    let [low, high] = [place.floor(), place.ceil()]
+        .map(|rank| *values.select_nth_unstable_by(rank as usize, f64::total_cmp).1);
+    low + (high - low) * place.fract()
+}
