@@ -28,6 +28,7 @@ Follow xarray only where the conventions are silent and no reading is wrong.
 | Masked 64-bit integers are rounded to float64 | xarray | **Changed.** Sums are exact, and `min` and `max` fail rather than round. |
 | A list as `scale_factor` | We took its first number | **Refused.** |
 | NaN among dates reads as the epoch | cftime, whenever xarray calls it | **Refused**, see below. |
+| A `sum` or a `std` of dates keeps their units, and so reads as a date. An empty sum is the epoch | Our own | **Refused**, and `var` too. |
 | `month_lengths` is ignored | xarray; in CF it defines the calendar | **Refused.** |
 | A time stored as a float is truncated to nanoseconds, or rounded to microseconds | pandas; cftime. CF does not say | **Refused** where both can read the times, and put one on different days. Otherwise we round as the library that xarray would call, so a selection that ends within a day takes the labels that xarray shows. |
 | The fill value of Zarr v2 masks, and that of v3 does not | xarray's convention for Zarr | Kept. The writers of these stores mean it. |

@@ -3,6 +3,7 @@
 import base64
 import os
 import struct
+import sys
 import tempfile
 from pathlib import Path
 
@@ -95,6 +96,7 @@ def test_a_fill_value_attribute_is_compared_as_it_is_stored(tmp_path, cluster, z
 
 
 @pytest.mark.recent
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="xarray 2026.12 needs Python 3.12")
 def test_the_reference_is_an_xarray_that_masks_at_the_stored_precision(tmp_path):
     source = store(tmp_path / "in", np.full((2, 1), 1e20, "f4"), {"missing_value": 1e20})
     assert open_zarr(source)["t2m"].isnull().all(), xr.__version__

@@ -156,6 +156,15 @@ def test_an_empty_mean_of_far_dates_is_never_a_date(cluster, tmp_path, dest, uni
             assert result["onset"].isnull().values.tolist() == [False, True]
 
 
+@pytest.mark.parametrize("reduction", ["sum", "std", "var"])
+def test_a_statistic_of_dates_that_is_no_date_is_refused(cluster, tmp_path, dest, reduction):
+    attrs = {"units": "days since 2000-01-01"}
+    days = xr.Dataset({"onset": (("time", "x"), [[3.0, np.nan]] * 2, attrs)})
+    request = (f"--reduce={reduction}", "--over=time")
+    refusal = cluster.run(write(days, tmp_path / "in", {}), dest, *request, status=2)
+    assert f"their {reduction} is no date" in refusal["error"]
+
+
 def test_a_time_that_readers_put_on_different_days_is_refused(cluster, tmp_path, dest):
     just_before_midnight = np.nextafter(10_001.0, 0)
     attrs = {"units": "days since 1970-01-01"}

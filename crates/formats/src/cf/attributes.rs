@@ -119,6 +119,7 @@ pub(crate) fn holds_times(attributes: &Attributes) -> bool {
 
 /// Refuses a `reduction` that would give dates as floats, in units or a calendar that xarray decodes
 /// with cftime. That decodes the NaN of a cell without values as the epoch, which is a plausible date.
+/// Also refuses a statistic of dates that is no date, but would be read as one.
 pub(crate) fn check_empty_dates_are_visible(
     source: &Attributes,
     stage: &Stage,
@@ -128,9 +129,17 @@ pub(crate) fn check_empty_dates_are_visible(
     let (units, calendar) =
         (text("units").unwrap_or_default(), text("calendar").unwrap_or("standard"));
     let epoch = units.split_once(" since ").map(|(_, epoch)| epoch.trim_start_matches([' ', '-']));
-    let needs_cftime = epoch
-        .is_some_and(|epoch| epoch.starts_with(|first: char| first.is_ascii_digit()))
-        && stage.pipeline.encoding().date_range.is_none();
+    let holds_dates =
+        epoch.is_some_and(|epoch| epoch.starts_with(|first: char| first.is_ascii_digit()));
+    if holds_dates && ["sum", "std", "var"].contains(&reduction.name()) {
+        let problem = format!("holds dates, and their {} is no date", reduction.name());
+        return Err(InvalidRequest::variable(
+            &stage.name,
+            problem,
+            "leave it out, or store it as a duration",
+        ));
+    }
+    let needs_cftime = holds_dates && stage.pipeline.encoding().date_range.is_none();
     let output = OutputArray::of(reduction, &stage.pipeline.encoding());
     let keeps_units = reduction.spec().result.keeps_units();
     if !(needs_cftime && keeps_units && output.dtype == Dtype::F64) {
