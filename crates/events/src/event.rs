@@ -137,6 +137,13 @@ define_events! {
         key: String,
     } => DEBUG, "cached_result_rejected", "a cached result cannot be used";
 
+    /// A leader has tried for 20 s to read a cached result. It is tried again, and is given up only
+    /// after another minute.
+    CachedResultUnavailable {
+        /// The name of its folder in the cache.
+        key: String,
+    } => WARN, "cached_result_unavailable", "a cached result cannot be read at present";
+
     /// The leader has found owners for shards that had none.
     ShardsAssigned {
         /// The number of shards that got an owner.

@@ -156,7 +156,7 @@ impl ShardCopier {
         // The store allocates the bytes. An empty buffer holds their reservation, so that the
         // buffer pool counts it and evicts as much free memory.
         let reservation = budgets.buffer_pool.buffer(reservation, 0);
-        let bytes = self.cache.file(entry, number).await;
+        let bytes = self.cache.file(entry, number).await?;
         let bytes = bytes.ok_or(Outcome::BadCacheEntry(entry.key))?;
         let bytes = Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation });
         let key =

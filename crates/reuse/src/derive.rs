@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use gridshift_grid::{
     Region, Shard,
     index::{BoxPoints, length, product},
@@ -198,9 +198,9 @@ impl Derivation {
             let held = group.buffer(files.len() as u64 * self.memory.file_bytes, 0);
             let read = |&file: &CachedFile| async move {
                 let entry = &self.sources[file.source].entry;
-                (file, cache.file(entry, self.number_of(file)).await)
+                cache.file(entry, self.number_of(file)).await.map(|bytes| (file, bytes))
             };
-            let files = join_all(files.iter().map(read)).await;
+            let files = try_join_all(files.iter().map(read)).await?;
             let _permit = budgets.cpu_permits.acquire(priority).await;
             let copy = move || {
                 let _held = held;

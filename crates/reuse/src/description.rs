@@ -10,8 +10,9 @@ use gridshift_plan::{CommonCells, SubShuffle};
 use gridshift_reduce::{OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
-use gridshift_storage::{BLOCK_BYTES, disk_bytes};
-use gridshift_storage::{Cache, CacheKey, RESULT_FORMAT};
+use gridshift_storage::{
+    BLOCK_BYTES, Cache, CacheKey, CacheUnavailable, RESULT_FORMAT, disk_bytes,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::derive::DeriveMemory;
@@ -95,10 +96,10 @@ impl ResultDescription {
     }
 
     /// The description that is stored with the result under `key`, unless it is absent or damaged.
-    pub async fn load(cache: &Cache, key: CacheKey) -> Option<Self> {
+    pub async fn load(cache: &Cache, key: CacheKey) -> Result<Option<Self>, CacheUnavailable> {
         let version = PROTOCOL_VERSION.to_le_bytes();
         let bytes = cache.description(key, (version.len() + MAX_ENCODED_BYTES) as u64).await?;
-        postcard::from_bytes(bytes.strip_prefix(&version)?).ok()
+        Ok(bytes.and_then(|bytes| postcard::from_bytes(bytes.strip_prefix(&version)?).ok()))
     }
 
     /// The stored form. It is made of the types of messages, so it has the protocol's version.

@@ -49,7 +49,7 @@ impl CachedEntries {
         let task = &attempt.task;
         let max_bytes = worker.budgets.memory.capacity();
         if let Reuse::Copy(key) = attempt.reuse {
-            let entry = cache.entry(key).await.filter(|entry| {
+            let entry = cache.entry(key).await?.filter(|entry| {
                 entry.files.len() as u64 == task.result_files()
                     && entry.files.iter().all(|&(len, _)| len <= max_bytes)
             });
@@ -57,7 +57,7 @@ impl CachedEntries {
         }
         let load = |key| async move {
             let (entry, description) =
-                futures::join!(cache.entry(key), ResultDescription::load(cache, key));
+                futures::try_join!(cache.entry(key), ResultDescription::load(cache, key))?;
             entry.zip(description).ok_or(Outcome::BadCacheEntry(key))
         };
         let loads = stream::iter(attempt.reuse.cached_sources().to_vec()).map(load);
@@ -176,7 +176,7 @@ async fn had_versions(
     let mut versions = if common.size_hint().0 == inputs {
         vec![Version::ABSENT; inputs]
     } else {
-        cache.versions(key, inputs).await.ok_or(Outcome::BadCacheEntry(key))?
+        cache.versions(key, inputs).await?.ok_or(Outcome::BadCacheEntry(key))?
     };
     // The digest then matches only if the common inputs are unchanged and the list is intact.
     common.for_each(|(ours, theirs)| versions[theirs as usize] = now[ours as usize]);

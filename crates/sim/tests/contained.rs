@@ -175,3 +175,23 @@ fn random_faults_keep_every_promise() {
     assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
     assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
 }
+
+/// A regression test: one read that timed out made the coordinator discard the cached result.
+#[test]
+fn a_store_that_stalls_during_a_copy_costs_no_cached_result() {
+    let repeat = Workload { input_of: Some(0), ..whole() };
+    for (second, stall_s) in [(repeat.clone(), 10), (part(), 10), (repeat, 45)] {
+        let mut scenario = two_users(whole(), second, LATER);
+        let trigger = Trigger { phase: FaultPhase::Copying, skip: 0, delay: Duration::ZERO };
+        let (target, kind) = (FaultTarget::Actor, FaultKind::NoStore);
+        scenario.faults.push(Fault {
+            trigger,
+            target,
+            kind,
+            duration: Duration::from_secs(stall_s),
+        });
+        check(&scenario, |report| {
+            report.reads == HOURS && !report.has(&pattern!(Engine(CachedResultRejected { .. })))
+        });
+    }
+}

@@ -8,9 +8,10 @@
 //!   cache/KEY/versions    each input's version, if such a request may need only some of them
 //! ```
 //!
-//! Nothing here is synced, retried or trusted. An entry is checked against its own checksum and the
+//! Nothing here is synced or trusted. An entry is checked against its own checksum and the
 //! inputs' present versions, and a file against the entry. So any object may be lost, damaged or
-//! overwritten at any moment, and that is only a cache miss.
+//! overwritten at any moment, and that is only a cache miss. A store that is slow or fails says
+//! nothing about its objects, so a read is retried, and then ends as [`CacheUnavailable`] (journal 075).
 //!
 //! Sizes count whole blocks, as a disk does. On a file system, the [account](crate::Volume) of the
 //! volume may also evict results, or refuse them.
@@ -21,12 +22,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     BLOCK_BYTES, Counts, Manifest, Purpose, Version, VersionDigest, commit::records::envelope,
-    disk_bytes, fs::NoSync,
+    disk_bytes, error::FailureKind, fs::NoSync,
 };
 
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
@@ -39,6 +40,10 @@ const CACHE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_CACHE_BYTES_PER_S: u64 = 16 << 20;
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
+/// No retry of a read starts later than this after its first try.
+const READ_PATIENCE: Duration = Duration::from_secs(20);
+/// The delay before the first retry of a read. It doubles with each.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A hash of everything that decides a sub-shuffle's files, except the contents of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +71,14 @@ pub struct CacheEntry {
     /// The length and the checksum of each file, in the manifest's order.
     pub files: Vec<(u64, u64)>,
 }
+
+/// The store did not give an object of this cached result, nor say that it is absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cached result {0} cannot be read at present")]
+pub struct CacheUnavailable(pub CacheKey);
+
+/// What a read found. `None` if the object is absent or damaged.
+type Found<T> = Result<Option<T>, CacheUnavailable>;
 
 /// The result cache of one cluster. On a file system, only the nodes' own account can enter it.
 #[derive(Clone, Debug)]
@@ -115,9 +128,10 @@ impl Cache {
     }
 
     /// The entry under `key`, unless it is absent or damaged.
-    pub async fn entry(&self, key: CacheKey) -> Option<CacheEntry> {
-        let bytes = self.read(&path(key, "entry"), MAX_ENTRY_BYTES).await?;
-        envelope::decode(&bytes).ok().filter(|entry: &CacheEntry| entry.key == key)
+    pub async fn entry(&self, key: CacheKey) -> Found<CacheEntry> {
+        let bytes = self.read(key, "entry", MAX_ENTRY_BYTES).await?;
+        let entry = bytes.and_then(|bytes| envelope::decode::<CacheEntry>(&bytes).ok());
+        Ok(entry.filter(|entry| entry.key == key))
     }
 
     /// Stores the `description` of the result under `key`, with a checksum. A failure is ignored.
@@ -127,10 +141,12 @@ impl Cache {
     }
 
     /// The description under `key`, unless it is absent, damaged or longer than `max_bytes`.
-    pub async fn description(&self, key: CacheKey, max_bytes: u64) -> Option<Bytes> {
-        let stored = self.read(&path(key, "description"), max_bytes + 8).await?;
-        let (description, checksum) = stored.split_last_chunk()?;
-        (*checksum == description_checksum(key, description)).then(|| stored.slice_ref(description))
+    pub async fn description(&self, key: CacheKey, max_bytes: u64) -> Found<Bytes> {
+        Ok(self.read(key, "description", max_bytes + 8).await?.and_then(|stored| {
+            let (description, checksum) = stored.split_last_chunk()?;
+            (*checksum == description_checksum(key, description))
+                .then(|| stored.slice_ref(description))
+        }))
     }
 
     /// Stores the `versions` of all inputs of the result under `key`. A failure is ignored.
@@ -140,15 +156,15 @@ impl Cache {
     }
 
     /// The versions of the result's so many `inputs`. The caller must verify them by the entry.
-    pub async fn versions(&self, key: CacheKey, inputs: usize) -> Option<Vec<Version>> {
-        let stored = self.read(&path(key, "versions"), 8 * inputs as u64).await?;
+    pub async fn versions(&self, key: CacheKey, inputs: usize) -> Found<Vec<Version>> {
+        let stored = self.read(key, "versions", 8 * inputs as u64).await?.unwrap_or_default();
         let versions = stored.as_chunks().0.iter().map(|it| Version(u64::from_le_bytes(*it)));
-        (versions.len() == inputs).then(|| versions.collect())
+        Ok((versions.len() == inputs).then(|| versions.collect()))
     }
 
     /// Reads one of the entry's files. The caller must verify its checksum.
-    pub async fn file(&self, entry: &CacheEntry, number: usize) -> Option<Bytes> {
-        self.read(&path(entry.key, number), entry.files[number].0).await
+    pub async fn file(&self, entry: &CacheEntry, number: usize) -> Found<Bytes> {
+        self.read(entry.key, number, entry.files[number].0).await
     }
 
     /// Lists every key with the bytes under it, complete or not, most recently written first.
@@ -185,13 +201,30 @@ impl Cache {
         ok_or_log(ok_or_log(written)?).map(drop)
     }
 
-    async fn read(&self, path: &Path, max_bytes: u64) -> Option<Bytes> {
-        let read = async {
-            let object = ok_or_log(self.store.get(path).await)?;
-            let object = Some(object).filter(|object| object.meta.size <= max_bytes)?;
-            ok_or_log(object.bytes().await)
+    /// Reads one object. Each try that times out doubles the time that the next may take.
+    async fn read(&self, key: CacheKey, name: impl fmt::Display, max_bytes: u64) -> Found<Bytes> {
+        let (path, began) = (&path(key, name), Instant::now());
+        let read = || async move {
+            let object = self.store.get(path).await?;
+            if object.meta.size > max_bytes { Ok(None) } else { object.bytes().await.map(Some) }
         };
-        ok_or_log(timeout(CACHE_READ_TIMEOUT + transfer_time(max_bytes), read).await)?
+        let (mut limit, mut delay) =
+            (CACHE_READ_TIMEOUT + transfer_time(max_bytes), FIRST_RETRY_DELAY);
+        loop {
+            match timeout(limit, read()).await {
+                Ok(Ok(found)) => return Ok(found),
+                Ok(Err(error)) if FailureKind::of(&error) != FailureKind::Transient => {
+                    return Ok(ok_or_log(Err(error)));
+                }
+                Ok(Err(error)) => tracing::debug!(%error, "a read of the cache has failed"),
+                Err(_) => limit *= 2,
+            }
+            if began.elapsed() + delay > READ_PATIENCE {
+                return Err(CacheUnavailable(key));
+            }
+            sleep(delay).await;
+            delay *= 2;
+        }
     }
 }
 

@@ -30,13 +30,13 @@ mod remote;
 mod retry;
 mod volume;
 
-pub use cache::{Cache, CacheEntry, CacheKey};
+pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable};
 pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,
     RecordBudget, ResultFile, ResultMetadata, Slot, Staged, SubShuffleReport, VerifyReport,
 };
-pub use crash_markers::CrashMarkers;
+pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};
 pub use location::{Location, key_in};
 pub use multipart::{FilePart, PartHasher, part_bytes};

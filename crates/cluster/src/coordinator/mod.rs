@@ -259,8 +259,13 @@ impl Coordinator {
         time: Duration,
     ) -> Vec<(CacheKey, Option<ResultDescription>)> {
         let cache = &self.context.store.cache;
-        let read = |key| async move { (key, ResultDescription::load(cache, key).await) };
-        let all = stream::iter(keys).map(read).buffered(MAX_DESCRIPTIONS_IN_FLIGHT);
+        let read =
+            |key| async move { Some((key, ResultDescription::load(cache, key).await.ok()?)) };
+        // A description that is unavailable is left out, so it is asked for again later.
+        let all = stream::iter(keys)
+            .map(read)
+            .buffered(MAX_DESCRIPTIONS_IN_FLIGHT)
+            .filter_map(std::future::ready);
         let mut left_bytes = Some(DESCRIPTION_INDEX_BYTES);
         let fitting = all.take_while(move |(_, description)| {
             let bytes = description.as_ref().map_or(0, ResultDescription::memory_bytes);

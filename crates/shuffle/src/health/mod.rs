@@ -11,7 +11,7 @@ mod throughput;
 pub use self::poison::MIN_FAILURES_FOR_MARKERS;
 pub(crate) use self::{
     busy_clock::{BusyClock, BusyGuard, Work},
-    poison::{PoisonTracker, poison_error},
+    poison::{PoisonTracker, SUSPECT_CRASHES, poison_error},
     stragglers::{Delay, Pace, lower_median},
     throughput::{RelativeThroughput, ThroughputEstimate},
 };

@@ -1,18 +1,22 @@
 //! Finding a poison input: one that crashes whichever node reads it (journal 034).
 //!
-//! Most batches that a reader crashed with did not cause the crash. But they are read again before
-//! all others, so a poison input shows itself within seconds, however long it took to reach it.
-//! A reader that exits cleanly counts against no batch.
+//! Most batches that a reader crashed with did not cause the crash, so the leader blames none. It has
+//! them read again before all others. A batch that crashes a second reader is a *suspect*, and its next
+//! readers [try its inputs](crate::reader) one step at a time. Only they can name a poison input (journal
+//! 075). A reader that exits cleanly counts against no batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_events::Event;
 
-/// A batch that this many readers crashed with is taken to hold a poison input (journal 034).
-const POISON_CRASHES: u32 = 6;
 /// Readers write crash markers once a sub-shuffle has spent this much of its retry budget, or one
 /// batch has seen this many crashes. Each costs two requests (journal 034).
 pub const MIN_FAILURES_FOR_MARKERS: u32 = 2;
+/// A batch that this many readers crashed with is a suspect.
+pub(crate) const SUSPECT_CRASHES: u32 = 2;
+/// A job fails if this many readers crash with one batch, and none gets through it in between. No
+/// input explains that, or a trial would have found it. Without a limit the job would never end.
+const MAX_UNEXPLAINED_CRASHES: u32 = 24;
 /// The error names no more input chunks than this.
 const MAX_NAMED_CHUNKS: usize = 10;
 
@@ -43,12 +47,23 @@ impl PoisonTracker {
         self.needs_crash_markers |= *crashes >= MIN_FAILURES_FOR_MARKERS;
     }
 
-    /// The batches with the most crashes, once one of them must hold a poison input. Those that
-    /// are read together cannot be told apart.
-    pub fn poisoned(&self) -> Option<Vec<u32>> {
-        let most = self.crashes.values().max().filter(|&&most| most >= POISON_CRASHES)?;
-        let worst = self.crashes.iter().filter(|&(_, crashes)| crashes == most);
-        Some(worst.map(|(&batch, _)| batch).collect())
+    /// Records that a reader has got through `batch`, which therefore caused none of its crashes.
+    pub fn record_success(&mut self, batch: u32) {
+        self.crashes.remove(&batch);
+    }
+
+    /// Whether the inputs of `batch` must pass a trial before it is read.
+    pub fn is_suspect(&self, batch: u32) -> bool {
+        self.crashes.get(&batch).is_some_and(|&crashes| crashes >= SUSPECT_CRASHES)
+    }
+
+    /// The job's error, if readers keep crashing and nothing comes of their work.
+    pub fn unexplained_crashes(&self) -> Option<String> {
+        let most = self.crashes.values().max().filter(|&&most| most >= MAX_UNEXPLAINED_CRASHES)?;
+        Some(format!(
+            "{most} nodes in a row died before they had finished the same piece of work, and no \
+             input was found to cause that\n  Check the nodes' logs and memory limits."
+        ))
     }
 
     /// Takes the next batch to read out of `queue`: the one with the most crashes, if any has one,

@@ -23,7 +23,7 @@ use crate::{
     Assignment, Attempt, Compaction, CopyContext, RestoreRequest, Reuse, Sizing, Wait,
     config::Batches,
     context::WorkerContext,
-    health::{PoisonTracker, poison_error},
+    health::PoisonTracker,
     owner::StagingWrites,
     receipts::{Receipt, seal},
     wire::{Report, ReportResponse},
@@ -283,9 +283,9 @@ impl LeaderDriver {
             let left = self.worker.crash_markers.left_by(id).await;
             Event::CrashMarkersRead { inputs: left.len() }.emit();
             let batches = self.scope.blocking(move || Batches::new(&attempt)).await;
-            for (input, readers) in left {
-                if let Some(batch) = batches.of(input) {
-                    poison.inherit_crashes(batch, readers);
+            for (input, history) in left {
+                if let Some(batch) = batches.of(input).filter(|_| !history.has_passed) {
+                    poison.inherit_crashes(batch, history.crashes);
                 }
             }
         }
@@ -302,12 +302,12 @@ impl LeaderDriver {
         let looking_up = inputs.listed().err_into().inspect_ok(|versions| {
             self.listed.send_replace(self.attempt.local_cache.as_ref().map(|_| versions.clone()));
         });
-        let (versions, mut receipts) = futures::try_join!(looking_up, self.next(inputs, actions))?;
+        let (versions, mut receipts) = futures::try_join!(looking_up, Self::next(actions))?;
         let staged = async {
             loop {
                 match receipts {
                     Some(receipts) => return Ok(receipts),
-                    None => receipts = self.next(inputs, actions).await?,
+                    None => receipts = Self::next(actions).await?,
                 }
             }
         };
@@ -345,8 +345,6 @@ impl LeaderDriver {
     /// Waits for the state machine's next action. Returns `None` when reading has ended, and the
     /// receipts when staging has.
     async fn next(
-        &self,
-        inputs: &Inputs<'_>,
         actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
     ) -> Result<Option<Vec<Receipt>>, Outcome> {
         Err(match actions.recv().await.expect("the driver holds the sender") {
@@ -355,13 +353,6 @@ impl LeaderDriver {
             LeaderAction::Fail(message) => Outcome::Failed(message),
             LeaderAction::Stall(message) => Outcome::Stalled(message),
             LeaderAction::Resign => Outcome::Resigned("a leader could not reach its gang".into()),
-            LeaderAction::Poisoned(worst) => {
-                let batches = Batches::new(&self.attempt);
-                let suspects = worst.into_iter().flat_map(|batch| batches.inputs(batch));
-                Outcome::Failed(poison_error(
-                    &suspects.map(|&it| inputs.name(it)).collect::<Vec<_>>(),
-                ))
-            }
         })
     }
 

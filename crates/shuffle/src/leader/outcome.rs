@@ -1,7 +1,7 @@
 //! What a leader tells the coordinator.
 
 use gridshift_runtime::NodeId;
-use gridshift_storage::{CacheKey, Costs, Counts, Manifest};
+use gridshift_storage::{CacheKey, CacheUnavailable, Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ pub enum Outcome {
     CacheMiss,
     /// This cached result is gone or damaged, or its inputs have changed.
     BadCacheEntry(CacheKey),
+    /// This cached result could not be read, and may well be intact.
+    CacheUnavailable(CacheKey),
     /// This leader cannot go on. Another may, and the gang keeps all that it holds.
     Resigned(String),
     /// The store denies this leader access. Another leader may have it.
@@ -86,6 +88,12 @@ impl From<gridshift_formats::Error> for Outcome {
         } else {
             Self::Failed(why)
         }
+    }
+}
+
+impl From<CacheUnavailable> for Outcome {
+    fn from(CacheUnavailable(key): CacheUnavailable) -> Self {
+        Self::CacheUnavailable(key)
     }
 }
 

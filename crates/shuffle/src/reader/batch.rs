@@ -69,7 +69,7 @@ impl Batch {
             uncompressed: buffer_pool.carve(&mut reservation, sizing.uncompressed_bytes),
             sender_scratch: buffer_pool.carve(&mut reservation, sizing.sender_scratch_bytes),
             round: RoundBuffer::new(context, reservation),
-            rounds_read: if tiles.is_empty() { inputs.rounds.len() } else { 0 },
+            rounds_read: if tiles.is_empty() && !inputs.is_trial { inputs.rounds.len() } else { 0 },
             next_tile: tiles.len(),
             tiles,
             inputs,

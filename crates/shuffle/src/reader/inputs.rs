@@ -21,6 +21,8 @@ pub(super) struct BatchInputs {
     /// When reading again after a loss, a source may fetch only the part of a chunk that holds what
     /// is wanted.
     is_repair: bool,
+    /// Whether the inputs are only decoded, and go to no tile.
+    pub is_trial: bool,
 }
 
 /// A tile that a batch sends blocks to.
@@ -49,8 +51,13 @@ impl BatchInputs {
                 rounds.push(Round { block, positions: start..numbers.len() });
             }
         }
-        let mut inputs =
-            Self { numbers, rounds, wanted: sub_shuffle.region(), is_repair: read.repair };
+        let mut inputs = Self {
+            numbers,
+            rounds,
+            wanted: sub_shuffle.region(),
+            is_repair: read.repair,
+            is_trial: false,
+        };
         if read.repair {
             // An owner's tiles are neighbours, so what was lost with it is usually a band of rows.
             let tiles = inputs.routes(context, read, routes).into_iter();
@@ -59,6 +66,20 @@ impl BatchInputs {
                 regions.reduce(|hull, region| hull.hull(&region)).unwrap_or(inputs.wanted);
         }
         inputs
+    }
+
+    /// The inputs with these `numbers`, for one step of a trial.
+    pub fn for_trial(context: &ReaderContext, numbers: &[u32]) -> Self {
+        let len = context.sizing().batching.max_round_inputs() as usize;
+        let round =
+            |start: usize| Round { block: 0, positions: start..numbers.len().min(start + len) };
+        Self {
+            numbers: numbers.to_vec(),
+            rounds: (0..numbers.len()).step_by(len).map(round).collect(),
+            wanted: context.sub_shuffle().region(),
+            is_repair: false,
+            is_trial: true,
+        }
     }
 
     /// The numbers of the inputs of the round with this `index`.

@@ -18,13 +18,14 @@ mod preemption;
 mod prefetch;
 mod round;
 mod send_buffer;
+mod trial;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
 use gridshift_runtime::Peer;
 use gridshift_timing::Activity;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{RwLock, Semaphore, watch};
 
 use self::{
     batch::Batch,
@@ -55,6 +56,9 @@ pub(crate) struct Reader {
     send_buffer: SendBuffer,
     /// One permit for each batch in memory. CPU permits do not limit those: a paused batch has none.
     in_memory: Semaphore,
+    /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
+    /// holds it alone.
+    reading: RwLock<()>,
 }
 
 impl Reader {
@@ -68,7 +72,15 @@ impl Reader {
             .map(|reservation| FeedbackCache::new(budgets.buffer_pool.buffer(reservation, 0)));
         let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
         let send_buffer = SendBuffer::new(context.worker.timeouts.max_send_linger());
-        Self { context, owner, routes: watch::Sender::default(), feedback, send_buffer, in_memory }
+        Self {
+            context,
+            owner,
+            routes: watch::Sender::default(),
+            feedback,
+            send_buffer,
+            in_memory,
+            reading: RwLock::default(),
+        }
     }
 
     /// Sends by `routes` from now on.
@@ -106,8 +118,16 @@ impl Reader {
     async fn run_batch(self: Arc<Self>, read: ReadRequest, in_flight: Arc<InFlightBatch>) {
         let report_state = &self.context.report_state;
         self.context.wait_for_priority().await;
+        if read.needs_trial
+            && let Err(error) = Box::pin(self.try_inputs(&read, &in_flight)).await
+        {
+            return report_state.fail(error);
+        }
+        let with_others = self.reading.read().await;
         self.send_buffer.begin_batch();
-        match self.read_batch(&read, &in_flight).await {
+        let outcome = self.read_batch(&read, &in_flight, None).await;
+        drop(with_others);
+        match outcome {
             Ok((mut batch, _permits)) => {
                 let routes = self.routes.borrow().clone();
                 batch.reroute(&self.context, &read, routes);

@@ -14,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 use gridshift_events::Event;
 use gridshift_formats::Result;
 use gridshift_runtime::{CpuPermit, Reservation};
+use gridshift_storage::MarkerKind;
 use gridshift_timing::Activity;
 use tokio::{sync::SemaphorePermit, time::Instant};
 
@@ -61,15 +62,19 @@ struct BatchStart {
 
 impl Reader {
     /// Reads all rounds of a batch, starting again if it is preempted. The blocks of its last round
-    /// are still to be written.
+    /// are still to be written. With the inputs of a `trial`, it reads only those.
     pub(super) async fn read_batch<'a>(
         self: &'a Arc<Self>,
         read: &ReadRequest,
         in_flight: &Arc<InFlightBatch>,
+        trial: Option<Arc<BatchInputs>>,
     ) -> Result<(Batch, Permits<'a>)> {
         let context = &self.context;
         loop {
-            let (routes, inputs) = self.routes_and_inputs(read).await;
+            let (routes, inputs) = match &trial {
+                Some(inputs) => (Arc::default(), inputs.clone()),
+                None => self.routes_and_inputs(read).await,
+            };
             let admission = self.admit(&inputs);
             let (fetches, in_memory, permit, reservation) = tokio::select! {
                 biased;
@@ -81,8 +86,9 @@ impl Reader {
             };
             let start = BatchStart { routes, inputs, fetches, permit, reservation };
             let reading = self.read_rounds(read, in_flight, start);
-            let outcome = if read.needs_crash_marker {
-                crash_marker::during(context, read.batch, reading).await
+            let outcome = if read.needs_crash_marker && trial.is_none() {
+                let inputs = context.batches.inputs(read.batch);
+                crash_marker::during(context, MarkerKind::Batch, inputs, reading).await
             } else {
                 reading.await
             };

@@ -78,6 +78,7 @@ fn control_messages() {
         shards: Some([3].into()),
         repair: true,
         needs_crash_marker: true,
+        needs_trial: false,
     }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {

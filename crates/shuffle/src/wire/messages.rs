@@ -71,6 +71,8 @@ pub(crate) struct ReadRequest {
     pub repair: bool,
     /// Whether the reader must write a crash marker first, because nodes keep dying under this job.
     pub needs_crash_marker: bool,
+    /// Whether several readers have crashed with this batch, so that its inputs are tried first.
+    pub needs_trial: bool,
 }
 
 /// Why a member cannot go on.

@@ -71,3 +71,20 @@ fn a_job_fails_in_bounded_time_if_the_only_large_node_stays_away_and_is_then_ref
         wait_s(report, &job_error("no node that is left")) < 180.0 && is_refused(report)
     });
 }
+
+/// A regression test: six crashes that fell into one long batch of a mean failed the job, and its
+/// error named healthy chunks.
+#[test]
+fn crashes_that_fall_into_one_long_batch_blame_no_input() {
+    let mean = Workload { hours: 2000, ..Workload::of(Some(Reduction::of("mean"))) };
+    let kill = fault(FaultTarget::Largest, FaultKind::Kill, (FaultPhase::Reading, 3), 1);
+    let flapping = Scenario {
+        workloads: vec![mean],
+        sequential_faults: vec![kill; 11],
+        ..one_large_node(&[])
+    };
+    check(&flapping, |report| {
+        report.count(&pattern!(Engine(CrashMarkersRead { inputs: 1.. }))) >= 6
+            && never_fails(report)
+    });
+}

@@ -3,11 +3,12 @@
 //! Space is reserved before a result is written. The index is only a hint: leaders check what they
 //! find, so a wrong entry costs one failed copy or one needless shuffle (journal 013).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_reuse::ResultDescription;
 use gridshift_shuffle::Task;
 use gridshift_storage::CacheKey;
+use tokio::time::Instant;
 
 use super::description_index::DescriptionIndex;
 use crate::coordinator::jobs::CacheCandidate;
@@ -16,6 +17,9 @@ use crate::coordinator::jobs::CacheCandidate;
 const MAX_CACHED_RESULTS: u64 = 10_000;
 /// One result may take the cache's size divided by this.
 const CACHED_RESULT_DIVISOR: u64 = 4;
+
+/// A result that leaders report as unavailable for this long is computed again (journal 075).
+const MAX_UNAVAILABLE_TIME: Duration = Duration::from_mins(1);
 
 struct CachedResult {
     bytes: u64,
@@ -38,6 +42,8 @@ pub(super) struct CacheIndex {
     /// Removed from the index, and still to be deleted from the store.
     evicted: Vec<CacheKey>,
     descriptions: DescriptionIndex,
+    /// The results that leaders have lately been unable to read, with the first and the last report.
+    unavailable: BTreeMap<CacheKey, (Instant, Instant)>,
 }
 
 impl CacheIndex {
@@ -93,6 +99,18 @@ impl CacheIndex {
     /// A leader found a result missing, damaged or stale. The next to compute it will overwrite it.
     pub fn invalidate(&mut self, key: CacheKey) {
         self.results.entry(key).and_modify(|result| result.is_valid = false);
+    }
+
+    /// A leader could not read a result. It stays valid unless that goes on, as it does if the disk
+    /// under just that file has failed. A result must never keep its jobs waiting for ever.
+    pub fn on_unavailable(&mut self, now: Instant, key: CacheKey) {
+        self.unavailable.retain(|_, (_, last)| now - *last < MAX_UNAVAILABLE_TIME);
+        let (first, last) = self.unavailable.entry(key).or_insert((now, now));
+        *last = now;
+        if now - *first >= MAX_UNAVAILABLE_TIME {
+            self.unavailable.remove(&key);
+            self.invalidate(key);
+        }
     }
 
     /// Adds the `listed` results that the index lacks, as older than all others: those of earlier
@@ -205,6 +223,16 @@ mod tests {
         index.add_listed([3, 2, 1].map(|key| (CacheKey(key), 10)).into(), |_| false);
         assert!(write(&mut index, 4, 10, &[]) && index.contains(CacheKey(3)));
         assert_eq!(index.evicted, [CacheKey(1), CacheKey(2)]);
+    }
+
+    #[test]
+    fn a_result_is_given_up_only_if_it_stays_unavailable() {
+        let (mut index, start) = (CacheIndex::new(40), Instant::now());
+        assert!(write(&mut index, 1, 10, &[]));
+        for (after_s, is_kept) in [(0, true), (25, true), (500, true), (530, true), (560, false)] {
+            index.on_unavailable(start + Duration::from_secs(after_s), CacheKey(1));
+            assert_eq!(index.contains(CacheKey(1)), is_kept, "after {after_s} s");
+        }
     }
 
     #[test]

@@ -122,6 +122,14 @@ impl<'a> Supervisor<'a> {
                 cache.invalidate(key);
                 self.requeue(id);
             }
+            Outcome::CacheUnavailable(key) => {
+                Event::CachedResultUnavailable { key: key.to_string() }.emit();
+                cache.on_unavailable(self.now, key);
+                if let Some(job) = jobs.get_mut(job_id) {
+                    job.on_leader_failed(index, running.leader.id);
+                }
+                self.requeue(id);
+            }
             Outcome::Resigned(error) => {
                 self.retry(id, Self::replace_leader, AttemptFailure::GaveUp, &error);
             }

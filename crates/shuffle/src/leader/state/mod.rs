@@ -58,8 +58,6 @@ pub(super) enum LeaderAction {
     Seal(Vec<Receipt>),
     /// End the term with an error that fails the job.
     Fail(String),
-    /// Fail the job, because reading one of these batches crashes nodes.
-    Poisoned(Vec<u32>),
     /// End the term, because this gang cannot finish.
     Stall(String),
     /// End the term, because this leader cannot reach most of its gang.
@@ -178,8 +176,8 @@ impl Leader {
             Event::ReaderCrashed { batch }.emit();
             self.poison.record_crash(batch);
         }
-        if let Some(batches) = self.poison.poisoned() {
-            self.end(LeaderAction::Poisoned(batches));
+        if let Some(error) = self.poison.unexplained_crashes() {
+            self.end(LeaderAction::Fail(error));
         }
         self.members.set_gang(now, gang);
         self.advance(now);
@@ -205,6 +203,12 @@ impl Leader {
             return None;
         }
 
+        if let Some(last) =
+            last.filter(|last| last.member == report.member && report.error.is_none())
+        {
+            let finished = last.reading.iter().filter(|batch| !report.reading.contains(batch));
+            finished.for_each(|&batch| self.poison.record_success(batch));
+        }
         if let Some(error) = report.error.take_if(|error| !error.local) {
             self.end(LeaderAction::Fail(error.message));
         }

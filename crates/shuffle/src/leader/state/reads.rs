@@ -97,14 +97,21 @@ impl Leader {
             let own = queue.iter().copied().take(near).find(is_own);
             self.poison.pick(queue, own)
         });
-        let reads = batches.take(wanted.saturating_sub(member.reading.len()).min(fair_share));
-        let reads = reads.map(|batch| {
+        let batches: Vec<_> =
+            batches.take(wanted.saturating_sub(member.reading.len()).min(fair_share)).collect();
+        let reads = batches.into_iter().map(|batch| {
             member.reading.insert(batch, now);
             let lacking = || missing.iter().filter(move |group| group.batches.contains(batch));
             let is_partial = lacking().map(|group| group.shards.len()).sum::<usize>() < owned;
             let shards = is_partial.then(|| lacking().flat_map(|l| l.shards.clone()).collect());
             let needs_crash_marker = self.poison.needs_crash_markers;
-            ReadRequest { batch, shards, repair: self.is_repairing, needs_crash_marker }
+            ReadRequest {
+                batch,
+                shards,
+                repair: self.is_repairing,
+                needs_crash_marker,
+                needs_trial: self.poison.is_suspect(batch),
+            }
         });
         reads.collect()
     }
