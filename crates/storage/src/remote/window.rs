@@ -12,7 +12,8 @@
 //!
 //! A reply also begins late if it stands in a queue behind other nodes' replies, and more requests
 //! would only lengthen that queue. So, as in TCP Vegas, the window shrinks while the mean delay is
-//! several times the shortest one seen.
+//! several times the lowest mean seen. That baseline expires, as in BBR, once the window has stayed
+//! at its floor for a while: a delay that the smallest window does not cure is not this node's doing.
 
 use std::{
     collections::VecDeque,
@@ -34,7 +35,7 @@ use crate::FetchLimits;
 const TRANSFERS_PER_CORE: u32 = 6;
 /// A response that takes longer to begin has been queued, so the request window shrinks.
 const MAX_STORE_LATENCY: Duration = Duration::from_millis(500);
-/// If responses take this many times as long to begin as the fastest did, they are in a queue, so
+/// If responses take this many times as long to begin as their baseline, they are in a queue, so
 /// the request window shrinks (journal 053).
 const MAX_DELAY_FACTOR: f64 = 4.0;
 /// The share of the request window that is left after a "slow down" response.
@@ -44,6 +45,8 @@ const THROTTLE_WINDOW_FACTOR: f64 = 0.7;
 const THROTTLE_RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A request window that has been idle for this long starts again from its minimum.
 const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long delays may keep the window at its floor before their baseline is measured anew.
+const BASELINE_EXPIRY: Duration = Duration::from_secs(2);
 
 /// Limits the requests in flight to one bucket, and serves those that wait by priority.
 #[derive(Debug, Default)]
@@ -61,8 +64,10 @@ struct WindowState {
     congested_since: Option<Instant>,
     /// When the window last lost its excess. `None` during slow start.
     last_trim: Option<Instant>,
-    /// The shortest time that a reply took to begin, and a moving average of those times.
+    /// The baseline, and a moving average of the time that a reply takes to begin.
     delays: Option<(Duration, Duration)>,
+    /// Since when long delays have kept the window at its floor.
+    at_floor_since: Option<Instant>,
     last_slow_down: Option<Instant>,
     last_used: Option<Instant>,
 }
@@ -197,10 +202,15 @@ impl WindowState {
     /// Records that a reply began after `delay`. Returns whether replies are held up by a queue,
     /// and not only by the store's distance.
     fn record_delay(&mut self, delay: Duration) -> bool {
-        let (min, mean) = self.delays.unwrap_or((delay, delay));
-        let (min, mean) = (min.min(delay), (15 * mean + delay.min(MAX_STORE_LATENCY)) / 16);
-        self.delays = Some((min, mean));
-        delay > MAX_STORE_LATENCY || mean > min.mul_f64(MAX_DELAY_FACTOR)
+        let (baseline, mean) = self.delays.unwrap_or((delay, delay));
+        let mean = (15 * mean + delay.min(MAX_STORE_LATENCY)) / 16;
+        let is_queued = mean > baseline.mul_f64(MAX_DELAY_FACTOR);
+        let is_at_floor = is_queued && self.size as u32 <= self.max_transfers();
+        self.at_floor_since = self.at_floor_since.or(Some(Instant::now())).filter(|_| is_at_floor);
+        let has_expired = self.at_floor_since.is_some_and(|at| at.elapsed() > BASELINE_EXPIRY);
+        // Half of the mean, since some of it may still be a queue of other nodes' replies.
+        self.delays = Some((if has_expired { mean / 2 } else { baseline.min(mean) }, mean));
+        is_queued || delay > MAX_STORE_LATENCY
     }
 
     fn is_throttled(&self) -> bool {
@@ -313,6 +323,23 @@ mod tests {
         };
         let sizes: Vec<u32> = stream::iter(0..1000).map(request).buffered(500).collect().await;
         assert_eq!(sizes[500], TRANSFERS_PER_CORE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_window_recovers_from_replies_that_came_unusually_fast() {
+        let patterns: [fn(u32) -> bool; 3] = [|n| n == 0, |n| n % 100 == 50, |n| n < 300];
+        for is_fast in patterns {
+            let traffic = Arc::<BucketTraffic>::default();
+            let request = async |number| {
+                let mut permit = traffic.admit(ample_limits()).await;
+                let delay = Duration::from_millis(if is_fast(number) { 10 } else { 60 });
+                sleep(delay).await;
+                permit.reply_began(delay);
+                traffic.window.size()
+            };
+            let sizes: Vec<u32> = stream::iter(0..3000).map(request).buffered(200).collect().await;
+            assert!(sizes[2500] >= 100, "{}", sizes[2500]);
+        }
     }
 
     #[tokio::test(start_paused = true)]
