@@ -34,6 +34,8 @@ pub use checks::auditor::{Promise, Violation};
 pub use run::{RunReport, Sweep, run, run_watching_the_end, sweep};
 pub use scenario::faults::{Fault, FaultKind, FaultPhase, FaultTarget, Trigger};
 pub use scenario::formula::{Formula, Values};
-pub use scenario::workload::{ChunkFault, MetadataChange, SourceFormat, ValuePattern, Workload};
+pub use scenario::workload::{
+    ChunkFault, MetadataChange, SharedStore, SourceFormat, ValuePattern, Workload,
+};
 pub use scenario::{CacheSetup, InputStore, Interruption, Scenario, UserScript};
 pub use world::events::{EventPattern, SimEvent};

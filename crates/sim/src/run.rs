@@ -49,6 +49,8 @@ pub struct RunReport {
     pub reads: u64,
     /// The bytes that all links carried.
     pub carried_bytes: u64,
+    /// For each [`SharedStore`](crate::SharedStore), the times at which its link was busy.
+    pub store_busy: BTreeMap<u64, Vec<Range<Duration>>>,
 }
 
 impl RunReport {
@@ -85,6 +87,24 @@ impl RunReport {
     /// Whether any event matches `pattern`.
     pub fn has(&self, pattern: &EventPattern) -> bool {
         self.count(pattern) > 0
+    }
+
+    /// For each job of `workload` that committed, the time from its submission until its user knew.
+    pub fn waits(&self, workload: usize) -> Vec<Range<Duration>> {
+        let waits = self.events.iter().filter_map(|(end, event)| match *event {
+            SimEvent::UserWaited { workload: own, since } if own == workload => Some(since..*end),
+            _ => None,
+        });
+        waits.collect()
+    }
+
+    /// The share of `period` in which the link of the shared store `id` was busy.
+    pub fn busy_share(&self, id: u64, period: &Range<Duration>) -> f64 {
+        let overlap = |busy: &Range<Duration>| {
+            busy.end.min(period.end).saturating_sub(busy.start.max(period.start))
+        };
+        let busy: Duration = self.store_busy.get(&id).into_iter().flatten().map(overlap).sum();
+        busy.div_duration_f64(period.end.saturating_sub(period.start))
     }
 }
 
@@ -144,6 +164,7 @@ fn simulate(
         log: log.text,
         events: log.events,
         reads: sim.data.iter().map(|data| data.reads()).sum(),
+        store_busy: world.stores.busy_times(),
         carried_bytes: sim.network.carried_bytes.load(Relaxed),
     };
     let mut auditor = sim.bucket.auditor.lock();
@@ -170,6 +191,8 @@ async fn drive(sim: Arc<SimCluster>) {
         let disarm = timeout(period, done.cancelled()).map(|_| world.triggers.disarm());
         futures::join!(faults, sequential_faults, disarm);
         faults_over.cancel();
+        let last_start = scenario.users.iter().map(|script| script.start).max();
+        sleep(last_start.unwrap_or_default().saturating_sub(world.now())).await;
         sleep(MAX_RECOVERY_TIME).await;
     };
     let all_users = async {

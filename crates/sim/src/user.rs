@@ -133,7 +133,10 @@ impl User {
         log::record(SimEvent::UserToldBytesSent(status.bytes_sent));
         let error = status.error.as_deref().unwrap_or_default();
         match status.state {
-            JobState::Committed => self.sim.bucket.auditor.lock().succeed(&self.dest, workload),
+            JobState::Committed => {
+                log::record(SimEvent::UserWaited { workload, since: *self.submitted.lock() });
+                self.sim.bucket.auditor.lock().succeed(&self.dest, workload);
+            }
             JobState::Failed => self.check_failure(workload, error),
             _ => {}
         }

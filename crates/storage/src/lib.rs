@@ -48,7 +48,7 @@ pub use read::{
     recent::RecentSince,
     version::{RecentInputs, Version, VersionDigest},
 };
-pub use remote::FetchLimits;
+pub use remote::{BucketTraffic, FetchLimits, RequestPermit};
 pub use retry::{Backoff, Retryable, with_retries};
 pub use volume::{
     BLOCK_BYTES, CacheRank, Evict, Purpose, ResultCacheFolder, VOLUME_POLL_INTERVAL, Volume,

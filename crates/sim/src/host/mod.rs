@@ -7,6 +7,7 @@ pub(crate) mod locations;
 pub(crate) mod network;
 mod object_store;
 pub(crate) mod process;
+pub(crate) mod shared_store;
 pub(crate) mod source;
 mod throttle;
 mod upload;

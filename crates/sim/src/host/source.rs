@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::{StreamExt, stream};
 use gridshift_formats::{
     Error, FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source,
 };
@@ -24,6 +25,9 @@ pub(crate) const PANIC_MESSAGE: &str = "a simulated decoder panics";
 
 /// How long [`InputStore::SaturatedObjects`] takes to serve one chunk.
 const SATURATED_CHUNK_TIME: Duration = Duration::from_millis(20);
+
+/// The most requests that one fetch has open at a [`SharedStore`](crate::SharedStore).
+const MAX_REQUESTS: usize = 32;
 
 /// The input of one workload.
 pub(crate) struct InputData {
@@ -155,10 +159,16 @@ impl Source for SimSource {
         inputs: &[Input],
         into: &mut [u8],
         stride: usize,
-        _: FetchLimits,
+        limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
         let Self { data, world, .. } = self;
-        world.random_delay(4 * world.scenario.store_ms).await;
+        match data.workload.store {
+            Some(store) => {
+                let get = |_| world.stores.get(world, self.pid, store, limits.clone());
+                stream::iter(0..inputs.len()).for_each_concurrent(MAX_REQUESTS, get).await;
+            }
+            None => world.random_delay(4 * world.scenario.store_ms).await,
+        }
         self.reach()?;
         if world.scenario.input_store == InputStore::SaturatedObjects {
             for _ in inputs {
@@ -184,7 +194,11 @@ impl Source for SimSource {
     }
 
     fn request_window(&self) -> u32 {
-        if self.world.scenario.input_store == InputStore::Files { 0 } else { 24 }
+        match self.data.workload.store {
+            _ if self.world.scenario.input_store == InputStore::Files => 0,
+            Some(store) => self.world.stores.traffic(self.pid, store).window_size(),
+            None => 24,
+        }
     }
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
@@ -228,7 +242,8 @@ impl Source for SimSource {
             InputStore::UncompressedObjects | InputStore::SaturatedObjects => None,
             InputStore::CompressedObjects => Some(8),
         };
-        let fetch = FetchMemory { stored_stride_bytes, heap_bytes: 0, requests: inputs as u32 };
+        let requests = self.data.workload.store.map_or(inputs, |_| inputs.min(MAX_REQUESTS)) as u32;
+        let fetch = FetchMemory { stored_stride_bytes, heap_bytes: 0, requests };
         ReadMemory { fetch: Some(fetch), ..ReadMemory::default() }
     }
 

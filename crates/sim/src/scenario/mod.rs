@@ -3,6 +3,7 @@
 pub(crate) mod faults;
 pub(crate) mod formula;
 pub(crate) mod random;
+mod shared_archive;
 mod tuning;
 pub(crate) mod workload;
 

@@ -16,7 +16,7 @@ use crate::{
 /// One request on one source.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Workload {
-    /// The number of hours of input, from the start of 2019.
+    /// The number of hours of input, from the start of 2019. Months and days must lie in that year.
     pub hours: u64,
     /// The rows and columns of the input.
     pub grid: (u64, u64),
@@ -45,6 +45,20 @@ pub struct Workload {
     pub chunk_fault: Option<ChunkFault>,
     /// How the input is stored.
     pub format: SourceFormat,
+    /// The store that holds a synthetic input, if its bandwidth is limited. The scenario's
+    /// [`InputStore`](crate::InputStore) must then be one of objects.
+    pub store: Option<SharedStore>,
+}
+
+/// An object store whose bandwidth all nodes and jobs share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SharedStore {
+    /// Workloads whose stores have one id share a link.
+    pub id: u64,
+    /// What each request takes before it queues for the link.
+    pub latency: Duration,
+    /// How long the link takes to carry one chunk.
+    pub chunk_time: Duration,
 }
 
 /// How a workload's input is stored.
@@ -116,6 +130,7 @@ impl Workload {
             pattern: ValuePattern::Noise,
             chunk_fault: None,
             format: SourceFormat::Synthetic,
+            store: None,
         }
     }
 
@@ -155,6 +170,7 @@ impl Workload {
             pattern: pick(rng, [Noise, Trend, Rain, Sparse, Adversarial]),
             chunk_fault: rng.random_ratio(1, 6).then(|| pick(rng, chunk_faults)),
             format: SourceFormat::Synthetic,
+            store: None,
         }
     }
 
@@ -214,7 +230,8 @@ impl Workload {
         if self.format != SourceFormat::Synthetic {
             return locations::location(&zarr::folder(index)).to_string();
         }
-        format!("synth://?seed={index}&grid={}x{}&years=2019", self.grid.0, self.grid.1)
+        let years = if self.hours > 8760 { "2019..2063" } else { "2019" };
+        format!("synth://?seed={index}&grid={}x{}&years={years}", self.grid.0, self.grid.1)
     }
 
     pub(crate) fn submission(&self, index: usize, dest: &str) -> Submission {
@@ -260,7 +277,8 @@ impl Workload {
     /// The hours in each period.
     pub(crate) fn periods(&self) -> Vec<u64> {
         let days = match self.by {
-            None | Some(Period::Year) => vec![365],
+            None => vec![self.hours],
+            Some(Period::Year) => [365, 366, 365, 365].repeat(11),
             Some(Period::Month) => vec![31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31],
             Some(Period::Day) => vec![1; 365],
         };

@@ -1,6 +1,6 @@
 //! The typed events of a run, and patterns that select them.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use gridshift_cluster::JobState;
 use gridshift_events::Event;
@@ -62,6 +62,13 @@ pub enum SimEvent {
     ProgressRegressed,
     /// A user was told the final state of a job.
     UserTold(JobState),
+    /// A user was told that a job has committed.
+    UserWaited {
+        /// The index of the job's workload.
+        workload: usize,
+        /// When the user submitted the job.
+        since: Duration,
+    },
     /// With its final state, a user was told how many bytes a job sent between nodes.
     UserToldBytesSent(u64),
 }

@@ -31,6 +31,7 @@ use tokio::{
 use crate::{
     Promise, Scenario, Violation,
     checks::excuses::Excuses,
+    host::shared_store::SharedStores,
     world::condition::{Condition, Pid},
     world::executor::Executor,
     world::triggers::Triggers,
@@ -43,6 +44,7 @@ pub(crate) struct World {
     pub scenario: Scenario,
     pub executor: Executor,
     pub triggers: Triggers,
+    pub stores: SharedStores,
     /// Every node that has started, dead ones included.
     nodes: Mutex<Vec<Pid>>,
     /// For each workload, the nodes that are too small for it.
@@ -68,6 +70,7 @@ impl World {
             began: Instant::now(),
             executor: Executor::default(),
             triggers: Triggers::default(),
+            stores: SharedStores::default(),
             nodes: Mutex::default(),
             small_nodes: Mutex::new(vec![Vec::new(); scenario.workloads.len()]),
             excuses: Mutex::new(vec![Excuses::default(); scenario.workloads.len()]),

@@ -188,7 +188,7 @@ impl ObjectReader {
     pub fn request_window(&self) -> u32 {
         match &self.backend {
             ReadBackend::FileReader(_) => 0,
-            ReadBackend::Store(remote) => remote.traffic.window.size(),
+            ReadBackend::Store(remote) => remote.traffic.window_size(),
         }
     }
 

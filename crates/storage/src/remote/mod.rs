@@ -15,21 +15,18 @@ mod window;
 
 use std::sync::{Arc, atomic::AtomicU32};
 
-pub(crate) use self::{
-    client::HedgingConnector,
-    hedging::Hedging,
-    window::{RequestPermit, RequestWindow},
-};
+pub use self::window::RequestPermit;
+pub(crate) use self::{client::HedgingConnector, hedging::Hedging, window::RequestWindow};
 
 /// The state of this process's requests to one bucket, shared by all jobs.
 #[derive(Debug, Default)]
-pub(crate) struct BucketTraffic {
-    pub window: RequestWindow,
+pub struct BucketTraffic {
+    pub(crate) window: RequestWindow,
     /// The hedging of reads of objects.
-    pub reads: Hedging,
+    pub(crate) reads: Hedging,
     /// The hedging of listings. They take far longer than reads, so they have their own latency
     /// estimate.
-    pub listings: Hedging,
+    pub(crate) listings: Hedging,
 }
 
 /// How one caller's requests compete for the request window, and what its node can afford.

@@ -118,7 +118,7 @@ impl WaitingRequests {
 
 /// The right to have one request in flight. Dropping it lets the next one start.
 #[derive(Debug)]
-pub(crate) struct RequestPermit {
+pub struct RequestPermit {
     /// The window that it came from. `None` if its waiter was gone, so that it was never counted.
     traffic: Option<Arc<BucketTraffic>>,
     is_transferring: bool,
@@ -143,14 +143,14 @@ impl BucketTraffic {
         }
         granted.await.expect("a request leaves the queue only with a permit")
     }
+
+    /// How many requests may be in flight now.
+    pub fn window_size(&self) -> u32 {
+        self.window.0.lock().size as u32
+    }
 }
 
 impl RequestWindow {
-    /// How many requests may be in flight now.
-    pub fn size(&self) -> u32 {
-        self.0.lock().size as u32
-    }
-
     /// The store has answered "slow down" to a request that was `sent` then.
     pub(super) fn slow_down(&self, sent: Instant) {
         let mut state = self.0.lock();
@@ -293,7 +293,7 @@ mod tests {
         };
         let mut replies = stream::iter(0..5000).map(request).buffer_unordered(2000).enumerate();
         while let Some((count, ())) = replies.next().await {
-            window = if count == 2500 { traffic.window.size() } else { window };
+            window = if count == 2500 { traffic.window_size() } else { window };
         }
         (began.elapsed(), window)
     }
@@ -319,7 +319,7 @@ mod tests {
             let _link = link.lock().await;
             sleep(Duration::from_millis(2)).await;
             permit.reply_began(sent.elapsed());
-            traffic.window.size()
+            traffic.window_size()
         };
         let sizes: Vec<u32> = stream::iter(0..1000).map(request).buffered(500).collect().await;
         assert_eq!(sizes[500], TRANSFERS_PER_CORE);
@@ -335,7 +335,7 @@ mod tests {
                 let delay = Duration::from_millis(if is_fast(number) { 10 } else { 60 });
                 sleep(delay).await;
                 permit.reply_began(delay);
-                traffic.window.size()
+                traffic.window_size()
             };
             let sizes: Vec<u32> = stream::iter(0..3000).map(request).buffered(200).collect().await;
             assert!(sizes[2500] >= 100, "{}", sizes[2500]);
@@ -349,9 +349,9 @@ mod tests {
         let sent = Instant::now();
         sleep(Duration::from_millis(60)).await;
         (0..9).for_each(|_| traffic.window.slow_down(sent));
-        assert_eq!(traffic.window.size(), 42);
+        assert_eq!(traffic.window_size(), 42);
         (0..99).for_each(|_| traffic.window.slow_down(Instant::now()));
-        assert_eq!(traffic.window.size(), 1);
+        assert_eq!(traffic.window_size(), 1);
     }
 
     #[tokio::test]
