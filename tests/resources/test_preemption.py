@@ -36,14 +36,14 @@ def begin_mean(cluster, source, dest) -> str:
     return job
 
 
-def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, stored, tmp_path):
+def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, tmp_path):
     cluster = new_cluster(1, "--threads=1")
     mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
-    with held(stored, range(128)):
-        short = cluster.submit(stored, tmp_path / "short", "--reduce=median", "--user=bo")
-        wait_until(lambda: cluster.status(mean)["waiting_for"] == "jobs that go first", "a pause")
-        assert cluster.status(short)["waiting_for"] != "jobs that go first"
-    cluster.wait(short)
+    shorter = archives.synthetic("1995..2024", "500x500")
+    short = cluster.submit(shorter, tmp_path / "short", *MEAN, "--user=bo")
+    wait_until(lambda: cluster.status(mean)["waiting_for"] == "jobs that go first", "a pause")
+    assert cluster.status(short)["waiting_for"] != "jobs that go first"
+    gridshift("cancel", cluster.location, short)
 
     paused = cluster.status(mean)
     assert paused["bytes_sent"] == 0, "no batch has ended, or was cut short"
@@ -83,6 +83,23 @@ def test_work_that_cannot_be_paused_does_not_keep_the_cores(new_cluster, stored,
         cluster.run(TINY, tmp_path / "short", *MEAN, "--user=bo")
         assert cluster.status(long)["input_chunks"] == 0, "the kernel breaks a lease after 45 s"
     assert cluster.wait(long)["input_chunks"] == 128
+
+
+def test_jobs_that_wait_for_their_store_leave_the_node_to_a_job_behind_them(
+    new_cluster, stored, tmp_path
+):
+    cluster = new_cluster(1, "--threads=1")
+    with held(stored, range(128)):
+        stuck = [
+            cluster.submit(stored, tmp_path / f"{n}", "--reduce=median", f"--isel=time={n}:128")
+            for n in range(12)
+        ]
+        larger = archives.synthetic("2000", "50x50")
+        cluster.run(larger, tmp_path / "larger", *MEAN, "--user=bo")
+        read = [cluster.status(job)["input_chunks"] for job in stuck]
+        assert not any(read), "the kernel breaks a lease after 45 s"
+    for job in stuck:
+        cluster.wait(job)
 
 
 def test_a_job_of_several_passes_leaves_memory_for_a_small_one(new_cluster, stored, tmp_path):

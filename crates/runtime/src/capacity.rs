@@ -1,9 +1,9 @@
 //! The size of a node, and the limits that follow from it.
 
-use gridshift_storage::FetchLimits;
-use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
-use crate::Priority;
+use gridshift_storage::{FetchLimits, StoreTurn};
+use serde::{Deserialize, Serialize};
 
 /// The fixed part of the headroom: the memory that is not handed out in reservations, because
 /// sockets, stacks and libraries use it untracked (journal 021).
@@ -74,11 +74,11 @@ impl Capacity {
         self.cpu_permits() + self.cpu_permits().div_ceil(2).max(2)
     }
 
-    /// The limits on this node's requests to an object store, for a job of this `priority`. The
-    /// connections' buffers may take half of the headroom.
-    pub fn fetch_limits(&self, priority: &Priority) -> FetchLimits {
+    /// The limits on this node's requests to an object store, for a caller that waits for `turn`.
+    /// The connections' buffers may take half of the headroom.
+    pub fn fetch_limits(&self, turn: Arc<dyn StoreTurn>) -> FetchLimits {
         let max_requests = (self.headroom_bytes() / 2 / IDLE_CONNECTION_BYTES) as u32;
-        FetchLimits { priority: priority.shared_value(), cores: self.threads, max_requests }
+        FetchLimits { turn: Some(turn), cores: self.threads, max_requests }
     }
 
     /// How many frames the node may have sent and not had acknowledged.

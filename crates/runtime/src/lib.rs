@@ -33,7 +33,7 @@ mod scratch;
 
 pub use budgets::Budgets;
 pub use capacity::Capacity;
-pub use cpu::{CpuPermit, CpuPermits, Priority, PriorityGate, compute_pool};
+pub use cpu::{CpuPermit, CpuPermits, GateTicket, Priority, PriorityGate, ReadState, compute_pool};
 pub use host::{Host, SpillFile, Stream};
 pub use ids::{AttemptId, NodeId, Peer};
 pub use memory::{

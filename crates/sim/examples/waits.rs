@@ -111,7 +111,11 @@ impl Options {
         let delay = Duration::from_secs_f64(rng.random_range(0.0..start_s));
         let kill = Fault {
             trigger: Trigger { phase: FaultPhase::Reading, skip: 0, delay },
-            target: if seed % 2 == 0 { FaultTarget::Coordinator } else { FaultTarget::Member },
+            target: if seed.is_multiple_of(2) {
+                FaultTarget::Coordinator
+            } else {
+                FaultTarget::Member
+            },
             kind: FaultKind::Kill,
             duration: Duration::from_secs(20),
         };

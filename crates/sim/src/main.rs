@@ -17,6 +17,9 @@ struct Options {
     /// Draw users who read one source.
     #[arg(long)]
     shared_source: bool,
+    /// Draw users whose inputs lie in stores of limited bandwidth.
+    #[arg(long, conflicts_with = "shared_source")]
+    shared_stores: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -27,8 +30,12 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count, shared_source } = Options::parse();
-    let draw = if shared_source { Scenario::draw_with_shared_source } else { Scenario::draw };
+    let Options { seeds, count, shared_source, shared_stores } = Options::parse();
+    let draw = match (shared_source, shared_stores) {
+        (true, _) => Scenario::draw_with_shared_source,
+        (_, true) => Scenario::draw_on_shared_stores,
+        _ => Scenario::draw,
+    };
     if seeds.end == seeds.start + 1 {
         let scenario = draw(seeds.start);
         println!("{scenario:?}\n{}", run(&scenario).log);

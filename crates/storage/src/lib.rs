@@ -28,6 +28,7 @@ mod provider;
 mod read;
 mod remote;
 mod retry;
+mod store_id;
 mod volume;
 
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable};
@@ -48,8 +49,9 @@ pub use read::{
     recent::RecentSince,
     version::{RecentInputs, Version, VersionDigest},
 };
-pub use remote::{BucketTraffic, FetchLimits, RequestPermit};
+pub use remote::{BucketTraffic, FetchLimits, RequestPermit, StoreTurn};
 pub use retry::{Backoff, Retryable, with_retries};
+pub use store_id::StoreId;
 pub use volume::{
     BLOCK_BYTES, CacheRank, Evict, Purpose, ResultCacheFolder, VOLUME_POLL_INTERVAL, Volume,
     disk_bytes,

@@ -81,11 +81,14 @@ impl Location {
         self.text.strip_prefix(SYNTH)
     }
 
+    pub(crate) fn bucket_name(&self) -> Option<&str> {
+        self.text.strip_prefix(S3)?.split('/').next()
+    }
+
     /// This process's request state for the bucket of this location. Any other store gets a new
     /// state.
     pub(crate) fn traffic(&self) -> Arc<BucketTraffic> {
-        let bucket = self.text.strip_prefix(S3).and_then(|address| address.split('/').next());
-        bucket.map(traffic).unwrap_or_default()
+        self.bucket_name().map(traffic).unwrap_or_default()
     }
 
     /// Opens a store that is rooted here, and whose writes are synced. Nothing is created until the

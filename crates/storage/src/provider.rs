@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use object_store::ObjectStore;
 
-use crate::{Location, ObjectReader, RecentSince, Result};
+use crate::{Location, ObjectReader, RecentSince, Result, StoreId};
 
 /// Opens stores by location. A real node uses [`OsStores`], and the simulation has a bucket in
 /// memory that injects faults.
@@ -46,6 +46,11 @@ pub trait StoreProvider: Send + Sync {
     /// A reader that gives the objects under `location` together with their versions.
     fn reader(&self, location: &Location) -> Result<ObjectReader> {
         Ok(ObjectReader::in_store(location, self.store(location)?))
+    }
+
+    /// Which store serves `location`, so that the jobs which share its bandwidth can take turns.
+    fn store_id(&self, location: &Location) -> Option<StoreId> {
+        StoreId::of(location)
     }
 
     /// `location` with its symbolic links resolved, as far as it exists. Access checks compare the

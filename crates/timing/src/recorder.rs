@@ -30,6 +30,8 @@ pub(crate) struct JobSpans {
     pub open: OpenSpans,
     /// Core seconds that no timer has collected yet.
     pub spent: Breakdown,
+    /// Core seconds that timers have collected.
+    pub collected: Breakdown,
     /// For each activity, how many waits are going on, and since when there has been one.
     pub waits: [(u32, u64); Activity::ALL.len()],
     pub threads: TrackNumbers,

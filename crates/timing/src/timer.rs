@@ -97,7 +97,15 @@ impl Timer {
     /// The core seconds that the job has spent on this node since any of its timers last collected
     /// them. Its sub-shuffles overlap on the same cores, so only their sum has a meaning.
     pub fn collect(&self) -> Breakdown {
-        std::mem::take(&mut self.0.state(&mut self.0.recorder.advance()).spent)
+        let mut node = self.0.recorder.advance();
+        let job = self.0.state(&mut node);
+        job.collected += job.spent;
+        std::mem::take(&mut job.spent)
+    }
+
+    /// All that the job's timers on this node have [collected](Self::collect) so far.
+    pub fn collected(&self) -> Breakdown {
+        self.0.state(&mut self.0.recorder.advance()).collected
     }
 }
 

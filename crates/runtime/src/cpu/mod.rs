@@ -1,4 +1,4 @@
-//! Sharing a node's cores between jobs.
+//! Sharing a node's cores, and its part of each store, between jobs.
 //!
 //! ```text
 //!   a batch ─► PriorityGate ──────────► CpuPermits ─────────► compute_pool
@@ -13,4 +13,4 @@ mod priority_gate;
 
 pub use permits::{CpuPermit, CpuPermits};
 pub use priority::Priority;
-pub use priority_gate::PriorityGate;
+pub use priority_gate::{GateTicket, PriorityGate, ReadState};

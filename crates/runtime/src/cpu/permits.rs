@@ -30,7 +30,7 @@ struct PermitQueue {
 
 /// The right to keep one core busy, which goes to the next waiter when it is dropped.
 pub struct CpuPermit {
-    /// `None` if the waiter had gone before the permit reached it.
+    /// `None` if it is unmetered, or the waiter had gone before the permit reached it.
     semaphore: Option<CpuPermits>,
     number: u64,
 }
@@ -101,6 +101,12 @@ impl CpuPermits {
 }
 
 impl CpuPermit {
+    /// A permit that takes no core from others, for work that mostly waits. It always counts as
+    /// [preempted](CpuPermits::is_preempted), so that long work soon asks again.
+    pub fn unmetered() -> Self {
+        Self { semaphore: None, number: 0 }
+    }
+
     /// Names the permit to [`CpuPermits::is_preempted`], for a thread that does not own it.
     pub fn number(&self) -> u64 {
         self.number

@@ -5,6 +5,9 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
+/// A value's low bits rank the attempts at one place in the queue, and its high bits are that place.
+const RANK_BITS: u32 = 16;
+
 /// An attempt's priority, in which a **lower** value goes first. Clones share the value, and the
 /// coordinator may change it while the attempt waits.
 ///
@@ -21,6 +24,12 @@ impl Priority {
         Self { job: Some(job), value: Arc::new(value.into()) }
     }
 
+    /// The value for an attempt that has this `rank` among those at this `position` in the queue.
+    pub fn value_at(position: usize, rank: usize) -> u32 {
+        let clamped = |number: usize| number.min((1 << RANK_BITS) - 1) as u32;
+        clamped(position) << RANK_BITS | clamped(rank)
+    }
+
     /// Changes the value of this priority and all its clones.
     pub fn set(&self, value: u32) {
         self.value.store(value, Relaxed);
@@ -31,13 +40,9 @@ impl Priority {
         self.value.load(Relaxed)
     }
 
-    /// The value, for crates below this one. It follows later changes.
-    pub(crate) fn shared_value(&self) -> Arc<AtomicU32> {
-        self.value.clone()
-    }
-
+    /// An attempt that has inherited another job's place in the queue counts as that job's.
     pub(crate) fn is_same_job(&self, other: &Self) -> bool {
-        self.job == other.job
+        self.job == other.job && self.get() >> RANK_BITS == other.get() >> RANK_BITS
     }
 
     /// Whether this belongs to a different job than `other`, and goes before it.

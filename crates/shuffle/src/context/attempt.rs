@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::Exchange;
-use gridshift_runtime::{Budgets, Buffer, CpuPermit, Priority, Reservation, Scope};
+use gridshift_runtime::{Budgets, Buffer, CpuPermit, GateTicket, Priority, Reservation, Scope};
+use gridshift_storage::FetchLimits;
 use gridshift_timing::{Activity, Timer};
 
 use crate::{
@@ -24,6 +25,7 @@ pub(crate) struct AttemptContext {
     /// Cancels the member's tasks when the attempt ends here.
     pub scope: Scope,
     pub priority: Priority,
+    pub gate: Arc<GateTicket>,
     pub report_state: Arc<ReportState>,
     pub timer: Timer,
     pub attempt: Arc<Attempt>,
@@ -44,9 +46,27 @@ impl AttemptContext {
         self.scope.blocking(move || timer.run(activity, work)).await
     }
 
-    /// Waits until no attempt of higher priority has batches left for this node.
+    /// Waits until no attempt of higher priority needs this node's cores.
     pub async fn wait_for_priority(&self) {
-        self.queue(self.budgets.priority_gate.wait(&self.priority)).await;
+        self.queue(self.gate.wait_for_cores()).await;
+    }
+
+    /// The limits on the attempt's requests to an object store, each of which waits for its turn.
+    pub fn fetch_limits(&self) -> FetchLimits {
+        self.budgets.capacity.fetch_limits(self.gate.clone())
+    }
+
+    /// Waits for a permit to decode chunks. Files are read by the thread that decodes them, so for
+    /// those it first waits for the attempt's turn at the store. If that thread will then mostly
+    /// wait, it leaves the cores to other jobs.
+    pub async fn read_permit(&self) -> CpuPermit {
+        if self.sizing().reader.read_memory.fetch.is_none() {
+            self.queue(self.gate.wait_for_store()).await;
+            if self.gate.is_store_bound() {
+                return CpuPermit::unmetered();
+            }
+        }
+        self.cpu_permit().await
     }
 
     /// Waits for a permit to keep one core busy.

@@ -7,7 +7,12 @@
 
 mod attempt;
 mod report;
+mod store_waits;
 mod worker;
 
 pub use self::worker::{NodeResources, WorkerContext};
-pub(crate) use self::{attempt::AttemptContext, report::ReportState};
+pub(crate) use self::{
+    attempt::AttemptContext,
+    report::{PendingReport, ReportState},
+    store_waits::StoreWaitMeter,
+};

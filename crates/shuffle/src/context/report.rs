@@ -11,6 +11,7 @@ use gridshift_timing::Breakdown;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
+use super::StoreWaitMeter;
 use crate::{
     CacheHits, Wait,
     health::{BusyClock, BusyGuard, Work},
@@ -52,6 +53,7 @@ pub(crate) struct PendingReport {
     pub cache_hits: CacheHits,
     /// The core seconds that this member has collected from its timer.
     pub core_s: Breakdown,
+    pub store_waits: StoreWaitMeter,
     /// Each current wait and when it began, by a number that is never reused.
     waits: BTreeMap<u64, (Wait, Instant)>,
     waits_begun: u64,
@@ -102,7 +104,10 @@ impl PendingReport {
     /// counts only if the member `is_behind_another_job`, since otherwise its own job is at work.
     pub fn waiting_for(&self, is_behind_another_job: bool) -> Option<Wait> {
         let long = self.waits.values().filter(|(_, since)| since.elapsed() > MIN_SHOWN_WAIT);
-        let waits = long.map(|&(wait, _)| wait);
+        let waits = long.map(|&(wait, _)| match wait {
+            Wait::Store if is_behind_another_job => Wait::OtherJobs,
+            wait => wait,
+        });
         waits.filter(|&wait| wait != Wait::OtherJobs || is_behind_another_job).min()
     }
 }

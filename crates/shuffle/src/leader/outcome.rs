@@ -31,6 +31,8 @@ pub struct Progress {
     pub cache_hits: CacheHits,
     /// What the members' cores have done, or waited for.
     pub core_s: Breakdown,
+    /// Whether most members mostly wait for the input's store, and so leave their cores idle.
+    pub is_store_bound: bool,
     /// Whether the gang has finished, and only the leader is still at work.
     pub is_committing: bool,
     /// A straggler that held all the others up, and has lost its shards.

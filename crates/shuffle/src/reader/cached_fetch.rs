@@ -16,7 +16,7 @@ use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
 use gridshift_grid::Input;
 use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
-use gridshift_storage::{FetchLimits, Version};
+use gridshift_storage::{FetchLimits, StoreId, Version};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -33,6 +33,8 @@ pub(crate) struct CachedFetch {
     placement: Arc<CachePlacement>,
     source: Arc<dyn Source>,
     array: ArrayKey,
+    /// Where the misses are read from.
+    store: Option<StoreId>,
     /// The attempt's present leader, and its epoch.
     leader: watch::Receiver<(Peer, u32)>,
     /// Whether the source is files, whose fetch blocks.
@@ -50,6 +52,7 @@ impl CachedFetch {
     pub fn set_up(
         attempt: &mut Arc<Attempt>,
         source: &Arc<dyn Source>,
+        store: Option<StoreId>,
         budgets: &Budgets,
         leader: watch::Receiver<(Peer, u32)>,
     ) -> Option<(Self, Option<Reservation>)> {
@@ -67,7 +70,7 @@ impl CachedFetch {
             Arc::make_mut(attempt).sizing.reader = reader;
         }
         let (source, distrusted) = (source.clone(), Mutex::default());
-        Some((Self { placement, source, array, leader, is_blocking, distrusted }, fetching))
+        Some((Self { placement, source, array, store, leader, is_blocking, distrusted }, fetching))
     }
 
     /// Puts the stored bytes of `inputs`, which have these `numbers`, at `buffer[i * stride..]`.
@@ -93,13 +96,19 @@ impl CachedFetch {
             }
         }
         let hits = self.current_hits(context, numbers, &mut lookups).await;
+        let has_misses = hits.iter().any(Option::is_none);
+        let hit_bytes = stored_bytes(hits.iter().flatten());
+        context.gate.set_store(self.store.filter(|_| has_misses));
         let round = if self.is_blocking {
+            context.gate.wait_for_store().await;
             let source = self.source.clone();
             let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
             context.scope.blocking(read).await?
         } else {
             fetch_misses(context, &*self.source, &inputs, hits, buffer, stride).await?
         };
+        context.report_state.pending().cache_hits.missed_bytes +=
+            stored_bytes(&round.chunks) - hit_bytes;
 
         if self.is_blocking {
             self.skip_changed_files(context, numbers, &round.chunks, &mut keys, &lookups).await;
@@ -149,7 +158,7 @@ impl CachedFetch {
                     if version == listed && listed != Version::ABSENT =>
                 {
                     *hit = Some(FetchedChunk { version, len: Some(len) });
-                    total += CacheHits { chunks: 1, bytes: len as u64 };
+                    total += CacheHits { chunks: 1, bytes: len as u64, missed_bytes: 0 };
                 }
                 CacheLookup::Hit { .. } => *lookup = CacheLookup::Damaged,
                 _ => {}
@@ -210,7 +219,7 @@ async fn fetch_misses(
     stride: usize,
 ) -> Result<FetchedRound> {
     let reader = &context.sizing().reader;
-    let limits = context.budgets.capacity.fetch_limits(&context.priority);
+    let limits = context.fetch_limits();
     if hits.iter().all(Option::is_none) {
         let chunks = source.fetch(inputs, &mut buffer, stride, limits).await?;
         return Ok(FetchedRound { buffer, chunks });
@@ -246,6 +255,10 @@ fn read_misses(
         }
     }
     Ok(complete(buffer, hits))
+}
+
+fn stored_bytes<'a>(chunks: impl IntoIterator<Item = &'a FetchedChunk>) -> u64 {
+    chunks.into_iter().filter_map(|chunk| chunk.len).sum::<usize>() as u64
 }
 
 fn complete(buffer: Buffer, chunks: Vec<Option<FetchedChunk>>) -> FetchedRound {

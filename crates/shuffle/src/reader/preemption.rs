@@ -9,7 +9,7 @@
 //! keeps them while it is paused, so yielding sends no more. Only if the short job cannot start for
 //! lack of memory does a batch in borrowed memory give that back, and start again (journal 049).
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use gridshift_events::Event;
 use gridshift_formats::Result;
@@ -155,7 +155,7 @@ impl Reader {
     /// paused batch may have that memory, and need the permit.
     async fn permit_and_reservation(&self) -> (CpuPermit, Reservation) {
         let (context, bytes) = (&self.context, self.context.sizing().reader.reading_bytes);
-        let permit = context.cpu_permit().await;
+        let permit = context.read_permit().await;
         if let Some(reservation) = context.memory.reading.try_reserve(bytes) {
             return (permit, reservation);
         }
@@ -164,7 +164,7 @@ impl Reader {
         // it up.
         let reservation =
             context.timer.wait(Activity::Memory, context.memory.reading.reserve(bytes)).await;
-        (context.cpu_permit().await, reservation)
+        (context.read_permit().await, reservation)
     }
 
     /// Reads the rounds of a batch, and sends the blocks of all but the last. `None` if the batch
@@ -183,7 +183,7 @@ impl Reader {
             let new = move |context: &ReaderContext| {
                 Batch::new(context, &read, routes, inputs, reservation)
             };
-            self.read_until_preempted(new, fetches, permit.number(), is_borrowed).await?
+            self.read_until_preempted(new, fetches, &mut permit, is_borrowed).await?
         };
         while !batch.is_read() {
             if batch.next_destination(context).is_some() {
@@ -199,7 +199,7 @@ impl Reader {
                 let resume = async {
                     context.wait_for_priority().await;
                     fetches.wait(context, &inputs, round).await?;
-                    Result::<_>::Ok(context.cpu_permit().await)
+                    Result::<_>::Ok(context.read_permit().await)
                 };
                 tokio::select! {
                     biased;
@@ -213,7 +213,7 @@ impl Reader {
                 self.yield_memory(read).await;
             };
             (batch, fetches) =
-                self.read_until_preempted(|_| batch, fetches, permit.number(), is_borrowed).await?;
+                self.read_until_preempted(|_| batch, fetches, &mut permit, is_borrowed).await?;
         }
         Ok(Some((batch, permit)))
     }
@@ -225,10 +225,10 @@ impl Reader {
         &self,
         batch: impl FnOnce(&ReaderContext) -> Batch + Send + 'static,
         mut fetches: Fetches,
-        permit_number: u64,
+        permit: &mut CpuPermit,
         is_borrowed: bool,
     ) -> Result<(Batch, Fetches)> {
-        let context = self.context.clone();
+        let (context, permit_number) = (self.context.clone(), permit.number());
         let reading = self.context.compute(Activity::Filtering, move || {
             let (mut batch, budgets, priority) =
                 (batch(&context), &context.budgets, &context.priority);
@@ -239,7 +239,7 @@ impl Reader {
                 if batch.is_read()
                     || batch.next_destination(&context).is_some()
                     || budgets.cpu_permits.is_preempted(permit_number)
-                    || budgets.priority_gate.is_behind_another_job(priority)
+                    || context.gate.is_behind_another_job()
                     || is_borrowed
                         && budgets.memory_queue.is_starving_ahead_of(priority, memory_wait(&batch))
                 {
@@ -248,6 +248,14 @@ impl Reader {
             }
             Ok((batch, fetches))
         });
+        // A thread that waits for a slow file system needs no core, and cannot be asked to stop.
+        let (mut reading, reads_files) =
+            (pin!(reading), self.context.sizing().reader.read_memory.fetch.is_none());
+        tokio::select! {
+            biased;
+            read = &mut reading => return read,
+            () = self.context.gate.until_store_bound(), if reads_files => *permit = CpuPermit::unmetered(),
+        }
         reading.await
     }
 }

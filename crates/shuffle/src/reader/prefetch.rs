@@ -118,7 +118,7 @@ impl Prefetcher {
                 done.send(Box::pin(fetching).await).ok();
                 return;
             }
-            let limits = budgets.capacity.fetch_limits(&context.priority);
+            let limits = context.fetch_limits();
             let chunks = context.source.fetch(&inputs, &mut buffer, stride as usize, limits).await;
             done.send(chunks.map(|chunks| FetchedRound { buffer, chunks })).ok();
         });

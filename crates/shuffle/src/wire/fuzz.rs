@@ -3,14 +3,13 @@
 use gridshift_fuzz::{for_each_input, hold};
 use gridshift_grid::{Dtype, Encoding};
 use gridshift_reduce::{Computation, ExchangeOptions};
-use gridshift_runtime::{AttemptId, BufferPool, MemoryPool, NodeId, Peer, Rpc};
+use gridshift_runtime::{AttemptId, BufferPool, MemoryPool, NodeId, Peer, ReadState, Rpc};
 
 use crate::{
     health::RelativeThroughput,
     owner::records,
     wire::{
-        Backing, Ownership, PollLeader, ReadRequest, ReadState, Report, ReportResponse,
-        RoutingTable,
+        Backing, Ownership, PollLeader, ReadRequest, Report, ReportResponse, RoutingTable,
         frame::{BlockHeader, Frame, FrameHeader, checksum},
         link::{FeedbackMessage, decode_ack, encode_ack},
     },
@@ -82,6 +81,7 @@ fn control_messages() {
     }];
     let (read_state, throughput) = (ReadState::Reading, Some(RelativeThroughput::AVERAGE));
     let response = Report::encode_response(&Some(ReportResponse {
+        mostly_waits_for_store: Some(true),
         routes,
         reads,
         read_state,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc, time::Duration};
 
 use gridshift_reduce::SparseBitSet;
-use gridshift_runtime::{AttemptId, NodeId, Peer, Rpc};
+use gridshift_runtime::{AttemptId, NodeId, Peer, ReadState, Rpc};
 use gridshift_storage::{Costs, Version};
 use gridshift_timing::Breakdown;
 use serde::{Deserialize, Serialize};
@@ -106,7 +106,7 @@ pub enum Wait {
     Disk,
     /// A member waits for memory.
     Memory,
-    /// Jobs of higher priority have the cores.
+    /// Jobs of higher priority have the cores or the store.
     OtherJobs,
     /// Frames wait for their owner's credit: backpressure.
     Network,
@@ -161,8 +161,9 @@ pub(crate) struct Report {
     /// Why the node's scratch disk is quarantined, if it is.
     pub scratch_fault: Option<String>,
     pub waiting_for: Option<Wait>,
-    /// Whether a job of higher priority is using the node's cores.
+    /// Whether a job of higher priority is using the node's cores, or the same store.
     pub is_behind_another_job: bool,
+    pub store_use: StoreUse,
     /// The elements that have arrived for the shards that the member holds.
     pub held_elements: u64,
     /// For how long the member has had work of this attempt in hand, and did not wait for peers.
@@ -175,6 +176,17 @@ pub(crate) struct Report {
     pub core_s: Breakdown,
 }
 
+/// How a member is getting on with the input's store.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoreUse {
+    /// Whether the member's batches are being fetched or wait for their turn, as opposed to hanging.
+    pub is_fetching: bool,
+    /// Whether the member has lately spent most of its time waiting for the store, if it can tell.
+    pub mostly_waits: Option<bool>,
+    /// Whether the node takes the attempt to be store-bound, from this gang's waits or another's.
+    pub is_store_bound: bool,
+}
+
 /// A leader's response to a [`Report`]: what the member is to do next.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ReportResponse {
@@ -182,23 +194,13 @@ pub(crate) struct ReportResponse {
     pub routes: Option<Arc<RoutingTable>>,
     pub reads: Vec<ReadRequest>,
     pub read_state: ReadState,
+    /// What most of the members that can tell have reported.
+    pub mostly_waits_for_store: Option<bool>,
     /// A new estimate of the member's throughput, once the attempt has shown enough for one.
     pub throughput: Option<RelativeThroughput>,
     /// The leader's term. If the report named another, it was ignored, and the member must start
     /// over by reporting all that it holds and has staged.
     pub term: u64,
-}
-
-/// What an attempt will still need of a member's node. Attempts of lower priority wait for that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ReadState {
-    /// More batches will follow.
-    Reading,
-    /// No batches are left for the node, but shards are still to be staged.
-    Finishing,
-    /// The attempt needs nothing that others should wait for.
-    #[default]
-    Idle,
 }
 
 impl Rpc for Report {
@@ -253,11 +255,14 @@ pub struct CacheHits {
     pub chunks: u64,
     /// Their size as stored.
     pub bytes: u64,
+    /// The size as stored of the chunks that were looked for in vain.
+    pub missed_bytes: u64,
 }
 
 impl AddAssign for CacheHits {
     fn add_assign(&mut self, other: Self) {
         self.chunks += other.chunks;
         self.bytes += other.bytes;
+        self.missed_bytes += other.missed_bytes;
     }
 }

@@ -15,17 +15,17 @@ use std::{
     time::Duration,
 };
 
-use gridshift_runtime::{LongPolls, Peer, Priority, Probe, Rpc, Scope};
+use gridshift_runtime::{GateTicket, LongPolls, Peer, Priority, Probe, ReadState, Rpc, Scope};
 use gridshift_timing::{Activity, Timer};
 use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Assignment, Attempt, ShardSpace, Wait,
     config::Batches,
-    context::{AttemptContext, ReportState, WorkerContext},
+    context::{AttemptContext, PendingReport, ReportState, StoreWaitMeter, WorkerContext},
     owner::{Owner, OwnerContext},
     reader::{CachedFetch, Reader, ReaderContext},
-    wire::{Inventory, PollLeader, ReadState, Report, ReportResponse, RoutingTable},
+    wire::{Inventory, PollLeader, Report, ReportResponse, RoutingTable, StoreUse},
 };
 
 /// How often a member checks for memory pressure, under which it spills.
@@ -41,6 +41,7 @@ pub(crate) struct Member {
     /// The sequence number of the next report.
     reports: AtomicU64,
     priority: Priority,
+    gate: Arc<GateTicket>,
     /// The current leader and its epoch. One node may lead twice, so its address is not enough.
     leader: watch::Sender<(Peer, u32)>,
     report_state: Arc<ReportState>,
@@ -75,11 +76,13 @@ impl Member {
         attempt: Arc<Attempt>,
         assignment: &Assignment,
     ) -> Arc<Self> {
+        let priority = Priority::new(attempt.job, assignment.priority);
         let member = Arc::new(Self {
             number: scope.host().random(),
             leader: watch::Sender::new((assignment.leader.clone(), assignment.epoch)),
             reports: AtomicU64::new(1),
-            priority: Priority::new(attempt.job, assignment.priority),
+            gate: worker.budgets.priority_gate.enter(priority.clone()),
+            priority,
             report_state: Arc::default(),
             timer: worker.timer(&attempt, &attempt.task.sub_shuffle.label),
             roles: OnceLock::new(),
@@ -115,8 +118,11 @@ impl Member {
             budgets.memory_queue.reserve(attempt.sizing.min_reservation_bytes(), &self.priority);
         let mut minimum = self.timer.wait(Activity::Memory, reserving).await;
         let source = self.worker.open_source(&attempt.task, attempt.recent_since)?;
+        let store = self.scope.host().stores().store_id(attempt.task.arrays[0].location());
+        self.gate.set_store(store);
         let (cached_fetch, for_files) =
-            CachedFetch::set_up(&mut attempt, &source, budgets, self.leader.subscribe()).unzip();
+            CachedFetch::set_up(&mut attempt, &source, store, budgets, self.leader.subscribe())
+                .unzip();
         let (task, sizing) = (&attempt.task, &attempt.sizing);
         let fetching =
             for_files.flatten().unwrap_or_else(|| minimum.split(sizing.reader.fetching_bytes));
@@ -127,6 +133,7 @@ impl Member {
             budgets: budgets.clone(),
             scope: self.scope.clone(),
             priority: self.priority.clone(),
+            gate: self.gate.clone(),
             report_state: self.report_state.clone(),
             timer: self.timer.clone(),
             batches,
@@ -216,7 +223,7 @@ impl Member {
                 }
                 // The leader may not have learnt of its own role yet, so this is no reason to stop.
                 failure => {
-                    self.set_read_state(ReadState::Idle);
+                    self.gate.set_state(ReadState::Idle);
                     if let Err(error) = failure {
                         self.worker.note_failure(leader.id, &error);
                     }
@@ -227,14 +234,16 @@ impl Member {
         }
     }
 
-    /// Tells the node's priority gate whether attempts of lower priority must wait for this one.
-    fn set_read_state(&self, read_state: ReadState) {
-        let (priority_gate, id) = (&self.worker.budgets.priority_gate, self.attempt.id);
-        match read_state {
-            ReadState::Reading => priority_gate.set_reading(id, &self.priority),
-            ReadState::Finishing => priority_gate.set_finishing(id),
-            ReadState::Idle => priority_gate.remove(id),
+    /// Whether this member has lately spent most of its time waiting for its store. A wait for
+    /// another job's turn says nothing about that.
+    fn mostly_waits_for_store(&self, pending: &mut PendingReport) -> Option<bool> {
+        if self.gate.is_behind_another_job() {
+            pending.store_waits = StoreWaitMeter::default();
+            return None;
         }
+        let (cores, is_reading) =
+            (self.worker.budgets.capacity.threads, !pending.reading.is_empty());
+        pending.store_waits.update(self.timer.collected(), cores, is_reading)
     }
 
     /// The member's current state, with all that the leader of `session` has not acknowledged.
@@ -242,10 +251,16 @@ impl Member {
         let (budgets, owner) = (&self.worker.budgets, self.owner());
         let held_elements = owner.map_or(0, |owner| owner.held_elements());
         let scratch_fault = budgets.scratch_fault();
-        let is_behind_another_job = budgets.priority_gate.is_behind_another_job(&self.priority)
+        let is_behind_another_job = self.gate.is_behind_another_job()
             || budgets.cpu_permits.is_held_ahead_of(&self.priority);
         let mut pending = self.report_state.pending();
         pending.core_s += self.timer.collect();
+        let store_use = StoreUse {
+            is_fetching: is_behind_another_job
+                || self.gate.has_read_within(self.worker.timeouts.rpc()),
+            mostly_waits: self.mostly_waits_for_store(&mut pending),
+            is_store_bound: self.gate.is_store_bound(),
+        };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
         let scratch_bytes = if scratch_fault.is_some() { 0 } else { budgets.scratch.free() };
@@ -275,6 +290,7 @@ impl Member {
             scratch_fault,
             waiting_for: pending.waiting_for(is_behind_another_job),
             is_behind_another_job,
+            store_use,
             held_elements,
             busy: self.report_state.busy.elapsed(),
             owning: self.report_state.owning.elapsed(),
@@ -292,7 +308,10 @@ impl Member {
         acknowledged: &Report,
         response: ReportResponse,
     ) {
-        self.set_read_state(response.read_state);
+        self.gate.set_state(response.read_state);
+        if let Some(is_store_bound) = response.mostly_waits_for_store {
+            self.gate.set_store_bound(is_store_bound);
+        }
         if let Some(throughput) = response.throughput {
             self.worker.throughput.set(throughput);
         }
@@ -358,6 +377,6 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        self.set_read_state(ReadState::Idle);
+        self.gate.set_state(ReadState::Idle);
     }
 }

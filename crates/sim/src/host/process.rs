@@ -18,7 +18,7 @@ use gridshift_local_cache::LocalCacheGrant;
 use gridshift_plan::AbsentChunks;
 use gridshift_runtime::{Capacity, Host, NodeId, Peer, SpillFile, Stream};
 use gridshift_shuffle::NodeResources;
-use gridshift_storage::{Location, RecentSince, StoreProvider};
+use gridshift_storage::{Location, RecentSince, StoreId, StoreProvider};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
@@ -240,6 +240,14 @@ impl Host for SimProcess {
 impl StoreProvider for SimProcess {
     fn store(&self, location: &Location) -> gridshift_storage::Result<Arc<dyn ObjectStore>> {
         Ok(self.sim.bucket.clone().open(self.world.clone(), self.pid, location))
+    }
+
+    fn store_id(&self, location: &Location) -> Option<StoreId> {
+        let Ok(Some(Synthetic { seed: workload, .. })) = Synthetic::at(location) else {
+            return StoreId::of(location);
+        };
+        let store = self.sim.data[workload as usize].workload.store;
+        Some(StoreId(store.map_or(u64::MAX, |store| store.id)))
     }
 
     /// A bucket has no links.

@@ -162,12 +162,14 @@ impl Source for SimSource {
         limits: FetchLimits,
     ) -> Result<Vec<FetchedChunk>> {
         let Self { data, world, .. } = self;
-        match data.workload.store {
-            Some(store) => {
-                let get = |_| world.stores.get(world, self.pid, store, limits.clone());
-                stream::iter(0..inputs.len()).for_each_concurrent(MAX_REQUESTS, get).await;
+        if let Some(store) = data.workload.store {
+            let get = |_| world.stores.get(world, self.pid, store, limits.clone());
+            stream::iter(0..inputs.len()).for_each_concurrent(MAX_REQUESTS, get).await;
+        } else {
+            if let Some(turn) = limits.turn {
+                turn.wait().await;
             }
-            None => world.random_delay(4 * world.scenario.store_ms).await,
+            world.random_delay(4 * world.scenario.store_ms).await;
         }
         self.reach()?;
         if world.scenario.input_store == InputStore::SaturatedObjects {

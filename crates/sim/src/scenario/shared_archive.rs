@@ -5,8 +5,11 @@ use std::time::Duration;
 use gridshift_grid::Period;
 use gridshift_reduce::Reduction;
 use gridshift_runtime::Capacity;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
-use crate::{InputStore, Interruption, Scenario, SharedStore, UserScript, Workload};
+use crate::{
+    InputStore, Interruption, Scenario, SharedStore, UserScript, Workload, scenario::random::pick,
+};
 
 impl SharedStore {
     /// A store that serves two hourly years in 6 s.
@@ -42,6 +45,29 @@ impl Scenario {
             workloads: jobs.into_iter().map(|(_, workload)| workload).collect(),
             ..Self::fault_free(seed, Workload::of(None))
         }
+    }
+
+    /// Generates the random scenario of `seed`, but with one or two more users, and with every input
+    /// in one of two stores whose bandwidth is limited.
+    pub fn draw_on_shared_stores(seed: u64) -> Self {
+        let (mut scenario, rng) = (Self::draw(seed), &mut Xoshiro256PlusPlus::seed_from_u64(!seed));
+        for _ in 0..rng.random_range(1..=2) {
+            let start = Duration::from_millis(rng.random_range(0..3000));
+            let workload = scenario.workloads.len();
+            scenario.users.push(UserScript { start, workload, interruption: None });
+            scenario.workloads.push(Workload { chunk_fault: None, ..Workload::draw(rng) });
+        }
+        let stores = [0, 1].map(|id| SharedStore {
+            id,
+            latency: Duration::from_millis(pick(rng, [1, 5, 20])),
+            chunk_time: Duration::from_micros(pick(rng, [100, 1000, 3000])),
+        });
+        for workload in &mut scenario.workloads {
+            workload.store = Some(stores[pick(rng, [0, 0, 0, 1])]);
+        }
+        scenario.input_store = InputStore::CompressedObjects;
+        scenario.other_sizes.clear();
+        scenario.with_spare_memory(pick(rng, [0, 1 << 20, 48 << 20]))
     }
 
     /// Has the user with this `index` cancel their job `after` that time, and run a tiny one in its

@@ -13,7 +13,9 @@ mod client;
 mod hedging;
 mod window;
 
-use std::sync::{Arc, atomic::AtomicU32};
+use std::{fmt::Debug, sync::Arc};
+
+use async_trait::async_trait;
 
 pub use self::window::RequestPermit;
 pub(crate) use self::{client::HedgingConnector, hedging::Hedging, window::RequestWindow};
@@ -29,12 +31,21 @@ pub struct BucketTraffic {
     pub(crate) listings: Hedging,
 }
 
-/// How one caller's requests compete for the request window, and what its node can afford.
+/// Decides when one caller may send requests to a store that other callers need more urgently.
+#[async_trait]
+pub trait StoreTurn: Debug + Send + Sync {
+    /// Whether the caller may send a request now. If it may, it does.
+    fn take(&self) -> bool;
+
+    /// Waits until it may.
+    async fn wait(&self);
+}
+
+/// When one caller's requests may be sent, and what its node can afford.
 #[derive(Clone, Debug)]
 pub struct FetchLimits {
-    /// Requests with a lower number are sent first. It is read whenever the window has room, because
-    /// the numbers of running jobs change when another job arrives (journal 070).
-    pub priority: Arc<AtomicU32>,
+    /// Asked before every request, since another job may arrive at any time. `None` never waits.
+    pub turn: Option<Arc<dyn StoreTurn>>,
     /// The cores that the node decodes on. More cores need more connections.
     pub cores: u32,
     /// The most requests that the node has memory for. A connection keeps its buffer when idle.
@@ -43,6 +54,6 @@ pub struct FetchLimits {
 
 impl Default for FetchLimits {
     fn default() -> Self {
-        Self { priority: Arc::default(), cores: 1, max_requests: 64 }
+        Self { turn: None, cores: 1, max_requests: 64 }
     }
 }

@@ -15,14 +15,7 @@
 //! several times the lowest mean seen. That baseline expires, as in BBR, once the window has stayed
 //! at its floor for a while: a delay that the smallest window does not cure is not this node's doing.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
@@ -48,7 +41,7 @@ const WINDOW_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long delays may keep the window at its floor before their baseline is measured anew.
 const BASELINE_EXPIRY: Duration = Duration::from_secs(2);
 
-/// Limits the requests in flight to one bucket, and serves those that wait by priority.
+/// Limits the requests in flight to one bucket, and serves those that wait in order of arrival.
 #[derive(Debug, Default)]
 pub(crate) struct RequestWindow(Mutex<WindowState>);
 
@@ -59,7 +52,7 @@ struct WindowState {
     size: f64,
     in_flight: u32,
     transferring: u32,
-    waiting: WaitingRequests,
+    waiting: VecDeque<oneshot::Sender<RequestPermit>>,
     /// Since when too many bodies have been arriving at once, without a break.
     congested_since: Option<Instant>,
     /// When the window last lost its excess. `None` during slow start.
@@ -72,50 +65,6 @@ struct WindowState {
     last_used: Option<Instant>,
 }
 
-/// The requests that wait for a permit, in one queue for each caller. A priority may change while
-/// its requests wait, so they cannot be kept sorted by it.
-#[derive(Debug, Default)]
-struct WaitingRequests {
-    /// None of them is empty.
-    queues: Vec<CallerQueue>,
-    arrivals: u64,
-}
-
-/// The waiting requests that share one priority, each with its number in the order of arrival.
-#[derive(Debug)]
-struct CallerQueue {
-    priority: Arc<AtomicU32>,
-    requests: VecDeque<(u64, oneshot::Sender<RequestPermit>)>,
-}
-
-impl WaitingRequests {
-    fn is_empty(&self) -> bool {
-        self.queues.is_empty()
-    }
-
-    fn push(&mut self, priority: &Arc<AtomicU32>, grant: oneshot::Sender<RequestPermit>) {
-        self.arrivals += 1;
-        let request = (self.arrivals, grant);
-        match self.queues.iter_mut().find(|queue| Arc::ptr_eq(&queue.priority, priority)) {
-            Some(queue) => queue.requests.push_back(request),
-            None => self
-                .queues
-                .push(CallerQueue { priority: priority.clone(), requests: [request].into() }),
-        }
-    }
-
-    /// Removes the oldest of the requests whose priority is the best now.
-    fn pop(&mut self) -> Option<oneshot::Sender<RequestPermit>> {
-        let (at, queue) = (self.queues.iter_mut().enumerate())
-            .min_by_key(|(_, queue)| (queue.priority.load(Relaxed), queue.requests[0].0))?;
-        let (_, grant) = queue.requests.pop_front()?;
-        if queue.requests.is_empty() {
-            self.queues.swap_remove(at);
-        }
-        Some(grant)
-    }
-}
-
 /// The right to have one request in flight. Dropping it lets the next one start.
 #[derive(Debug)]
 pub struct RequestPermit {
@@ -125,13 +74,24 @@ pub struct RequestPermit {
 }
 
 impl BucketTraffic {
-    /// Waits until the window has room for one more request.
+    /// Waits until it is the caller's turn, and the window has room for one more request.
     pub async fn admit(self: &Arc<Self>, limits: FetchLimits) -> RequestPermit {
+        let Some(turn) = limits.turn.clone() else { return self.acquire(limits).await };
+        loop {
+            turn.wait().await;
+            let permit = self.acquire(limits.clone()).await;
+            if turn.take() {
+                return permit;
+            }
+        }
+    }
+
+    async fn acquire(self: &Arc<Self>, limits: FetchLimits) -> RequestPermit {
         let (grant, granted) = oneshot::channel();
         {
             let mut state = self.window.0.lock();
-            state.waiting.push(&limits.priority, grant);
-            state.limits = limits;
+            state.waiting.push_back(grant);
+            state.limits = FetchLimits { turn: None, ..limits };
             if state.in_flight == 0
                 && state.last_used.is_none_or(|at| at.elapsed() > WINDOW_IDLE_TIMEOUT)
             {
@@ -225,7 +185,7 @@ impl WindowState {
 
     fn grant(&mut self, traffic: &Arc<BucketTraffic>) {
         while self.in_flight < self.size as u32
-            && let Some(waiter) = self.waiting.pop()
+            && let Some(waiter) = self.waiting.pop_front()
         {
             let permit = RequestPermit { traffic: Some(traffic.clone()), is_transferring: false };
             match waiter.send(permit) {
@@ -266,17 +226,28 @@ impl Drop for RequestPermit {
 #[cfg(test)]
 mod tests {
     use futures::{StreamExt, poll, stream};
-    use tokio::time::sleep;
+    use tokio::{sync::watch, time::sleep};
 
     use super::*;
+    use crate::StoreTurn;
 
     fn ample_limits() -> FetchLimits {
         FetchLimits { max_requests: 1000, ..FetchLimits::default() }
     }
 
-    /// Limits that allow one request at a time.
-    fn one_request(priority: u32) -> FetchLimits {
-        FetchLimits { priority: Arc::new(priority.into()), cores: 1, max_requests: 1 }
+    /// A turn that the test gives and takes.
+    #[derive(Debug)]
+    struct ManualTurn(watch::Sender<bool>);
+
+    #[async_trait::async_trait]
+    impl StoreTurn for ManualTurn {
+        fn take(&self) -> bool {
+            *self.0.borrow()
+        }
+
+        async fn wait(&self) {
+            self.0.subscribe().wait_for(|&has_come| has_come).await.unwrap();
+        }
     }
 
     /// Sends 5,000 requests to a store that answers after `delay` over a link that carries one
@@ -355,34 +326,24 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn the_best_priority_that_still_waits_goes_next() {
-        let traffic = Arc::<BucketTraffic>::default();
-        let held = traffic.admit(one_request(0)).await;
-        let [mut early, mut gone, mut late] =
-            [5, 0, 1].map(|priority| Box::pin(traffic.admit(one_request(priority))));
-        for waiter in [&mut early, &mut gone, &mut late] {
+    async fn a_request_that_loses_its_turn_while_it_waits_lets_others_pass() {
+        let (traffic, turn) = (Arc::<BucketTraffic>::default(), watch::Sender::new(true));
+        let one_request = FetchLimits { max_requests: 1, ..FetchLimits::default() };
+        let long_job =
+            FetchLimits { turn: Some(Arc::new(ManualTurn(turn.clone()))), ..one_request.clone() };
+        let held = traffic.admit(long_job.clone()).await;
+        let [mut long, mut gone, mut short] = [long_job, one_request.clone(), one_request]
+            .map(|limits| Box::pin(traffic.admit(limits)));
+        for waiter in [&mut long, &mut gone, &mut short] {
             assert!(poll!(waiter).is_pending());
         }
+        turn.send_replace(false);
         drop((gone, held));
-        assert!(poll!(&mut early).is_pending());
-        drop(late.await);
-        early.await;
-    }
-
-    #[tokio::test]
-    async fn a_priority_that_changes_applies_to_requests_that_already_wait() {
-        let (traffic, long_job) = (Arc::<BucketTraffic>::default(), one_request(0));
-        let held = traffic.admit(long_job.clone()).await;
-        let mut long = Box::pin(traffic.admit(long_job.clone()));
-        assert!(poll!(&mut long).is_pending());
-
-        long_job.priority.store(1, Relaxed);
-        let mut short = Box::pin(traffic.admit(one_request(0)));
-        assert!(poll!(&mut short).is_pending());
-        drop(held);
 
         assert!(poll!(&mut long).is_pending());
         drop(short.await);
+        assert!(poll!(&mut long).is_pending(), "although the window is empty");
+        turn.send_replace(true);
         long.await;
     }
 }

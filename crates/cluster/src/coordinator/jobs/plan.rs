@@ -9,7 +9,7 @@ use gridshift_plan::{
 };
 use gridshift_runtime::Capacity;
 use gridshift_shuffle::{Gang, Sizing, Task};
-use gridshift_storage::{Claim, Location, StoreProvider};
+use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
 use gridshift_tuning::Tuning;
 use serde::Serialize;
 
@@ -40,6 +40,8 @@ pub(crate) struct JobPlan {
     pub physical: PhysicalPlan,
     /// An upper bound on the coordinator's memory for a job with this plan.
     pub memory_bytes: u64,
+    /// The store that holds the source. `None` if the source is computed.
+    pub store: Option<StoreId>,
     arrays: Vec<StageArrays>,
     /// Where its intermediate outputs lie, once the job has claimed its DEST.
     claimed: OnceLock<(Location, Claim)>,
@@ -87,10 +89,12 @@ impl JobPlan {
             + DECODED_SIZE_FACTOR * encoded_bytes.expect("plans are plain data") as u64
             + OUTPUT_GROUP_BYTES * parts as u64
             + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
-        for array in arrays.iter().flatten().flatten() {
+        let in_source = || arrays.iter().flatten().flatten();
+        for array in in_source() {
             array.open(stores, gridshift_plan::AbsentChunks::default())?;
         }
-        Ok(Self { physical: plan, memory_bytes, arrays, claimed: OnceLock::new() })
+        let store = in_source().next().and_then(|array| stores.store_id(array.location()));
+        Ok(Self { physical: plan, memory_bytes, store, arrays, claimed: OnceLock::new() })
     }
 
     /// Tells the plan where its job commits, which is where later stages find earlier ones' outputs.
@@ -174,8 +178,8 @@ impl JobPlan {
         self.physical.bytes_read() as f64 / self.physical.sub_shuffles().max(1) as f64
     }
 
-    /// The mean work of a sub-shuffle: halfway between what it reads and what it selects. Chunks are
-    /// read whole, but only the selection is shuffled, and either may take the time (journal 014).
+    /// The mean work on a sub-shuffle's input: halfway between what it reads and what it selects.
+    /// Chunks are read whole, but only the selection is shuffled, and either may take the time.
     pub fn mean_work_bytes(&self) -> f64 {
         let selected =
             self.physical.stages().iter().map(|stage| {

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use gridshift_runtime::{AttemptId, NodeId, Peer};
+use gridshift_runtime::{AttemptId, NodeId, Peer, Priority};
 use gridshift_shuffle::{Attempt, Progress, Reuse};
 use gridshift_storage::CacheKey;
 
@@ -201,8 +201,8 @@ impl AttemptTable {
     pub fn assign_priorities(&mut self) {
         let mut attempts: Vec<_> = self.running.values_mut().collect();
         attempts.sort_by_key(|running| (running.position, running.index()));
-        for (running, priority) in attempts.into_iter().zip(0..) {
-            running.priority = priority;
+        for (rank, running) in attempts.into_iter().enumerate() {
+            running.priority = Priority::value_at(running.position, rank);
         }
     }
 

@@ -8,13 +8,13 @@
 //!                             └─ none of these ────────► a gang, when it is this job's turn
 //! ```
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridshift_local_cache::CachePlacement;
 use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
-use gridshift_storage::{CacheKey, RecentSince};
+use gridshift_storage::{CacheKey, RecentSince, StoreId};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
@@ -22,6 +22,8 @@ use super::{
     ClusterState, SchedulerAction,
     attempts::RunningAttempt,
     gang::{self, Offer, SizedSubShuffle, SizingRequest, SizingState, SizingTable},
+    recent_inputs::is_long_scan,
+    work::is_worth_awaiting,
 };
 use crate::{
     Error, JobId,
@@ -33,8 +35,6 @@ use crate::{
 /// No gang is sought for a job behind this many that found none, so that a long queue costs little
 /// (journal 014).
 const MAX_BLOCKED_JOBS: usize = 8;
-/// A job is short if it has at most this many sub-shuffles left, and none running.
-pub(crate) const SHORT_JOB_SUB_SHUFFLES: u64 = 4;
 /// How long the free nodes are kept for a job whose sizing or cache key is being computed. Then
 /// later jobs may pass it (journal 045).
 pub(crate) const MAX_PREPARATION_WAIT: Duration = Duration::from_millis(500);
@@ -45,9 +45,6 @@ const COPIES_PER_NODE: usize = 4;
 const EXTRA_COPIES_PER_NODE: usize = 4;
 /// The most nodes that one sub-shuffle is copied by. Each gets at least two batches.
 const MAX_COPY_NODES: usize = 64;
-/// A sub-shuffle waits for a running one that will contain it, if that reads at most this many
-/// times as many input chunks.
-const MAX_AWAITED_INPUT_FACTOR: u64 = 4;
 /// For how many jobs one thread computes cache keys at once.
 const CACHE_KEY_BATCH_JOBS: usize = 64;
 
@@ -73,8 +70,12 @@ impl Dispatcher {
     pub fn dispatch(&mut self, now: Instant, state: &mut ClusterState) {
         self.sizings.retain(|job| state.jobs.active(job).is_some());
         state.attempts.reset_positions();
+        let store_bound = state.attempts.iter().filter(|running| running.progress.is_store_bound);
+        let limiting_stores =
+            store_bound.filter_map(|running| state.jobs.get(running.job())?.estimate().store);
         DispatchRound {
             gang_searches_left: MAX_BLOCKED_JOBS,
+            store_searches_left: limiting_stores.map(|store| (store, MAX_BLOCKED_JOBS)).collect(),
             copies: state.attempts.iter().filter(|running| running.is_copy()).count(),
             dispatcher: self,
             state,
@@ -126,6 +127,8 @@ struct DispatchRound<'a> {
     /// How many more jobs may look for a gang and find none (the backfill depth). At zero, the free
     /// nodes are kept for the jobs that have been passed.
     gang_searches_left: usize,
+    /// The same for the jobs that read each store that some attempt waits for.
+    store_searches_left: BTreeMap<StoreId, usize>,
     /// How many running attempts only copy a cached result, or confirm one in DEST.
     copies: usize,
 }
@@ -134,15 +137,10 @@ impl DispatchRound<'_> {
     fn run(mut self) {
         let (order, mut queue_places) = (self.state.jobs.order().to_vec(), 1..);
         for (position, id) in order.into_iter().enumerate() {
-            self.prioritize_awaited(id, position);
-            let pending = self.start_sub_shuffles(id, position);
-            // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
-            // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
-            let is_running = self.state.attempts.of_job(id).next().is_some();
-            if pending == Some(PendingReason::Resources)
-                && !(is_running && self.state.jobs.allows_backfill())
-            {
-                self.gang_searches_left = 0;
+            let awaited = self.prioritize_awaited(id, position);
+            let pending = self.give_turn(id, position);
+            if pending.is_none() {
+                gang::spread(self.state, id, position, &awaited);
             }
             if let Some(job) = self.state.jobs.get_mut(id) {
                 let queue_place = if job.has_begun() { None } else { queue_places.next() };
@@ -151,35 +149,50 @@ impl DispatchRound<'_> {
         }
     }
 
-    /// Raises to `position` the attempts that the job `id` waits for, its own and other jobs'. If
-    /// another job's attempt has ended in any way, this job starts that sub-shuffle itself.
-    fn prioritize_awaited(&mut self, id: JobId, position: usize) {
+    /// Starts what the job `id` may start, and keeps later jobs from taking what it waits for.
+    ///
+    /// The jobs of a store that some attempt already waits for form a queue of their own. More nodes
+    /// would not help them, so they keep no node from other stores' jobs.
+    fn give_turn(&mut self, id: JobId, position: usize) -> Option<PendingReason> {
+        let store = self.state.jobs.store_of(id).filter(|_| self.state.jobs.allows_backfill());
+        let in_store_queue = store.and_then(|store| self.store_searches_left.get(&store)).copied();
+        let shared_searches_left = self.gang_searches_left;
+        self.gang_searches_left = shared_searches_left.min(in_store_queue.unwrap_or(usize::MAX));
+
+        let pending = self.start_sub_shuffles(id, position);
+        // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
+        // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
+        let ClusterState { attempts, jobs, .. } = &*self.state;
+        let is_running = attempts.of_job(id).next().is_some();
+        if pending == Some(PendingReason::Resources) && !(is_running && jobs.allows_backfill()) {
+            self.gang_searches_left = 0;
+        }
+
+        if let Some(store) = store.filter(|_| in_store_queue.is_some()) {
+            let left = std::mem::replace(&mut self.gang_searches_left, shared_searches_left);
+            self.store_searches_left.insert(store, left);
+        }
+        pending
+    }
+
+    /// Raises to `position` the attempts that the job `id` waits for, its own and other jobs', and
+    /// returns them. If another job's attempt has ended in any way, this job starts that sub-shuffle itself.
+    fn prioritize_awaited(&mut self, id: JobId, position: usize) -> Vec<AttemptId> {
         let ClusterState { attempts, jobs, .. } = self.state;
         let mut awaited: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
         if let Some(job) = jobs.get_mut(id) {
             job.retain_awaited(|key| attempts.producer(key).map(|it| awaited.push(it)).is_some());
         }
-        for attempt in awaited {
+        for &attempt in &awaited {
             self.prioritize(attempt, position);
         }
+        awaited
     }
 
     /// Raises the attempt `id` to `position`. If its gang is too narrow, adds nodes that are free.
     fn prioritize(&mut self, id: AttemptId, position: usize) {
-        let nodes = self.state.members.len();
-        let Some(running) = self.state.attempts.raise_position(id, position) else { return };
-        let (width, desired) = (running.gang.len(), running.desired_width as usize);
-        if running.is_copy() || width >= desired.min(nodes) {
-            return;
-        }
-        let attempt = running.attempt.clone();
-        let mut offers = gang::offers(self.state, position);
-        offers.retain(|offer| {
-            self.state.attempts.on_node(offer.id).all(|running| running.attempt.id != id)
-                && offer.can_join(&attempt.sizing, width)
-        });
-        for node in gang::least_loaded(offers, desired - width) {
-            self.state.attempts.add_member(id, node);
+        if self.state.attempts.raise_position(id, position).is_some() {
+            gang::refill(self.state, id);
         }
     }
 
@@ -247,6 +260,7 @@ impl DispatchRound<'_> {
         wanted: &ResultDescription,
     ) -> Option<Vec<CacheKey>> {
         let ClusterState { attempts, cache, jobs, .. } = self.state;
+        let estimate = *jobs.get(next.job)?.estimate();
         let (descriptions, last) =
             (cache.descriptions(), jobs.get_mut(next.job)?.cover_search_mut());
         let found = match last.take().filter(|last| last.index == next.index) {
@@ -263,11 +277,12 @@ impl DispatchRound<'_> {
                 None
             }
             _ => descriptions.cover(wanted, |key, _| cache.contains(key)).or_else(|| {
-                let factor = MAX_AWAITED_INPUT_FACTOR;
-                descriptions.cover(wanted, |key, running| {
+                descriptions.cover(wanted, |key, _| {
+                    let producer = attempts.producer(key).and_then(|id| attempts.get(id));
                     cache.contains(key)
-                        || attempts.producer(key).is_some()
-                            && u64::from(running.inputs()) <= factor * u64::from(wanted.inputs())
+                        || producer.is_some_and(|running| {
+                            is_worth_awaiting(running, &estimate, wanted.inputs())
+                        })
                 })
             }),
         };
@@ -358,7 +373,7 @@ impl DispatchRound<'_> {
         if self.gang_searches_left == 0 && !is_unschedulable {
             return Err(PendingReason::Priority);
         }
-        let mut offers = gang::offers(state, next.position);
+        let mut offers = gang::offers(state, next.job, next.position);
         let preferred = least_failed(job, next.index, offers.clone());
         let has_turn = self.gang_searches_left > 0 && preferred.iter().any(Offer::has_free_cores);
         if !has_turn && !is_unschedulable || offers.is_empty() {
@@ -379,8 +394,7 @@ impl DispatchRound<'_> {
             return Err(PendingReason::Priority);
         }
         offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
-        let is_long = job.uncommitted() > SHORT_JOB_SUB_SHUFFLES
-            || state.attempts.of_job(next.job).any(|running| !running.is_copy());
+        let is_long = !state.jobs.is_short(job, &state.attempts);
         gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
     }
 
@@ -440,8 +454,7 @@ impl DispatchRound<'_> {
 
     /// The cluster's local caches, as an attempt that starts now uses them.
     fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
-        let sub_shuffles = self.job(next).plan().physical.sub_shuffles();
-        let is_long_job = sub_shuffles > SHORT_JOB_SUB_SHUFFLES;
+        let is_long_job = is_long_scan(self.job(next), self.state.members.local_cache_bytes());
         CachePlacement::new(self.state.members.cache_nodes(), next.job.0, is_long_job)
     }
 

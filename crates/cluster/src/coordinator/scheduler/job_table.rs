@@ -3,23 +3,21 @@
 use std::collections::BTreeMap;
 
 use gridshift_shuffle::Progress;
+use gridshift_storage::StoreId;
 use gridshift_timing::Activity;
 use tokio::time::Instant;
 
 use super::{
     SchedulerAction,
-    attempts::AttemptTable,
+    attempts::{AttemptTable, RunningAttempt},
     queue::{FairQueue, QueuedJob},
     recent_inputs::RecentInputs,
+    work::WorkMeter,
 };
 use crate::{
     JobId, Queueing,
     coordinator::jobs::{EndReason, Job},
 };
-
-/// The share of a sub-shuffle's work that counts as done once it is read. Finishing its tiles is
-/// the rest, so a long job does not pass short ones while it does that.
-const READING_SHARE: f64 = 0.75;
 
 /// The open jobs. A job is *active* until its end is decided, and then *ending* until that is
 /// recorded.
@@ -29,6 +27,7 @@ pub(crate) struct JobTable {
     jobs: BTreeMap<JobId, Job>,
     queue: FairQueue,
     recent_inputs: RecentInputs,
+    work: WorkMeter,
     /// The active jobs, first to last.
     order: Vec<JobId>,
     actions: Vec<SchedulerAction>,
@@ -42,6 +41,7 @@ impl JobTable {
             jobs: BTreeMap::new(),
             queue,
             recent_inputs: RecentInputs::default(),
+            work: WorkMeter::default(),
             order: Vec::new(),
             actions: Vec::new(),
         }
@@ -99,6 +99,7 @@ impl JobTable {
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
         self.recent_inputs.on_ended(&self.jobs[&id]);
+        self.work.on_ended(&self.jobs[&id]);
         self.actions.push(SchedulerAction::Finalize(id));
     }
 
@@ -116,10 +117,9 @@ impl JobTable {
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
             let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
-            let remaining = job.uncommitted() as f64 - READING_SHARE * read;
-            let sub_shuffle_bytes = job.plan().mean_work_bytes();
             let remaining_bytes =
-                remaining * sub_shuffle_bytes * self.recent_inputs.work_share(job);
+                self.work.remaining_bytes(job, read) * self.recent_inputs.work_share(job);
+            let sub_shuffle_bytes = job.estimate().work_bytes;
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
         });
         self.order = self.queue.order(queued.collect());
@@ -127,9 +127,35 @@ impl JobTable {
 
     /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
     pub(super) fn on_served(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.get(&id) {
-            self.queue.on_served(id, job.plan().mean_work_bytes());
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.on_computed();
+            self.queue.on_served(id, job.estimate().work_bytes);
         }
+    }
+
+    /// The store that the job `id` is expected to read: `None` if its input is computed or cached.
+    pub(super) fn store_of(&self, id: JobId) -> Option<StoreId> {
+        self.get(id)?.estimate().store.filter(|_| !self.recent_inputs.holds_all_of(id))
+    }
+
+    /// Whether `running` takes what the job `id` needs. An attempt that waits for its store leaves
+    /// the cores idle, and so stands in the way only of the jobs that read the same store.
+    pub(super) fn competes_with(&self, id: JobId, running: &RunningAttempt) -> bool {
+        let its_store = || self.get(running.job()).and_then(|job| job.estimate().store);
+        !running.progress.is_store_bound || running.job() == id || its_store() == self.store_of(id)
+    }
+
+    /// Whether `job` may take the space that busy nodes keep for short jobs. It must have no gang
+    /// yet, and at most half the work of some job that it competes with, if there is any.
+    pub(super) fn is_short(&self, job: &Job, attempts: &AttemptTable) -> bool {
+        let work_bytes = |job: &Job| job.uncommitted() as f64 * job.estimate().work_bytes;
+        let rivals = attempts
+            .iter()
+            .filter(|running| !running.is_copy() && self.competes_with(job.id(), running));
+        let longest =
+            rivals.filter_map(|running| self.get(running.job())).map(work_bytes).reduce(f64::max);
+        attempts.of_job(job.id()).all(RunningAttempt::is_copy)
+            && longest.is_none_or(|bytes| 2.0 * work_bytes(job) <= bytes)
     }
 
     /// Whether crashes are charged to the retry budget of the job `id`.

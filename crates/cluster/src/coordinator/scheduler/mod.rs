@@ -27,6 +27,7 @@ mod recent_inputs;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod work;
 
 use std::{collections::BTreeSet, time::Duration};
 

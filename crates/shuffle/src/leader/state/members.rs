@@ -70,6 +70,13 @@ impl MemberState {
         self.is_active() && self.report.as_ref().is_some_and(|report| report.space.is_some())
     }
 
+    /// Whether it has batches, and its reads have not stalled.
+    pub fn is_fetching(&self) -> bool {
+        let is_stalled =
+            |report: &Report| !report.reading.is_empty() && !report.store_use.is_fetching;
+        !self.reading.is_empty() && !self.report.as_ref().is_some_and(is_stalled)
+    }
+
     pub fn may_read(&self) -> bool {
         self.is_ready() && !self.is_overdue && self.unreachable_owners.is_empty()
     }
@@ -121,6 +128,12 @@ impl Members {
 
     pub fn active(&self) -> impl Iterator<Item = &MemberState> {
         self.all.iter().filter(|member| member.is_active())
+    }
+
+    /// The `vote` of most of the active members' reports. `None` if all abstain.
+    pub fn majority(&self, vote: impl Fn(&Report) -> Option<bool>) -> Option<bool> {
+        let votes = self.active().filter_map(|member| vote(member.report.as_ref()?));
+        votes.map(|is_for| if is_for { 1 } else { -1 }).reduce(|a, b| a + b).map(|lead| lead >= 0)
     }
 
     pub fn get_mut(&mut self, node: NodeId) -> Option<&mut MemberState> {

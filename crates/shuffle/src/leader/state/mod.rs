@@ -27,7 +27,7 @@ use std::{
 };
 
 use gridshift_events::Event;
-use gridshift_runtime::{NodeId, Peer};
+use gridshift_runtime::{NodeId, Peer, ReadState};
 use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
 use gridshift_tuning::Timeouts;
@@ -40,7 +40,7 @@ use crate::{
     CacheHits, Wait,
     health::PoisonTracker,
     receipts::Receipt,
-    wire::{MissingBatches, Ownership, ReadState, Report, ReportResponse, RoutingTable},
+    wire::{MissingBatches, Ownership, Report, ReportResponse, RoutingTable},
 };
 
 /// A leader that cannot reach most of its gang resigns, unless the attempt has had this many
@@ -229,12 +229,17 @@ impl Leader {
         response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
         response.reads = self.assign_reads(now, node);
         response.throughput = self.throughput_of(node);
+        response.mostly_waits_for_store =
+            self.members.majority(|report| report.store_use.mostly_waits);
         let may_read = self.members.get_mut(node).is_some_and(|member| member.may_read());
         response.read_state = match &self.phase {
             LeaderPhase::Reading { queue, .. } if may_read && !queue.is_empty() => {
                 ReadState::Reading
             }
             LeaderPhase::Ended => ReadState::Idle,
+            _ if self.members.active().any(members::MemberState::is_fetching) => {
+                ReadState::Draining
+            }
             _ => ReadState::Finishing,
         };
         Some(response)
@@ -318,6 +323,8 @@ impl Leader {
             costs,
             cache_hits,
             core_s: Breakdown::of_gang(self.core_s.values().copied()),
+            is_store_bound: self.members.majority(|report| Some(report.store_use.is_store_bound))
+                == Some(true),
             is_committing: matches!(self.phase, LeaderPhase::Ended),
             slow: self.straggler,
         }

@@ -60,7 +60,9 @@ impl Cacheability {
         limit_bytes: u64,
         tuning: &Tuning,
     ) -> Self {
-        let input_bytes = task.sub_shuffle.elements() * task.pipeline.element_bytes();
+        // Chunks are read whole, so a small region saves as much reading as the whole globe does.
+        let read = u64::from(task.sub_shuffle.inputs()) * task.sub_shuffle.largest_input_elements();
+        let input_bytes = read * task.pipeline.element_bytes();
         let worthwhile_bytes = (input_bytes / CACHED_INPUT_DIVISOR).max(tuning.small_result_bytes);
         let result_bytes = task.max_result_bytes();
         let max_bytes = max_disk_bytes(task, description);

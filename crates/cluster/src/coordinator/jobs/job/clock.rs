@@ -49,6 +49,12 @@ impl JobClock {
         }
     }
 
+    /// The core seconds in which the job's gangs have computed, spilled or written.
+    pub fn busy_core_s(&self) -> f64 {
+        let busy = Activity::COMPUTING.into_iter().chain([Activity::Spill, Activity::Committing]);
+        busy.map(|activity| self.core_s[activity]).sum()
+    }
+
     /// The wall seconds since the job came to this coordinator.
     pub fn breakdown(&self, now: Instant) -> Breakdown {
         let (mut wall_s, shuffling_s) = self.phases_until(now);

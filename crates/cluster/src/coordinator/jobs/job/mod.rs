@@ -5,6 +5,7 @@ mod backlog;
 mod cache_keys;
 mod clock;
 mod ending;
+mod estimate;
 mod tally;
 
 use std::{
@@ -25,6 +26,7 @@ use self::{backlog::Backlog, cache_keys::Cacheability, clock::JobClock, tally::C
 pub(crate) use self::{
     cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch},
     ending::{EndReason, FenceResult},
+    estimate::JobEstimate,
 };
 use super::{
     JobPlan,
@@ -70,6 +72,9 @@ pub(crate) struct Job {
     is_saved_as_running: bool,
     save_lock: Arc<tokio::sync::Mutex<()>>,
     plan: Arc<JobPlan>,
+    estimate: JobEstimate,
+    /// How many sub-shuffles its own gangs have computed under this coordinator.
+    computed: u64,
     /// When it came to this coordinator, and how old it was then.
     arrival: (Instant, Duration),
     backlog: Backlog,
@@ -103,6 +108,8 @@ impl Job {
             is_saved_as_running: record.running_in_term.is_some(),
             save_lock: Arc::default(),
             record,
+            estimate: JobEstimate::of(&plan),
+            computed: 0,
             plan,
             arrival: (now, age),
             backlog: Backlog::default(),
@@ -127,6 +134,28 @@ impl Job {
 
     pub fn plan(&self) -> &Arc<JobPlan> {
         &self.plan
+    }
+
+    pub fn estimate(&self) -> &JobEstimate {
+        &self.estimate
+    }
+
+    /// The core seconds in which its gangs have worked under this coordinator.
+    pub fn busy_core_s(&self) -> f64 {
+        self.clock.busy_core_s()
+    }
+
+    pub fn computed(&self) -> u64 {
+        self.computed
+    }
+
+    pub fn on_computed(&mut self) {
+        self.computed += 1;
+    }
+
+    /// The size as stored of the input that went through the local caches, hit or miss.
+    pub fn stored_input_bytes(&self) -> u64 {
+        self.cache_hits.bytes + self.cache_hits.missed_bytes
     }
 
     /// The time since it was submitted.
@@ -241,6 +270,7 @@ impl Job {
     /// An attempt's hits in the local cache have grown from `before` to `after`.
     pub fn add_cache_hits(&mut self, before: CacheHits, after: CacheHits) {
         self.cache_hits.chunks += after.chunks.saturating_sub(before.chunks);
+        self.cache_hits.missed_bytes += after.missed_bytes.saturating_sub(before.missed_bytes);
         self.cache_hits.bytes += after.bytes.saturating_sub(before.bytes);
     }
 

@@ -1,12 +1,13 @@
 //! Gang scheduling: how many nodes a sub-shuffle gets, and which.
 //!
 //! ```text
-//!   width ───────────► sizing ──────────────────────► placement
-//!   how many nodes     batches, frames and space,     the least loaded nodes that have space
-//!                      on a compute thread
+//!   width ───────────► sizing ──────────────────────► placement ───────────► growth
+//!   how many nodes     batches, frames and space,     the least loaded nodes  nodes that join
+//!                      on a compute thread            that have space         while it runs
 //!                      (sizing_table waits for it)
 //! ```
 
+mod growth;
 mod machine_load;
 mod placement;
 mod sizing;
@@ -14,7 +15,8 @@ mod sizing_table;
 mod width;
 
 pub(super) use self::{
-    placement::{Offer, choose, least_loaded, offers},
+    growth::{refill, spread},
+    placement::{Offer, choose, offers},
     sizing_table::{SizingState, SizingTable},
 };
 pub(crate) use self::{

@@ -9,7 +9,10 @@ use gridshift_runtime::{Capacity, NodeId};
 use gridshift_shuffle::Sizing;
 
 use super::machine_load::MachineLoad;
-use crate::coordinator::{jobs::PendingReason, membership::EligibleNode, scheduler::ClusterState};
+use crate::{
+    JobId,
+    coordinator::{jobs::PendingReason, membership::EligibleNode, scheduler::ClusterState},
+};
 
 /// A node takes another sub-shuffle while its load is below this. Just under 2 lets one finish
 /// while the next reads; a third would only hold space.
@@ -72,14 +75,22 @@ pub(crate) struct Offer {
     /// The demand of all attempts on the node.
     allocated: ResourceDemand,
     /// The load of this job and of those ahead of it in the queue, on the node or on its machine,
-    /// whichever is higher. The other jobs yield to this one.
+    /// whichever is higher. The other jobs yield to this one, or need another resource.
     load_ahead: f64,
+    /// Whether any attempt that makes up that load has input left to read.
+    is_read_ahead: bool,
     last_placement: u64,
 }
 
 impl Offer {
     pub fn has_free_cores(&self) -> bool {
         self.load_ahead < MAX_NODE_LOAD
+    }
+
+    /// Whether the node would otherwise read for a job further back, or not at all. One that shares
+    /// its cores with other nodes is no gain.
+    pub fn is_spare(&self) -> bool {
+        !self.is_read_ahead && self.time_share >= 1.0
     }
 
     /// Whether the node can be added to a running gang of `width` nodes.
@@ -103,9 +114,10 @@ impl Offer {
     }
 }
 
-/// The offers of all eligible nodes to the job at this `position` in the queue.
+/// The offers of all eligible nodes to `job`, which has this `position` in the queue.
 pub(in crate::coordinator::scheduler) fn offers(
     state: &ClusterState,
+    job: JobId,
     position: usize,
 ) -> Vec<Offer> {
     let mut machines: BTreeMap<usize, MachineLoad> = BTreeMap::new();
@@ -113,13 +125,15 @@ pub(in crate::coordinator::scheduler) fn offers(
         let machine_load = machines.entry(machine).or_default();
         machine_load.add_node(core_share);
         let (mut allocated, mut load_ahead) = (ResourceDemand::default(), 0.0);
+        let mut is_read_ahead = false;
         for running in state.attempts.on_node(id) {
             if running.is_copy() {
                 continue;
             }
             let demand = ResourceDemand::of(&running.attempt.sizing, running.gang.len(), capacity);
             allocated += demand;
-            if running.position <= position {
+            if running.position <= position && state.jobs.competes_with(job, running) {
+                is_read_ahead |= running.progress.done < 1.0;
                 load_ahead += demand.load;
                 machine_load.add_member(running.attempt.id, demand.load * core_share);
             }
@@ -133,6 +147,7 @@ pub(in crate::coordinator::scheduler) fn offers(
             time_share: 1.0,
             allocated,
             load_ahead,
+            is_read_ahead,
             last_placement,
         }
     };

@@ -46,11 +46,7 @@ impl GangDemand {
         let sub_shuffle = &task.sub_shuffle;
         let (narrow, wide) = (tuning.narrow_gang_width, tuning.wide_gang_width);
         let (inputs, shards) = (u64::from(sub_shuffle.inputs()), u64::from(sub_shuffle.shards()));
-        let chunk_bytes = sub_shuffle.largest_input_elements() * task.pipeline.element_bytes();
-        let bytes = inputs * (chunk_bytes + FETCH_OVERHEAD_BYTES);
-        let portions = bytes.div_ceil(MIN_MEMBER_INPUT_BYTES);
-        // Each further member takes work from the others, but costs every one of them messages.
-        let max_useful = portions.min(portions.isqrt().max(wide)).min(inputs.max(shards));
+        let (chunk_bytes, bytes) = (chunk_bytes(task), fetched_bytes(task));
         // With fewer than two shards each, some owners would have twice the work of others.
         let efficient = Sizing::max_owners(inputs, chunk_bytes, self.node).min(shards / 2);
         let by_input = bytes.div_ceil(tuning.member_input_bytes);
@@ -60,6 +56,24 @@ impl GangDemand {
         let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
         let share = self.nodes.div_ceil(gangs.min(from_this_wave).min(self.uncommitted).max(1));
         let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
-        width.min(max_useful).clamp(1, MAX_GANG_WIDTH) as u32
+        (width as u32).clamp(1, max_useful_width(task, tuning))
     }
+}
+
+/// The widest gang that `task` can gain from. Each further member takes work from the others, but
+/// costs every one of them messages.
+pub(super) fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
+    let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
+    let parts = task.sub_shuffle.inputs().max(task.sub_shuffle.shards());
+    let width = portions.min(portions.isqrt().max(tuning.wide_gang_width)).min(parts.into());
+    width.clamp(1, MAX_GANG_WIDTH) as u32
+}
+
+fn chunk_bytes(task: &Task) -> u64 {
+    task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes()
+}
+
+/// The input of `task`, with an allowance for each request.
+fn fetched_bytes(task: &Task) -> u64 {
+    u64::from(task.sub_shuffle.inputs()) * (chunk_bytes(task) + FETCH_OVERHEAD_BYTES)
 }

@@ -3,6 +3,7 @@
 mod cached_inputs;
 mod retries;
 mod unequal_nodes;
+mod work;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -380,7 +381,7 @@ async fn idle_nodes_are_woken_and_left_out_when_another_node_of_their_machine_is
     );
 
     scheduler.on_node_lost(now, NodeId(80), Departure::Gone);
-    let offers = super::gang::offers(&scheduler.state, 0);
+    let offers = super::gang::offers(&scheduler.state, JobId(0), 0);
     assert!(offers.len() == 984 && offers.iter().all(|offer| offer.id.0 / 8 != 10));
     let woken = scheduler.take_wakeups();
     assert!((81..88).all(|id| woken.contains(&NodeId(id))));

@@ -1,0 +1,108 @@
+//! Who gets a store that is the limit, in simulated time (journal 083).
+
+use std::time::Duration;
+
+use gridshift_reduce::Reduction;
+use gridshift_sim::{
+    CacheSetup, Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario, SharedStore,
+    Trigger, Workload, run, sweep,
+};
+use rayon::prelude::*;
+
+/// What the archive's store needs for two years.
+const READ_S: f64 = 6.0;
+
+fn years(years: u64) -> Workload {
+    Workload { grid: (12, 18), tile: (3, 3), ..Workload::yearly_p90(years) }
+}
+
+/// A few hours in a bucket that takes 5 s for each.
+fn stalled() -> Workload {
+    let store = SharedStore { id: 1, latency: Duration::from_secs(5), ..SharedStore::ARCHIVE };
+    Workload { hours: 24, store: Some(store), ..Workload::of(Some(Reduction::of("median"))) }
+}
+
+fn checked(scenario: &Scenario) -> RunReport {
+    let report = run(scenario);
+    assert_eq!(report.violation, None);
+    report
+}
+
+fn wait_s(report: &RunReport, workload: usize) -> f64 {
+    let wait = &report.waits(workload)[0];
+    wait.end.as_secs_f64() - wait.start.as_secs_f64()
+}
+
+fn alone_s(scenario: &Scenario, workload: usize) -> f64 {
+    let users = vec![scenario.users[workload]];
+    wait_s(&checked(&Scenario { users, faults: Vec::new(), ..scenario.clone() }), workload)
+}
+
+/// The `short` job, submitted while the `long` one has the store.
+fn beside(long: Workload, short: Workload) -> Scenario {
+    Scenario::of_jobs(0, vec![(3.0, long), (4.5, short)]).cancelling(0, Duration::from_secs(20))
+}
+
+#[test]
+fn two_years_take_hardly_longer_beside_thirty_and_the_store_stays_busy() {
+    let whole = Workload { by: None, ..years(30) };
+    let within = Workload { input_of: Some(0), ..years(2) };
+    let scenarios =
+        [beside(years(30), years(2)), beside(whole, years(2)), beside(years(30), within)];
+    let alone_s = alone_s(&scenarios[0], 1);
+    scenarios.par_iter().enumerate().for_each(|(case, scenario)| {
+        let report = checked(scenario);
+        let (wait_s, busy) = (wait_s(&report, 1), report.busy_share(0, &report.waits(1)[0]));
+        assert!(wait_s <= 1.15 * alone_s, "case {case}: {wait_s} s, and {alone_s} s alone");
+        assert!(busy >= 0.95, "case {case}: the store was {busy} busy");
+    });
+}
+
+#[test]
+fn a_lost_coordinator_costs_the_short_job_little_of_the_store() {
+    let trigger = Trigger { phase: FaultPhase::Reading, skip: 0, delay: Duration::from_secs(1) };
+    let (target, kind) = (FaultTarget::Coordinator, FaultKind::Kill);
+    let faults = vec![Fault { trigger, target, kind, duration: Duration::from_secs(30) }];
+    let report = checked(&Scenario { faults, ..beside(years(30), years(2)) });
+    // The coordinator owns shards of one year, which is read again.
+    assert!(wait_s(&report, 1) <= 1.15 * 1.5 * READ_S, "{} s", wait_s(&report, 1));
+}
+
+#[test]
+fn jobs_that_wait_for_a_slow_bucket_do_not_hold_up_a_job_on_another_store() {
+    let mut jobs = vec![(3.0, stalled()); 12];
+    jobs.push((5.0, years(2)));
+    let scenario = Scenario { nodes: 2, ..Scenario::of_jobs(0, jobs) };
+    let (wait_s, alone_s) = (wait_s(&checked(&scenario), 12), alone_s(&scenario, 12));
+    assert!(wait_s <= 1.15 * alone_s, "{wait_s} s, and {alone_s} s alone");
+}
+
+#[test]
+fn a_job_on_cached_input_and_a_cold_one_do_not_hold_each_other_back() {
+    let cached = Workload { input_of: Some(0), reduce: Some(Reduction::of("median")), ..years(2) };
+    let jobs = vec![(3.0, years(2)), (12.0, years(2)), (12.1, years(2)), (13.0, cached)];
+    let local_cache = Some(CacheSetup { bytes: 16 << 20, decays: false });
+    let report = checked(&Scenario { local_cache, ..Scenario::of_jobs(0, jobs) });
+    let [first_s, cold_s, cached_s] = [0, 1, 3].map(|workload| wait_s(&report, workload));
+    assert!(
+        cached_s <= 0.25 * first_s && cold_s <= 1.15 * first_s,
+        "{first_s} {cold_s} {cached_s}"
+    );
+}
+
+#[test]
+fn a_long_job_gets_the_store_at_times_although_short_ones_keep_it_busy() {
+    let one_month = Workload { hours: 744, ..years(1) };
+    let shorts = (0..80).map(|number| (2.9 + 0.2 * f64::from(number), one_month.clone()));
+    let long = Workload { hours: 3 * 744, by: Some(gridshift_grid::Period::Month), ..years(1) };
+    let jobs = std::iter::once((3.0, long)).chain(shorts).collect();
+    let report = checked(&Scenario { nodes: 4, ..Scenario::of_jobs(0, jobs) });
+    let end = |workload| report.waits(workload)[0].end;
+    assert!(end(0) < end(80), "{:?} {:?}", end(0), end(80));
+}
+
+#[test]
+fn random_scenarios_on_shared_stores_keep_every_promise() {
+    let violations = sweep(0..48, Scenario::draw_on_shared_stores, &[]).violations;
+    assert!(violations.is_empty(), "{violations:#?}");
+}
