@@ -45,7 +45,7 @@ class SlowStore:
         library, self._meter = home / "slow_store.so", home / "slow_store.meter"
         code = Path(__file__).with_name("slow_store.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-o", library, code, "-ldl"], check=True)
-        self._meter.write_bytes(bytes(8))
+        self._meter.write_bytes(bytes(16))
         self.env = {
             "LD_PRELOAD": str(library),
             "SLOW_STORE_FOLDER": str(source / "t2m/c"),
@@ -54,7 +54,7 @@ class SlowStore:
         }
 
     def served_bytes(self) -> int:
-        return int.from_bytes(self._meter.read_bytes(), sys.byteorder)
+        return int.from_bytes(self._meter.read_bytes()[:8], sys.byteorder)
 
 
 def run(home: Path, source: Path, job: str, bytes_per_s: float, victim: int | None) -> Cost:

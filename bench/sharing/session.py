@@ -97,7 +97,7 @@ class Session:
     def status(self) -> dict:
         return gridshift("status", self.cluster)
 
-    def run(self, request: Request) -> Response:
+    def run(self, request: Request, *flags: str) -> Response:
         dest = f"{self.results}/{self.source_name}-{next(self._numbers)}"
         (rows, columns), (tiles, codec) = request.slices(self.archive.grid), request.layout
         tile = self.archive.grid[0] // tiles
@@ -110,6 +110,7 @@ class Session:
             *(f"--isel=lat={rows.start}:{rows.stop}", f"--isel=lon={columns.start}:{columns.stop}"),
             *(f"--chunks=time=year,lat={tile},lon={tile}", f"--by={request.by}"),
             *reduce_flags(request.statistics),
+            *flags,
             timeout_s=REQUEST_TIMEOUT_S,
         )
         return Response(request, dest, began, time.time(), status)
