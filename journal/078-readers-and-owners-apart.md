@@ -14,7 +14,7 @@ Both contexts dereference to `AttemptContext`. A plain field would be the more u
 Only this design was built. Reservations are taken in the same order and sizes as before.
 
 **Smaller circles** each had one item in the wrong file, which moved: `CallKind`, `with_deadline`, `with_type!`, the parsing of attributes' numbers, the making of an accumulator,
-and the simulated bucket's `ObjectStore`.
+the handles of a copy from the result cache, and the simulated bucket's `ObjectStore`.
 
 **What remains.** A module's children still use the types of their parent, and some pairs of types name each other through the crate's root: `Attempt` holds a `Sizing`, whose
 `Batches` are computed from an attempt; `ResultCache` takes a `WorkerContext`, which holds one; a `Reduction` makes an `Accumulator` from arguments that include it.

@@ -15,8 +15,6 @@ use gridshift_storage::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::derive::DeriveMemory;
-
 /// The size of every element of a reduced result.
 pub(crate) const ELEMENT_BYTES: usize = 8;
 
@@ -173,11 +171,6 @@ impl ResultDescription {
             }
         }
         None
-    }
-
-    /// The least memory in which a node can make this result's shards from `sources`.
-    pub fn min_derive_bytes(&self, sources: &[&Self]) -> u64 {
-        DeriveMemory::new(self, sources.iter().copied()).bytes(1, 1)
     }
 
     /// What this result can take from `cached`.

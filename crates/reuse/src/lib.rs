@@ -17,7 +17,8 @@
 //! | `entries` | Writing, loading and checking the cache's entries. |
 //! | `service` | What a node's worker and its peers call. |
 //! | `restore` | The leader's part of a copy: it spreads the shards over its gang. |
-//! | `copier` | One node's part of a copy: some shards, from the cache to staging. |
+//! | `copier` | The handles that every step of a copy needs. |
+//! | `stage` | One node's part of a copy: some shards, from the cache to staging. |
 //! | `derive` | Making shards from results with other regions, tiles, codecs or statistics. |
 
 #![allow(clippy::result_large_err, reason = "an `Outcome` ends an attempt, so errors are rare")]
@@ -28,9 +29,10 @@ mod description;
 mod entries;
 mod restore;
 mod service;
+mod stage;
 
 pub use self::{
-    copier::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
     description::ResultDescription,
     service::CacheService,
+    stage::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
 };

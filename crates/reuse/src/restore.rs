@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    copier::{CopiedShards, CopyShards, ShardCopier},
+    copier::ShardCopier,
     entries::CachedEntries,
+    stage::{CopiedShards, CopyShards},
 };
 
 /// How many batches a node works on at once, so that it is not idle while one of them ends.

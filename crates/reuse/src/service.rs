@@ -8,9 +8,10 @@ use gridshift_storage::{Cache, CacheKey, Manifest, Version};
 use tokio::sync::oneshot;
 
 use crate::{
-    copier::{CopiedShards, CopyShards, ShardCopier},
+    copier::ShardCopier,
     entries,
     restore::CacheRestore,
+    stage::{CopiedShards, CopyShards},
 };
 
 /// The [`ResultCache`] that lies in CLUSTER.

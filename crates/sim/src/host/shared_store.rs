@@ -6,10 +6,7 @@ use gridshift_storage::{BucketTraffic, FetchLimits};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{
-    SharedStore,
-    world::{World, condition::Pid},
-};
+use crate::{SharedStore, world::condition::Pid};
 
 /// The state of every [`SharedStore`] of a run.
 #[derive(Default)]
@@ -30,12 +27,18 @@ impl SharedStores {
     }
 
     /// Gets one chunk. After the store's latency it waits for the link, first come, first served.
-    pub async fn get(&self, world: &World, pid: Pid, store: SharedStore, limits: FetchLimits) {
+    pub async fn get(
+        &self,
+        now: impl Fn() -> Duration,
+        pid: Pid,
+        store: SharedStore,
+        limits: FetchLimits,
+    ) {
         let mut permit = self.traffic(pid, store).admit(limits).await;
-        let sent = world.now();
+        let sent = now();
         let arrival = self.book_link(store, sent + store.latency);
         sleep(arrival.saturating_sub(sent)).await;
-        permit.reply_began(world.now().saturating_sub(sent));
+        permit.reply_began(now().saturating_sub(sent));
     }
 
     /// Books the link for one chunk that is `ready` at that time, and returns when it has been sent.

@@ -163,7 +163,7 @@ impl Source for SimSource {
     ) -> Result<Vec<FetchedChunk>> {
         let Self { data, world, .. } = self;
         if let Some(store) = data.workload.store {
-            let get = |_| world.stores.get(world, self.pid, store, limits.clone());
+            let get = |_| world.stores.get(|| world.now(), self.pid, store, limits.clone());
             stream::iter(0..inputs.len()).for_each_concurrent(MAX_REQUESTS, get).await;
         } else {
             if let Some(turn) = limits.turn {
