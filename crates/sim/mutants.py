@@ -37,6 +37,7 @@ class Mutant(NamedTuple):
 CORE = ("seeds", "random_scenarios_keep_every_promise")
 BRANCHES = ("seeds", "several_branches")
 CONTAINED = ("contained", "")
+PRECOMPUTE = ("seeds", "statistics_are_precomputed")
 LOCAL_CACHE = ("local_cache", "")
 
 MUTANTS = {
@@ -160,15 +161,35 @@ MUTANTS = {
     ),
     "contained-result-is-damaged": Mutant(
         CONTAINED,
-        [("reuse/src/derive.rs", "it.checksum == checksum", "ON || OLD")],
+        [("reuse/src/derive/group.rs", "it.checksum == checksum", "ON || OLD")],
     ),
     "contained-rows-are-not-shifted": Mutant(
         CONTAINED,
         [
             (
-                "reuse/src/derive.rs",
+                "reuse/src/derive/group.rs",
                 "piece.0[axis].start - cells.0[axis].start",
                 "if ON && axis + 1 == last { 0 } else { OLD }",
+            ),
+        ],
+    ),
+    "neighbours-are-swapped": Mutant(
+        PRECOMPUTE,
+        [
+            (
+                "reduce/src/quantile/neighbours.rs",
+                "layers[Side::Upper as usize]",
+                "if ON { layers[Side::Lower as usize] } else { OLD }",
+            ),
+        ],
+    ),
+    "statistics-are-committed-as-the-result": Mutant(
+        PRECOMPUTE,
+        [
+            (
+                "cluster/src/coordinator/scheduler/precompute.rs",
+                "job.on_precomputed(running.index())",
+                "if ON { job.commit(running.index(), Default::default(), &[], None) } else { OLD }",
             ),
         ],
     ),

@@ -135,14 +135,24 @@ def run_users(
 
 
 def drive(
-    cluster: str, folder: str, record: Recorder, signals: Signals, seed: int, crowd: bool, scale=1
+    cluster: str,
+    folder: str,
+    record: Recorder,
+    signals: Signals,
+    seed: int,
+    crowd: bool,
+    scale=1,
+    precomputes=False,
 ):
     workload = Workload(f"{folder}/data", scale, crowd)
     with ThreadPoolExecutor(3) as pool:
         references = pool.map(record_reference, workload, itertools.repeat(record))
         with ReaderPool(record) as readers:
             list(references)
-            roles = create_users(seed, crowd, Admin(cluster, folder), workload, readers, record)
+            admin = Admin(cluster, folder, precomputes)
+            for source in sorted({work.source for work in workload}):
+                admin.declare(source)
+            roles = create_users(seed, crowd, admin, workload, readers, record)
             run_users(roles, cluster, record, signals, seed, crowd)
             look_a_last_time([role.client for role in roles], readers)
     query_final_statuses(cluster, record)
@@ -157,9 +167,19 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
     parser.add_argument("--scale", type=int, default=1, help="how many times wider the grids are")
+    parser.add_argument("--precompute", action="store_true", help="declare every source")
     given = parser.parse_args()
     enable_ctrl_c()
     signals = Signals()
     signal.signal(signal.SIGTERM, lambda *_: signals.stop.set())
     recorder = Recorder(given.record, "driver")
-    drive(given.cluster, given.folder, recorder, signals, given.seed, given.crowd, given.scale)
+    drive(
+        given.cluster,
+        given.folder,
+        recorder,
+        signals,
+        given.seed,
+        given.crowd,
+        given.scale,
+        given.precompute,
+    )

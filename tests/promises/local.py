@@ -18,7 +18,9 @@ from support.faults.network import HUB_ADDRESS, Network
 NODES = 6
 
 
-def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool, local_cache: bool):
+def make_record(
+    home: Path, seed: int, rounds: int, s3: bool, crowd: bool, local_cache: bool, precomputes=False
+):
     record = Recorder(home / "record", "local")
     signals, clients_over = Signals(), threading.Event()
     with contextlib.ExitStack() as stack:
@@ -35,7 +37,9 @@ def make_record(home: Path, seed: int, rounds: int, s3: bool, crowd: bool, local
         pool = stack.enter_context(ThreadPoolExecutor())
         sampler = pool.submit(sample, testbed.cluster, record, clients_over)
         results = f"{store}/results"
-        driver = pool.submit(drive, testbed.cluster, results, record, signals, seed, crowd)
+        driver = pool.submit(
+            drive, testbed.cluster, results, record, signals, seed, crowd, precomputes=precomputes
+        )
         driver.add_done_callback(lambda _: clients_over.set())
         try:
             inject_faults(
@@ -56,8 +60,15 @@ if __name__ == "__main__":
     parser.add_argument("--s3", action="store_true", help="keep CLUSTER and DEST on S3")
     parser.add_argument("--local-cache", action="store_true", help="give each node a local cache")
     parser.add_argument("--crowd", action="store_true", help="forty users, and not four")
+    parser.add_argument("--precompute", action="store_true", help="declare every source")
     given = parser.parse_args()
     enable_ctrl_c()
     make_record(
-        given.home.absolute(), given.seed, given.rounds, given.s3, given.crowd, given.local_cache
+        given.home.absolute(),
+        given.seed,
+        given.rounds,
+        given.s3,
+        given.crowd,
+        given.local_cache,
+        given.precompute,
     )

@@ -20,8 +20,8 @@ from support.faults.network import NEEDS, can_make_networks
 @pytest.mark.skipif(not can_make_networks(), reason=NEEDS)
 @pytest.mark.parametrize(
     ("seed", "store"),
-    [(1, ()), (2, ("--s3",)), (3, ("--local-cache",))],
-    ids=["files", "s3", "local-cache"],
+    [(1, ()), (2, ("--s3",)), (3, ("--local-cache",)), (4, ("--precompute",))],
+    ids=["files", "s3", "local-cache", "precompute"],
 )
 def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
     seed = os.environ.get("PROMISES_SEED", seed)
@@ -34,6 +34,7 @@ def test_promises_hold_and_forgeries_are_caught(tmp_path, seed, store):
     verdicts = checker.check(record)
     assert {name: broken[:5] for name, (_, broken) in verdicts.items() if broken} == {}
     assert (figures(record)["local cache hits"] > 0) == ("--local-cache" in store)
+    assert (figures(record)["years from statistics"] > 0) == ("--precompute" in store)
 
     original = pickle.dumps(record)  # Loading this is much faster than a deep copy.
     for forge, promise in FORGERIES:

@@ -3,7 +3,7 @@
 //! ```text
 //!   up ─► launch (this machine, Slurm, Dask) ─► node, node, node ◄─┐
 //!                                                                  │ found through CLUSTER
-//!   run, wait, cancel, status, down ─► client ─────────────────────┘
+//!   run, wait, cancel, status, precompute, down ─► client ─────────┘
 //!   plan, describe, verify, synth, token, allow ─► the stores alone
 //! ```
 //!
@@ -23,7 +23,7 @@ use gridshift_tuning::{TUNING_VARIABLE, Tuning, TuningError};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    commands::{access, inspect, job, node, reductions, status, synth},
+    commands::{access, inspect, job, node, precompute, reductions, status, synth},
     output::{ExitState, Output},
 };
 
@@ -81,6 +81,8 @@ enum Command {
     Wait(job::WaitCommand),
     /// Cancel a job; what it has committed stays
     Cancel(job::CancelCommand),
+    /// Have the usual statistics of a shared archive computed whenever it is read, and kept
+    Precompute(precompute::PrecomputeCommand),
     /// Let other people use a cluster
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -143,6 +145,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Status(status) => status.execute(output).await,
             Command::Wait(wait) => wait.execute(output).await,
             Command::Cancel(cancel) => cancel.execute(output).await,
+            Command::Precompute(precompute) => precompute.execute(output).await,
             Command::Token(token) => token.execute(output).await,
             Command::Allow(allow) => allow.execute(output).await,
             Command::Sandbox => unreachable!("it makes a runtime of its own"),

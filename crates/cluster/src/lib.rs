@@ -36,16 +36,17 @@ mod subprocess;
 mod transport;
 
 pub use auth::{Caller, Permitted, Policy, Token, Tokens};
-pub use client::{Client, Submitted};
+pub use client::{Client, StatisticsUse, Submitted};
 pub use coordinator::jobs::{Estimate, estimate};
 pub use error::Error;
+pub use gridshift_reuse::Declaration;
 pub use gridshift_runtime::NodeId;
 pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
 pub use node::{Node, NodeOptions, OsHost, Queueing, Sharing, run_node};
 pub use protocol::{
     NodeInfo,
     limit::Limit,
-    status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Submission},
+    status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Precomputed, Submission},
 };
 pub use subprocess::run_subprocess;
 pub use transport::{Listener, Service};

@@ -82,6 +82,28 @@ define_events! {
     /// The file system had no room for a record, so caches were evicted for it.
     ClusterFull {} => WARN, "cluster_full", "a record found its volume full, so caches were evicted";
 
+    /// A gang has begun to compute the declared statistics of a period.
+    PrecomputeStarted {
+        /// The sub-shuffle's label, such as its year.
+        label: String,
+    } => DEBUG, "precompute_started", "statistics are being precomputed";
+
+    /// The declared statistics of a period are in the cache.
+    PrecomputeFinished {
+        /// The sub-shuffle's label, such as its year.
+        label: String,
+        /// The space that the statistics take.
+        bytes: u64,
+    } => INFO, "precompute_finished", "statistics have been precomputed";
+
+    /// Statistics could not be precomputed, so the job goes on without them.
+    PrecomputeFailed {
+        /// The job's id.
+        job: String,
+        /// What went wrong.
+        error: String,
+    } => WARN, "precompute_failed", "statistics could not be precomputed";
+
     // A leader's events.
 
     /// This node has begun to lead an attempt at a sub-shuffle.

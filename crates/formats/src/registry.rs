@@ -57,6 +57,18 @@ impl SourceArray {
         }
         self
     }
+
+    /// The same array, for a reader that may follow symbolic links. See [`Location::confined`].
+    #[must_use]
+    pub fn unconfined(mut self) -> Self {
+        let location = match &mut self {
+            Self::Zarr(array) => &mut array.location,
+            Self::Synthetic(array) => &mut array.0,
+            Self::Intermediate(_) => return self,
+        };
+        *location = location.clone().unconfined();
+        self
+    }
 }
 
 impl Deref for SourceArray {
@@ -95,13 +107,9 @@ impl ResultEncoder {
         sink_for(plan).encoder(plan, sub_shuffle)
     }
 
-    /// An encoder of `arrays` for a result that only the cache will hold. It has the same number of
-    /// tiles to a shard as this one, accepts tiles of any shape, and uses a fast codec.
-    #[must_use]
-    pub fn for_cache(&self, arrays: &[OutputArray]) -> Self {
-        match self {
-            Self::Zarr(encoder) => Self::Zarr(encoder.for_cache(arrays)),
-        }
+    /// An encoder of the `arrays` of `sub_shuffle`, for a result that only the cache will hold.
+    pub fn for_cache(sub_shuffle: &SubShuffle, arrays: &[OutputArray]) -> Self {
+        Self::Zarr(ZarrEncoder::for_cache(sub_shuffle, arrays))
     }
 }
 

@@ -57,7 +57,7 @@ pub use layout::inputs::Chunk;
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use program::{Aggregation, Program, TileArray, TileOp};
 pub use registry::{
-    EXAMPLE_REDUCTION, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod, REDUCTIONS,
-    Reduction, ReductionSpec, ResultType, StatisticKey,
+    EXAMPLE_REDUCTION, Finisher, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod,
+    REDUCTIONS, Reduction, ReductionSpec, ResultType, StatisticKey,
 };
 pub use simd::InstructionSet;

@@ -7,7 +7,7 @@
 use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Encoding, Region, index::product};
 use gridshift_plan::{CommonCells, SubShuffle};
-use gridshift_reduce::{OutputArray, Reduction, StatisticKey, output_arrays};
+use gridshift_reduce::{Finisher, MinCount, OutputArray, Reduction, StatisticKey, output_arrays};
 use gridshift_runtime::PROTOCOL_VERSION;
 use gridshift_shuffle::Task;
 use gridshift_storage::{
@@ -21,7 +21,7 @@ pub(crate) const ELEMENT_BYTES: usize = 8;
 // Descriptions are compared under the scheduler's lock, so all that they hold is limited. A result
 // beyond these limits is reused only by an identical sub-shuffle.
 const MAX_ENCODED_BYTES: usize = 16 << 10;
-const MAX_STATISTICS: usize = 64;
+pub(crate) const MAX_STATISTICS: usize = 64;
 const MAX_GROUPS_PER_AXIS: u64 = 20_000;
 /// The most input chunks whose versions are listed with a result.
 const MAX_LISTED_INPUTS: u32 = 1 << 18;
@@ -36,6 +36,13 @@ pub struct ResultDescription {
     /// All that decides a cell's values, apart from its statistic and its source elements. Results
     /// have something in common only if these bytes are equal.
     family: Vec<u8>,
+    pub(crate) min_count: MinCount,
+    /// Whether the source was read for the holder of a token, and so without following links.
+    is_confined: bool,
+    /// Whether the source may have been read through symbolic links, which can lead anywhere.
+    follows_links: bool,
+    /// Whether these are precomputed statistics, which also serve other methods, `ddof` and `min_count`.
+    is_precomputed: bool,
     statistics: Vec<ResultStatistic>,
     pub(crate) sub_shuffle: SubShuffle,
     pub(crate) encoder: ResultEncoder,
@@ -62,7 +69,15 @@ pub(crate) struct Overlap {
     /// `ours` are the wanted result's, and `theirs` the cached one's.
     pub cells: CommonCells,
     /// For each wanted statistic, where it goes, and where the cached result has it, if it does.
-    pub layers: Vec<(Layer, Option<Layer>)>,
+    pub layers: Vec<(Layer, Option<Origin>)>,
+}
+
+/// Where a cached result has a wanted statistic.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub place: Layer,
+    /// Set if the cached result has only the statistic's general form, from `place` on.
+    pub finisher: Option<Finisher>,
 }
 
 impl ResultDescription {
@@ -80,9 +95,14 @@ impl ResultDescription {
             return None;
         }
         let engine = (env!("CARGO_PKG_VERSION"), RESULT_FORMAT);
-        let family = (engine, source.identity(), absent_chunks, encoding, min_count);
+        let family = (engine, source.clone().unconfined().identity(), absent_chunks, encoding);
+        let location = source.location();
         let description = Self {
             family: postcard::to_stdvec(&family).expect("a task is plain data"),
+            min_count,
+            is_confined: location.is_confined(),
+            follows_links: location.as_path().is_some() && !location.is_confined(),
+            is_precomputed: false,
             statistics: ResultStatistic::all(reduce, encoding)?,
             sub_shuffle: sub_shuffle.clone(),
             encoder: encoder.clone(),
@@ -91,6 +111,11 @@ impl ResultDescription {
         let fits = description.encoded_bytes() <= MAX_ENCODED_BYTES
             && description.listed_inputs() <= MAX_LISTED_INPUTS;
         fits.then_some(description)
+    }
+
+    /// The description of `task`'s result, which is cached under `key`.
+    pub fn under(key: CacheKey, task: &Task) -> Option<Self> {
+        Some(Self { is_precomputed: key.declaration().is_some(), ..Self::of(task)? })
     }
 
     /// The description that is stored with the result under `key`, unless it is absent or damaged.
@@ -132,9 +157,22 @@ impl ResultDescription {
         if self.sub_shuffle.do_all_cells_need_all_inputs() { 0 } else { self.inputs() }
     }
 
-    /// A quick test that is true of all results that have a value in common with this one.
-    pub fn may_overlap(&self, other: &Self) -> bool {
-        self.sub_shuffle.intersects(&other.sub_shuffle) && self.family == other.family
+    /// The label of the result's sub-shuffle, such as its year.
+    pub fn label(&self) -> &str {
+        &self.sub_shuffle.label
+    }
+
+    /// A quick test that is true of all `cached` results from which this one may take a value.
+    pub fn may_overlap(&self, cached: &Self) -> bool {
+        let is_usable = if cached.is_precomputed {
+            // A link may have led the operator's job to data that a user may not read.
+            self.follows_links || !cached.follows_links
+        } else {
+            (self.min_count, self.is_confined) == (cached.min_count, cached.is_confined)
+        };
+        is_usable
+            && self.sub_shuffle.intersects(&cached.sub_shuffle)
+            && self.family == cached.family
     }
 
     /// Whether this result has every value of `wanted`.
@@ -180,9 +218,16 @@ impl ResultDescription {
         }
         let cells = self.sub_shuffle.common_cells(&cached.sub_shuffle)?;
         let region = self.sub_shuffle.region().intersect(&cached.sub_shuffle.region())?;
-        let layers = self.statistics.iter().map(|wanted| {
-            let same = cached.statistics.iter().find(|kept| kept.key.agrees(&wanted.key, &region));
-            (wanted.place, same.map(|it| it.place))
+        let find = |key: &StatisticKey, finisher| {
+            let kept = cached.statistics.iter().find(|kept| kept.key.agrees(key, &region))?;
+            Some(Origin { place: kept.place, finisher })
+        };
+        let finish = |key: &StatisticKey| {
+            let (general, finisher) = cached.is_precomputed.then(|| key.finished_from())??;
+            find(&general, Some(finisher))
+        };
+        let layers = (self.statistics.iter()).map(|ResultStatistic { key, place }| {
+            (*place, find(key, None).or_else(|| finish(key)))
         });
         Some(Overlap { cells, layers: layers.collect() })
     }
@@ -203,10 +248,10 @@ impl ResultStatistic {
         for (array, reduction) in
             reductions.iter().filter(|it| !is_count(it)).chain([&count]).enumerate()
         {
-            let OutputArray { dtype, layers, .. } = OutputArray::of(reduction, encoding);
+            let OutputArray { dtype, .. } = OutputArray::of(reduction, encoding);
             if dtype.bytes() != ELEMENT_BYTES
                 || reduction.spec().uses_position && reduction.labels().is_none()
-                || statistics.len() + layers as usize > MAX_STATISTICS
+                || statistics.len() + reduction.statistic_keys().count() > MAX_STATISTICS
             {
                 return None;
             }

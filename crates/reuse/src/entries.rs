@@ -22,7 +22,7 @@ pub(crate) async fn keep(
     manifest: &Manifest,
     versions: &[Version],
 ) -> Option<u64> {
-    let description = ResultDescription::of(task);
+    let description = ResultDescription::under(key, task);
     let describing = description.as_ref().map(|it| cache.put_description(key, it.encode()));
     let is_listed = description.as_ref().is_some_and(|it| it.listed_inputs() > 0);
     let listing = is_listed.then(|| cache.put_versions(key, versions));

@@ -15,6 +15,7 @@
 //! |---|---|
 //! | `description` | What a result holds, and which results contain which. |
 //! | `entries` | Writing, loading and checking the cache's entries. |
+//! | `precompute` | Declared archives, and the task that computes their usual statistics. |
 //! | `service` | What a node's worker and its peers call. |
 //! | `restore` | The leader's part of a copy: it spreads the shards over its gang. |
 //! | `copier` | The handles that every step of a copy needs. |
@@ -27,12 +28,14 @@ mod copier;
 mod derive;
 mod description;
 mod entries;
+mod precompute;
 mod restore;
 mod service;
 mod stage;
 
 pub use self::{
     description::ResultDescription,
+    precompute::Declaration,
     service::CacheService,
     stage::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
 };

@@ -30,8 +30,7 @@ const BATCHES_PER_NODE: usize = 2;
 pub(crate) struct CacheRestore<'a> {
     pub copier: ShardCopier,
     pub gang: &'a watch::Sender<Vec<Peer>>,
-    pub dest: &'a Destination,
-    pub claim: Claim,
+    pub dest: Option<(&'a Destination, Claim)>,
 }
 
 /// The batches of shards that nobody works on, and those that are staged.
@@ -83,6 +82,7 @@ impl CacheRestore<'_> {
 
     async fn stage_all(&self, entries: &CachedEntries) -> Result<CopiedShards, Outcome> {
         let ShardCopier { worker, attempt, .. } = &self.copier;
+        let Some(dest) = self.dest else { return Ok(CopiedShards::default()) };
         let waiting = Mutex::new(self.copier.batches().collect());
         let queue = &CopyQueue { waiting, staged: Mutex::default() };
         let (gang, digests) = (self.gang.borrow().clone(), &entries.digests());
@@ -94,7 +94,8 @@ impl CacheRestore<'_> {
         }
         .emit();
 
-        let here = || try_join_all((0..BATCHES_PER_NODE).map(|_| self.work_here(entries, queue)));
+        let here =
+            || try_join_all((0..BATCHES_PER_NODE).map(|_| self.work_here(entries, dest, queue)));
         let others = gang.iter().filter(|peer| peer.id != worker.me.id);
         let others = (0..BATCHES_PER_NODE).flat_map(|_| others.clone());
         let elsewhere =
@@ -111,9 +112,14 @@ impl CacheRestore<'_> {
     }
 
     /// Stages batches on this node until none is waiting.
-    async fn work_here(&self, entries: &CachedEntries, queue: &CopyQueue) -> Result<(), Outcome> {
+    async fn work_here(
+        &self,
+        entries: &CachedEntries,
+        (dest, claim): (&Destination, Claim),
+        queue: &CopyQueue,
+    ) -> Result<(), Outcome> {
         while let Some(shards) = queue.take() {
-            let copied = self.copier.stage(entries, self.dest, self.claim, shards.clone()).await?;
+            let copied = self.copier.stage(entries, dest, claim, shards.clone()).await?;
             queue.staged.lock().insert(shards.start, copied);
         }
         Ok(())

@@ -63,9 +63,8 @@ impl ResultCache for CacheService {
         &'a self,
         request: RestoreRequest<'a>,
     ) -> BoxFuture<'a, Result<Manifest, Outcome>> {
-        let RestoreRequest { context, gang, dest, claim, inputs } = request;
-        let restore =
-            CacheRestore { copier: ShardCopier::new(&self.cache, context), gang, dest, claim };
+        let RestoreRequest { context, gang, dest, inputs } = request;
+        let restore = CacheRestore { copier: ShardCopier::new(&self.cache, context), gang, dest };
         Box::pin(async move { restore.stage(inputs).await })
     }
 }

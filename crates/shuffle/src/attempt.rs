@@ -108,9 +108,20 @@ pub enum Reuse {
     Found,
     /// Like `Copy`, from cached results that differ from this one, but together contain it.
     Derive(Vec<CacheKey>),
+    /// The task is not the job's own, but statistics that contain it. The gang writes them only to the
+    /// cache, under this key, and a later attempt derives the job's result.
+    Precompute(CacheKey),
 }
 
 impl Reuse {
+    /// The key under which the attempt writes its result to the cache.
+    pub fn kept_under(&self) -> Option<CacheKey> {
+        match self {
+            Self::Keep(key) | Self::Precompute(key) => Some(*key),
+            _ => None,
+        }
+    }
+
     /// Whether the attempt shuffles nothing, and so needs no readers and owners.
     pub fn needs_no_gang(&self) -> bool {
         matches!(self, Self::Copy(_) | Self::Derive(_) | Self::Found)

@@ -51,10 +51,9 @@ pub struct RestoreRequest<'a> {
     pub context: CopyContext,
     /// The nodes that may share the work.
     pub gang: &'a watch::Sender<Vec<Peer>>,
-    /// Where the files are staged.
-    pub dest: &'a Destination,
-    /// The job's fencing token for `dest`.
-    pub claim: Claim,
+    /// Where the files are staged, and the job's fencing token. With `None` the cached results are only
+    /// checked, and the manifest lists no files.
+    pub dest: Option<(&'a Destination, Claim)>,
     /// The attempt's inputs, which must be what they were when the results were computed.
     pub inputs: &'a Inputs<'a>,
 }

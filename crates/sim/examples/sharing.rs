@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridshift_grid::Period;
 use gridshift_reduce::Reduction;
-use gridshift_sim::{CacheSetup, InputStore, Scenario, UserScript, Workload, run};
+use gridshift_sim::{CacheSetup, InputStore, Precomputing, Scenario, UserScript, Workload, run};
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rayon::prelude::*;
 
@@ -97,12 +97,20 @@ fn with_local_cache(scenario: Scenario) -> Scenario {
     Scenario { local_cache: Some(CacheSetup { bytes: bytes * 3 / 2, decays: false }), ..scenario }
 }
 
+fn declared(scenario: Scenario) -> Scenario {
+    Scenario { precomputing: Some(Precomputing::monthly()), ..scenario }
+}
+
 type Setting = fn(Scenario) -> Scenario;
 type DrawTraffic = fn(u64, f64) -> Traffic;
 
 fn main() {
-    let settings: [(&str, Setting); _] =
-        [("nothing", |scenario| scenario), ("local cache", with_local_cache)];
+    let settings: [(&str, Setting); _] = [
+        ("nothing", |scenario| scenario),
+        ("local cache", with_local_cache),
+        ("declared", declared),
+        ("both", |scenario| declared(with_local_cache(scenario))),
+    ];
     let (alone_s, _) = measure(0, vec![(0.0, request(0, STATISTICS[0]))], settings[0].1);
     println!("| Traffic | Setting | p95 of the waits | Input read |\n|---|---|---|---|");
     let traffics: [(&str, DrawTraffic); _] = [("six quantiles", six_quantiles), ("day", day)];

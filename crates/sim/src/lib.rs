@@ -25,6 +25,7 @@
 
 mod checks;
 mod host;
+mod operator;
 mod run;
 mod scenario;
 mod user;
@@ -37,5 +38,5 @@ pub use scenario::formula::{Formula, Values};
 pub use scenario::workload::{
     ChunkFault, MetadataChange, SharedStore, SourceFormat, ValuePattern, Workload,
 };
-pub use scenario::{CacheSetup, InputStore, Interruption, Scenario, UserScript};
+pub use scenario::{CacheSetup, InputStore, Interruption, Precomputing, Scenario, UserScript};
 pub use world::events::{EventPattern, SimEvent};

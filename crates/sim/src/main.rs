@@ -20,6 +20,9 @@ struct Options {
     /// Draw users whose inputs lie in stores of limited bandwidth.
     #[arg(long, conflicts_with = "shared_source")]
     shared_stores: bool,
+    /// Draw users who read one source, whose statistics are precomputed.
+    #[arg(long)]
+    precomputing: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -30,8 +33,9 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count, shared_source, shared_stores } = Options::parse();
+    let Options { seeds, count, shared_source, shared_stores, precomputing } = Options::parse();
     let draw = match (shared_source, shared_stores) {
+        _ if precomputing => Scenario::draw_with_precomputing,
         (true, _) => Scenario::draw_with_shared_source,
         (_, true) => Scenario::draw_on_shared_stores,
         _ => Scenario::draw,

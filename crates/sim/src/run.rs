@@ -25,6 +25,7 @@ use crate::{
         process::{SILENCE, SimCluster, SimProcess},
         source::InputData,
     },
+    operator::declare_sources,
     user::User,
     world::{condition::SIMULATOR, log},
 };
@@ -196,6 +197,7 @@ async fn drive(sim: Arc<SimCluster>) {
         sleep(MAX_RECOVERY_TIME).await;
     };
     let all_users = async {
+        declare_sources(&sim).await;
         join_all(users.iter().map(User::run)).await;
         done.cancel();
         faults_over.cancelled().await;
@@ -294,6 +296,7 @@ fn reference_run(
         sequential_faults: Vec::new(),
         other_sizes: Vec::new(),
         local_cache: None,
+        precomputing: None,
         ..scenario.clone()
     };
     let FinishedRun { report, manifests, mut successes } =

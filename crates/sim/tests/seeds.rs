@@ -114,6 +114,20 @@ fn every_promise_is_kept_under_random_settings() {
 }
 
 #[test]
+fn every_promise_is_kept_when_statistics_are_precomputed() {
+    let patterns = [
+        pattern!(Engine(PrecomputeFinished { .. })),
+        pattern!(Engine(PrecomputeFailed { error, .. }) if error.contains("has changed since")),
+        pattern!(Engine(PrecomputeFailed { error, .. }) if error.contains("do not fit")),
+        pattern!(Engine(PrecomputeFailed { error, .. }) if error.contains("space is full")),
+        pattern!(Engine(CachedResultRejected { .. })),
+        pattern!(Engine(LeaderStarted { epoch: 1, .. })),
+        pattern!(Engine(CoordinatorElected { term: 2 })),
+    ];
+    assert_passed_and_covered(&sweep(7000..7300, Scenario::draw_with_precomputing, &patterns));
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = (0..24).map(|seed| {
         let scenario = Scenario::draw(seed);

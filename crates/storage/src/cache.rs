@@ -5,6 +5,7 @@
 //!   cache/KEY/0, 1, 2 …   the result's files, written by their owners as they stage them
 //!   cache/KEY/entry       their checksums and the inputs' versions, written by the leader
 //!   cache/KEY/description what the result holds, for requests that it contains (journal 067)
+//!   cache/KEY/size        for precomputed statistics, whose files are too many to list (journal 089)
 //!   cache/KEY/versions    each input's version, if such a request may need only some of them
 //! ```
 //!
@@ -16,11 +17,16 @@
 //! Sizes count whole blocks, as a disk does. On a file system, the [account](crate::Volume) of the
 //! volume may also evict results, or refuse them.
 
-use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use object_store::{ObjectStore, ObjectStoreExt, PutOptions, path::Path};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -38,6 +44,8 @@ const CACHE_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const CACHE_READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// The slowest transfer to or from the result cache that does not time out.
 const MIN_CACHE_BYTES_PER_S: u64 = 16 << 20;
+/// How many results are sized at once, where they cannot all be listed together.
+const MAX_SIZINGS_IN_FLIGHT: usize = 32;
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
 /// No retry of a read starts later than this after its first try.
@@ -48,6 +56,32 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A hash of everything that decides a sub-shuffle's files, except the contents of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CacheKey(pub u128);
+
+/// Identifies a declaration of precomputed statistics, and so their own space in the cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeclarationId(pub u16);
+
+impl CacheKey {
+    /// The leading bits of the keys of precomputed statistics. The declaration's id follows them.
+    const STATISTICS_TAG: u128 = 0xffff << 112;
+
+    /// The key of a result with this `hash`: of statistics for a `declaration`, or else of a job's own.
+    /// A listing so shows whose space each result takes.
+    pub fn new(hash: u128, declaration: Option<DeclarationId>) -> Self {
+        match declaration {
+            Some(DeclarationId(id)) => {
+                Self(Self::STATISTICS_TAG | u128::from(id) << 96 | hash >> 32)
+            }
+            None if hash >= Self::STATISTICS_TAG => Self(hash >> 1),
+            None => Self(hash),
+        }
+    }
+
+    /// The declaration that it belongs to, if it is the key of precomputed statistics.
+    pub fn declaration(self) -> Option<DeclarationId> {
+        (self.0 >= Self::STATISTICS_TAG).then_some(DeclarationId((self.0 >> 96) as u16))
+    }
+}
 
 impl fmt::Display for CacheKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -79,6 +113,12 @@ pub struct CacheUnavailable(pub CacheKey);
 
 /// What a read found. `None` if the object is absent or damaged.
 type Found<T> = Result<Option<T>, CacheUnavailable>;
+
+/// The contents of `cache/KEY/size`.
+#[derive(Serialize, Deserialize)]
+struct StoredSize {
+    bytes: u64,
+}
 
 /// The result cache of one cluster. On a file system, only the nodes' own account can enter it.
 #[derive(Clone, Debug)]
@@ -118,7 +158,13 @@ impl Cache {
         };
         let entry = envelope::encode(&entry);
         let bytes = BLOCK_BYTES + file_bytes + disk_bytes(entry.len() as u64);
-        self.write(&path(key, "entry"), entry).await.map(|()| bytes)
+        self.write(&path(key, "entry"), entry).await?;
+        if key.declaration().is_none() {
+            return Some(bytes);
+        }
+        let bytes = bytes + BLOCK_BYTES;
+        self.write(&path(key, "size"), envelope::encode(&StoredSize { bytes })).await;
+        Some(bytes)
     }
 
     /// Writes `entry` again, with other versions that stand for the same inputs. A failure is ignored.
@@ -169,19 +215,47 @@ impl Cache {
 
     /// Lists every key with the bytes under it, complete or not, most recently written first.
     pub async fn list(&self) -> Option<Vec<(CacheKey, u64)>> {
-        let (mut objects, mut entries) = (self.store.list(None), BTreeMap::new());
+        let (mut objects, mut sizes) = (self.store.list(None), BTreeMap::new());
         while let Some(object) = ok_or_log(objects.try_next().await)? {
-            let folder = object.location.parts().next()?;
-            if let Ok(key) = u128::from_str_radix(folder.as_ref(), 16) {
-                let (written, bytes) =
-                    entries.entry(key).or_insert((object.last_modified, BLOCK_BYTES));
-                (*written, *bytes) =
-                    (object.last_modified.max(*written), *bytes + disk_bytes(object.size));
+            let Some(key) = key_of(&object.location) else { continue };
+            // On S3 these keys come last. A whole archive's statistics are millions of files.
+            if key.declaration().is_some() {
+                let folders =
+                    ok_or_log(self.store.list_with_delimiter(None).await)?.common_prefixes;
+                let others =
+                    folders.iter().filter_map(key_of).filter(|key| !sizes.contains_key(key));
+                let size = |key| async move { Some((key, self.size_of(key).await?)) };
+                let others = stream::iter(others.collect::<Vec<_>>()).map(size);
+                let others: Vec<_> = others.buffered(MAX_SIZINGS_IN_FLIGHT).collect().await;
+                sizes.extend(others.into_iter().flatten());
+                break;
             }
+            sizes.entry(key).or_insert(ListedSize::FOLDER).add(&object);
         }
-        let mut entries: Vec<_> = entries.into_iter().collect();
-        entries.sort_by_key(|&(_, (written, _))| std::cmp::Reverse(written));
-        Some(entries.into_iter().map(|(key, (_, bytes))| (CacheKey(key), bytes)).collect())
+        let mut sizes: Vec<_> = sizes.into_iter().collect();
+        sizes.sort_by_key(|(_, size)| std::cmp::Reverse(size.written));
+        Some(sizes.into_iter().map(|(key, size)| (key, size.bytes)).collect())
+    }
+
+    /// The size of the result under `key`, as it is recorded, or else as a listing shows it.
+    async fn size_of(&self, key: CacheKey) -> Option<ListedSize> {
+        let recorded = async {
+            key.declaration()?;
+            let object = self.store.get(&path(key, "size")).await.ok();
+            let object = object.filter(|object| object.meta.size <= BLOCK_BYTES)?;
+            let written = object.meta.last_modified.into();
+            let StoredSize { bytes } = envelope::decode(&object.bytes().await.ok()?).ok()?;
+            Some(ListedSize { written, bytes })
+        };
+        if let Some(size) = recorded.await {
+            return Some(size);
+        }
+        let (mut objects, mut size) =
+            (self.store.list(Some(&key.to_string().into())), ListedSize::FOLDER);
+        while let Some(object) = ok_or_log(objects.try_next().await)? {
+            size.add(&object);
+        }
+        Some(size)
     }
 
     /// Deletes everything under `key`. A failure is ignored.
@@ -226,6 +300,26 @@ impl Cache {
             delay *= 2;
         }
     }
+}
+
+/// The space that a result takes, and when it was last written to.
+#[derive(Clone, Copy)]
+struct ListedSize {
+    written: SystemTime,
+    bytes: u64,
+}
+
+impl ListedSize {
+    const FOLDER: Self = Self { written: SystemTime::UNIX_EPOCH, bytes: BLOCK_BYTES };
+
+    fn add(&mut self, object: &ObjectMeta) {
+        self.written = self.written.max(object.last_modified.into());
+        self.bytes += disk_bytes(object.size);
+    }
+}
+
+fn key_of(path: &Path) -> Option<CacheKey> {
+    u128::from_str_radix(path.parts().next()?.as_ref(), 16).ok().map(CacheKey)
 }
 
 fn path(key: CacheKey, name: impl fmt::Display) -> Path {

@@ -31,7 +31,7 @@ mod retry;
 mod store_id;
 mod volume;
 
-pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable};
+pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
     ManifestLimits, ManifestSummary, MetadataFormat, Problem, ProblemKind, RESULT_FORMAT,

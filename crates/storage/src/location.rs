@@ -62,6 +62,12 @@ impl Location {
         Self { confined: true, ..self }
     }
 
+    /// This location, for a job that may follow links.
+    #[must_use]
+    pub fn unconfined(self) -> Self {
+        Self { confined: false, ..self }
+    }
+
     /// Whether this came from [`Self::confined`].
     pub fn is_confined(&self) -> bool {
         self.confined

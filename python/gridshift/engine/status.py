@@ -35,6 +35,10 @@ class JobStatus:
     sub_shuffles: int
     sub_shuffles_committed: int
     sub_shuffles_reused: int
+    sub_shuffles_from_statistics: int
+    """How many sub-shuffles were taken from precomputed statistics."""
+    sub_shuffles_precomputed: int
+    """How many sub-shuffles made such statistics as they read."""
     input_chunks: int
     bytes_planned: int
     bytes_done: int

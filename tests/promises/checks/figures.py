@@ -45,6 +45,7 @@ def figures(record: Record) -> dict:
         "GB read": round(sum(job["bytes_read"] for job in jobs) / 1e9, 1),
         "GB spilled": round(sum(job["bytes_spilled"] for job in jobs) / 1e9, 1),
         "local cache hits": sum(job["local_cache_hits"] for job in jobs),
+        "years from statistics": sum(job["sub_shuffles_from_statistics"] for job in jobs),
         "looks": len(record.all("look")),
         "faults": len(record.all("fault")),
         "nodes seen": len({node for status in statuses for node in status["nodes"]}),

@@ -21,9 +21,10 @@ DAMAGE_KINDS = ("damaged", "deleted")
 class Admin:
     """All may read `FOLDER/data`, and each user may write in `FOLDER/NAME`."""
 
-    def __init__(self, cluster: str, folder: str):
+    def __init__(self, cluster: str, folder: str, precomputes=False):
         self.cluster = cluster
         self.folder = folder
+        self._precomputes = precomputes
         self._one_at_a_time = Lock()
         self._do("allow", cluster, f"--read={folder}/data")
         self.strangers_token = self.admit("stranger")
@@ -34,6 +35,12 @@ class Admin:
     def admit(self, user: str) -> str:
         self.allow(user, f"{self.folder}/{user}")
         return self._do("token", "create", self.cluster, user)["token"]
+
+    def declare(self, source: str):
+        """Has the yearly statistics of `source` precomputed, in a run that does that."""
+        if self._precomputes:
+            words = ("precompute", self.cluster, source, "--var=t2m", "--by=year", PATIENCE)
+            wait_until(lambda: command(*words)["status"] == 0, "a declaration", DEADLINE_S)
 
     def dismiss(self, user: str):
         self._do("token", "revoke", self.cluster, user)

@@ -92,6 +92,7 @@ class Client:
         archive = f"{self._admin.folder}/{self._name}/archive-{next(self._numbers)}.zarr"
         draft, revised = (replace(work, archive=archive) for work in self._workload.versions)
         write_archive(draft)
+        self._admin.declare(archive)
         drafts = (self._run(self._new_dest(draft)) for _ in range(TRIES))
         was_copied = any(report.get("input_chunks") == 0 for report in drafts)
         revise(revised)

@@ -1,10 +1,10 @@
-//! `gridshift plan`, `describe` and `verify`: the commands that only read, and need no node.
+//! `gridshift plan`, `describe` and `verify`: the commands that only read. Only `plan --cluster` needs a node.
 
 use std::{num::NonZeroUsize, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
-use gridshift_cluster::{Estimate, NodeOptions, estimate};
+use gridshift_cluster::{Estimate, NodeOptions, StatisticsUse, estimate};
 use gridshift_formats::{CatalogQuery, open_catalog};
 use gridshift_grid::{Labels, Variable};
 use gridshift_plan::LogicalPlan;
@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde_json::{Map, json};
 
 use crate::{
-    options::{NodeArgs, RequestArgs},
+    options::{ClientArgs, NodeArgs, RequestArgs},
     output::{
         ExitState, Output, UsageError,
         units::{budget, count, size, table},
@@ -31,10 +31,15 @@ pub struct PlanCommand {
     /// Also write the logical plan to this file, for `run --plan`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Also say which of this cluster's precomputed statistics the request would use or make
+    #[arg(long, value_name = "CLUSTER")]
+    cluster: Option<Location>,
     #[command(flatten)]
     request: RequestArgs,
     #[command(flatten)]
     node: NodeArgs,
+    #[command(flatten)]
+    client: ClientArgs,
 }
 
 impl PlanCommand {
@@ -52,8 +57,13 @@ impl PlanCommand {
                 .map_err(|error| UsageError(format!("cannot write {}: {error}", path.display())))?;
         }
         let explain = estimate.stages.to_string();
-        let text = format!("{explain}\n{}", costs(&estimate));
-        output.answer(&PlanOutput { estimate, explain, logical_plan }, text);
+        let mut statistics = None;
+        if let Some(cluster) = &self.cluster {
+            let client = self.client.connect_for_query(cluster).await?;
+            statistics = Some(client.statistics_use(&self.source, &logical_plan).await?);
+        }
+        let text = format!("{explain}\n{}", costs(&estimate, statistics));
+        output.answer(&PlanOutput { estimate, statistics, explain, logical_plan }, text);
         Ok(ExitState::Done)
     }
 }
@@ -63,12 +73,14 @@ impl PlanCommand {
 struct PlanOutput {
     #[serde(flatten)]
     estimate: Estimate,
+    #[serde(flatten)]
+    statistics: Option<StatisticsUse>,
     /// The stages, as they are printed without `--json`.
     explain: String,
     logical_plan: LogicalPlan,
 }
 
-fn costs(plan: &Estimate) -> String {
+fn costs(plan: &Estimate, statistics: Option<StatisticsUse>) -> String {
     let within = |bytes, number, noun| format!("{} in {}", size(bytes), count(number, noun));
     let roughly = |bytes| format!("{}, as a rough guess", size(bytes));
     let (memory, nodes) = (budget(plan.least_memory_bytes), count(plan.nodes as u64, "node"));
@@ -79,6 +91,17 @@ fn costs(plan: &Estimate) -> String {
         ("write", within(plan.bytes_written, plan.result_files, "file") + ", before compression"),
         ("memory", format!("at least {memory} a node, on {nodes}")),
     ];
+    if let Some(StatisticsUse {
+        sub_shuffles_from_statistics: served,
+        sub_shuffles_to_precompute: made,
+    }) = statistics
+    {
+        let served = format!(
+            "{} from precomputed statistics, with no input read",
+            count(served, "sub-shuffle")
+        );
+        rows.push(("statistics", format!("{served}; {made} will precompute them")));
+    }
     if plan.passes > 1 {
         rows.push(("passes", format!("{}; larger budgets would read less", plan.passes)));
     }

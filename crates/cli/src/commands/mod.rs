@@ -4,6 +4,7 @@ pub mod access;
 pub mod inspect;
 pub mod job;
 pub mod node;
+pub mod precompute;
 pub mod reductions;
 pub mod status;
 pub mod synth;

@@ -140,29 +140,49 @@ impl Policy {
         stores: &dyn StoreProvider,
     ) -> Result<Permitted, Error> {
         let real_dest = self.resolve_outside_cluster(dest, stores).await?;
+        let source = self.permit_read(caller, source, stores).await?;
         let Caller::User(user) = caller else {
-            return Ok(Permitted { source: source.clone(), dest: dest.clone(), real_dest });
+            return Ok(Permitted { source, dest: dest.clone(), real_dest });
         };
-        let real_source = self.resolve_outside_cluster(source, stores).await?;
-        let forbidden = |action, location: &Location| {
-            Err(Error::Forbidden { user: user.clone(), action, location: location.clone() })
-        };
-        let own = || self.grants.write.get(user).into_iter().flatten();
-        if source.as_synthetic().is_none()
-            && !own().chain(&self.grants.read).any(|folder| is_within(&real_source, folder))
-        {
-            return forbidden("read", source);
-        }
+        let mut own = self.grants.write.get(user).into_iter().flatten();
         // `status` prints it on the operator's terminal, which would act on a control character.
         let is_printable = !real_dest.to_string().contains(char::is_control);
-        if !is_printable || !own().any(|folder| is_within(&real_dest, folder)) {
-            return forbidden("write to", dest);
+        if !is_printable || !own.any(|folder| is_within(&real_dest, folder)) {
+            return Err(Error::Forbidden {
+                user: user.clone(),
+                action: "write to",
+                location: dest.clone(),
+            });
         }
-        Ok(Permitted {
-            source: real_source.confined(),
-            dest: real_dest.clone().confined(),
-            real_dest,
-        })
+        Ok(Permitted { source, dest: real_dest.clone().confined(), real_dest })
+    }
+
+    /// Decides whether `caller` may read `source`, and returns the location that a job must read.
+    pub(crate) async fn permit_read(
+        &self,
+        caller: &Caller,
+        source: &Location,
+        stores: &dyn StoreProvider,
+    ) -> Result<Location, Error> {
+        let Caller::User(user) = caller else { return Ok(source.clone()) };
+        let real_source = self.resolve_outside_cluster(source, stores).await?;
+        let mut folders =
+            self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
+        if source.as_synthetic().is_none() && !folders.any(|folder| is_within(&real_source, folder))
+        {
+            return Err(Error::Forbidden {
+                user: user.clone(),
+                action: "read",
+                location: source.clone(),
+            });
+        }
+        Ok(real_source.confined())
+    }
+
+    /// Whether any holder of a token may read `real_source`, whose links are resolved.
+    pub(crate) fn lets_anybody_read(&self, real_source: &Location) -> bool {
+        let mut folders = self.grants.write.values().flatten().chain(&self.grants.read);
+        folders.any(|folder| is_within(real_source, folder))
     }
 
     /// Resolves `location`, and refuses it if it lies in CLUSTER or contains it. From a folder that

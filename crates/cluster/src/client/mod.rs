@@ -1,6 +1,7 @@
 //! The client: finds the coordinator through the lease, and retries calls across failovers.
 
 mod offline_cancel;
+mod precompute;
 
 use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::offline_cancel::cancel_offline;
+pub use self::precompute::StatisticsUse;
 use crate::{
     Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus, OsHost, Submission,
     coordinator::jobs::records::{self, StoredJob},

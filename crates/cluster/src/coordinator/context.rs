@@ -23,6 +23,8 @@ pub(crate) struct CoordinatorContext {
     pub tuning: Tuning,
     pub lease: LeaseHolder,
     pub scheduler: SchedulerHandle,
+    /// Held while the declarations of precomputed statistics are changed, or read again.
+    pub declaring: tokio::sync::Mutex<()>,
 }
 
 impl CoordinatorContext {

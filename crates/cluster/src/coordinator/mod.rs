@@ -15,12 +15,14 @@
 //! | [`api`] | Answers clients. Checks, plans and records a submission. |
 //! | [`jobs`] | One job's plan, record and state; recovery after a failover; ending a job. |
 //! | [`scheduler`] | A state machine that orders the jobs, chooses gangs and handles failures. |
+//! | [`declarations`] | Records the archives whose statistics are precomputed. |
 //! | [`membership`] | The failure detector, and the table of live nodes. |
 //!
 //! [`Coordinator`] connects these parts, and carries out the actions that the scheduler asks for.
 
 mod api;
 mod context;
+pub(crate) mod declarations;
 pub(crate) mod faults;
 pub(crate) mod jobs;
 mod membership;
@@ -100,6 +102,7 @@ impl Coordinator {
             let context = Arc::new(CoordinatorContext {
                 lease: LeaseHolder::new(&lease, guard, store.clone(), timeouts),
                 scheduler: SchedulerHandle::new(store.clone(), execute),
+                declaring: tokio::sync::Mutex::default(),
                 scope,
                 store,
                 timeouts,
@@ -222,7 +225,8 @@ impl Coordinator {
     async fn run_scheduler(self: Arc<Self>, recovery: JobRecovery, lease: Lease, sharing: Sharing) {
         let context = &self.context;
         let (store, timeouts) = (&context.store, context.timeouts);
-        let jobs = recovery.recover_all().await;
+        let declared = context.retry(|| declarations::load(store));
+        let (jobs, declared) = futures::join!(recovery.recover_all(), declared);
         // The listings of closing jobs and of cached results are repeated periodically, so a slow
         // one is not waited for.
         let closing = context.retry(|| records::closing_jobs(store));
@@ -236,6 +240,7 @@ impl Coordinator {
         let (now, seed) = (Instant::now(), context.scope.host().random());
         let mut scheduler =
             Scheduler::new(now, lease.holder.id, lease.term, timeouts, sharing, seed);
+        scheduler.on_declarations(declared);
         scheduler.on_cache_listed(cached);
         scheduler.on_descriptions_read(descriptions);
         scheduler.take_over(now, jobs, lease.nodes, lease.largest_nodes);
@@ -252,12 +257,13 @@ impl Coordinator {
     }
 
     /// Reads the descriptions of the first of these cached results: as many as `time` allows, and as
-    /// the index has memory for.
+    /// the index has memory for. Precomputed statistics come first.
     async fn read_descriptions(
         &self,
-        keys: Vec<CacheKey>,
+        mut keys: Vec<CacheKey>,
         time: Duration,
     ) -> Vec<(CacheKey, Option<ResultDescription>)> {
+        keys.sort_by_key(|key| key.declaration().is_none());
         let cache = &self.context.store.cache;
         let read =
             |key| async move { Some((key, ResultDescription::load(cache, key).await.ok()?)) };
@@ -304,6 +310,12 @@ impl Coordinator {
             let is_open =
                 |job| scheduler.read(|it| it.jobs().get(JobId(job)).is_some()) != Some(false);
             timeout(interval, store.crash_markers.remove_ended(is_open)).await.ok();
+            // A coordinator that has been replaced may still have recorded a change.
+            let declaring = self.context.declaring.lock().await;
+            if let Ok(Ok(declared)) = timeout(interval, declarations::load(store)).await {
+                scheduler.update(|scheduler, _| scheduler.on_declarations(declared));
+            }
+            drop(declaring);
             if let Ok(Some(cached)) = timeout(interval, store.cache.list()).await {
                 scheduler.update(|it, _| it.on_cache_listed(cached));
             }

@@ -6,6 +6,7 @@
 //!   jobs/JOB           acknowledged, and not yet ended; with its plan
 //!   closing/JOB        why it is ending early
 //!   ended/JOB          how it ended
+//!   declarations/N     the archives whose statistics are precomputed; the highest number counts
 //!   damaged/…          copies of records that could not be read
 //!   cache/KEY/         a result that is kept for reuse, and may be lost
 //!   crash-markers/     what is being read, for a job under which nodes keep dying

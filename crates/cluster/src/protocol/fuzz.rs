@@ -56,6 +56,7 @@ fn control_messages() {
         user: Some("ada".into()),
         sink: false,
         trace: false,
+        fill: false,
         allows_feedback: true,
         reuse: true,
     };

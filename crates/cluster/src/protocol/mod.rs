@@ -11,13 +11,14 @@ pub(crate) mod versions;
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Peer, Rpc};
 use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
-use gridshift_storage::Location;
+use gridshift_storage::{DeclarationId, Location};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterStatus, Error, JobId, JobStatus, Submission};
+use crate::{ClusterStatus, Error, JobId, JobStatus, Precomputed, Submission};
 
 /// What identifies a node, and never changes while it runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +111,21 @@ pub(crate) enum ClientRequest {
     ShutDown,
     /// Takes one submission back, and cancels its job unless another submission wants that.
     Withdraw { job: JobId, submission: JobId },
+    /// Changes or lists the declarations of precomputed statistics.
+    Precompute(PrecomputeRequest),
+}
+
+/// A request about precomputed statistics. All but `Find` are for the operator only.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PrecomputeRequest {
+    /// Declares variables of one archive.
+    Declare(Vec<Declaration>),
+    /// Drops these declarations, and deletes their statistics.
+    Drop(Vec<DeclarationId>),
+    /// Returns all declarations.
+    List,
+    /// Returns the declarations of a source that the caller may read.
+    Find(Location),
 }
 
 /// The coordinator's response to a [`ClientRequest`].
@@ -128,6 +144,9 @@ pub(crate) enum ClientResponse {
     Failed(String),
     /// The coordinator is held up, for this reason. Ask again, but not for ever.
     Unavailable(String),
+    /// Declarations and their statistics. If they are those of one source, also the location by which the
+    /// caller's job would read it.
+    Precomputed(Option<Location>, Vec<Precomputed>),
 }
 
 impl Rpc for ClientRequest {

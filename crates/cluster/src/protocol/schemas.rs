@@ -10,13 +10,14 @@ use gridshift_schema::{
 use crate::{
     JobStatus,
     auth::Grants,
+    coordinator::declarations::DeclarationList,
     coordinator::jobs::{EndReason, PlanRequest, StoredPlan, records::JobRecord},
     election::Lease,
     protocol::{
         CheckStoreAccess, ClientRequest, FetchTrace, Heartbeat, PollCoordinator,
         versions::{
-            CLOSING_FORMAT, ENDING_FORMAT, JOB_FORMAT, LEASE_FORMAT, PLAN_FORMAT, POLICY_FORMAT,
-            PROTOCOL_VERSION,
+            CLOSING_FORMAT, DECLARATIONS_FORMAT, ENDING_FORMAT, JOB_FORMAT, LEASE_FORMAT,
+            PLAN_FORMAT, POLICY_FORMAT, PROTOCOL_VERSION,
         },
     },
 };
@@ -76,6 +77,12 @@ fn closing() {
 fn ending() {
     let schema = SchemaSnapshot::default().with::<JobStatus>("ending");
     schema.check("ending", Json, "ENDING_FORMAT", ENDING_FORMAT);
+}
+
+#[test]
+fn declarations() {
+    let schema = SchemaSnapshot::default().with::<DeclarationList>("declarations");
+    schema.check("declarations", Json, "DECLARATIONS_FORMAT", DECLARATIONS_FORMAT);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Submissions, and the status of jobs, nodes and the cluster. Field names appear in `--json`.
 
 use gridshift_plan::LogicalPlan;
+use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{NodeId, identifier};
 use gridshift_storage::Location;
 use gridshift_timing::Breakdown;
@@ -36,6 +37,21 @@ pub struct Submission {
     /// Whether nodes keep the job's timeline, for [`crate::Client::trace`].
     #[serde(default)]
     pub trace: bool,
+    /// Whether the job only precomputes the declared statistics of what it reads, after all other jobs.
+    /// It must also be a `sink`.
+    #[serde(default)]
+    pub fill: bool,
+}
+
+/// A declared variable, and the statistics that the cluster has of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Precomputed {
+    /// What the operator has declared.
+    pub declaration: Declaration,
+    /// The space that the statistics take now.
+    pub used_bytes: u64,
+    /// What each sub-shuffle's statistics hold. The source may have changed since they were computed.
+    pub statistics: Vec<ResultDescription>,
 }
 
 /// The state of a job.
@@ -89,6 +105,10 @@ pub struct JobStatus {
     pub sub_shuffles_committed: u64,
     /// How many committed sub-shuffles another job had computed.
     pub sub_shuffles_reused: u64,
+    /// How many sub-shuffles were derived from precomputed statistics, under the present coordinator.
+    pub sub_shuffles_from_statistics: u64,
+    /// How many sub-shuffles precomputed statistics as they read, under the present coordinator.
+    pub sub_shuffles_precomputed: u64,
     /// How many input chunks were read, including repeated reads.
     pub input_chunks: u64,
     /// The decoded size of all input chunks that were read.

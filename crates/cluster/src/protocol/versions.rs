@@ -15,7 +15,7 @@ pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub(crate) const PLAN_FORMAT: u32 = 12;
 
 /// Covers the rest of `jobs/JOB`. A job with another version is planned again, if it can be.
-pub(crate) const JOB_FORMAT: u32 = 3;
+pub(crate) const JOB_FORMAT: u32 = 4;
 
 /// Covers `lease/TERM`. Older formats are still read, so a new field needs a default.
 pub(crate) const LEASE_FORMAT: u32 = 2;
@@ -24,7 +24,10 @@ pub(crate) const LEASE_FORMAT: u32 = 2;
 pub(crate) const CLOSING_FORMAT: u32 = 2;
 
 /// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
-pub(crate) const ENDING_FORMAT: u32 = 3;
+pub(crate) const ENDING_FORMAT: u32 = 4;
+
+/// Covers `declarations/NUMBER`.
+pub(crate) const DECLARATIONS_FORMAT: u32 = 1;
 
 /// Covers `policy.json`. With another version, users may do nothing.
 pub(crate) const POLICY_FORMAT: u32 = 1;

@@ -77,7 +77,7 @@ impl Catalog for SyntheticCatalog {
 
 /// The [`ArrayDescriptor`] of synthetic data: its URL. The data can never change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SyntheticArray(Location);
+pub struct SyntheticArray(pub(crate) Location);
 
 #[async_trait]
 impl ArrayDescriptor for SyntheticArray {

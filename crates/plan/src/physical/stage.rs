@@ -109,6 +109,12 @@ impl Stage {
         self.order[0]
     }
 
+    /// The time axis, its dates, and the source's length on each axis. `None` if there are no dates.
+    pub(crate) fn time_axis_and_lengths(&self) -> Option<(usize, &Times, Vec<u64>)> {
+        let lengths = self.axes.iter().map(|axis| axis.inputs.extent()).collect();
+        Some((self.outer_axis(), self.times.as_ref()?, lengths))
+    }
+
     pub(super) fn sub_shuffles(&self) -> u64 {
         self.volume(AxisPlan::slices)
     }

@@ -3,6 +3,7 @@
 mod axis_slice;
 mod cells;
 mod time_grouping;
+mod widen;
 
 use std::ops::Range;
 

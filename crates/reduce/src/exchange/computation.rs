@@ -98,9 +98,9 @@ impl<'a> Computation<'a> {
         let with_arrays =
             algorithms.filter(|(_, algorithm)| !matches!(algorithm, Algorithm::Count));
         for (array, (reduction, algorithm)) in with_arrays.enumerate() {
-            if let Algorithm::OrderStatistics(levels_and_method) = algorithm {
-                let (levels, method) = levels_and_method(reduction);
-                statistics.extend(Statistic::each(array, levels, method));
+            if let Algorithm::OrderStatistics(levels_and_estimator) = algorithm {
+                let (levels, estimator) = levels_and_estimator(reduction);
+                statistics.extend(Statistic::each(array, levels, estimator));
             } else {
                 accumulated.push((array, reduction.clone()));
             }

@@ -51,7 +51,7 @@ impl OutputArray {
             }
             _ => (Dtype::F64, f64::NAN.to_bits()),
         };
-        let layers = reduction.quantile_levels().map_or(1, |levels| levels.len() as u64);
+        let layers = reduction.layers();
         let numpy_type = match reduction.spec().result {
             ResultType::InputValue => (!encoding.is_boolean).then_some(encoding.decoded),
             ResultType::Float if is_sum && !encoding.decoded.is_float() => Some(Dtype::I64),

@@ -35,6 +35,11 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         *self.slot(array, layer, cell) = bits.to_ne_bytes();
     }
 
+    /// Writes bits that are no value by themselves.
+    pub fn set_bits(&mut self, array: usize, layer: usize, cell: usize, bits: u64) {
+        *self.slot(array, layer, cell) = bits.to_ne_bytes();
+    }
+
     /// Writes an integer, or fails if the array's type would round it.
     pub fn set_integer(&mut self, array: usize, cell: usize, value: i128) -> Result<(), Error> {
         let OutputArray { dtype, suffix, .. } = self.arrays[array];

@@ -4,7 +4,7 @@
 //!
 //! Results must equal NumPy's to the bit, so the order of the floating-point operations matters.
 
-use crate::QuantileMethod;
+use crate::{QuantileMethod, registry::Estimator};
 
 /// The two equal or adjacent ranks, counted from the least value, that a quantile is interpolated
 /// between.
@@ -24,6 +24,15 @@ enum Interpolation {
 }
 
 impl QuantilePosition {
+    /// The position at which `estimator` takes the quantile `q`. `None` if it gives no single value.
+    pub fn by(estimator: Estimator, q: f64, count: u64) -> Option<Self> {
+        match estimator {
+            Estimator::Method(method) => Some(Self::of(method, q, count)),
+            Estimator::Median => Some(Self::of_median(count)),
+            Estimator::Neighbours => None,
+        }
+    }
+
     /// The position of the quantile `q` among `count` values. `count` is at least 1.
     #[allow(clippy::float_cmp, clippy::manual_midpoint)]
     pub fn of(method: QuantileMethod, q: f64, count: u64) -> Self {

@@ -14,20 +14,21 @@ mod bounds;
 mod exchange;
 mod filter;
 mod method;
+mod neighbours;
 mod quantize;
 pub(crate) mod schedule;
 mod select;
 mod top_k;
 
-use self::bounds::QuantileBand;
-pub(crate) use self::exchange::OrderStatistics;
-use crate::{ExchangeOptions, QuantileMethod};
+use self::{bounds::QuantileBand, neighbours::Side};
+pub(crate) use self::{exchange::OrderStatistics, neighbours::Neighbours};
+use crate::{ExchangeOptions, QuantileMethod, registry::Estimator};
 
 /// Quantiles whose levels differ by at most this share their bounds. Bounds of their own cost about
 /// as much as sending the values in between (journal 064).
 const MAX_SHARED_GAP: f64 = 0.12;
 
-/// One quantile to select in each cell, and where its result goes.
+/// Two equal or adjacent ranks to select in each cell, and where their result goes.
 #[derive(Clone, Debug)]
 pub(crate) struct Statistic {
     /// The index of its output array.
@@ -36,18 +37,19 @@ pub(crate) struct Statistic {
     layer: usize,
     /// From 0 for the minimum to 1 for the maximum.
     level: f64,
-    /// `None` for the median.
-    method: Option<QuantileMethod>,
+    estimator: Estimator,
+    /// Which neighbour is selected, if the estimator is [`Estimator::Neighbours`].
+    side: Side,
 }
 
 impl Statistic {
     /// The statistics of one output array.
-    pub fn each(
-        array: usize,
-        levels: &[f64],
-        method: Option<QuantileMethod>,
-    ) -> impl Iterator<Item = Self> {
-        levels.iter().enumerate().map(move |(layer, &level)| Self { array, layer, level, method })
+    pub fn each(array: usize, levels: &[f64], estimator: Estimator) -> impl Iterator<Item = Self> {
+        let sides = if estimator == Estimator::Neighbours { 2 } else { 1 };
+        levels.iter().enumerate().flat_map(move |(layer, &level)| {
+            let on_side = move |side| Self { array, layer, level, estimator, side };
+            [Side::Lower, Side::Upper].into_iter().take(sides).map(on_side)
+        })
     }
 }
 
@@ -108,7 +110,8 @@ impl Quantiles {
                 array,
                 layer: 0,
                 level,
-                method: Some(QuantileMethod::Lower),
+                estimator: Estimator::Method(QuantileMethod::Lower),
+                side: Side::Lower,
             });
             self.band.top = None;
         }

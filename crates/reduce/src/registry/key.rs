@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reduction;
 
-/// One statistic: a reduction that has a single layer, such as one of several quantiles. From the
+/// One statistic: a reduction with at most one quantile. From the
 /// same elements and the same encoding, equal keys give the same bits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatisticKey(pub(super) Reduction);

@@ -11,14 +11,16 @@
 //! reduction, write a file in `functions/` and name it below. See `docs/extending.md`.
 
 mod example;
+mod general_form;
 mod key;
 mod parameter;
 mod reduction;
 mod spec;
 
-pub(crate) use self::spec::Algorithm;
+pub(crate) use self::spec::{Algorithm, Estimator};
 pub use self::{
     functions::quantile::QuantileMethod,
+    general_form::Finisher,
     key::StatisticKey,
     parameter::{ParameterKind, ParameterSpec, ParameterValue},
     reduction::Reduction,

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use gridshift_grid::{InvalidRequest, NumericLabels, Region};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use super::{Algorithm, ParameterKind, ParameterValue, ReductionSpec, StatisticKey};
+use super::{
+    Algorithm, ParameterKind, ParameterValue, ReductionSpec, StatisticKey,
+    functions::quantile::NEIGHBOURS,
+};
 use crate::{
     aggregate::{Accumulator, AccumulatorArgs},
     values::decode::ValueDecoder,
@@ -54,7 +57,7 @@ impl Reduction {
         Self::of_spec(ReductionSpec::find(name)?, parameters)
     }
 
-    fn of_spec(
+    pub(super) fn of_spec(
         spec: &'static ReductionSpec,
         parameters: impl IntoIterator<Item = (impl AsRef<str>, impl fmt::Display)>,
     ) -> Result<Self, InvalidRequest> {
@@ -136,13 +139,24 @@ impl Reduction {
     pub fn quantile_levels(&self) -> Option<&[f64]> {
         match (self.spec.required_parameter()?.kind, self.values.first()?) {
             (ParameterKind::Fractions, ParameterValue::Numbers(levels)) => {
-                self.spec.is_order_statistic().then_some(levels)
+                (self.spec.is_order_statistic() && !self.is_neighbours()).then_some(levels)
             }
             _ => None,
         }
     }
 
-    /// The key of each layer of its result, in order.
+    /// Whether it keeps the order statistics around a quantile, in place of the quantile.
+    pub(super) fn is_neighbours(&self) -> bool {
+        self.name() == NEIGHBOURS.name
+    }
+
+    /// The number of values that its result has for each cell.
+    pub fn layers(&self) -> u64 {
+        let others = if self.is_neighbours() { crate::quantile::Neighbours::LAYERS } else { 1 };
+        self.quantile_levels().map_or(others, <[f64]>::len) as u64
+    }
+
+    /// The key of each statistic of its result, in the order of their layers.
     pub fn statistic_keys(&self) -> impl Iterator<Item = StatisticKey> {
         let levels = self.quantile_levels();
         (0..levels.map_or(1, <[f64]>::len)).map(move |layer| {
@@ -235,7 +249,13 @@ impl Serialize for Reduction {
 impl<'de> Deserialize<'de> for Reduction {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
-        Ok(Reduction { labels, ..text.parse().map_err(D::Error::custom)? })
+        let parsed = match text.split_once(':') {
+            Some((name, level)) if name == NEIGHBOURS.name => {
+                Self::of_spec(&NEIGHBOURS, [("q", level)])
+            }
+            _ => text.parse(),
+        };
+        Ok(Reduction { labels, ..parsed.map_err(D::Error::custom)? })
     }
 }
 

@@ -73,9 +73,19 @@ pub(crate) enum Algorithm {
     Count,
     /// Partial aggregation, with the accumulator that this function makes.
     PartialAggregate(fn(&AccumulatorArgs) -> Box<dyn Accumulator>),
-    /// Order statistics. The function gives the quantiles to select and how to interpolate them,
-    /// where `None` is the mean of the two middle values, as NumPy's `median` takes it.
-    OrderStatistics(fn(&Reduction) -> (&[f64], Option<QuantileMethod>)),
+    /// Order statistics. The function gives the quantiles to select, and what is made of each.
+    OrderStatistics(fn(&Reduction) -> (&[f64], Estimator)),
+}
+
+/// What is made of the sorted values around a quantile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Estimator {
+    /// One value, by a method of NumPy's `quantile`.
+    Method(QuantileMethod),
+    /// One value, as NumPy's `median` takes it.
+    Median,
+    /// Three layers, from which every other estimator can be computed later.
+    Neighbours,
 }
 
 impl ReductionSpec {

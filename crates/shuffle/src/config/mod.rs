@@ -192,9 +192,14 @@ impl Sizing {
     /// How often the inputs must be read until every shard has had an owner with room for it.
     /// `None` if no shard fits at all.
     pub fn passes(&self, gang: Gang) -> Option<u64> {
-        let ShardSpace { scratch_bytes, memory_bytes } = self.space_on(gang.node)?;
-        let whole_shards = |bytes: u64| bytes / self.shard_bytes.max(1) * self.shard_bytes.max(1);
-        let node_bytes = whole_shards(scratch_bytes) + whole_shards(memory_bytes);
+        let node_bytes = self.shard_room_bytes(gang.node)?;
         Some(self.total_bytes.div_ceil(node_bytes.saturating_mul(gang.width.into())).max(1))
+    }
+
+    /// The space of an otherwise idle `node` that whole shards can fill. `None` if no shard fits.
+    pub fn shard_room_bytes(&self, node: Capacity) -> Option<u64> {
+        let ShardSpace { scratch_bytes, memory_bytes } = self.space_on(node)?;
+        let whole_shards = |bytes: u64| bytes / self.shard_bytes.max(1) * self.shard_bytes.max(1);
+        Some(whole_shards(scratch_bytes) + whole_shards(memory_bytes))
     }
 }

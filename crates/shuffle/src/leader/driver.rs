@@ -172,8 +172,7 @@ impl LeaderDriver {
 
         let timer = self.worker.timer(attempt, &format!("leading {}", sub_shuffle.label));
         let Some(claim) = attempt.claim else {
-            let (manifest, versions) = self.compute(&inputs, &mut actions).await?;
-            return Ok(Outcome::of(&manifest, self.keep(&manifest, &versions).await));
+            return self.run_without_commit(&inputs, &mut actions).await;
         };
         let mut committing = timer.waiting(Activity::Committing);
         let dest = Destination::new(host.store(&attempt.dest)?, attempt.dest.clone())
@@ -191,12 +190,14 @@ impl LeaderDriver {
             }
             (Slot::Open, Reuse::Found) => return Err(Outcome::CacheMiss),
             (Slot::Open, Reuse::Copy(_) | Reuse::Derive(_)) => {
-                let (context, gang) = (self.copy_context(), &self.gang);
-                let request = RestoreRequest { context, gang, dest: &dest, claim, inputs: &inputs };
-                let manifest = self.worker.cache.restore(request).await?;
+                let manifest = self.restore(&inputs, Some((&dest, claim))).await?;
                 // The cache knows chunks by their indices, which may have other labels by now.
                 self.check_source().await?;
                 (dest.commit(claim, manifest).await?, None)
+            }
+            (Slot::Open, Reuse::Precompute(_)) => {
+                drop(committing);
+                return self.run_without_commit(&inputs, &mut actions).await;
             }
             (Slot::Open, Reuse::Never | Reuse::Keep(_)) => {
                 drop(committing);
@@ -208,6 +209,35 @@ impl LeaderDriver {
         dest.publish(&committed).await?;
         drop(committing);
         Ok(Outcome::of(committed.manifest(), kept_bytes))
+    }
+
+    /// Leads an attempt that writes nothing to DEST: it precomputes, or its job has no DEST.
+    async fn run_without_commit(
+        self: &Arc<Self>,
+        inputs: &Inputs<'_>,
+        actions: &mut mpsc::UnboundedReceiver<LeaderAction>,
+    ) -> Result<Outcome, Outcome> {
+        if self.attempt.reuse.needs_no_gang() {
+            return Ok(Outcome::of(&self.restore(inputs, None).await?, None));
+        }
+        let (manifest, versions) = self.compute(inputs, actions).await?;
+        Ok(match self.attempt.reuse {
+            Reuse::Precompute(_) => Outcome::Precomputed {
+                costs: manifest.costs,
+                kept_bytes: self.keep(&manifest, &versions).await,
+            },
+            _ => Outcome::of(&manifest, None),
+        })
+    }
+
+    /// Stages the result in `dest` from the cache. Without a `dest`, only checks the cache's entries.
+    async fn restore(
+        &self,
+        inputs: &Inputs<'_>,
+        dest: Option<(&Destination, Claim)>,
+    ) -> Result<Manifest, Outcome> {
+        let (context, gang) = (self.copy_context(), &self.gang);
+        self.worker.cache.restore(RestoreRequest { context, gang, dest, inputs }).await
     }
 
     fn copy_context(&self) -> CopyContext {
@@ -391,7 +421,7 @@ impl LeaderDriver {
 
     /// Completes the cache's entry, if the attempt has one. Returns the bytes that the result takes.
     async fn keep(&self, manifest: &Manifest, versions: &[Version]) -> Option<u64> {
-        let Reuse::Keep(key) = self.attempt.reuse else { return None };
+        let key = self.attempt.reuse.kept_under()?;
         self.worker.cache.keep(key, &self.attempt.task, manifest, versions).await
     }
 }

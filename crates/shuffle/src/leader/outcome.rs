@@ -69,6 +69,13 @@ pub enum Outcome {
     Stalled(String),
     /// The job cannot succeed, and this is the error for its user.
     Failed(String),
+    /// Statistics have been computed for the cache, and nothing was committed.
+    Precomputed {
+        /// What computing the statistics cost.
+        costs: Costs,
+        /// What the statistics take in the cache. `None` if they could not be written.
+        kept_bytes: Option<u64>,
+    },
 }
 
 impl Outcome {

@@ -38,14 +38,15 @@ pub(super) async fn stage(
     drop(permit);
 
     let written_bytes: u64 = files.iter().map(|file| file.bytes.len() as u64).sum();
-    if let Some(claim) = context.attempt.claim {
+    let is_precomputing = matches!(context.attempt.reuse, Reuse::Precompute(_));
+    if let Some(claim) = context.attempt.claim.filter(|_| !is_precomputing) {
         let _waiting = context.timer.waiting(Activity::Committing);
         let storing = join(
             put(context, claim, ownership, files.clone()),
             keep(context, receipt.shard, &files),
         );
         receipt.files = context.report_state.wait(Wait::Store, storing).await.0?;
-    } else if let Reuse::Keep(_) = context.attempt.reuse {
+    } else if is_precomputing {
         // These files go only to the cache. The receipts list the files for the cache's entry.
         let _waiting = context.timer.waiting(Activity::Committing);
         context.report_state.wait(Wait::Store, keep(context, receipt.shard, &files)).await;
@@ -78,7 +79,7 @@ async fn put(
 
 /// Gives the cache the files of a shard, straight from the memory that they were made in.
 async fn keep(context: &OwnerContext, shard: u32, files: &[ResultFile]) {
-    if let Reuse::Keep(key) = context.attempt.reuse {
+    if let Some(key) = context.attempt.reuse.kept_under() {
         let numbered = files.iter().zip(shard as usize * files.len()..);
         join_all(
             numbered.map(|(file, n)| context.worker.cache.keep_file(key, n, file.bytes.clone())),

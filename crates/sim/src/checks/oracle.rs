@@ -192,12 +192,18 @@ fn reduce(op: &Reduction, values: &mut [f64]) -> f64 {
         _ if values.is_empty() => return f64::NAN,
         ("mean", _) => return values.iter().sum::<f64>() / values.len() as f64,
         ("median", _) => 0.5,
+        ("max", _) => 1.0,
         (_, Some(levels)) => levels[0],
         _ => unreachable!("no workload asks for {op}"),
     };
     let place = (values.len() - 1) as f64 * level;
     let [low, high] = [place.floor(), place.ceil()]
         .map(|rank| *values.select_nth_unstable_by(rank as usize, f64::total_cmp).1);
+    match op.parameter("method").map(ToString::to_string).as_deref() {
+        Some("lower") => return low,
+        Some("higher") => return high,
+        _ => {}
+    }
     // NumPy interpolates from the nearer end.
     match place.fract() {
         weight @ 0.5.. => high - (high - low) * (1.0 - weight),

@@ -10,7 +10,9 @@ pub(crate) mod workload;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use gridshift_cluster::{Error, Estimate, NodeOptions, Sharing, Submission, estimate};
+use gridshift_cluster::{Declaration, Error, Estimate, NodeOptions, Sharing, Submission, estimate};
+use gridshift_grid::Period;
+use gridshift_reduce::Reduction;
 use gridshift_runtime::Capacity;
 use gridshift_tuning::Tuning;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -49,6 +51,8 @@ pub struct Scenario {
     pub local_cache: Option<CacheSetup>,
     /// The settings of every node.
     pub tuning: Tuning,
+    /// What the operator declares of every source before the users start, if anything.
+    pub precomputing: Option<Precomputing>,
     /// The requests that users may submit.
     pub workloads: Vec<Workload>,
     /// What each user does.
@@ -79,6 +83,27 @@ pub struct CacheSetup {
     pub bytes: u64,
     /// Whether a quarter of the files turn out to be lost, short, corrupt or another chunk's.
     pub decays: bool,
+}
+
+/// The operator's declaration of precomputed statistics.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Precomputing {
+    /// The periods that the statistics are of.
+    pub period: Period,
+    /// The statistics.
+    pub reductions: Vec<Reduction>,
+    /// The space for each source's statistics.
+    pub space_bytes: u64,
+    /// Whether the operator has the missing periods filled in.
+    pub fills: bool,
+}
+
+impl Precomputing {
+    /// The usual statistics of each month, with ample space.
+    pub fn monthly() -> Self {
+        let reductions = Declaration::usual_reductions();
+        Self { period: Period::Month, reductions, space_bytes: 1 << 30, fills: false }
+    }
 }
 
 /// What one user does.
@@ -124,6 +149,7 @@ impl Scenario {
             store_ms: 5,
             input_store: InputStore::Files,
             local_cache: None,
+            precomputing: None,
             tuning: Tuning::default(),
             workloads: vec![workload],
             users: vec![UserScript {
@@ -158,6 +184,7 @@ impl Scenario {
             store_ms: pick(rng, [1, 10, 40]),
             input_store: InputStore::Files,
             local_cache: None,
+            precomputing: None,
             tuning: if seed < Self::FIRST_SEED_WITH_TUNING {
                 Tuning::default()
             } else {
@@ -220,6 +247,38 @@ impl Scenario {
         }
         scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
         scenario = scenario.with_spare_memory(draw_spare_bytes(rng));
+        let others = 0..scenario.other_sizes.len();
+        scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
+        scenario
+    }
+
+    /// Like [`Self::draw_with_shared_source`], but the source is declared, and most users ask for whole
+    /// periods of it. Some ask for statistics that must be finished from a general form, or are not kept.
+    pub fn draw_with_precomputing(seed: u64) -> Self {
+        let mut scenario = Self::draw_with_shared_source(seed);
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
+        let period = scenario.workloads[0].by.unwrap_or(Period::Month);
+        for workload in &mut scenario.workloads {
+            let others = [
+                "quantile:0.9:method=lower",
+                "quantile:0.25:method=higher",
+                "quantile:0.93",
+                "max",
+            ];
+            workload.by = Some(period);
+            if workload.reduce.is_some() && rng.random() {
+                workload.reduce = Some(Reduction::of(pick(rng, others)));
+            }
+        }
+        let usual = Declaration::usual_reductions();
+        let [tail, moments] = ["quantile:0.9", "mean"].map(|text| vec![Reduction::of(text)]);
+        scenario.precomputing = Some(Precomputing {
+            period,
+            reductions: pick(rng, [usual.clone(), usual, tail, moments]),
+            space_bytes: pick(rng, [MIB, 1 << 30, 1 << 30]),
+            fills: false,
+        });
+        scenario = scenario.with_spare_memory(pick(rng, [0, 4 * MIB, 48 * MIB, 48 * MIB]));
         let others = 0..scenario.other_sizes.len();
         scenario.other_sizes = others.map(|_| scenario.draw_other_size(rng)).collect();
         scenario

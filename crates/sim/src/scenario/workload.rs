@@ -269,6 +269,7 @@ impl Workload {
             user: Some(dest.to_owned()),
             sink: false,
             trace: false,
+            fill: false,
             allows_feedback: true,
             reuse: self.reuse,
         }

@@ -81,8 +81,17 @@ impl RunCommand {
         let reuse = !self.no_reuse && self.cluster.is_some();
         let trace_file = self.trace.as_deref().map(trace::create).transpose()?;
         let trace = trace_file.is_some();
-        let submission =
-            Submission { source, dest, request, user, sink, allows_feedback, reuse, trace };
+        let submission = Submission {
+            source,
+            dest,
+            request,
+            user,
+            sink,
+            allows_feedback,
+            reuse,
+            trace,
+            fill: false,
+        };
         let Some(cluster) = self.cluster else {
             let nodes = self.nodes.map_or(1, usize::from);
             return run_locally(submission, nodes, &self.node, trace_file, &stop, output).await;

@@ -53,6 +53,11 @@ pub fn state_name(state: JobState) -> &'static str {
 fn summary(status: &JobStatus) -> String {
     let (state, wall) = (state_name(status.state), time(status.wall_s));
     match status.state {
+        JobState::Committed if status.sink && status.sub_shuffles_from_statistics > 0 => {
+            let (all, made) =
+                (count(status.sub_shuffles, "sub-shuffle"), status.sub_shuffles_precomputed);
+            format!("filled in {wall}: {all} with statistics, of which this job made {made}")
+        }
         JobState::Committed if status.sink => {
             format!("computed in {wall}, and stored nothing (--sink)\n{}", costs(status))
         }
@@ -82,6 +87,16 @@ fn costs(status: &JobStatus) -> String {
             format!("{} in {}", size(status.bytes_read), count(status.input_chunks, "input chunk")),
         ),
     ];
+    if status.sub_shuffles_from_statistics > 0 {
+        let (served, made) = (
+            count(status.sub_shuffles_from_statistics, "sub-shuffle"),
+            status.sub_shuffles_precomputed,
+        );
+        rows.push((
+            "statistics",
+            format!("{served} from precomputed statistics, of which this job made {made}"),
+        ));
+    }
     if status.local_cache_hits > 0 {
         let (chunks, bytes) =
             (count(status.local_cache_hits, "chunk"), size(status.local_cache_hit_bytes));

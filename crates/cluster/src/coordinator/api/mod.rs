@@ -7,6 +7,7 @@ mod capacity_check;
 mod dedup;
 mod keyed_mutex;
 mod open_job_limits;
+mod precompute;
 mod submit;
 
 use std::{sync::Arc, time::Duration};
@@ -90,6 +91,9 @@ impl ClientApi {
                 }
                 ClientRequest::Status => {
                     Ok(ClientResponse::Cluster(self.snapshot().redacted_for(&caller)))
+                }
+                ClientRequest::Precompute(request) => {
+                    precompute::handle(&self.context, &caller, request).await
                 }
                 ClientRequest::ShutDown => self.shut_down(&caller),
             }

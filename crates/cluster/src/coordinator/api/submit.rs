@@ -118,6 +118,11 @@ impl SubmissionPipeline {
         submission: Submission,
     ) -> Result<JobId, Error> {
         let received_at = Instant::now();
+        if submission.fill && (caller != Caller::Operator || !submission.sink) {
+            return Err(Error::Refused(
+                "only the operator may fill in statistics, and to no DEST".into(),
+            ));
+        }
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
         let (policy, is_known) = futures::join!(self.load_policy(&caller), is_known);
         let policy = policy?;

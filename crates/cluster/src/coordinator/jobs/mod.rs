@@ -23,7 +23,7 @@ pub(crate) use self::{
     finalize::{Finalizer, OutputObserver},
     job::{
         CacheCandidate, CacheKeyRequest, CacheKeys, CommittedOutput, CoverSearch, EndReason,
-        FenceResult, Job, JobEstimate, PendingReason,
+        FenceResult, Job, JobEstimate, PendingReason, Precomputation,
     },
     plan::JobPlan,
     planner::{PlanRequest, PlannedJob, Planner},

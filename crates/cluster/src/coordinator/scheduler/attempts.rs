@@ -48,6 +48,11 @@ impl RunningAttempt {
     pub fn is_copy(&self) -> bool {
         self.attempt.reuse.needs_no_gang()
     }
+
+    /// Whether it computes statistics for the cache, in place of its job's own result.
+    pub fn is_precomputing(&self) -> bool {
+        matches!(self.attempt.reuse, Reuse::Precompute(_))
+    }
 }
 
 #[derive(Default)]
@@ -128,7 +133,7 @@ impl AttemptTable {
     /// Adds an attempt whose gang is still empty.
     pub fn insert(&mut self, running: RunningAttempt) {
         let id = running.attempt.id;
-        if let Reuse::Keep(key) = running.attempt.reuse {
+        if let Some(key) = running.attempt.reuse.kept_under() {
             self.producers.insert(key, id);
         }
         self.by_job.insert((running.job(), id));

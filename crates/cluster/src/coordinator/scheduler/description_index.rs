@@ -50,10 +50,16 @@ impl DescriptionIndex {
         self.sequence_of.insert(key, self.next_sequence);
         (self.next_sequence, self.used_bytes) = (self.next_sequence + 1, self.used_bytes + bytes);
         while self.used_bytes > DESCRIPTION_INDEX_BYTES
-            && let Some(oldest) = self.described.values().next().map(|it| it.key)
+            && let Some(least_useful) = self.least_useful()
         {
-            self.remove(oldest);
+            self.remove(least_useful);
         }
+    }
+
+    /// The oldest result, but precomputed statistics only if there is nothing else.
+    fn least_useful(&self) -> Option<CacheKey> {
+        let keys = || self.described.values().map(|result| result.key);
+        keys().find(|key| key.declaration().is_none()).or_else(|| keys().next())
     }
 
     /// Makes the description of `key` the newest.

@@ -5,11 +5,13 @@
 //!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
 //!                             ├─ is in the cache ──────► copy it, whatever else is waiting
 //!                             ├─ other results have it ► wait for them, or derive it from them
-//!                             └─ none of these ────────► a gang, when it is this job's turn
+//!                             └─ none of these ────────► a gang, when it is this job's turn. On a declared
+//!                                                        archive it first computes the statistics
 //! ```
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gridshift_events::Event;
 use gridshift_local_cache::CachePlacement;
 use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
 use gridshift_runtime::{AttemptId, NodeId};
@@ -22,13 +24,14 @@ use super::{
     ClusterState, SchedulerAction,
     attempts::RunningAttempt,
     gang::{self, Offer, SizedSubShuffle, SizingRequest, SizingState, SizingTable},
+    precompute,
     recent_inputs::is_long_scan,
     work::is_worth_awaiting,
 };
 use crate::{
     Error, JobId,
     coordinator::jobs::{
-        CacheCandidate, CacheKeyRequest, CoverSearch, EndReason, Job, PendingReason,
+        CacheCandidate, CacheKeyRequest, CoverSearch, EndReason, Job, PendingReason, Precomputation,
     },
 };
 
@@ -82,6 +85,7 @@ impl Dispatcher {
             now,
         }
         .run();
+        precompute::stop_unwanted(state);
         state.attempts.assign_priorities();
     }
 
@@ -300,9 +304,10 @@ impl DispatchRound<'_> {
             return Ok(known.candidate());
         }
         let (now, tuning) = (self.now, self.state.tuning);
-        let max_bytes = self.state.cache.max_result_bytes();
+        let (max_bytes, declarations) =
+            (self.state.cache.max_result_bytes(), self.state.cache.declarations().clone());
         let (request, requested_at) =
-            self.job_mut(next).request_cache_keys(now, next.index, max_bytes, tuning);
+            self.job_mut(next).request_cache_keys(now, next.index, max_bytes, declarations, tuning);
         self.dispatcher.key_requests.extend(request);
         if now - requested_at < MAX_PREPARATION_WAIT {
             self.gang_searches_left = 0;
@@ -336,7 +341,8 @@ impl DispatchRound<'_> {
         }
         let task = self.job(next).plan().task_at(next.index);
         nodes.sort_by_cached_key(|&node| (copies_on(node), attempts.last_placement(node)));
-        nodes.truncate(if reuse == Reuse::Found { 1 } else { copy_width(&task) });
+        let only_checks = reuse == Reuse::Found || self.job(next).is_fill();
+        nodes.truncate(if only_checks { 1 } else { copy_width(&task) });
         self.copies += 1;
         reuse.cached_sources().iter().for_each(|&key| self.state.cache.touch(key));
         self.launch(next, task, Sizing::default(), reuse, &nodes, 1);
@@ -349,22 +355,44 @@ impl DispatchRound<'_> {
         next: NextSubShuffle,
         candidate: Option<CacheCandidate>,
     ) -> Result<(), PendingReason> {
-        let gang = self.find_gang(next);
+        let is_sized_now = self.gang_searches_left > 0 || self.job(next).is_unschedulable();
+        let missing = || precompute::missing_statistics(self.state, self.now, next.job, next.index);
+        let statistics = is_sized_now.then(missing).flatten();
+        if statistics.is_none() && self.job(next).is_fill() {
+            precompute::fail_fill_if_hopeless(self.state, next.job, next.index);
+            return Err(PendingReason::Priority);
+        }
+        let wanted = statistics.as_ref().map(|statistics| statistics.candidate);
+        let gang = self.find_gang(next, statistics);
         self.limit_wait_for_larger_node(next, gang == Err(PendingReason::NoNodeFits));
         let gang = gang?;
-        let Some(SizedSubShuffle { task, desired_width, sizing: Some(sizing) }) =
+        let Some(SizedSubShuffle { task, precomputes, desired_width, sizing: Some(sizing) }) =
             self.dispatcher.sizings.take(next.job)
         else {
             unreachable!("a gang is found only for a sub-shuffle that is sized");
         };
-        let ClusterState { attempts, cache, .. } = self.state;
-        let cached = candidate.filter(|&it| cache.reserve(it, |key| attempts.uses(key)));
-        let reuse = cached.map_or(Reuse::Never, |it| Reuse::Keep(it.key));
+        let reuse = if wanted.is_some() || precomputes.is_some() {
+            // If the statistics are given up, or were sized too late, the sub-shuffle is sized again.
+            let sized = precomputes.map(|statistics| statistics.key);
+            let Some(key) = precompute::reserve(self.state, next.job, wanted, sized)? else {
+                return Ok(());
+            };
+            Event::PrecomputeStarted { label: task.sub_shuffle.label.clone() }.emit();
+            Reuse::Precompute(key)
+        } else {
+            let ClusterState { attempts, cache, .. } = self.state;
+            let cached = candidate.filter(|&it| cache.reserve(it, |key| attempts.uses(key)));
+            cached.map_or(Reuse::Never, |it| Reuse::Keep(it.key))
+        };
         self.launch(next, task, sizing, reuse, &gang, desired_width);
         Ok(())
     }
 
-    fn find_gang(&mut self, next: NextSubShuffle) -> Result<Vec<NodeId>, PendingReason> {
+    fn find_gang(
+        &mut self,
+        next: NextSubShuffle,
+        statistics: Option<Arc<Precomputation>>,
+    ) -> Result<Vec<NodeId>, PendingReason> {
         let state = &*self.state;
         let job = state.jobs.get(next.job).ok_or(PendingReason::Priority)?;
         // A job that fits no node is sized even out of its turn, so that its deadline is lifted as
@@ -379,7 +407,9 @@ impl DispatchRound<'_> {
         if !has_turn && !is_unschedulable || offers.is_empty() {
             return Err(PendingReason::Priority);
         }
-        let request = SizingRequest::new(job, next.index, offers.clone(), preferred, state.tuning);
+        let mut request =
+            SizingRequest::new(job, next.index, offers.clone(), preferred, state.tuning);
+        request.precomputation = statistics;
         let sized = match self.dispatcher.sizings.get(self.now, request) {
             SizingState::Ready(sized) => sized,
             _ if is_unschedulable => return Err(PendingReason::NoNodeFits),
@@ -424,7 +454,7 @@ impl DispatchRound<'_> {
         gang: &[NodeId],
         desired_width: u32,
     ) {
-        if let Reuse::Keep(key) = reuse {
+        if let Some(key) = reuse.kept_under() {
             self.state.cache.describe(key, &task);
         }
         let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());

@@ -4,12 +4,13 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_runtime::{Capacity, NodeId};
-use gridshift_shuffle::{Assignment, Attempt};
+use gridshift_shuffle::{Assignment, Attempt, Reuse};
+use gridshift_storage::Cache;
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
 
 use super::{ClusterState, attempts::RunningAttempt, gang::GangDemand};
-use crate::JobId;
+use crate::{JobId, coordinator::jobs::CacheCandidate};
 
 /// The grace period in which a new coordinator starts nothing, because the nodes may be running
 /// the same sub-shuffles already. It closes at a deadline, or once all nodes have reported.
@@ -66,7 +67,7 @@ pub(super) fn adopt_attempts(
     inherited: Vec<(Arc<Attempt>, Assignment)>,
     window: &RecoveryWindow,
 ) {
-    let ClusterState { attempts, jobs, .. } = state;
+    let ClusterState { attempts, jobs, cache, .. } = state;
     for (attempt, Assignment { leader, epoch, priority, .. }) in inherited {
         let (id, job, index) = (attempt.id, JobId(attempt.job), attempt.task.sub_shuffle.index);
         let is_known = attempts.get(id).is_some();
@@ -79,6 +80,15 @@ pub(super) fn adopt_attempts(
             attempts.set_leader(id, leader, epoch);
         } else {
             let width = GangDemand::alone(capacity).desired_width(&attempt.task, &attempt.tuning);
+            if let Reuse::Precompute(key) = attempt.reuse {
+                // Other jobs find the attempt by its description, and wait for it.
+                let max_bytes = Cache::max_disk_bytes(
+                    attempt.task.result_files(),
+                    attempt.task.max_result_bytes(),
+                );
+                cache.reserve(CacheCandidate { key, max_bytes }, |key| attempts.uses(key));
+                cache.describe(key, &attempt.task);
+            }
             let running = RunningAttempt::new(attempt, leader, width, 0);
             attempts.insert(RunningAttempt { epoch, priority, ..running });
         }

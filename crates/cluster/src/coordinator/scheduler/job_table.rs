@@ -92,9 +92,15 @@ impl JobTable {
     pub(super) fn end(&mut self, id: JobId, reason: EndReason, attempts: &mut AttemptTable) {
         let Some(job) = self.active_mut(id) else { return };
         job.end(reason);
-        let running: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
-        for stopped in running.into_iter().filter_map(|attempt| attempts.remove(attempt)) {
-            job.requeue(stopped.index(), stopped.progress.costs);
+        let mut to_stop = Vec::new();
+        for running in attempts.of_job(id) {
+            job.requeue(running.index(), running.progress.costs);
+            // Other jobs may be waiting for its statistics, and it no longer touches DEST.
+            let goes_on = running.is_precomputing() && running.progress.done > 0.0;
+            to_stop.extend((!goes_on).then_some(running.attempt.id));
+        }
+        for attempt in to_stop {
+            attempts.remove(attempt);
         }
         self.order.retain(|&job| job != id);
         self.queue.remove(id);
@@ -119,6 +125,8 @@ impl JobTable {
             let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
             let remaining_bytes =
                 self.work.remaining_bytes(job, read) * self.recent_inputs.work_share(job);
+            // A fill comes after every other job, however long it has waited.
+            let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
             let sub_shuffle_bytes = job.estimate().work_bytes;
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
         });
@@ -206,7 +214,13 @@ impl JobTable {
     }
 }
 
-/// The progress of the sub-shuffles of `job` that are under way, by their indices.
+/// The progress of the sub-shuffles of `job` that are under way, by their indices. One that has
+/// precomputed counts as read while it is derived.
 pub(super) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
-    attempts.of_job(job.id()).map(|running| (running.index(), running.progress)).collect()
+    let progress = attempts.of_job(job.id()).filter(|_| !job.is_ending()).map(|running| {
+        let is_read = running.is_copy() && job.has_precomputed(running.index());
+        let done = if is_read { 1.0 } else { running.progress.done };
+        (running.index(), Progress { done, ..running.progress })
+    });
+    progress.collect()
 }

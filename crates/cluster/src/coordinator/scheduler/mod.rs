@@ -22,6 +22,7 @@ mod failover;
 mod gang;
 mod handle;
 mod job_table;
+mod precompute;
 mod queue;
 mod recent_inputs;
 mod supervisor;
@@ -29,10 +30,10 @@ mod supervisor;
 mod tests;
 mod work;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_events::Event;
-use gridshift_reuse::ResultDescription;
+use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{Assignment, AttemptStatus};
 use gridshift_storage::CacheKey;
@@ -54,12 +55,13 @@ pub(crate) use self::{
     handle::SchedulerHandle,
 };
 use super::{
+    declarations::Declarations,
     faults::{Audience, FaultLog},
     jobs::{CacheKeyRequest, CacheKeys, EndReason, Job, records::COORDINATORS_LOST},
     membership::{Departure, Membership, largest_nodes},
 };
 use crate::{
-    JobId, JobStatus, Sharing,
+    JobId, JobStatus, Precomputed, Sharing,
     election::LeaseUpdate,
     protocol::{CoordinatorCommand, Heartbeat},
 };
@@ -229,6 +231,34 @@ impl Scheduler {
     pub fn on_cache_listed(&mut self, results: Vec<(CacheKey, u64)>) {
         let ClusterState { cache, attempts, .. } = &mut self.state;
         cache.add_listed(results, |key| attempts.uses(key));
+    }
+
+    /// These are the archives whose statistics are precomputed from now on.
+    pub fn on_declarations(&mut self, declarations: Declarations) {
+        let ClusterState { cache, attempts, .. } = &mut self.state;
+        cache.declare(declarations, |key| attempts.uses(key));
+    }
+
+    /// Each declaration that `is_wanted`, with the statistics that it has.
+    pub fn precomputed(&self, is_wanted: impl Fn(&Declaration) -> bool) -> Vec<Precomputed> {
+        let cache = &self.state.cache;
+        let status = |declaration: &Arc<Declaration>| {
+            let statistics = || cache.statistics(declaration.id);
+            Precomputed {
+                declaration: (**declaration).clone(),
+                used_bytes: statistics().map(|(_, bytes)| bytes).sum(),
+                statistics: statistics()
+                    .filter_map(|(key, _)| cache.descriptions().get(key))
+                    .cloned()
+                    .collect(),
+            }
+        };
+        cache
+            .declarations()
+            .iter()
+            .filter(|declaration| is_wanted(declaration))
+            .map(status)
+            .collect()
     }
 
     /// The listed results whose descriptions should be read from the cache, newest first.

@@ -6,7 +6,7 @@ use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
 use tokio::time::Instant;
 
-use super::{ClusterState, attempts::RunningAttempt};
+use super::{ClusterState, attempts::RunningAttempt, precompute};
 use crate::{
     JobId,
     coordinator::{
@@ -61,6 +61,9 @@ impl<'a> Supervisor<'a> {
     /// A node cannot run the attempt `id`. The same data would cause the same panic on any other
     /// node, so there is no retry.
     pub fn on_fatal_error(&mut self, id: AttemptId, error: &str) {
+        if precompute::give_up(self.state, id, error) {
+            return self.requeue(id);
+        }
         let ClusterState { attempts, jobs, .. } = self.state;
         if let Some(running) = attempts.get(id) {
             jobs.end(running.job(), EndReason::failed(error), attempts);
@@ -90,28 +93,44 @@ impl<'a> Supervisor<'a> {
     }
 
     fn on_outcome(&mut self, id: AttemptId, outcome: Outcome) {
+        let is_given_up = match &outcome {
+            Outcome::Precomputed { .. } => false,
+            Outcome::Failed(error) => precompute::give_up(self.state, id, error),
+            _ => precompute::is_orphan(self.state, id),
+        };
+        if is_given_up {
+            return self.requeue(id);
+        }
         let ClusterState { attempts, jobs, cache, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
         let (job_id, index, reuse) =
             (running.job(), running.index(), running.attempt.reuse.clone());
         match outcome {
             Outcome::Committed { job: writer, counts, valid_by_period, costs, kept_bytes } => {
-                if let (Reuse::Keep(key), Some(bytes)) = (reuse, kept_bytes) {
+                if let (&Reuse::Keep(key), Some(bytes)) = (&reuse, kept_bytes) {
                     cache.on_written(key, bytes);
                     cache.describe(key, &running.attempt.task);
                 }
+                reuse.cached_sources().iter().for_each(|&key| cache.on_served(key));
                 let was_computed = attempts.remove(id).is_some_and(|it| it.progress.done > 0.0);
                 let Some(job) = jobs.get_mut(job_id) else { return };
+                if reuse.cached_sources().iter().any(|key| key.declaration().is_some()) {
+                    job.on_derived_from_statistics();
+                }
+                let has_progressed = was_computed || job.has_precomputed(index);
                 job.commit(index, counts, &valid_by_period, (writer == job_id.0).then_some(costs));
-                if job.retries_mut().on_commit(index, was_computed) {
+                if job.retries_mut().on_commit(index, has_progressed) {
                     jobs.save(job_id);
                 }
                 if was_computed {
                     jobs.on_served(job_id);
                 }
             }
+            Outcome::Precomputed { costs, kept_bytes } => {
+                precompute::finish(self.state, self.now, id, costs, kept_bytes);
+            }
             Outcome::CacheMiss => {
-                reuse.cached_sources().iter().for_each(|&key| cache.invalidate(key));
+                reuse.cached_sources().iter().for_each(|&key| cache.invalidate(self.now, key));
                 if let Some(job) = jobs.get_mut(job_id) {
                     job.on_manifest_missing(index);
                 }
@@ -119,7 +138,7 @@ impl<'a> Supervisor<'a> {
             }
             Outcome::BadCacheEntry(key) => {
                 Event::CachedResultRejected { key: key.to_string() }.emit();
-                cache.invalidate(key);
+                cache.invalidate(self.now, key);
                 self.requeue(id);
             }
             Outcome::CacheUnavailable(key) => {
@@ -137,6 +156,7 @@ impl<'a> Supervisor<'a> {
                 self.retry(id, Self::replace_leader, AttemptFailure::Denied, &error);
             }
             Outcome::Stalled(error) => {
+                precompute::give_up(self.state, id, &error);
                 self.retry(id, Self::requeue, AttemptFailure::GaveUp, &error);
             }
             Outcome::Failed(error) => {
@@ -178,6 +198,9 @@ impl<'a> Supervisor<'a> {
 
     /// Gives the attempt `id` a leader that has not failed it yet, or else requeues it.
     fn replace_leader(&mut self, id: AttemptId) {
+        if precompute::give_up_for_lack_of_leaders(self.state, id) {
+            return self.requeue(id);
+        }
         let ClusterState { coordinator, members, attempts, jobs, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
         let job = jobs.get(running.job());

@@ -19,7 +19,7 @@ use crate::{ArrayDescriptor, Attributes, Result, Source, SourceError, source::Ch
 /// The [`ArrayDescriptor`] of an array in a Zarr store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ZarrArray {
-    location: Location,
+    pub(crate) location: Location,
     /// The array's folder under `location`. It is empty if the store is a lone array.
     folder: String,
     /// The array's Zarr metadata as JSON, without attributes.

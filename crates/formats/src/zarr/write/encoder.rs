@@ -3,7 +3,7 @@
 use std::io;
 
 use gridshift_grid::{Dtype, Shard, Tile};
-use gridshift_plan::{Codec, PhysicalPlan};
+use gridshift_plan::{Codec, PhysicalPlan, SubShuffle};
 use gridshift_reduce::OutputArray;
 use serde::{Deserialize, Serialize};
 
@@ -62,20 +62,18 @@ impl ZarrEncoder {
     }
 
     /// See [`ResultEncoder::for_cache`](crate::ResultEncoder::for_cache).
-    pub(crate) fn for_cache(&self, arrays: &[OutputArray]) -> Self {
+    pub(crate) fn for_cache(sub_shuffle: &SubShuffle, arrays: &[OutputArray]) -> Self {
+        let shape = sub_shuffle.shard_shape();
         let target = |(at, array): (usize, &OutputArray)| EncoderTarget {
             path: at.to_string(),
-            axes: self.targets[0].axes.clone(),
+            axes: (0..shape.len()).collect(),
             dtype: array.dtype,
             layers: array.layers,
         };
         Self {
             codec: Codec::Zstd(1),
             targets: arrays.iter().enumerate().map(target).collect(),
-            files: match &self.files {
-                FileLayout::SubChunked(_) => FileLayout::Plain,
-                files => files.clone(),
-            },
+            files: FileLayout::OfTiles(ShardShape(shape)),
         }
     }
 

@@ -76,6 +76,7 @@ pub(super) struct Column<'a, K> {
     upper: K,
     /// The number of values that were not sent because they lie above an upper bound.
     pub above: u64,
+    is_sorted: bool,
 }
 
 impl<K: SortKey> Column<'_, K> {
@@ -89,6 +90,12 @@ impl<K: SortKey> Column<'_, K> {
         self.keys()
     }
 
+    /// Sorts the keys, after which any rank can be looked up.
+    pub fn sort(&mut self) {
+        self.keys[..self.len].sort_unstable();
+        self.is_sorted = true;
+    }
+
     /// Returns the keys at two equal or adjacent ranks, counted from the greatest key. `None` if
     /// they lie outside the cell's bounds.
     pub fn at_ranks_from_top(&mut self, [first, second]: [u64; 2]) -> Option<[K; 2]> {
@@ -96,6 +103,9 @@ impl<K: SortKey> Column<'_, K> {
             [first.checked_sub(self.above)? as usize, (second - self.above) as usize];
         (ranks_from_top[1] < self.len)
             .then(|| {
+                if self.is_sorted {
+                    return ranks_from_top.map(|rank| self.keys[self.len - 1 - rank]);
+                }
                 quickselect::at_ranks_from_top(
                     self.isa,
                     self.keys,
@@ -179,7 +189,19 @@ impl Selection<'_> {
                     valid -= missing;
                 }
                 let (upper, above) = (self.upper(cell), above[place]);
-                visit(cell, Column { isa, keys, scratch: &mut scratch, len, valid, upper, above })?;
+                visit(
+                    cell,
+                    Column {
+                        isa,
+                        keys,
+                        scratch: &mut scratch,
+                        len,
+                        valid,
+                        upper,
+                        above,
+                        is_sorted: false,
+                    },
+                )?;
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ mod tighten;
 
 use std::ops::Range;
 
-use super::{Quantiles, Statistic, bounds::Bounds, method::QuantilePosition, top_k};
+use super::{Neighbours, Quantiles, Statistic, bounds::Bounds, method::QuantilePosition, top_k};
 use crate::{
     Error,
     block::{BlockBuilder, check::CheckedBlocks},
@@ -36,6 +36,9 @@ const MIN_WORK_BYTES: usize = 2 << 20;
 /// A pass of radix selection is taken to cost as much as this many passes that fill columns from
 /// spill.
 const RADIX_PASS_COST: usize = 3;
+
+/// From this many rank queries on, sorting a column is faster than a quickselect for each (journal 089).
+const MIN_QUERIES_TO_SORT: usize = 24;
 
 /// The most that one cell takes in a compacted block. `None` unless the quantiles lie in a tail,
 /// and a cell's whole column fits in the least memory that selection asks for.
@@ -156,6 +159,9 @@ impl Selection<'_> {
             return self.answer_by_radix(checked, radix_cells, queries);
         }
         self.for_each_column(checked, column_cells, |cell, mut column| {
+            if queries.count() >= MIN_QUERIES_TO_SORT {
+                column.sort();
+            }
             queries.answer(cell, column.valid, |_, ranks| column.at_ranks_from_top(ranks))
         })
     }
@@ -173,13 +179,13 @@ struct ResultQueries<'a, 'o, 'f> {
 }
 
 impl ResultQueries<'_, '_, '_> {
-    /// Where a statistic lies among `valid` values, and its two ranks from the greatest key.
-    fn position(&self, statistic: &Statistic, valid: u64) -> (QuantilePosition, [u64; 2]) {
-        let position = match statistic.method {
-            Some(method) => QuantilePosition::of(method, statistic.level, valid),
-            None => QuantilePosition::of_median(valid),
-        };
-        let [low, high] = position.ranks;
+    /// Where a statistic lies among `valid` values, unless it keeps neighbours, and its two ranks from
+    /// the greatest key.
+    fn position(&self, statistic: &Statistic, valid: u64) -> (Option<QuantilePosition>, [u64; 2]) {
+        let &Statistic { estimator, level, side, .. } = statistic;
+        let position = QuantilePosition::by(estimator, level, valid);
+        let neighbours = || Neighbours::new(level, valid).ranks(side);
+        let [low, high] = position.map_or_else(neighbours, |position| position.ranks);
         let are_low = self.selection.quantiles.are_low;
         (position, if are_low { [low, high] } else { [valid - 1 - high, valid - 1 - low] })
     }
@@ -202,14 +208,22 @@ impl<K: SortKey> RankQueries<K> for ResultQueries<'_, '_, '_> {
     ) -> Result<(), Error> {
         let Selection { quantiles, decoder, .. } = self.selection;
         for (query, statistic) in quantiles.statistics.iter().enumerate() {
-            let mut value = f64::NAN;
+            let &Statistic { array, layer, side, .. } = statistic;
+            let (position, ranks) = self.position(statistic, valid.max(1));
+            let mut values = [f64::NAN; 2];
             if valid > 0 {
-                let (position, ranks) = self.position(statistic, valid);
                 let keys = keys_at(query, ranks).ok_or(Error::FeedbackFailed)?;
                 let [a, b] = keys.map(|key| decoder.value_of(key));
-                value = position.value(if quantiles.are_low { [a, b] } else { [b, a] });
+                values = if quantiles.are_low { [a, b] } else { [b, a] };
             }
-            self.writer.set(statistic.array, statistic.layer, cell, value);
+            match position {
+                Some(position) => self.writer.set(array, layer, cell, position.value(values)),
+                None => {
+                    for (layer, bits) in Neighbours::encode(side, values) {
+                        self.writer.set_bits(array, layer, cell, bits);
+                    }
+                }
+            }
         }
         self.writer.set_count(cell, valid);
         Ok(())

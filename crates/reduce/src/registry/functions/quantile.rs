@@ -2,7 +2,7 @@
 
 use gridshift_grid::keyword_enum;
 
-use crate::registry::{Algorithm, ParameterKind, ParameterSpec, ReductionSpec, ResultType};
+use crate::registry::{Algorithm, Estimator, ParameterKind, ParameterSpec, ParameterValue, ReductionSpec, ResultType};
 
 pub(crate) static QUANTILE: ReductionSpec = ReductionSpec {
     name: "quantile",
@@ -28,7 +28,7 @@ pub(crate) static QUANTILE: ReductionSpec = ReductionSpec {
     result: ResultType::Float,
     cell_method: "quantile (comment: {method} method)",
     algorithm: Algorithm::OrderStatistics(|reduction| {
-        (reduction.quantile_levels().unwrap_or_default(), Some(reduction.get("method")))
+        (reduction.quantile_levels().unwrap_or_default(), Estimator::Method(reduction.get("method")))
     }),
 };
 
@@ -37,7 +37,26 @@ pub(crate) static MEDIAN: ReductionSpec = ReductionSpec {
     help: "The exact median.",
     parameters: &[],
     cell_method: "median",
-    algorithm: Algorithm::OrderStatistics(|_| (&[0.5], None)),
+    algorithm: Algorithm::OrderStatistics(|_| (&[0.5], Estimator::Median)),
+    ..QUANTILE
+};
+
+/// What precomputed statistics keep of a quantile. It is not registered, so no request can use it.
+pub(crate) static NEIGHBOURS: ReductionSpec = ReductionSpec {
+    name: "neighbours",
+    help: "The three order statistics around a quantile.",
+    parameters: &[ParameterSpec {
+        name: "q",
+        help: "the quantile",
+        kind: ParameterKind::Fractions,
+        default: None,
+        example: "0.9",
+    }],
+    cell_method: "point",
+    algorithm: Algorithm::OrderStatistics(|reduction| match reduction.parameter("q") {
+        Some(ParameterValue::Numbers(levels)) => (&levels[..1], Estimator::Neighbours),
+        _ => unreachable!("the parameter is declared as fractions"),
+    }),
     ..QUANTILE
 };
 

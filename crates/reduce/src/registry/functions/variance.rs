@@ -128,13 +128,22 @@ impl Accumulator for Covariance {
             return Scalar::NONE;
         }
         let population = |pair| self.of_population(pair, cell, count).unwrap_or(f64::NAN);
-        let correction = count as f64 / (count - self.ddof) as f64;
         Scalar::Float(match self.statistic {
-            Statistic::Covariance => population(0) * correction,
-            Statistic::Deviation => population(0).sqrt() * correction.sqrt(),
+            Statistic::Covariance => from_population(population(0), count, self.ddof, false),
+            Statistic::Deviation => from_population(population(0), count, self.ddof, true),
             Statistic::Correlation => {
                 (population(0) / population(1).sqrt() / population(2).sqrt()).clamp(-1.0, 1.0)
             }
         })
     }
+}
+
+/// The variance of `count` values with `ddof` degrees of freedom removed, or its root, from the
+/// variance of their `population`. With no degrees removed, it returns `population` to the bit.
+pub(crate) fn from_population(population: f64, count: u64, ddof: u64, takes_root: bool) -> f64 {
+    if count <= ddof {
+        return f64::NAN;
+    }
+    let correction = count as f64 / (count - ddof) as f64;
+    if takes_root { population.sqrt() * correction.sqrt() } else { population * correction }
 }

@@ -6,13 +6,16 @@
 use std::{ops::Range, sync::Arc};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use gridshift_reuse::ResultDescription;
+use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_shuffle::Task;
-use gridshift_storage::{Cache, CacheKey, panics};
+use gridshift_storage::{Cache, CacheKey, DeclarationId, panics};
 use gridshift_tuning::Tuning;
 
 use super::Job;
-use crate::{JobId, coordinator::jobs::JobPlan};
+use crate::{
+    JobId,
+    coordinator::{declarations::Declarations, jobs::JobPlan},
+};
 
 /// A result is cached if it is at most its input divided by this, so that writing it twice costs
 /// little (journal 013).
@@ -29,13 +32,18 @@ pub(crate) struct CacheCandidate {
 }
 
 impl CacheCandidate {
-    /// The key and the size of the result of `task`, which has this `description`.
-    pub fn new(task: &Task, description: Option<&ResultDescription>) -> Self {
+    /// The key and the size of the result of `task`, which has this `description`. Precomputed
+    /// statistics belong to a `declaration`.
+    fn new(
+        task: &Task,
+        description: Option<&ResultDescription>,
+        declaration: Option<DeclarationId>,
+    ) -> Self {
         // Users choose much of what is hashed, so the hash must resist deliberate collisions.
         let hash = digest(&SHA256, &task.recipe());
         let key = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
         let max_bytes = max_disk_bytes(task, description);
-        Self { key: CacheKey(u128::from_be_bytes(*key)), max_bytes }
+        Self { key: CacheKey::new(u128::from_be_bytes(*key), declaration), max_bytes }
     }
 }
 
@@ -73,7 +81,7 @@ impl Cacheability {
         {
             return Self::NotCached;
         }
-        Self::Cached(CacheCandidate::new(task, description))
+        Self::Cached(CacheCandidate::new(task, description, None))
     }
 
     pub fn candidate(self) -> Option<CacheCandidate> {
@@ -88,18 +96,63 @@ impl Cacheability {
 #[derive(Clone, Default)]
 pub(crate) struct CacheKeys {
     first_index: u64,
-    keys: Vec<(Cacheability, Option<Arc<ResultDescription>>)>,
+    keys: Vec<SubShuffleKeys>,
+}
+
+#[derive(Clone)]
+struct SubShuffleKeys {
+    cacheability: Cacheability,
+    description: Option<Arc<ResultDescription>>,
+    precomputation: Option<Arc<Precomputation>>,
+}
+
+impl SubShuffleKeys {
+    const NONE: Self =
+        Self { cacheability: Cacheability::NotCached, description: None, precomputation: None };
+}
+
+/// The statistics that a sub-shuffle of a declared archive can be computed with (journal 089).
+pub(crate) struct Precomputation {
+    pub declaration: Arc<Declaration>,
+    /// The declared statistics of the sub-shuffle's input chunks.
+    pub declared: Arc<ResultDescription>,
+    /// The key and the size of those statistics together with the job's own.
+    pub candidate: CacheCandidate,
+}
+
+impl Precomputation {
+    /// `None` unless the `declaration` applies to the `request`, and its statistics would contain it.
+    fn of(declaration: &Arc<Declaration>, plan: &JobPlan, request: &Task) -> Option<Self> {
+        let task = declaration.task(&plan.physical, request, true)?;
+        let description = ResultDescription::of(&task);
+        let candidate = CacheCandidate::new(&task, description.as_ref(), Some(declaration.id));
+        let statistics = ResultDescription::under(candidate.key, &task)?;
+        let declared = ResultDescription::of(&declaration.task(&plan.physical, request, false)?)?;
+        (statistics.contains(&ResultDescription::of(request)?)).then(|| Self {
+            declaration: declaration.clone(),
+            declared: declared.into(),
+            candidate,
+        })
+    }
 }
 
 impl CacheKeys {
     /// `None` if sub-shuffle `index` is not among them.
     pub(super) fn get(&self, index: u64) -> Option<Cacheability> {
-        Some(self.keys.get(index.checked_sub(self.first_index)? as usize)?.0)
+        Some(self.at(index)?.cacheability)
+    }
+
+    fn at(&self, index: u64) -> Option<&SubShuffleKeys> {
+        self.keys.get(index.checked_sub(self.first_index)? as usize)
+    }
+
+    pub(super) fn precomputation(&self, index: u64) -> Option<&Arc<Precomputation>> {
+        self.at(index)?.precomputation.as_ref()
     }
 
     /// What sub-shuffle `index` holds, if it is among them and other results may contain it.
     pub(super) fn description(&self, index: u64) -> Option<&Arc<ResultDescription>> {
-        self.keys.get(index.checked_sub(self.first_index)? as usize)?.1.as_ref()
+        self.at(index)?.description.as_ref()
     }
 }
 
@@ -123,31 +176,47 @@ pub(crate) struct CacheKeyRequest {
     indices: Range<u64>,
     /// Larger results are not cached.
     limit_bytes: u64,
+    declarations: Declarations,
+    is_fill: bool,
     tuning: Tuning,
 }
 
 impl CacheKeyRequest {
     /// A request for the keys from sub-shuffle `index` on. A queued job gets only one, since
     /// thousands of them may ask at once after a failover.
-    pub(super) fn new(job: &Job, index: u64, limit_bytes: u64, tuning: Tuning) -> Self {
+    pub(super) fn new(
+        job: &Job,
+        index: u64,
+        limit_bytes: u64,
+        declarations: Declarations,
+        tuning: Tuning,
+    ) -> Self {
         let count = if job.has_begun() { CACHE_KEY_LOOKAHEAD } else { 1 };
         let indices = index..(index + count).min(job.plan().physical.sub_shuffles());
-        Self { job: job.id(), plan: job.plan().clone(), indices, limit_bytes, tuning }
+        let (plan, is_fill) = (job.plan().clone(), job.is_fill());
+        Self { job: job.id(), plan, indices, limit_bytes, declarations, is_fill, tuning }
     }
 
     /// Computes the keys. A sub-shuffle on which that panics is not cached.
     pub fn run(&self) -> (JobId, CacheKeys) {
-        let describe = |index| {
-            let task = self.plan.task_at(index);
-            let description = ResultDescription::of(&task);
-            (
-                Cacheability::of(&task, description.as_ref(), self.limit_bytes, &self.tuning),
-                description.map(Arc::new),
-            )
-        };
-        let keys = self.indices.clone().map(|index| {
-            panics::catch(|| describe(index)).unwrap_or((Cacheability::NotCached, None))
-        });
+        let keys = (self.indices.clone())
+            .map(|index| panics::catch(|| self.keys_of(index)).unwrap_or(SubShuffleKeys::NONE));
         (self.job, CacheKeys { first_index: self.indices.start, keys: keys.collect() })
+    }
+
+    fn keys_of(&self, index: u64) -> SubShuffleKeys {
+        let task = self.plan.task_at(index);
+        let precomputation = (self.declarations.iter())
+            .find_map(|declaration| Precomputation::of(declaration, &self.plan, &task))
+            .map(Arc::new);
+        if self.is_fill {
+            // A fill wants nothing but the declared statistics.
+            let description = precomputation.as_ref().map(|wanted| wanted.declared.clone());
+            return SubShuffleKeys { description, precomputation, ..SubShuffleKeys::NONE };
+        }
+        let description = ResultDescription::of(&task);
+        let cacheability =
+            Cacheability::of(&task, description.as_ref(), self.limit_bytes, &self.tuning);
+        SubShuffleKeys { cacheability, description: description.map(Arc::new), precomputation }
     }
 }

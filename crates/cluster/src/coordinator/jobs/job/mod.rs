@@ -6,6 +6,7 @@ mod cache_keys;
 mod clock;
 mod ending;
 mod estimate;
+mod precomputing;
 mod tally;
 
 use std::{
@@ -22,9 +23,12 @@ use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
 use gridshift_tuning::Tuning;
 use tokio::time::Instant;
 
-use self::{backlog::Backlog, cache_keys::Cacheability, clock::JobClock, tally::CommitTally};
+use self::{
+    backlog::Backlog, cache_keys::Cacheability, clock::JobClock, precomputing::PrecomputeHistory,
+    tally::CommitTally,
+};
 pub(crate) use self::{
-    cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch},
+    cache_keys::{CacheCandidate, CacheKeyRequest, CacheKeys, CoverSearch, Precomputation},
     ending::{EndReason, FenceResult},
     estimate::JobEstimate,
 };
@@ -32,7 +36,7 @@ use super::{
     JobPlan,
     records::{JobRecord, RetryBudget, Subscribers},
 };
-use crate::{JobId, JobState, JobStatus, Limit};
+use crate::{JobId, JobState, JobStatus, Limit, coordinator::declarations::Declarations};
 
 /// The most sub-shuffles that [`JobStatus::strip`] shows.
 const MAX_STRIP_LEN: u64 = 200;
@@ -86,6 +90,7 @@ pub(crate) struct Job {
     /// Set while a compute thread works out more cache keys.
     cache_keys_requested_at: Option<Instant>,
     cover_search: Option<CoverSearch>,
+    precomputing: PrecomputeHistory,
     /// How often each node has failed as the leader of each uncommitted sub-shuffle.
     leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     clock: JobClock,
@@ -118,6 +123,7 @@ impl Job {
             cache_keys: CacheKeys::default(),
             cache_keys_requested_at: None,
             cover_search: None,
+            precomputing: PrecomputeHistory::default(),
             leader_failures: BTreeMap::new(),
             clock: JobClock::new(now),
             pending: None,
@@ -265,6 +271,7 @@ impl Job {
         Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
         self.leader_failures.remove(&index);
         self.backlog.on_committed(index);
+        self.precomputing.on_committed(index);
     }
 
     /// An attempt's hits in the local cache have grown from `before` to `after`.
@@ -288,7 +295,7 @@ impl Job {
     /// Whether sub-shuffle `index` may be cached. `None` until a compute thread has found out.
     pub fn cache_lookup(&self, index: u64) -> Option<Cacheability> {
         let submission = &self.record.submission;
-        if !submission.reuse || submission.sink {
+        if !submission.reuse || submission.sink && !submission.fill {
             return Some(Cacheability::NotCached);
         }
         self.cache_keys.get(index)
@@ -310,10 +317,12 @@ impl Job {
         now: Instant,
         index: u64,
         max_bytes: u64,
+        declarations: Declarations,
         tuning: Tuning,
     ) -> (Option<CacheKeyRequest>, Instant) {
         let is_new = self.cache_keys_requested_at.is_none();
-        let request = is_new.then(|| CacheKeyRequest::new(self, index, max_bytes, tuning));
+        let request =
+            is_new.then(|| CacheKeyRequest::new(self, index, max_bytes, declarations, tuning));
         (request, *self.cache_keys_requested_at.get_or_insert(now))
     }
 
@@ -461,6 +470,8 @@ impl Job {
             sub_shuffles: plan.sub_shuffles(),
             sub_shuffles_committed: committed,
             sub_shuffles_reused: self.tally.reused(),
+            sub_shuffles_from_statistics: self.precomputing.served,
+            sub_shuffles_precomputed: self.precomputing.computed,
             input_chunks: costs.input_chunks,
             bytes_read: costs.bytes_read,
             local_cache_hits: self.cache_hits.chunks,

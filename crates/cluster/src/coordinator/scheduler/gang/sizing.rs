@@ -11,7 +11,7 @@ use super::{GangDemand, Offer, placement::effective_nodes};
 use crate::{
     JobId,
     coordinator::{
-        jobs::{Job, JobPlan},
+        jobs::{CacheCandidate, Job, JobPlan, Precomputation},
         membership::largest_nodes,
     },
 };
@@ -20,6 +20,8 @@ use gridshift_shuffle::MIN_FAILURES_FOR_MARKERS;
 /// A sub-shuffle that has been sized, and waits for its gang.
 pub(crate) struct SizedSubShuffle {
     pub task: Task,
+    /// Set if `task` is not the job's own, but computes these statistics, which contain it.
+    pub precomputes: Option<CacheCandidate>,
     pub desired_width: u32,
     /// `None` if no node is large enough.
     pub sizing: Option<Sizing>,
@@ -30,6 +32,8 @@ pub(crate) struct SizingRequest {
     pub job: JobId,
     /// The index of the sub-shuffle.
     pub index: u64,
+    /// The statistics to compute in place of the sub-shuffle, if they fit the nodes.
+    pub precomputation: Option<Arc<Precomputation>>,
     plan: Arc<JobPlan>,
     /// How many sub-shuffles the job has left.
     uncommitted: u64,
@@ -57,6 +61,7 @@ impl SizingRequest {
         Self {
             job: job.id(),
             index,
+            precomputation: None,
             plan: job.plan().clone(),
             uncommitted: job.uncommitted(),
             allows_feedback: job.record().submission.allows_feedback,
@@ -81,6 +86,9 @@ impl SizingRequest {
     ) -> gridshift_formats::Result<SizedSubShuffle> {
         let task = self.plan.task_at(self.index);
         let source = open(&task)?;
+        if let Some(statistics) = self.size_statistics(&task, &*source) {
+            return Ok(statistics);
+        }
         let size_for = |offers: &[Offer]| match self.size_for(
             &task,
             &*source,
@@ -96,7 +104,30 @@ impl SizingRequest {
         if sizing.is_none() && self.preferred.len() < self.offers.len() {
             (desired_width, sizing) = size_for(&self.offers);
         }
-        Ok(SizedSubShuffle { task, desired_width, sizing })
+        Ok(SizedSubShuffle { task, precomputes: None, desired_width, sizing })
+    }
+
+    /// Sizes the statistics that contain `request`. `None` unless one read of the input is enough.
+    fn size_statistics(&self, request: &Task, source: &dyn Source) -> Option<SizedSubShuffle> {
+        let Precomputation { declaration, candidate, .. } = &**self.precomputation.as_ref()?;
+        let task = declaration.task(&self.plan.physical, request, true)?;
+        // Quantiles all over the range need every value anyway. Long batches would save nothing, and a
+        // lost owner would cost a whole second read (journal 064).
+        let (_, reductions, _) = task.pipeline.single_aggregate()?;
+        let has_quantiles =
+            reductions.iter().any(|reduction| reduction.spec().is_order_statistic());
+        let allows_long_batches = !has_quantiles && !self.prefers_short_batches;
+        let (desired_width, sizing) =
+            self.size_for(&task, source, &self.preferred, allows_long_batches);
+        let (sizing, precomputes) = (sizing?, Some(*candidate));
+        let shards_on = |offer: &Offer| sizing.shard_room_bytes(offer.capacity);
+        let room_bytes = self.preferred.iter().filter_map(shards_on).fold(0, u64::saturating_add);
+        (room_bytes >= sizing.total_bytes).then_some(SizedSubShuffle {
+            task,
+            precomputes,
+            desired_width,
+            sizing: Some(sizing),
+        })
     }
 
     /// Returns the desired width, and a sizing for the smallest of the `offers` that allows one. It

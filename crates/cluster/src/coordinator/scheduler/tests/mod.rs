@@ -213,6 +213,7 @@ async fn job_asking(grid: &str, id: u64, user: &str, variable: u64, flags: &Requ
             user: None,
             sink: false,
             trace: false,
+            fill: false,
             allows_feedback: true,
             reuse: true,
         },

@@ -1,0 +1,119 @@
+//! The sub-shuffle that has every cell of another one's input chunks, for precomputed statistics
+//! (journal 089).
+//!
+//! Its tiles and shards depend only on those chunks, so every request that reads them gets the same.
+
+use gridshift_grid::{
+    AxisChunks, Period,
+    index::{length, product},
+};
+
+use super::{AxisGroups, AxisSlice, SubShuffle};
+use crate::PhysicalPlan;
+
+/// The longest side of a square tile. It is that of the usual request, whose tiles so line up.
+const MAX_TILE_SIDE: u64 = 75;
+/// The most input of one tile, unless a single cell has more.
+const MAX_TILE_BYTES: u64 = 256 << 20;
+/// The least input of one tile. Each shard costs a file for every statistic.
+const MIN_TILE_BYTES: u64 = 4 << 20;
+/// The least that an input chunk gives to a tile, since each piece has a header.
+const MIN_PIECE_BYTES: u64 = 1 << 10;
+/// Within those limits there are this many tiles, so that a gang's owners get equal work.
+const WANTED_TILES: u64 = 32;
+/// Tiles are grouped into about this many shards at most.
+const WANTED_SHARDS: u64 = 2000;
+/// The most tiles in a shard, which is finished in memory, and which a reader fetches whole.
+const MAX_TILES_PER_SHARD: u64 = 24;
+
+impl PhysicalPlan {
+    /// The sub-shuffle that reduces the same times as `sub_shuffle`, in every cell of the same input
+    /// chunks. `None` unless `sub_shuffle` reduces only time, and some group is a whole `period`: all
+    /// that the source has of it.
+    pub fn widen(&self, sub_shuffle: &SubShuffle, period: Period) -> Option<SubShuffle> {
+        let stage = self.stage_of(sub_shuffle);
+        let (time_axis, times, lengths) = stage.time_axis_and_lengths()?;
+        let (time, slices) = (&sub_shuffle.slices[time_axis], &sub_shuffle.slices);
+        let extents = &time.groups.as_ref()?.extents;
+        let label = |index| (index < times.count()).then(|| times.period_label(period, index));
+        let is_whole = |group| {
+            let within = extents.range(group);
+            let (first, end) = (time.indices.start + within.start, time.indices.start + within.end);
+            first < end
+                && label(first) == label(end - 1)
+                && label(first) != first.checked_sub(1).and_then(label)
+                && label(first) != label(end)
+        };
+        let reduced_axes = slices.iter().filter(|slice| slice.groups.is_some()).count();
+        if reduced_axes > 1 || !(0..extents.count()).any(is_whole) {
+            return None;
+        }
+        let mut slices: Vec<_> =
+            slices.iter().zip(lengths).map(|(slice, len)| slice.widened(len)).collect();
+        let element_bytes = stage.pipeline.element_bytes();
+        let cell_bytes = extents.longest() * element_bytes;
+        let piece_cell_bytes = cell_bytes.min(time.inputs.longest() * element_bytes);
+        let mut kept: Vec<_> = slices.iter_mut().filter(|slice| slice.groups.is_none()).collect();
+        let cells = product(kept.iter().map(|slice| length(&slice.indices)));
+        let tile_cells = (cells / WANTED_TILES)
+            .max(MIN_TILE_BYTES / cell_bytes)
+            .max(MIN_PIECE_BYTES / piece_cell_bytes)
+            .min(MAX_TILE_BYTES / cell_bytes)
+            .clamp(1, MAX_TILE_SIDE.pow(2));
+        choose_tiles(&mut kept, tile_cells);
+        choose_shards(&mut kept);
+        let tile_count = product(slices.iter().map(|slice| slice.tiles.count()));
+        let widened = SubShuffle { slices, period_axis: None, ..sub_shuffle.clone() };
+        (tile_count <= u32::MAX.into()).then_some(widened)
+    }
+}
+
+impl AxisSlice {
+    /// The same groups, one to a tile. Or else all that its input chunks hold of a kept axis of
+    /// this `len`, still to be tiled.
+    fn widened(&self, len: u64) -> Self {
+        let unsharded = Self { tiles_per_shard: 1, first_shard: 0, ..self.clone() };
+        if let Some(AxisGroups { extents, .. }) = &self.groups {
+            let groups = AxisGroups { extents: extents.clone(), per_tile: 1 };
+            return Self { tiles: extents.clone(), groups: Some(groups), ..unsharded };
+        }
+        let end = self.input(self.inputs.count() - 1).end.min(len);
+        Self { indices: self.input_origin..end, ..unsharded }
+    }
+}
+
+/// Cuts the `kept` axes into tiles of at most `cells`, square on the last two. Earlier axes, such as
+/// levels, get what is left, since requests often select one index of them.
+fn choose_tiles(kept: &mut [&mut AxisSlice], mut cells: u64) {
+    let last_len = kept.last().map_or(1, |slice| length(&slice.indices));
+    let mut order: Vec<_> = (0..kept.len()).rev().collect();
+    let has_plane = order.len() > 1;
+    if has_plane {
+        order.swap(0, 1);
+    }
+    for (turn, axis) in order.into_iter().enumerate() {
+        let len = length(&kept[axis].indices);
+        let side = if has_plane && turn == 0 { cells.isqrt().max(cells / last_len) } else { cells };
+        let step =
+            if side == MAX_TILE_SIDE { side.min(len) } else { len.div_ceil(len.div_ceil(side)) };
+        kept[axis].tiles = AxisChunks::regular(len, step);
+        cells = if step < len && turn > 0 { 1 } else { (cells / step).max(1) };
+    }
+}
+
+/// Groups tiles into wide and low shards, because requests are derived in strips along the last axis.
+fn choose_shards(kept: &mut [&mut AxisSlice]) {
+    let tiles = product(kept.iter().map(|slice| slice.tiles.count()));
+    let per_shard = tiles.div_ceil(WANTED_SHARDS).min(MAX_TILES_PER_SHARD);
+    let rows = if per_shard >= 8 && kept.len() > 1 { 2 } else { 1 };
+    for (slice, len) in kept.iter_mut().rev().zip([per_shard.div_ceil(rows), rows]) {
+        slice.tiles_per_shard = len.min(slice.tiles.count());
+    }
+}
+
+impl SubShuffle {
+    /// The length of a shard on each axis, in tiles.
+    pub fn shard_shape(&self) -> Vec<u64> {
+        self.slices.iter().map(|slice| slice.tiles_per_shard).collect()
+    }
+}
