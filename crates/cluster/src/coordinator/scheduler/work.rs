@@ -70,8 +70,12 @@ pub(super) fn is_worth_awaiting(
 ) -> bool {
     let (other, progress) = (&running.attempt.task.sub_shuffle, &running.progress);
     let left = 1.0 - progress.done;
-    // Until an attempt has shown otherwise, its store is taken to be its limit.
-    if progress.is_store_bound || progress.done == 0.0 && estimate.store.is_some() {
+    // Until an attempt has shown otherwise, its store is taken to be its limit. The operator has said
+    // the same of a declared archive.
+    if running.is_precomputing()
+        || progress.is_store_bound
+        || progress.done == 0.0 && estimate.store.is_some()
+    {
         return left * f64::from(other.inputs()) <= MAX_AWAITED_FACTOR * f64::from(inputs);
     }
     let cost = |inputs: u32, selected: f64| {
