@@ -16,6 +16,7 @@ runs. No array data passes through Python until a result is read.
 from gridshift.api.computation import Computation, Options
 from gridshift.api.dataset import DataArray, Dataset, Resample, source
 from gridshift.api.estimate import Plan
+from gridshift.api.functions import DataTree, corr, cov, merge, where
 from gridshift.backend import open
 from gridshift.engine.job import Job
 from gridshift.engine.status import JobStatus
@@ -30,6 +31,7 @@ from gridshift.errors import (
 __all__ = [
     "Computation",
     "DataArray",
+    "DataTree",
     "Dataset",
     "GridshiftError",
     "IncompleteResult",
@@ -41,6 +43,10 @@ __all__ = [
     "Plan",
     "RequestRefused",
     "Resample",
+    "corr",
+    "cov",
+    "merge",
     "open",
     "source",
+    "where",
 ]

@@ -16,8 +16,10 @@ from gridshift.locations import Location, absolute
 from gridshift.result.store import StoredResult
 
 
-def open(store: Location, *, partial: bool = False, **options: Any) -> xr.Dataset:
+def open(store: Location, *, partial: bool = False, **options: Any) -> Any:
     """Opens a result lazily, as one Dataset whichever its layout.
+
+    Results that lie in named groups, as a yearly one beside a monthly one does, give a DataTree.
 
     Parameters
     ----------
@@ -28,14 +30,26 @@ def open(store: Location, *, partial: bool = False, **options: Any) -> xr.Datase
         variable stands a boolean `NAME_present`, which tells them from values that are NaN: it is
         True where the chunk was there when the result was opened.
     **options
-        For `xarray.open_dataset`, such as `chunks={}` or `decode_times=False`.
+        For `xarray.open_dataset`, such as `chunks={}`, `decode_times=False` or `group="yearly"`.
 
     Raises
     ------
     IncompleteResult
         If chunks are missing, and `partial` is False.
     """
-    return xr.open_dataset(absolute(store), engine=GridshiftBackend, partial=partial, **options)
+    location = absolute(store)
+
+    def dataset(**group: Any) -> xr.Dataset:
+        return xr.open_dataset(
+            location, engine=GridshiftBackend, partial=partial, **group, **options
+        )
+
+    root = dataset()
+    if root.data_vars or "group" in options:
+        return root
+    return xr.DataTree.from_dict(
+        {name or "/": dataset(group=name) for name in StoredResult.groups(location)}
+    )
 
 
 class GridshiftBackend(BackendEntrypoint):
@@ -48,6 +62,7 @@ class GridshiftBackend(BackendEntrypoint):
         filename_or_obj: Any,
         *,
         partial: bool = False,
+        group: str | None = None,
         drop_variables: str | Iterable[str] | None = None,
         mask_and_scale: bool = True,
         decode_times: Any = True,
@@ -57,8 +72,11 @@ class GridshiftBackend(BackendEntrypoint):
     ) -> xr.Dataset:
         location = absolute(filename_or_obj)
         _check(location, partial)
+        groups = StoredResult.groups(location, partial, decode_times is not False)
+        if (name := (group or "").strip("/")) not in groups:
+            raise KeyError(f"{location} has no named group {group!r}, only {sorted(groups)[1:]}")
         return StoreBackendEntrypoint().open_dataset(
-            StoredResult(location, presence=partial, decode_times=decode_times is not False),
+            groups[name],
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,

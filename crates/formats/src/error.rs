@@ -23,6 +23,10 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] gridshift_grid::InvalidRequest),
 
+    /// An expression has no exact value for some element.
+    #[error(transparent)]
+    Expression(#[from] gridshift_reduce::Error),
+
     /// A compressor failed on a chunk of the result.
     #[error(
         "cannot encode a chunk of {array}: {cause}\n  Choose smaller --chunks, or another --codec."
@@ -49,7 +53,7 @@ impl Error {
                 matches!(error, SourceError::NotZarr(_) | SourceError::Unsupported { .. })
             }
             Self::Refused(_) => true,
-            Self::Unencodable { .. } => false,
+            Self::Expression(_) | Self::Unencodable { .. } => false,
         }
     }
 

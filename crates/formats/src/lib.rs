@@ -22,6 +22,7 @@ mod error;
 #[cfg(test)]
 mod fuzz;
 mod json;
+mod mapped;
 mod registry;
 mod sink;
 mod source;
@@ -30,6 +31,7 @@ mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
 pub use error::{Error, Result, SourceError};
+pub use mapped::MappedSource;
 pub use registry::{ACCESS_PROBE_KEY, ResultEncoder, SourceArray, metadata_format, open_catalog};
 pub use sink::{ResultSink, TileEncoder, request_hash, result_metadata};
 pub use source::{

@@ -32,6 +32,7 @@
 
 mod bound;
 mod flags;
+mod fold;
 mod logical;
 mod lower;
 mod options;
@@ -44,8 +45,9 @@ pub use bound::{
     write::{GroupLabels, ResultArray, ResultLabels},
 };
 pub use flags::RequestFlags;
+pub use fold::Fold;
 pub use logical::{LogicalPlan, operator};
 pub use options::{AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, Grouping, Layout};
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
-pub use sub_shuffle::{CommonCells, SubShuffle};
+pub use sub_shuffle::{Boxes, CommonCells, SubShuffle};

@@ -6,13 +6,17 @@
 //!   └─ Reader ──┘    └──────────────────────── Program ─────────────────────────────┘
 //! ```
 
-use std::{ops::Range, slice};
+use std::{ops::Range, slice, sync::Arc};
 
 use gridshift_grid::{AxisChunks, Encoding, Input, Region};
-use gridshift_reduce::{Expr, MinCount, OutputArray, Program, Reduction};
+use gridshift_reduce::{
+    Exchange, ExchangeOptions, Expr, MinCount, OutputArray, Program, Reduction,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::options::AbsentChunks;
+use crate::{Fold, options::AbsentChunks};
+
+const CHECKED: &str = "the planner has checked the types";
 
 /// All that decides the values of a stage's outputs, apart from its tiles and its input data.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +41,16 @@ pub enum Reader {
         /// The inputs, each with its own encoding and chunks.
         inputs: Vec<PipelineInput>,
         /// An expression for each argument of the exchange.
+        map: Vec<Expr>,
+        /// An extreme of each period, which the reader takes of the one expression.
+        fold: Option<Fold>,
+    },
+    /// Like `Mapped`, for inputs whose common boxes would be too large. The sub-shuffle's input chunks
+    /// are those of each input in turn, and the tiles' owners evaluate the expressions.
+    Joined {
+        /// The inputs, each with its own encoding and chunks.
+        inputs: Vec<PipelineInput>,
+        /// An expression for each argument of the program.
         map: Vec<Expr>,
     },
 }
@@ -90,31 +104,69 @@ impl Pipeline {
     pub fn inputs(&self) -> &[PipelineInput] {
         match &self.reader {
             Reader::Stored(input) => slice::from_ref(input),
-            Reader::Mapped { inputs, .. } => inputs,
+            Reader::Mapped { inputs, .. } | Reader::Joined { inputs, .. } => inputs,
         }
     }
 
     pub(crate) fn inputs_mut(&mut self) -> &mut [PipelineInput] {
         match &mut self.reader {
             Reader::Stored(input) => slice::from_mut(input),
-            Reader::Mapped { inputs, .. } => inputs,
+            Reader::Mapped { inputs, .. } | Reader::Joined { inputs, .. } => inputs,
         }
     }
 
-    /// The encoding of the elements that its exchange is given.
-    pub fn encoding(&self) -> Encoding {
+    /// The expressions of its inputs. There are none if stored bits are shuffled.
+    pub fn map(&self) -> &[Expr] {
         match &self.reader {
-            Reader::Stored(input) => input.encoding.clone(),
-            Reader::Mapped { inputs, map } => {
-                let encodings: Vec<_> = inputs.iter().map(|input| input.encoding.clone()).collect();
-                Expr::common_result(map, &encodings).expect("the planner has checked the types")
-            }
+            Reader::Stored(_) => &[],
+            Reader::Mapped { map, .. } | Reader::Joined { map, .. } => map,
         }
     }
 
-    /// The size of one element that its exchange is given, with all its arguments.
+    /// Its reader's fold, if that has one.
+    pub fn fold(&self) -> Option<&Fold> {
+        if let Reader::Mapped { fold, .. } = &self.reader { fold.as_ref() } else { None }
+    }
+
+    /// The elements of the map that the stage's `region` is made from. They differ only with a fold.
+    pub fn source_region(&self, region: &Region) -> Region {
+        let mut region = region.clone();
+        if let Some(fold) = self.fold() {
+            region.0[0] = fold.elements_of(&region.0[0]);
+        }
+        region
+    }
+
+    /// The encoding of each input.
+    pub fn input_encodings(&self) -> Vec<Encoding> {
+        self.inputs().iter().map(|input| input.encoding.clone()).collect()
+    }
+
+    /// The encoding of the elements that its program is given.
+    pub fn encoding(&self) -> Encoding {
+        if let Reader::Stored(input) = &self.reader {
+            return input.encoding.clone();
+        }
+        let mapped = Expr::common_result(self.map(), &self.input_encodings()).expect(CHECKED);
+        let folded = self.fold().map(|fold| fold.then.result(&[Fold::extremes(&mapped)]));
+        folded.map_or(mapped, |encoding| encoding.expect(CHECKED))
+    }
+
+    /// The room that one element takes in an input chunk of its sub-shuffles, with all its arguments.
     pub fn element_bytes(&self) -> u64 {
-        (self.encoding().dtype.bytes() * self.program.arguments()) as u64
+        let widest = self.inputs().iter().map(|input| input.encoding.dtype.bytes()).max();
+        let joined = widest.filter(|_| matches!(self.reader, Reader::Joined { .. }));
+        joined.unwrap_or_else(|| self.encoding().dtype.bytes() * self.program.arguments()) as u64
+    }
+
+    /// The exchange that sends least within `options`.
+    pub fn exchange(&self, options: ExchangeOptions) -> Arc<dyn Exchange> {
+        match &self.reader {
+            Reader::Joined { map, .. } => {
+                self.program.joining(&self.input_encodings(), map).expect(CHECKED)
+            }
+            _ => self.program.exchange(&self.encoding(), options),
+        }
     }
 
     /// The type of each output, and the grouping of a tile that gives its shape.
@@ -141,7 +193,7 @@ impl Pipeline {
     /// small enough to send, and is equal in all requests that have this part.
     #[must_use]
     pub fn within(&self, selected: &Region, read: &Region) -> Self {
-        let mut part = self.clone();
+        let (mut part, read) = (self.clone(), &self.source_region(read));
         for reduction in part.program.branches.iter_mut().flat_map(|branch| &mut branch.reductions)
         {
             *reduction = reduction.within(selected);

@@ -53,7 +53,10 @@ pub use exchange::{
     PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
 };
 pub use expr::{Evaluator, Expr, Registers, Store};
-pub use layout::inputs::Chunk;
+pub use layout::{
+    inputs::Chunk,
+    strided::{Stride, copy_strided},
+};
 pub use output::{MinCount, OutputArray, output_arrays};
 pub use program::{Aggregation, Program, TileArray, TileOp};
 pub use registry::{

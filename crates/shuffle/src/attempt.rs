@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{ResultEncoder, Source, SourceArray};
+use gridshift_formats::{MappedSource, ResultEncoder, Source, SourceArray};
 use gridshift_grid::Tile;
-use gridshift_local_cache::CachePlacement;
+use gridshift_local_cache::{ArrayKey, CachePlacement};
 use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle};
 use gridshift_reduce::{Exchange, ExchangeOptions};
 use gridshift_runtime::{AttemptId, Peer};
@@ -49,18 +49,31 @@ impl Task {
         &self,
         open: impl Fn(&SourceArray, AbsentChunks) -> gridshift_formats::Result<Arc<dyn Source>>,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
-        match &self.pipeline.reader {
-            Reader::Stored(input) => open(&self.arrays[0], input.absent_chunks),
-            Reader::Mapped { .. } => {
-                Err(gridshift_grid::InvalidRequest::Plan("maps cannot run yet".into()).into())
-            }
-        }
+        let inputs = self.arrays.iter().zip(self.pipeline.inputs());
+        let sources = inputs.map(|(array, input)| open(array, input.absent_chunks));
+        let mut sources = sources.collect::<gridshift_formats::Result<Vec<_>>>()?;
+        Ok(match self.pipeline.reader {
+            Reader::Stored(_) => sources.remove(0),
+            _ => Arc::new(MappedSource::new(&self.sub_shuffle, &self.pipeline, sources)?),
+        })
     }
 
     /// The one array of the source whose chunks are the task's input chunks, if there is one.
     pub fn stored_array(&self) -> Option<&SourceArray> {
         let is_stored = matches!(self.pipeline.reader, Reader::Stored(_));
         self.arrays.first().filter(|_| is_stored && !self.pipeline.is_dependent())
+    }
+
+    /// What the local cache keeps the stored bytes of the task's input chunks under. Those of a box
+    /// depend on the inputs and on the boxes, but not on the expressions.
+    pub(crate) fn array_key(&self) -> ArrayKey {
+        let Self { sub_shuffle, pipeline, arrays, .. } = self;
+        if let Reader::Stored(_) = pipeline.reader {
+            return ArrayKey::new(&arrays[0].identity());
+        }
+        let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();
+        let boxes = (sub_shuffle.input_region(), sub_shuffle.inputs(), pipeline.fold().is_some());
+        ArrayKey::new(&format!("{:?}", (arrays, pipeline.inputs(), boxes)))
     }
 
     /// The most that the task's result files can take, with a line of a manifest for each.
@@ -84,14 +97,14 @@ impl Task {
     /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes.
     /// Quantile bounds count each as one independent draw of a random sample.
     pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
-        let inputs = self.sub_shuffle.input_box(index).shape();
+        let inputs = self.sub_shuffle.input_boxes(index)[0].shape();
         let reduced = inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some());
         reduced.map(|(n, _)| n).product()
     }
 
     /// The exchange that computes this task under `options`.
     pub(crate) fn exchange(&self, options: ExchangeOptions) -> Arc<dyn Exchange> {
-        self.pipeline.program.exchange(&self.pipeline.encoding(), options)
+        self.pipeline.exchange(options)
     }
 }
 

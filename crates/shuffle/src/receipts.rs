@@ -165,7 +165,7 @@ impl Sealed {
 
 /// A cache with one entry, keyed by a tile's box of inputs, which adjacent tiles usually share.
 /// Without it, a full-size year would take a step for each of 45,000 tiles times 8,760 inputs.
-pub(crate) struct PerInputBox<T>(Option<(Region, T)>);
+pub(crate) struct PerInputBox<T>(Option<(Vec<Region>, T)>);
 
 impl<T> Default for PerInputBox<T> {
     fn default() -> Self {
@@ -175,7 +175,7 @@ impl<T> Default for PerInputBox<T> {
 
 impl<T> PerInputBox<T> {
     pub fn get(&mut self, sub_shuffle: &SubShuffle, tile: u32, make: impl FnOnce() -> T) -> &T {
-        let inputs = sub_shuffle.input_box(tile);
+        let inputs = sub_shuffle.input_boxes(tile);
         self.0.take_if(|(last, _)| *last != inputs);
         &self.0.get_or_insert_with(|| (inputs, make())).1
     }

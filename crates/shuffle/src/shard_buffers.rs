@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use gridshift_formats::ResultEncoder;
 use gridshift_grid::{Shard, Tile};
-use gridshift_reduce::OutputArray;
+use gridshift_reduce::TileArray;
 use gridshift_runtime::{Buffer, BufferPool, Reservation, size_class};
 use gridshift_storage::ResultFile;
 
@@ -21,12 +21,14 @@ struct FileBuffer {
     buffer: Buffer,
     chunk_start: usize,
     in_place: bool,
+    /// The grouping of a tile that gives the chunk its shape.
+    grouping: usize,
     /// The lengths of the encoded chunks that are in the file so far.
     lengths: Vec<u64>,
 }
 
-fn chunk_bytes(field: &OutputArray, tile: &Tile) -> u64 {
-    tile.chunk_shape.iter().product::<u64>() * field.cell_bytes()
+fn chunk_bytes((array, grouping): &TileArray, tile: &Tile) -> u64 {
+    array.chunk_bytes(tile.grouping(*grouping))
 }
 
 fn chunk_start(encoder: &ResultEncoder, chunk_bytes: u64, tiles: usize) -> u64 {
@@ -36,18 +38,13 @@ fn chunk_start(encoder: &ResultEncoder, chunk_bytes: u64, tiles: usize) -> u64 {
 
 impl ShardBuffers {
     /// The part of [`Self::bytes`] that is given back once the files are made.
-    pub fn encoding_bytes(encoder: &ResultEncoder, fields: &[OutputArray], tile: &Tile) -> u64 {
+    pub fn encoding_bytes(encoder: &ResultEncoder, fields: &[TileArray], tile: &Tile) -> u64 {
         let overheads = fields.iter().map(|field| encoder.overhead_bytes(chunk_bytes(field, tile)));
         overheads.max().unwrap_or(0)
     }
 
     /// The room for a shard of so many `tiles`, whose chunks are all shaped like `tile`'s.
-    pub fn bytes(
-        encoder: &ResultEncoder,
-        fields: &[OutputArray],
-        tile: &Tile,
-        tiles: usize,
-    ) -> u64 {
+    pub fn bytes(encoder: &ResultEncoder, fields: &[TileArray], tile: &Tile, tiles: usize) -> u64 {
         let chunks = fields.iter().map(|field| chunk_bytes(field, tile));
         let files = chunks.map(|bytes| size_class(chunk_start(encoder, bytes, tiles) + bytes));
         files.sum::<u64>() + Self::encoding_bytes(encoder, fields, tile)
@@ -56,7 +53,7 @@ impl ShardBuffers {
     /// Takes [`Self::bytes`] from `reservation`.
     pub fn carve(
         encoder: &ResultEncoder,
-        fields: &[OutputArray],
+        fields: &[TileArray],
         buffer_pool: &Arc<BufferPool>,
         reservation: &mut Reservation,
         tile: &Tile,
@@ -69,6 +66,7 @@ impl ShardBuffers {
                 buffer: buffer_pool.carve(reservation, start + bytes),
                 chunk_start: start as usize,
                 in_place: encoder.headroom_bytes(bytes).is_some(),
+                grouping: field.1,
                 lengths: Vec::new(),
             }
         });
@@ -96,7 +94,7 @@ impl ShardBuffers {
             } else {
                 let end = file.end();
                 let (out, chunk) = file.buffer.split_at_mut(file.chunk_start);
-                encoder.encode(field, tile, chunk, &mut out[end..])
+                encoder.encode(field, tile.grouping(file.grouping), chunk, &mut out[end..])
             };
             file.lengths.push(len? as u64);
         }

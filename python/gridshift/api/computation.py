@@ -3,21 +3,22 @@
 from __future__ import annotations
 
 import os
-from typing import Literal, TypedDict, Unpack
+from collections.abc import Mapping
+from typing import Any, Literal, TypedDict, Unpack
 
 import xarray as xr
 
 from gridshift import engine
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
-from gridshift.api.request import Request
+from gridshift.api.logical_plan import Node
+from gridshift.api.variable import Variable
 from gridshift.engine.clusters import Cluster, cluster_folder
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.result.store import StoredResult
-from gridshift.result.xarray_compat import XarrayConventions
 
 
 class Options(TypedDict, total=False):
@@ -40,20 +41,24 @@ class Options(TypedDict, total=False):
 class Computation:
     """A request that is ready to run."""
 
-    def __init__(self, request: Request, conventions: XarrayConventions) -> None:
-        self._request = request
-        self._conventions = conventions
+    def __init__(self, variables: Mapping[str, Variable], joint: Node | None = None) -> None:
+        """`variables` are by their paths in the result. `joint` is a chain that yields all."""
+        self._variables, self._joint = dict(variables), joint
+        sources = {variable.source for variable in variables.values()}
+        if len(sources) != 1:
+            raise RequestRefused("a job needs at least one variable, and all from one source")
+        (self._source,) = sources
 
     def __repr__(self) -> str:
-        request = self._request
-        steps = " > ".join(operator["op"] for operator in logical_plan.operators(request))
-        described = f"{', '.join(request.variables)} of {request.source}: {steps}"
+        operators, _ = logical_plan.operators([node for node, _ in self._outputs()])
+        steps = " > ".join(operator["op"] for operator in operators)
+        described = f"{', '.join(self._variables)} of {self._source}: {steps}"
         return f"<gridshift.{type(self).__name__} {escape(described)}>"
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
         plan, node_flags = self._split(options)
-        return Plan.from_report(engine.call("plan", self._request.source, *node_flags, plan=plan))
+        return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
 
     def to_zarr(
         self,
@@ -110,20 +115,64 @@ class Computation:
         trace: str | os.PathLike[str] | None,
         detach: bool,
     ) -> Job:
-        request, dest = self._request, absolute(store)
+        dest = absolute(store)
         plan, node_flags = self._split(options)
-        run = ["run", request.source, dest, *node_flags]
+        run = ["run", self._source, dest, *node_flags]
         folder = cluster_folder(cluster, dest)
         run += engine.flags(
             {"cluster": folder, "trace": trace and os.path.abspath(os.path.expanduser(trace))}
         )
 
-        def open_result() -> xr.Dataset:
-            return self._conventions.apply(xr.open_dataset(StoredResult(dest)), request)
+        def open_result() -> Any:
+            return self._combine(self._open_parts(dest))
 
         if detach and folder is not None and trace is None:
             return DetachedJob(run, plan, folder, open_result)
         return AttachedJob(run, plan, folder, open_result)
+
+    def _outputs(self) -> list[tuple[Node, dict[str, Any]]]:
+        """What the plan writes: each node, with its `group` and its `name` if that is new."""
+        if self._joint is not None:
+            return [(self._joint, {})]
+        outputs = []
+        for path, variable in self._variables.items():
+            group, _, name = path.rpartition("/")
+            outputs.append(
+                (variable.node, {"group": group, "name": name != variable.name and name})
+            )
+        return outputs
+
+    def _open_parts(self, dest: str) -> dict[str, xr.Dataset]:
+        """Each variable as xarray would have shaped it, with its count and its coordinates."""
+        stored = {group: xr.open_dataset(own) for group, own in StoredResult.groups(dest).items()}
+        places = {}
+        for path, variable in self._variables.items():
+            group, _, name = path.rpartition("/")
+            # Variables that disagree about a dimension each have a group of their own.
+            group = group if group in stored and stored[group].data_vars else name
+            functions = variable.node.fields.get("functions", ())
+            suffixes = [function["name"] for function in functions] if functions[1:] else []
+            names = [f"{name}_{suffix}" for suffix in suffixes] or [name]
+            if f"{path}_count" not in self._variables and "count" not in suffixes:
+                names.append(f"{name}_count")
+            places[path] = group, [own for own in names if own in stored[group]]
+        parts = {}
+        for path, (group, names) in places.items():
+            others = {name for own, taken in places.values() if own == group for name in taken}
+            alone = stored[group].drop_vars(others.difference(names))
+            shaped = self._variables[path].form.apply(alone, names, self._source)
+            parts[path] = shaped[
+                [*names, *(name for name in shaped.variables if name not in names)]
+            ]
+        return parts
+
+    @staticmethod
+    def _combine(parts: Mapping[str, xr.Dataset]) -> Any:
+        """One Dataset. As in xarray, labels that differ are joined, which loads the values."""
+        first, *others = parts.values()
+        if not others:
+            return first
+        return xr.merge([first, *others], compat="minimal", join="outer", combine_attrs="override")
 
     def _split(self, options: Options) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags."""
@@ -134,5 +183,5 @@ class Computation:
             )
         layout, codec = options.get("layout"), options.get("codec")
         for_nodes = {name: it for name, it in options.items() if name not in ("layout", "codec")}
-        plan = logical_plan.to_json(self._request, layout=layout, codec=codec)
+        plan = logical_plan.to_json(self._outputs(), layout=layout, codec=codec)
         return plan, engine.flags(for_nodes)

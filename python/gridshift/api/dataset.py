@@ -1,24 +1,30 @@
-"""Lazy Datasets and DataArrays: selecting, chunking and reducing them reads no data."""
+"""Lazy Datasets and DataArrays. Each call adds a node to a graph, and reads no data."""
 
 from __future__ import annotations
 
 import copy
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, Literal, Self, overload
+from typing import Any, ClassVar, Literal, NoReturn, Self, overload
+
+import xarray as xr
+from xarray.core.resample import DataArrayResample
 
 from gridshift import engine
+from gridshift.api import expressions
 from gridshift.api.computation import Computation
-from gridshift.api.keywords import Keywords, with_keywords
-from gridshift.api.periods import Label, grouped_by_year, period
+from gridshift.api.elementwise import Elementwise
+from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
+from gridshift.api.logical_plan import Node
+from gridshift.api.periods import Period, grouped_by_year, period
 from gridshift.api.reductions import Dims, Reductions
 from gridshift.api.registry import reductions
-from gridshift.api.request import Grouping, Request, Selections, by_label, by_position, chunk_rule
+from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute
-from gridshift.result.xarray_compat import XarrayConventions
+from gridshift.result.xarray_compat import Form
 
 
 def source(
@@ -47,25 +53,28 @@ def source(
         raise RequestRefused(
             f'{address} has no variables\n  If they lie in a group, name it: group="2019".'
         )
-    return Dataset(Request(address, tuple(dims), absent_chunks), dims)
+    scan = Node("scan", {"variables": list(dims), "absent_chunks": absent_chunks})
+    variables = {
+        name: Variable(address, scan.scanning([name]), name, Form(tuple(own)))
+        for name, own in dims.items()
+    }
+    return Dataset._of(variables, scan)
 
 
-class Selection(Computation, Reductions):
-    """Some variables of a source, or a part of them. Run as it is, it is a plain rechunk."""
+class Lazy(Computation, Elementwise, Reductions):
+    """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
-    def __init__(self, request: Request, dims: Mapping[str, Sequence[str]]) -> None:
-        super().__init__(request, XarrayConventions(is_dataset=isinstance(self, Dataset)))
-        self._source_dims = dims
+    @classmethod
+    def _of(cls, variables: Mapping[str, Variable], joint: Node | None = None) -> Self:
+        lazy = cls.__new__(cls)
+        Computation.__init__(lazy, variables, joint)
+        return lazy
 
     @property
     def dims(self) -> tuple[str, ...]:
         """The dimensions, without those of which one index or one number was selected."""
-        request = self._request
-        # A string may select many labels, as "2019" does, so its dimension is kept.
-        chosen = request.sel + request.isel
-        gone = {dim for dim, at in chosen if not isinstance(at, slice | list | str)}
-        dims = (dim for name in request.variables for dim in self._source_dims[name])
-        return tuple(dict.fromkeys(dim for dim in dims if dim not in gone))
+        forms = [variable.form for variable in self._variables.values()]
+        return tuple(dict.fromkeys(form.shown(dim) for form in forms for dim in form.dims))
 
     def sel(
         self,
@@ -79,19 +88,19 @@ class Selection(Computation, Reductions):
 
         A slice runs as the coordinate does: `lat=slice(70, 50)` if latitudes descend.
         """
-        chosen = by_label({**(indexers or {}), **by_name}, method)
-        if taken := dict(chosen).keys() & dict(self._request.isel):
-            raise RequestRefused(
-                f"{min(taken)} is already selected by position\n  Use sel first, and then isel."
-            )
-        return self._with(sel=self._request.sel + chosen, drop=self._dropping(chosen, drop))
+        for shown, at in by_label({**(indexers or {}), **by_name}, method):
+            for variable in self._variables.values():
+                variable.check_labels(self._stored(shown), at)
+            self = self._select(self._stored(shown), label_selector(at), at, drop)
+        return self
 
     def isel(
         self, indexers: Mapping[str, Any] | None = None, drop: bool = False, **by_name: Any
     ) -> Self:
         """Selects by position: one index, or a slice. Negative ones count from the end."""
-        chosen = by_position({**(indexers or {}), **by_name})
-        return self._with(isel=self._request.isel + chosen, drop=self._dropping(chosen, drop))
+        for shown, at in by_position({**(indexers or {}), **by_name}):
+            self = self._select(self._stored(shown), index_selector(shown, at), at, drop)
+        return self
 
     def chunk(self, chunks: Mapping[str, Any] | int | None = None, **by_name: Any) -> Self:
         """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
@@ -100,9 +109,26 @@ class Selection(Computation, Reductions):
         and "auto" leave a dimension as it is. One length alone stands for every dimension.
         """
         named = chunks if isinstance(chunks, Mapping) else dict.fromkeys(self.dims, chunks)
-        given = {**named, **by_name}.items()
-        rules = {dim: chunk_rule(chunk) for dim, chunk in given if chunk not in (None, "auto")}
-        return self._with(chunks={**self._request.chunks, **rules})
+        given = [
+            (dim, chunk)
+            for dim, chunk in {**named, **by_name}.items()
+            if chunk not in (None, "auto")
+        ]
+        rules = {self._stored(dim): chunk_rule(chunk) for dim, chunk in given}
+
+        def rechunk(variable: Variable) -> Variable:
+            own = {dim: rule for dim, rule in rules.items() if self._applies(dim, variable)}
+            return (
+                replace(variable, node=variable.node.then("rechunk", chunks=own))
+                if own
+                else variable
+            )
+
+        return (
+            self._each(rechunk, lambda joint: joint.then("rechunk", chunks=rules))
+            if rules
+            else self
+        )
 
     def resample(self, indexer: Mapping[str, Any] | None = None, **by_name: Any) -> Resample:
         """Groups time into calendar years ("YS", "YE"), months ("MS", "ME") or days ("D").
@@ -111,86 +137,147 @@ class Selection(Computation, Reductions):
         """
         match list({**(indexer or {}), **by_name}.items()):
             case [(dim, frequency)]:
-                by, label = period(frequency)
-                return Resample(self._with(by=Grouping(dim, by)), dim, label)
+                return Resample(self, dim, period(frequency))
         raise RequestRefused(
             'resample takes one dimension and nothing else, as in resample(time="YS")'
         )
 
     def groupby(self, group: str) -> Resample:
         """Groups by "time.year": as `resample(time="YS")`, but along a dimension `year`."""
-        dim = grouped_by_year(group)
-        return Resample(self._with(by=Grouping(dim, "year")), dim, "year")
+        return Resample(self, grouped_by_year(group), Period("year", "year"))
 
-    def _reduce(
-        self,
-        ops: tuple[str, ...],
-        dim: Dims,
-        keywords: Keywords,
-        method: str | None = None,
-        listed_q: bool = False,
-        resampled: str | None = None,
-        label: Label = "start",
-    ) -> Computation:
-        if dim is None or dim is ...:
-            over = self.dims
-        else:
-            over = (dim,) if isinstance(dim, str) else tuple(dim)
-        if not ops or not over:
-            raise RequestRefused("a reduction needs at least one operation and one dimension")
-        if resampled is not None and resampled not in over:
-            raise RequestRefused(f"after resample, dim must include {resampled!r}")
-        bare = keywords.get("keep_attrs") is False
-        request = with_keywords(self._request, keywords)
-        return Computation(
-            replace(
-                request, variables=self._variables_with(over), reduce=ops, over=over, method=method
-            ),
-            replace(
-                self._conventions, resampled=resampled, label=label, listed_q=listed_q, bare=bare
-            ),
+    def _stored(self, shown: str) -> str:
+        """The engine's name for the dimension that xarray calls `shown`."""
+        forms = [variable.form for variable in self._variables.values()]
+        renamed = {form.shown(dim): dim for form in forms for dim in form.periods}
+        if shown not in renamed and shown in renamed.values():
+            raise RequestRefused(f"there is no dimension {shown!r}; choose from {self.dims}")
+        return renamed.get(shown, shown)
+
+    def _applies(self, dim: str, variable: Variable) -> bool:
+        """Whether to pass a call about `dim` on. If no variable has it, the engine says so."""
+        return variable.has(dim) or not any(other.has(dim) for other in self._variables.values())
+
+    def _select(self, dim: str, selector: Mapping[str, Any], at: Any, drop: bool) -> Self:
+        return self._each(
+            lambda own: own.select(dim, selector, at, drop) if self._applies(dim, own) else own,
+            lambda joint: joint.then("select", dim=dim, by=selector),
         )
 
-    def _variables_with(self, dims: tuple[str, ...]) -> tuple[str, ...]:
-        """The variables that have all `dims`. If none has, the engine is left to say so."""
-        names = self._request.variables
-        having = tuple(name for name in names if set(dims) <= set(self._source_dims[name]))
-        if having and (missing := [name for name in names if name not in having]):
-            warnings.warn(f"leaving out {missing}, which lack some of {dims}", stacklevel=4)
-        return having or names
-
-    def _dropping(self, chosen: Selections, drop: bool) -> tuple[str, ...]:
-        return self._request.drop + tuple(dim for dim, _ in chosen if drop)
-
-    def _with(self, **changes: Any) -> Self:
+    def _each(
+        self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
+    ) -> Self:
         changed = copy.copy(self)
-        changed._request = replace(self._request, **changes)
+        changed._variables = {name: change(own) for name, own in self._variables.items()}
+        changed._joint = self._joint and jointly(self._joint)
         return changed
 
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        over = self._reduced_dims(dim)
+        if not how.functions or not over:
+            raise RequestRefused("a reduction needs at least one operation and one dimension")
+        if how.grouped and how.grouped[0] not in over:
+            raise RequestRefused(f"after resample, dim must include {how.grouped[0]!r}")
+        how, kept = replace(how, over=over), self
+        having = [name for name, own in self._variables.items() if all(map(own.has, over))]
+        if (
+            isinstance(self, Dataset)
+            and having
+            and (missing := [name for name in self if name not in having])
+        ):
+            warnings.warn(f"leaving out {missing}, which lack some of {over}", stacklevel=3)
+            kept = self[having]
+        reduced = kept._each(lambda own: own.aggregate(how, isinstance(self, Dataset)), how.node)
+        if any(own.form.periods for own in self._variables.values()):
+            reduced._joint = None  # What the variables' own nodes read may have been rewritten.
+        return Computation(reduced._variables, reduced._joint) if how.functions[1:] else reduced
 
-class DataArray(Selection):
-    """One variable of a source."""
+    def _reduced_dims(self, dim: Dims) -> tuple[str, ...]:
+        shown = self.dims if dim is None or dim is ... else (dim,) if isinstance(dim, str) else dim
+        return tuple(map(self._stored, shown))
+
+    def _apply(
+        self,
+        function: str,
+        operands: Sequence[Any],
+        order: Sequence[int] | None = None,
+        named: str = "first",
+    ) -> Any:
+        def of_variable(name: str) -> Variable:
+            each = [
+                operand._operand(name) if isinstance(operand, Lazy) else operand
+                for operand in operands
+            ]
+            return expressions.call(function, each, order)
+
+        if datasets := [operand for operand in operands if isinstance(operand, Dataset)]:
+            shared = [name for name in datasets[0] if all(name in other for other in datasets)]
+            return Dataset._of({name: of_variable(name) for name in shared})
+        ordered = [operands[place] for place in order or range(len(operands))]
+        arrays = [operand for operand in ordered if isinstance(operand, DataArray)]
+        result = DataArray._of({next(iter(arrays[0]._variables)): of_variable("")})
+        names = {array.name for array in (arrays if named == "common" else arrays[:1])}
+        result._is_named = len(names) == 1 and None not in names
+        return result
+
+    def _operand(self, name: str) -> Variable:
+        """What takes part in the variable `name` of a function's result."""
+        return (
+            self._variables[name]
+            if isinstance(self, Dataset)
+            else next(iter(self._variables.values()))
+        )
+
+
+class DataArray(Lazy):
+    """One lazy variable."""
+
+    _in_xarray: ClassVar[type] = xr.DataArray
+    _is_named = True
 
     @property
-    def name(self) -> str:
-        """The variable's name."""
-        return self._request.variables[0]
+    def name(self) -> str | None:
+        """The name. If it is None, as for `u + v`, the first operand's is used in the result."""
+        return next(iter(self._variables)) if self._is_named else None
+
+    def rename(self, name: str) -> DataArray:
+        """The same array under another name."""
+        return DataArray._of(Dataset({name: self})._variables)
+
+    def to_dataset(self, *, name: str | None = None) -> Dataset:
+        """A Dataset that has only this array."""
+        return Dataset({name or self.name: self})
+
+    def __bool__(self) -> NoReturn:
+        raise RequestRefused(
+            "a lazy array is neither true nor false\n"
+            "  Combine conditions with &, | and ~, and choose values with where."
+        )
 
 
-class Dataset(Selection):
-    """Several variables of a source, which one job handles together."""
+class Dataset(Lazy):
+    """Several lazy variables, which one job computes together."""
+
+    _in_xarray: ClassVar[type] = xr.Dataset
+
+    def __init__(self, data_vars: Mapping[Any, DataArray]) -> None:
+        for name, array in data_vars.items():
+            if not isinstance(name, str) or "/" in name or not isinstance(array, DataArray):
+                raise RequestRefused(
+                    f"cannot name a {type(array).__name__} {name!r}\n"
+                    "  A variable needs a name without a slash, and must be one lazy DataArray."
+                )
+        super().__init__({name: array._operand(name) for name, array in data_vars.items()})
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._request.variables)
+        return iter(self._variables)
 
     def __getattr__(self, name: str) -> Any:
         """A reduction, or else a variable: as in xarray, methods come first."""
-        if not name.startswith("_") and name in reductions():
-            return super().__getattr__(name)
-        # `copy` asks for private names before there is a request.
-        if name.startswith("_") or name not in self:
-            raise AttributeError(f"there is no variable or method {name!r}")
-        return self[name]
+        # `copy` asks for private names before there are variables.
+        if not name.startswith("_") and name not in reductions() and name in self._variables:
+            return self[name]
+        return super().__getattr__(name)
 
     @overload
     def __getitem__(self, key: str) -> DataArray: ...
@@ -201,25 +288,28 @@ class Dataset(Selection):
         names = (key,) if isinstance(key, str) else tuple(key)
         if not names or not set(names) <= set(self):
             raise RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")
-        kind = DataArray if isinstance(key, str) else Dataset
-        return kind(replace(self._request, variables=names), self._source_dims)
+        chosen = {name: self._variables[name] for name in names}
+        if isinstance(key, str):
+            return DataArray._of(chosen)
+        return Dataset._of(chosen, self._joint and self._joint.scanning(names))
+
+    def assign(self, variables: Mapping[str, Any] | None = None, **by_name: Any) -> Dataset:
+        """The Dataset with more variables. Each is a DataArray, or a function of the Dataset."""
+        for name, given in {**(variables or {}), **by_name}.items():
+            added = Dataset({name: given(self) if callable(given) else given})
+            self = Dataset._of(self._variables | added._variables)
+        return self
 
 
 @dataclass(frozen=True)
 class Resample(Reductions):
-    """A selection grouped into periods, which a reduction turns into one value each."""
+    """An array grouped into periods, which a reduction turns into one value each."""
 
-    _selection: Selection
+    _in_xarray: ClassVar[type] = DataArrayResample
+    _array: Lazy
     _dim: str
-    _label: Label
+    _period: Period
 
-    def _reduce(
-        self,
-        ops: tuple[str, ...],
-        dim: Dims,
-        keywords: Keywords,
-        method: str | None = None,
-        listed_q: bool = False,
-    ) -> Computation:
-        dim = self._dim if dim is None else dim
-        return self._selection._reduce(ops, dim, keywords, method, listed_q, self._dim, self._label)
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        how = replace(how, grouped=(self._array._stored(self._dim), self._period))
+        return self._array._reduce(how, self._dim if dim is None else dim)

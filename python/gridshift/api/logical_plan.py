@@ -1,115 +1,76 @@
-"""Builds the logical plan that the engine runs. docs/reference.md describes its JSON format."""
+"""The graph behind a lazy array, and its form as the logical plan that the engine runs.
+
+docs/reference.md describes the JSON format.
+"""
 
 from __future__ import annotations
 
-import datetime
 import json
-from typing import Any, TypeAlias
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
-from gridshift.api.registry import parse_call, reductions
-from gridshift.api.request import Nearest, Request
 from gridshift.errors import RequestRefused
 
 VERSION = 2
 """The version of the format that this module writes."""
 
-Operator: TypeAlias = dict[str, Any]
+
+@dataclass(frozen=True, eq=False)
+class Node:
+    """One operator of a logical plan, with the nodes that it reads."""
+
+    op: str
+    fields: Mapping[str, Any]
+    """Those that are None are left out, and get the engine's defaults."""
+    inputs: tuple[Node, ...] = ()
+
+    def then(self, op: str, **fields: Any) -> Node:
+        """An operator that reads only this one."""
+        return Node(op, fields, (self,))
+
+    def scanning(self, variables: Sequence[str]) -> Node:
+        """The same chain of operators on other variables."""
+        if self.op == "scan":
+            return replace(self, fields={**self.fields, "variables": list(variables)})
+        return replace(self, inputs=(self.inputs[0].scanning(variables),))
 
 
-def to_json(request: Request, *, layout: str | None = None, codec: str | None = None) -> str:
-    """The plan that computes `request` and writes its result."""
-    chain = operators(request)
-    write = _operator("write", outputs=[{"input": len(chain) - 1}], layout=layout, codec=codec)
-    return json.dumps({"version": VERSION, "operators": [*chain, write]}, default=_plain_value)
+def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
+    """The distinct operators that `nodes` need, in order, and the index of each node."""
+    by_text: dict[str, int] = {}
+    by_node: dict[Node, int] = {}
+
+    def index(node: Node) -> int:
+        if node not in by_node:
+            inputs = [index(earlier) for earlier in node.inputs]
+            operator = _operator(node.op, node.fields)
+            if inputs:
+                is_unary = node.op in ("select", "rechunk")
+                operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
+            text = json.dumps(operator, default=_plain_value)
+            by_node[node] = by_text.setdefault(text, len(by_text))
+        return by_node[node]
+
+    indices = [index(node) for node in nodes]
+    return [json.loads(text) for text in by_text], indices
 
 
-def operators(request: Request) -> list[Operator]:
-    """A scan, and then the operators of `request`, each of which reads the one before it."""
-    steps = [_operator("select", dim=dim, by=_by_label(at)) for dim, at in request.sel]
-    steps += [_operator("select", dim=dim, by=_by_index(dim, at)) for dim, at in request.isel]
-    if request.chunks:
-        steps.append(_operator("rechunk", chunks=dict(request.chunks)))
-    scan = _operator("scan", variables=request.variables, absent_chunks=request.absent_chunks)
-    chain = [scan, *(step | {"input": before} for before, step in enumerate(steps))]
-    if request.reduce:
-        chain.append(_aggregate(request) | {"inputs": [len(chain) - 1]})
-    return chain
+def to_json(outputs: Sequence[tuple[Node, Mapping[str, Any]]], **options: Any) -> str:
+    """The plan that writes `outputs`, each of which is a node with its `name` and `group`."""
+    needed, indices = operators([node for node, _ in outputs])
+    written = [
+        {"input": index} | {key: value for key, value in fields.items() if value}
+        for index, (_, fields) in zip(indices, outputs, strict=True)
+    ]
+    write = _operator("write", {"outputs": written, **options})
+    return json.dumps({"version": VERSION, "operators": [*needed, write]})
 
 
-def _operator(op: str, **fields: Any) -> Operator:
-    """An operator without the fields that are None, for which the engine has defaults."""
+def _operator(op: str, fields: Mapping[str, Any]) -> dict[str, Any]:
     return {"op": op} | {name: value for name, value in fields.items() if value is not None}
-
-
-def _aggregate(request: Request) -> Operator:
-    functions = [_function(spelled) for spelled in request.reduce]
-    for key, value in {"method": request.method, "ddof": request.ddof}.items():
-        specs = {name for name, spec in reductions().items() if key in spec.parameters}
-        takers = [function for function in functions if function["name"] in specs]
-        if key == "ddof" and value and not takers:
-            raise RequestRefused("ddof: there is no variance to apply it to")
-        for function in takers if value else ():
-            function["parameters"].setdefault(key, value)
-    return _operator(
-        "aggregate",
-        grouping=request.by and {"dim": request.by.dim, "period": request.by.period},
-        over=request.over or None,
-        functions=functions,
-        min_count=request.min_count,
-    )
-
-
-def _function(spelled: str) -> dict[str, Any]:
-    name, parameters = parse_call(spelled)
-    return {"name": name, "parameters": parameters}
-
-
-def _by_label(at: Any) -> dict[str, Any]:
-    if isinstance(at, slice):
-        return {"between": [None if end is None else _label(end) for end in (at.start, at.stop)]}
-    if isinstance(at, Nearest):
-        return {"nearest": _label(at.label)}
-    return {"label": _label(at[0] if isinstance(at, list) else at)}
-
-
-def _by_index(dim: str, at: Any) -> dict[str, Any]:
-    def index(value: Any) -> int:
-        if np.asarray(value).dtype.kind not in "iu":
-            raise RequestRefused(
-                f"cannot select {dim}={at!r} with isel\n  Give integers, or use sel."
-            )
-        return int(value)
-
-    if isinstance(at, slice):
-        return {"indices": [None if end is None else index(end) for end in (at.start, at.stop)]}
-    start = index(at[0] if isinstance(at, list) else at)
-    return {"indices": [start, None if start == -1 else start + 1]}
-
-
-def _label(label: Any) -> str:
-    """`label` as text, which the engine reads by the type of the coordinate."""
-    if not isinstance(label, str) and hasattr(label, "__array__"):
-        label = np.asarray(label)[()]
-    if isinstance(label, bytes):
-        return label.decode()
-    if isinstance(label, np.floating):
-        return repr(float(label))  # A float32 of 0.1 is not the float64 that prints as 0.1.
-    return _instant(label) or str(label)
-
-
-def _instant(label: Any) -> str | None:
-    """A time as text, to the nanosecond: fewer digits would select a whole day or second."""
-    if hasattr(label, "to_datetime64"):  # A Timestamp of pandas, which may have nanoseconds.
-        label = label.to_datetime64()
-    elif isinstance(label, datetime.date):
-        label = np.datetime64(label)
-    if isinstance(label, np.datetime64):
-        return str(np.datetime_as_string(label, unit="ns"))
-    if hasattr(label, "calendar"):  # A date of cftime.
-        return f"{label.isoformat(timespec='microseconds')}000"
-    return None
 
 
 def _plain_value(value: Any) -> Any:

@@ -4,19 +4,37 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from inspect import Parameter, Signature
 from types import EllipsisType, MethodType
-from typing import Any, TypeAlias, Unpack
+from typing import Any, ClassVar, TypeAlias, TypedDict, Unpack
 
 import numpy as np
 
 from gridshift.api.computation import Computation
-from gridshift.api.keywords import Keywords
-from gridshift.api.registry import ParameterSpec, ReductionSpec, reductions
+from gridshift.api.registry import ParameterSpec, ReductionSpec, parse_call, reductions
+from gridshift.api.variable import Aggregate
 from gridshift.errors import RequestRefused
 
 Dims: TypeAlias = str | Iterable[str] | EllipsisType | None
 """Dimensions to reduce. None is all of them, or after `resample` the resampled one."""
+
+
+class Keywords(TypedDict, total=False):
+    """What a reduction takes besides its dimensions."""
+
+    keep_attrs: bool | None
+    """With False, the variables that are returned have no attributes. Those stored keep them."""
+    skipna: bool | None
+    """With False, a cell that has any missing value is NaN."""
+    ddof: int
+    """Delta degrees of freedom: a variance is divided by the count minus this."""
+    min_count: int | None
+    """A cell with fewer valid values is NaN. xarray has it only for sums; here all take it."""
+
+
+class NotSupported(RequestRefused, AttributeError):
+    """A method or property that xarray has and Gridshift lacks."""
 
 
 class Reductions(ABC):
@@ -25,11 +43,19 @@ class Reductions(ABC):
     There is a method for each one in the engine's registry, which `gridshift reductions` lists.
     """
 
-    def __getattr__(self, name: str) -> Callable[..., Computation]:
+    _in_xarray: ClassVar[type]
+    """The class of xarray that this one stands for."""
+
+    def __getattr__(self, name: str) -> Any:
         # `copy` and notebooks probe for private names, for which the engine need not be asked.
-        if name.startswith("_") or name not in reductions():
-            raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
-        return MethodType(_method_of(reductions()[name]), self)
+        if not name.startswith("_") and name in reductions():
+            return MethodType(_method_of(reductions()[name]), self)
+        if not name.startswith("_") and hasattr(self._in_xarray, name):
+            raise NotSupported(
+                f"xarray's {name} is not supported on a lazy {type(self).__name__}\n"
+                "  Store what comes before it with to_zarr, and go on with the result."
+            )
+        raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
 
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *reductions()]
@@ -46,17 +72,32 @@ class Reductions(ABC):
 
         `agg(["mean", "quantile:0.1,0.9"])` gives `t2m_mean`, `t2m_quantile` and `t2m_count`.
         """
-        return self._reduce((ops,) if isinstance(ops, str) else tuple(ops), dim, keywords, method)
+        calls = (ops,) if isinstance(ops, str) else tuple(ops)
+        return self._reduce(_aggregate(calls, keywords, method), dim)
 
     @abstractmethod
-    def _reduce(
-        self,
-        ops: tuple[str, ...],
-        dim: Dims,
-        keywords: Keywords,
-        method: str | None = None,
-        listed_q: bool = False,
-    ) -> Computation: ...
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        """Reduces `dim` as `how` says, which does not have its dimensions yet."""
+
+
+def _aggregate(calls: Iterable[str], keywords: Keywords, method: str = "linear") -> Aggregate:
+    """`method` and `ddof` go to each of the `calls` that takes them and has none of its own."""
+    if unknown := keywords.keys() - Keywords.__annotations__.keys():
+        raise TypeError(f"a reduction takes no keyword {min(unknown)!r}")
+    functions: list[dict[str, Any]] = [
+        {"name": name, "parameters": given} for name, given in map(parse_call, calls)
+    ]
+    shared = {"method": method != "linear" and method, "ddof": keywords.get("ddof")}
+    for key, what in (("method", "quantile"), ("ddof", "variance")):
+        known = [function for function in functions if function["name"] in reductions()]
+        takers = [own for own in known if key in reductions()[own["name"]].parameters]
+        if shared[key] and not takers:
+            raise RequestRefused(f"{key}: there is no {what} to apply it to; leave it out")
+        for function in takers if shared[key] else []:
+            function["parameters"].setdefault(key, shared[key])
+    min_count = "all" if keywords.get("skipna") is False else keywords.get("min_count")
+    bare = keywords.get("keep_attrs") is False
+    return Aggregate(functions, over=(), min_count=min_count or None, bare=bare)
 
 
 def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
@@ -72,12 +113,9 @@ def _method_of(spec: ReductionSpec) -> Callable[..., Computation]:
                 f"{spec.name} always skips missing values\n"
                 "  With skipna=False xarray would give the label of the first. Leave it out."
             )
-        # These two are also options of a whole request, and its `history` records them so.
-        method = given.pop("method", None)
-        keywords |= {"ddof": given.pop("ddof")} if "ddof" in given else {}
-        values = [f"{name}={_text(value)}" for name, value in given.items()]
+        call = ":".join([spec.name, *(f"{name}={_text(value)}" for name, value in given.items())])
         is_listed = any(np.ndim(value) > 0 for value in given.values())
-        return array._reduce((":".join([spec.name, *values]),), dim, keywords, method, is_listed)
+        return array._reduce(replace(_aggregate([call], keywords), listed_q=is_listed), dim)
 
     described = [f"`{it.name}` is {it.help}." for it in spec.parameters.values()]
     reduce.__name__ = reduce.__qualname__ = spec.name

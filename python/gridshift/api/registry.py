@@ -54,7 +54,7 @@ class ReductionSpec:
 
 @cache
 def reductions() -> Mapping[str, ReductionSpec]:
-    """Every reduction by its name. The engine is asked once, when one is first used."""
+    """Every reduction of one variable, by its name. The engine is asked once, when needed."""
 
     def spec(declared: Mapping[str, Any]) -> ReductionSpec:
         parameters = {
@@ -64,7 +64,8 @@ def reductions() -> Mapping[str, ReductionSpec]:
         gives_label = declared["result"] == "coordinate"
         return ReductionSpec(declared["name"], declared["help"], parameters, gives_label)
 
-    return {it["name"]: spec(it) for it in engine.call("reductions")["reductions"]}
+    listed = engine.call("reductions")["reductions"]
+    return {declared["name"]: spec(declared) for declared in listed if declared["inputs"] == 1}
 
 
 def parse_call(spelled: str) -> tuple[str, dict[str, Any]]:

@@ -37,20 +37,33 @@ class StoredResult(AbstractDataStore):
     With `decode_times`, the dates that xarray could not decode are decoded here.
     """
 
-    def __init__(self, location: str, presence: bool = False, decode_times: bool = True) -> None:
+    def __init__(self, attrs: dict[str, Any], presence: bool, decode_times: bool) -> None:
+        self._presence, self._decode_times = presence, decode_times
+        self._attrs = attrs
+        self._split = self._attrs.pop(_SPLIT, "").split()
+        self._arrays: dict[str, list[_Array]] = defaultdict(list)
+
+    @classmethod
+    def groups(
+        cls, location: str, presence: bool = False, decode_times: bool = True
+    ) -> dict[str, StoredResult]:
+        """The root, whose name is empty, and each named group. Periods belong to the root."""
         opener = FsspecStore.from_url if "://" in location else LocalStore
         root = StorePath(opener(location, read_only=True))
         document = sync((root / "zarr.json").get(default_buffer_prototype()))
         if document is None:
             raise IncompleteResult(f"{location} holds no result yet")
-        group = json.loads(document.to_bytes())
-        self._presence, self._decode_times = presence, decode_times
-        self._attrs: dict[str, Any] = group["attributes"]
-        self._split = self._attrs.pop(_SPLIT, "").split()
-        self._arrays: dict[str, list[_Array]] = defaultdict(list)
-        for path, node in group["consolidated_metadata"]["metadata"].items():
+        metadata = json.loads(document.to_bytes())
+        nodes = metadata["consolidated_metadata"]["metadata"]
+        groups = {"": cls(metadata["attributes"], presence, decode_times)}
+        for path, node in nodes.items():
             if node["node_type"] == "array":
-                self._arrays[path.rpartition("/")[2]].append(_Array(root / path, node))
+                group, _, name = path.rpartition("/")
+                group = "" if groups[""]._split else group
+                if group not in groups:
+                    groups[group] = cls(nodes[group]["attributes"], presence, decode_times)
+                groups[group]._arrays[name].append(_Array(root / path, node))
+        return groups
 
     def get_attrs(self) -> dict[str, Any]:
         return self._attrs

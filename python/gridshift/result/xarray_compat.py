@@ -7,88 +7,113 @@ their start. xarray's form also depends on how the request was spelled, which on
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api.periods import Label
-from gridshift.api.request import Request
+from gridshift.api.periods import Period
 
 
 @dataclass(frozen=True)
-class XarrayConventions:
-    """The details of a call that change the shape of xarray's result, but no stored value."""
+class Form:
+    """The details of some calls that change the shape of xarray's result, but no stored value.
 
-    is_dataset: bool
-    """Whether it was asked of a Dataset, for which xarray orders dimensions otherwise."""
-    resampled: str | None = None
-    """The dimension given to `resample`."""
-    label: Label = "start"
-    """How each period of the resampled dimension is labelled."""
-    listed_q: bool = False
-    """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
+    Dimensions have their stored names here. Only `shown` gives `year` for a grouped `time`.
+    """
+
+    dims: tuple[str, ...]
+    """The dimensions that xarray has, in its order."""
+    scalars: frozenset[str] = frozenset()
+    """The stored dimensions of which one element was selected."""
+    texts: Mapping[str, str] = field(default_factory=dict)
+    """Selections by text, which may be one label or a span of time."""
+    dropped: frozenset[str] = frozenset()
+    """The dimensions that were selected with `drop=True`."""
+    selections: tuple[tuple[str, str], ...] = ()
+    """All selections, which tell whether two operands have the same scalar coordinate."""
+    periods: Mapping[str, Period] = field(default_factory=dict)
+    """The periods of each grouped dimension."""
     bare: bool = False
     """Whether `keep_attrs` was False."""
 
-    def apply(self, stored: xr.Dataset, request: Request) -> xr.Dataset:
-        """`stored` as xarray would have shaped it."""
-        result = _drop_single_labels(stored, request)
-        if self.bare:
-            result = _without_attributes(result)
-        if self.listed_q and "quantile" not in result.dims:
-            spread = {name: result[name].expand_dims("quantile") for name in request.variables}
-            result = result.drop_vars("quantile").assign(spread)
-        if self.resampled is None:
-            return result
-        order = (self.resampled, "quantile", ...) if self.is_dataset else (..., "quantile")
-        result = result.assign(
-            {
-                name: array.variable.transpose(*order, missing_dims="ignore")
-                for name, array in result.data_vars.items()
-            }
-        )
-        return self._relabel(result, self.resampled, request)
+    def shown(self, dim: str) -> str:
+        """xarray's name for the stored dimension `dim`."""
+        return "year" if dim in self.periods and self.periods[dim].label == "year" else dim
 
-    def _relabel(self, result: xr.Dataset, dim: str, request: Request) -> xr.Dataset:
-        if self.label == "year":
-            return result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
-        if self.label == "end":
-            is_yearly = request.by is not None and request.by.period == "year"
-            ends = result.indexes[dim].shift(1, "YE" if is_yearly else "ME")
-            return result.assign_coords({dim: (dim, ends, result[dim].attrs, result[dim].encoding)})
+    def with_scalar(self, dim: str) -> Form:
+        """The form after one element of `dim` was selected."""
+        return replace(
+            self,
+            dims=tuple(other for other in self.dims if other != dim),
+            scalars=self.scalars | {dim},
+            texts={other: text for other, text in self.texts.items() if other != dim},
+        )
+
+    def without(self, gone: Collection[str]) -> Form:
+        """The form without all that it knows about some dimensions."""
+        return replace(
+            self,
+            dims=tuple(dim for dim in self.dims if dim not in gone),
+            scalars=self.scalars.difference(gone),
+            texts={dim: text for dim, text in self.texts.items() if dim not in gone},
+            dropped=self.dropped.difference(gone),
+            selections=tuple((dim, at) for dim, at in self.selections if dim not in gone),
+            periods={dim: period for dim, period in self.periods.items() if dim not in gone},
+        )
+
+    def apply(self, stored: xr.Dataset, names: Sequence[str], source: str) -> xr.Dataset:
+        """`stored` as xarray would have shaped it. `names` are the arrays that have this form."""
+        result = _without_attributes(stored) if self.bare else stored
+        if "quantile" in self.dims and "quantile" not in result.dims:
+            spread = {names[0]: result[names[0]].expand_dims("quantile")}
+            result = result.drop_vars("quantile").assign(spread)
+        # Several reductions keep their stored order, with `quantile` in front.
+        order = (
+            (..., *self.dims) if "quantile" in self.dims or not self.periods else (*self.dims, ...)
+        )
+        ordered = {
+            name: result[name].variable.transpose(*order, missing_dims="ignore") for name in names
+        }
+        result = result.assign(ordered)
+        for dim, period in self.periods.items():
+            result = _relabel(result, dim, period)
+        for dim in self.scalars:
+            if result.sizes.get(self.shown(dim)) == 1:  # A label may occur twice.
+                result = result.isel({self.shown(dim): 0}, drop=dim in self.dropped)
+        # Whether text is one label or a span of time is xarray's decision, so it is asked again.
+        for dim, text in self.texts.items():
+            if dim in result.dims and not self._is_span(result[dim], text, source):
+                result = result.sel({dim: text}, drop=dim in self.dropped)
         return result
+
+    def _is_span(self, selected: xr.DataArray, text: str, source: str) -> bool:
+        """Whether `text`, which selected a single time, is coarser than the source's times.
+
+        pandas then keeps the dimension. It decides by the resolution of all times, which the
+        selected one does not show: "2020-01-01" is a span of hourly times that end at its midnight.
+        """
+        if selected.size != 1 or selected.dtype.kind != "M" or selected.dims[0] in self.periods:
+            return False
+        dim, time = selected.dims[0], selected.values[0]
+        resolution_ns = engine.call("describe", source, "--dates")["dates"][dim]["resolution_ns"]
+        times = [time - np.timedelta64(resolution_ns, "ns"), time]
+        return bool(xr.DataArray([0, 0], {dim: times}, dims=[dim]).sel({dim: text}).ndim)
+
+
+def _relabel(result: xr.Dataset, dim: str, period: Period) -> xr.Dataset:
+    if period.label == "year":
+        return result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
+    if period.label == "end":
+        ends = result.indexes[dim].shift(1, "YE" if period.name == "year" else "ME")
+        return result.assign_coords({dim: (dim, ends, result[dim].attrs, result[dim].encoding)})
+    return result
 
 
 def _without_attributes(result: xr.Dataset) -> xr.Dataset:
     bare = result.drop_attrs(deep=False)
-    return bare.assign({name: it.drop_attrs(deep=False) for name, it in bare.data_vars.items()})
-
-
-def _drop_single_labels(result: xr.Dataset, request: Request) -> xr.Dataset:
-    for dim, at in dict(request.sel + request.isel).items():
-        if dim in request.over or dim not in result.dims or isinstance(at, slice | list):
-            continue
-        drop = dim in request.drop
-        # Whether text is one label or a span of time is xarray's decision, so it is asked again.
-        if isinstance(at, str):
-            if not _is_span_in_source(result[dim], at, request.source):
-                result = result.sel({dim: at}, drop=drop)
-        elif result.sizes[dim] == 1:  # A label may occur twice.
-            result = result.isel({dim: 0}, drop=drop)
-    return result
-
-
-def _is_span_in_source(selected: xr.DataArray, text: str, source: str) -> bool:
-    """Whether `text`, which selected a single time, is coarser than the source's times.
-
-    pandas then keeps the dimension. It decides by the resolution of all times, which the selected
-    one does not show: "2020-01-01" is a span of hourly times that end at that day's midnight.
-    """
-    if selected.size != 1 or selected.dtype.kind != "M":
-        return False
-    dim, time = selected.dims[0], selected.values[0]
-    resolution_ns = engine.call("describe", source, "--dates")["dates"][dim]["resolution_ns"]
-    times = [time - np.timedelta64(resolution_ns, "ns"), time]
-    return bool(xr.DataArray([0, 0], {dim: times}, dims=[dim]).sel({dim: text}).ndim)
+    return bare.assign(
+        {name: array.drop_attrs(deep=False) for name, array in bare.data_vars.items()}
+    )

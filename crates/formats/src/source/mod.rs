@@ -123,6 +123,11 @@ pub trait Source: Send + Sync {
     /// was read of each. Blocks, and computes only on the calling thread.
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>>;
 
+    /// The number and the decoded size of the stored chunks behind `input`, unless it is one itself.
+    fn stored_size(&self, _input: &Input) -> Option<(u64, u64)> {
+        None
+    }
+
     /// The smallest part of `input` that can be read by itself and covers its overlap with `wanted`.
     fn narrow(&self, input: Input, _wanted: &Region) -> Input {
         input

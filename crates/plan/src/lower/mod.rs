@@ -33,6 +33,7 @@ use crate::bound::{
 };
 
 /// A stage, before it is cut into tiles.
+#[derive(Clone)]
 pub(crate) struct LoweredStage {
     /// The axes of the elements that it shuffles.
     pub axes: Vec<Axis>,
@@ -52,6 +53,7 @@ pub(crate) struct LoweredStage {
 }
 
 /// One input of a stage.
+#[derive(Clone)]
 pub(crate) struct LoweredInput {
     /// The elements that are read.
     pub operand: Operand,

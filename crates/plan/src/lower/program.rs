@@ -23,6 +23,7 @@ pub(crate) struct Target {
 }
 
 /// One way in which a stage groups the time axis of its tiles.
+#[derive(Clone)]
 pub(crate) struct Grouping {
     /// The periods whose cells it reduces. `None` if it reduces the shuffled elements.
     pub of_cells: Option<Axis>,

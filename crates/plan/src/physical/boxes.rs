@@ -1,8 +1,9 @@
 //! Chooses the boxes in which a stage with a map reads its inputs (journal 092).
 //!
 //! A box must be decoded whole from every input. So boxes end where all inputs' chunks end, and each
-//! chunk is then read once. Where that would make a box too large for a reader, boxes cut through
-//! some chunks, which are read once for each box.
+//! chunk is then read once. Where that would make a box too large for a reader, the inputs are
+//! joined at the owners. Where a tile would be too large for that, boxes cut through some chunks,
+//! which are read once for each box.
 //!
 //! ```text
 //! u      |--|--|--|--|--|--|
@@ -19,22 +20,31 @@ use gridshift_grid::{
 
 use crate::{
     bound::{aggregate::check_count, graph::Axis},
+    lower::LoweredStage,
     pipeline::{InputAxis, PipelineInput},
 };
 
-/// The most elements in a box that is larger than every chunk: 128 MiB of `float64`.
-const MAX_BOX_ELEMENTS: u64 = 1 << 24;
+/// A box may always have this many elements: 16 MiB of `float64`.
+const MAX_BOX_ELEMENTS: u64 = 1 << 21;
+/// A larger box may be as large as this many of the largest chunk.
+const MAX_BOX_CHUNKS: u64 = 4;
+/// The most elements that one cell may reduce in a join, whose tiles must fit in memory.
+const MAX_JOINED_ROWS: u64 = 1 << 22;
+/// What the tiling charges for an element of a join, so that it chooses tiles of a million.
+pub(super) const JOINED_ELEMENT_BYTES: u64 = 256;
 /// A map is refused if its inputs would be read more often than this.
 const MAX_READ_AMPLIFICATION: f64 = 16.0;
 
 /// The start of each box on one axis, and then the end of the last.
 type Edges = Vec<u64>;
 
-/// The boxes along each of `axes`, counted from index 0: what lies before the selection is one box.
+/// The boxes along each axis of `stage`, counted from index 0: what lies before the selection is one
+/// box. Also whether they are so large that the inputs must be joined at the owners instead.
 pub(super) fn choose(
-    axes: &[Axis],
+    stage: &LoweredStage,
     inputs: &[PipelineInput],
-) -> Result<Vec<AxisChunks>, InvalidRequest> {
+) -> Result<(Vec<AxisChunks>, bool), InvalidRequest> {
+    let axes = &stage.axes;
     // A broadcast input is small beside the others, and readers keep it, so its chunks do not count.
     let rank =
         |input: &PipelineInput| input.axes.iter().filter(|axis| axis.along.is_some()).count();
@@ -50,7 +60,13 @@ pub(super) fn choose(
 
     let largest_chunk = large.iter().map(|input| input.largest_chunk_elements()).max().unwrap_or(0);
     let once = elements_read(&large, &boxes);
-    while product(boxes.iter().map(|edges| longest(edges))) > MAX_BOX_ELEMENTS.max(largest_chunk) {
+    let max_elements = MAX_BOX_ELEMENTS.max(largest_chunk.saturating_mul(MAX_BOX_CHUNKS));
+    let are_too_large =
+        |boxes: &[Edges]| product(boxes.iter().map(|edges| longest(edges))) > max_elements;
+    let reduced = axes.iter().zip(&stage.is_reduced).filter(|(_, is_reduced)| **is_reduced);
+    let joins =
+        are_too_large(&boxes) && product(reduced.map(|(axis, _)| axis.len())) <= MAX_JOINED_ROWS;
+    while !joins && are_too_large(&boxes) {
         let halved = (0..axes.len()).filter_map(|at| {
             let mut smaller = boxes.clone();
             smaller[at] = shorter(&grids[at], longest(&boxes[at]) / 2)?;
@@ -72,7 +88,7 @@ pub(super) fn choose(
             before.into_iter().chain(ranges(edges).map(|range| length(&range))),
         )
     };
-    Ok(boxes.iter().map(from_zero).collect())
+    Ok((boxes.iter().map(from_zero).collect(), joins))
 }
 
 /// The chunks of each of `inputs` that runs along `axis`, which is the stage's axis `at`.

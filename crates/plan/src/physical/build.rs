@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use gridshift_grid::{AxisChunks, InvalidRequest, Period, Region, index::length};
+use gridshift_reduce::Expr;
 
 use super::{
     axis::AxisPlan,
     boxes,
     output::{Output, OutputPart},
-    sharding,
+    push_down, sharding,
     stage::{Stage, in_source_order},
     tiling::{self, AxisRequest, TileRules, Tiling},
 };
@@ -71,21 +72,15 @@ impl<'a> StageBuilder<'a> {
 
     /// Adds the stage of `lowered`. Returns the stages that must follow it to complete its results.
     pub fn add(&mut self, lowered: &LoweredStage) -> Result<Vec<LoweredStage>, InvalidRequest> {
-        let (inputs, grids): (Vec<_>, Vec<_>) =
-            lowered.inputs.iter().map(|input| self.input(&lowered.axes, input)).unzip();
-        let (grid, reader) = match (lowered.map.clone(), inputs, grids) {
-            (Some(map), inputs, _) => {
-                (boxes::choose(&lowered.axes, &inputs)?, Reader::Mapped { inputs, map })
-            }
-            (None, mut inputs, mut grids) => (grids.remove(0), Reader::Stored(inputs.remove(0))),
-        };
+        let (lowered, grid, reader) = self.reader(lowered)?;
+        let lowered = &lowered;
         let pipeline = Pipeline { reader, program: lowered.program.clone() };
         let periods: Vec<_> =
             lowered.groupings.iter().map(|grouping| self.period(grouping)).collect();
         let mut order: Vec<_> = (0..lowered.axes.len()).collect();
         order.sort_by_key(|axis| lowered.time != Some(*axis));
         let by = periods.iter().copied().max_by_key(|period| rank(*period)).flatten();
-        let requests = self.requests(lowered, &grid, by);
+        let requests = self.requests(lowered, &pipeline, &grid, by);
         let axes = self.cut(lowered, &pipeline, &requests, &grid, &order)?;
 
         let variable =
@@ -111,6 +106,37 @@ impl<'a> StageBuilder<'a> {
         let copies = self.add_outputs(&mut stage, lowered);
         self.stages.push(stage);
         Ok(copies)
+    }
+
+    /// The reader of `stage`, with the stage that is left to shuffle, and the grid of its input chunks.
+    fn reader(
+        &self,
+        stage: &LoweredStage,
+    ) -> Result<(LoweredStage, Vec<AxisChunks>, Reader), InvalidRequest> {
+        let (mut inputs, mut grids): (Vec<_>, Vec<_>) =
+            stage.inputs.iter().map(|input| self.input(&stage.axes, input)).unzip();
+        let map = stage.map.clone().unwrap_or_else(|| vec![Expr::input(0)]);
+        let encodings: Vec<_> = inputs.iter().map(|input| input.encoding.clone()).collect();
+        // A fold keeps its extremes as `float64`.
+        let may_fold = !stage.program.tile_ops.is_empty()
+            && !Expr::common_result(&map, &encodings)?.decoded.is_wide_integer();
+        if stage.map.is_some() || may_fold {
+            let (mut grid, joins) = boxes::choose(stage, &inputs)?;
+            if joins {
+                return Ok((stage.clone(), grid, Reader::Joined { inputs, map }));
+            }
+            if may_fold
+                && let Some((folded, fold, periods)) =
+                    push_down::fold(self.graph, stage, &inputs, &grid)
+            {
+                grid[0] = periods;
+                return Ok((folded, grid, Reader::Mapped { inputs, map, fold: Some(fold) }));
+            }
+            if stage.map.is_some() {
+                return Ok((stage.clone(), grid, Reader::Mapped { inputs, map, fold: None }));
+            }
+        }
+        Ok((stage.clone(), grids.remove(0), Reader::Stored(inputs.remove(0))))
     }
 
     fn period(&self, grouping: &Grouping) -> Option<Period> {
@@ -152,6 +178,7 @@ impl<'a> StageBuilder<'a> {
     fn requests<'b>(
         &'b self,
         lowered: &'b LoweredStage,
+        pipeline: &Pipeline,
         grid: &[AxisChunks],
         by: Option<Period>,
     ) -> Vec<AxisRequest<'b>> {
@@ -188,10 +215,13 @@ impl<'a> StageBuilder<'a> {
                 size,
                 groups_per_tile,
                 times: self.graph.times(axis).filter(|_| is_time),
-                stored_length: if is_source && lowered.map.is_none() {
-                    grid[at].longest()
-                } else {
-                    read.longest()
+                stored_length: match &pipeline.reader {
+                    Reader::Stored(_) if is_source => grid[at].longest(),
+                    Reader::Joined { inputs, .. } => {
+                        let mut axes = inputs.iter().flat_map(|input| &input.axes);
+                        axes.find(|own| own.along == Some(at)).map_or(1, InputAxis::longest_chunk)
+                    }
+                    _ => read.longest(),
                 },
             }
         };
@@ -221,12 +251,18 @@ impl<'a> StageBuilder<'a> {
             groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
         };
         let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
+        let joins = matches!(pipeline.reader, Reader::Joined { .. });
         let rules = TileRules {
             reduces: !lowered.program.branches.is_empty(),
-            keeps_values: reductions.any(|reduction| reduction.spec().is_order_statistic()),
+            keeps_values: joins
+                || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
-            element_bytes: pipeline.element_bytes(),
+            element_bytes: if joins {
+                boxes::JOINED_ELEMENT_BYTES
+            } else {
+                pipeline.element_bytes()
+            },
         };
         let tilings = tiling::tile(requests, &rules, order[0], groups_in_tile)?;
 

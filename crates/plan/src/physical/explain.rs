@@ -8,8 +8,9 @@ use serde::Serialize;
 
 use super::{output::Output, stage::Stage};
 use crate::{
+    Fold,
     bound::graph::AxisRole,
-    pipeline::{Origin, PipelineInput, Reader},
+    pipeline::{Origin, PipelineInput},
 };
 
 /// What each stage of a plan does. It prints as a tree, and serialises as a list of stages.
@@ -96,7 +97,7 @@ impl Explain {
 }
 
 fn summary(index: usize, stage: &Stage) -> StageSummary {
-    let (pipeline, program) = (&stage.pipeline, &stage.pipeline.program);
+    let pipeline = &stage.pipeline;
     let options = ExchangeOptions {
         aggregates_at_readers: true,
         uses_feedback: true,
@@ -109,12 +110,18 @@ fn summary(index: usize, stage: &Stage) -> StageSummary {
         sub_shuffles: stage.sub_shuffles(),
         dims: stage.dims.clone(),
         scans: pipeline.inputs().iter().map(|input| scan(stage, input)).collect(),
-        map: match &pipeline.reader {
-            Reader::Stored(_) => Vec::new(),
-            Reader::Mapped { map, .. } => map.iter().map(ToString::to_string).collect(),
-        },
+        map: pipeline
+            .map()
+            .iter()
+            .map(|expr| match pipeline.fold() {
+                Some(Fold { store, then, .. }) => {
+                    format!("{expr}, then each period's {store:?}, then {then}").to_lowercase()
+                }
+                None => expr.to_string(),
+            })
+            .collect(),
         shuffle: ShuffleSummary {
-            exchange: program.exchange(&pipeline.encoding(), options).name(),
+            exchange: pipeline.exchange(options).name(),
             tile: tiles.collect(),
         },
         branches,
@@ -134,7 +141,7 @@ fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
         dtype: input.encoding.dtype.name(),
         dims: input.axes.iter().map(|axis| Some(stage.dims[axis.along?].clone())).collect(),
         indices: input
-            .region(&stage.selection)
+            .region(&stage.pipeline.source_region(&stage.selection))
             .0
             .iter()
             .map(|range| [range.start, range.end])

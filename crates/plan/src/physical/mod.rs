@@ -12,6 +12,7 @@ mod dependencies;
 mod explain;
 mod identity;
 mod output;
+mod push_down;
 mod result_period;
 mod sharding;
 mod stage;
@@ -39,8 +40,8 @@ use crate::{
     bound::{self, graph::Derivation, write::GroupLabels},
     logical::LogicalPlan,
     lower::lower,
-    pipeline::{Origin, Pipeline, PipelineInput},
-    sub_shuffle::{AxisSlice, SubShuffle},
+    pipeline::{Origin, Pipeline, PipelineInput, Reader},
+    sub_shuffle::{self, AxisSlice, SubShuffle},
 };
 
 /// The most sub-shuffles in a job. Each has a label and a manifest, which are listed in memory.
@@ -148,7 +149,11 @@ impl PhysicalPlan {
         }
         let period_axis = Some(stage.outer_axis())
             .filter(|&at| stage.axes[at].tiling.period.is_some() && slices[at].tiles.count() > 1);
-        SubShuffle { index, stage: stage_index, part, label, slices, period_axis }
+        let joined = match &stage.pipeline.reader {
+            Reader::Joined { inputs, .. } => sub_shuffle::joined(&slices, inputs),
+            _ => Vec::new(),
+        };
+        SubShuffle { index, stage: stage_index, part, label, slices, joined, period_axis }
     }
 
     fn stage_at(&self, index: u64) -> usize {
@@ -193,8 +198,8 @@ impl PhysicalPlan {
         input: &PipelineInput,
     ) -> Option<Range<u64>> {
         let Origin::Stage { stage, output } = input.origin else { return None };
-        let numbers =
-            self.stages[stage].writers_of(output, &input.region(&sub_shuffle.input_region()));
+        let read = self.stage_of(sub_shuffle).pipeline.source_region(&sub_shuffle.input_region());
+        let numbers = self.stages[stage].writers_of(output, &input.region(&read));
         Some(self.firsts[stage] + numbers.start..self.firsts[stage] + numbers.end)
     }
 

@@ -126,8 +126,17 @@ impl Stage {
         }
         let along = |own: &InputAxis| {
             let Some(at) = own.along else { return (1, own.longest_chunk()) };
-            let chunks =
-                self.axes[at].inputs_by_slice().map(|indices| own.chunks_in(own.shifted(&indices)));
+            let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));
+            let read: Vec<_> = match (&self.pipeline.reader, fold) {
+                (Reader::Joined { .. }, _) => {
+                    (0..axis.slices()).map(|slice| axis.indices_of(slice)).collect()
+                }
+                (_, Some(fold)) => {
+                    axis.inputs_by_slice().flat_map(|periods| fold.steps_of(&periods)).collect()
+                }
+                _ => axis.inputs_by_slice().collect(),
+            };
+            let chunks = read.iter().map(|indices| own.chunks_in(own.shifted(indices)));
             chunks.fold((0, 0), |(count, len), chunks| {
                 (count + length(&chunks), total([len, length(&own.stored(&chunks))]))
             })

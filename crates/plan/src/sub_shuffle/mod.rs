@@ -1,11 +1,12 @@
 //! The unit that is run, committed and resumed by itself.
 
 mod axis_slice;
+mod boxes;
 mod cells;
 mod time_grouping;
 mod widen;
 
-use std::ops::Range;
+use std::{mem, ops::Range, slice};
 
 use gridshift_grid::{
     Input, Region, Shard, Tile,
@@ -14,11 +15,12 @@ use gridshift_grid::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-pub use self::cells::CommonCells;
 pub(crate) use self::{
     axis_slice::{AxisGroups, AxisSlice},
+    boxes::joined,
     time_grouping::TimeGrouping,
 };
+pub use self::{boxes::Boxes, cells::CommonCells};
 
 /// An independent part of a stage: some tiles, and all the input chunks that they need. Dask calls
 /// it a partial rechunk. It is complete without its plan, and small enough to send to every node.
@@ -37,6 +39,9 @@ pub struct SubShuffle {
     pub label: String,
     /// The slice of each source axis.
     pub(crate) slices: Vec<AxisSlice>,
+    /// If the pipeline joins its inputs at the owners: for each, the slices with its own input chunks.
+    /// Those of the first input are numbered first, and those of `slices` are not read.
+    pub(crate) joined: Vec<Vec<AxisSlice>>,
     /// The time axis, if it has several tiles along it and they follow the calendar.
     pub(crate) period_axis: Option<usize>,
 }
@@ -97,15 +102,18 @@ impl SubShuffle {
 
     /// The number of input chunks.
     pub fn inputs(&self) -> u32 {
-        self.volume(|slice| slice.inputs.count()) as u32
+        self.grids().map(|(_, slices)| input_count(slices)).sum()
     }
 
-    /// The input chunk with this number.
+    /// The input chunk with this number. In a join its region has one more axis, along which it lies at
+    /// the number of the pipeline's input that it is of.
     pub fn input(&self, input: u32) -> Input {
-        let point = self.input_point(input);
+        let (grid, slices, point) = self.input_point(input);
+        let axes = || slices.iter().zip(&point);
+        let operand = (!self.joined.is_empty()).then_some(grid..grid + 1);
         Input {
-            index: self.along(&point, |slice, at| slice.first_input + at).collect(),
-            region: Region(self.along(&point, AxisSlice::input).collect()),
+            index: axes().map(|(slice, at)| slice.first_input + at).collect(),
+            region: Region(axes().map(|(slice, at)| slice.input(*at)).chain(operand).collect()),
         }
     }
 
@@ -173,9 +181,9 @@ impl SubShuffle {
 
     /// The tiles that `input` overlaps, ascending.
     pub fn tiles_of(&self, input: u32) -> impl Iterator<Item = u32> {
-        let point = self.input_point(input);
+        let (_, slices, point) = self.input_point(input);
         let tiles = BoxPoints::new(
-            self.along(&point, |slice, at| (slice.tiles_of(at), slice.tiles.count())),
+            slices.iter().zip(point).map(|(slice, at)| (slice.tiles_of(at), slice.tiles.count())),
         );
         let none_empty = self.slices.iter().all(|slice| slice.tiles.shortest() > 0);
         tiles.filter(move |tile| none_empty || self.inputs_of(*tile).next().is_some())
@@ -184,23 +192,39 @@ impl SubShuffle {
     /// The inputs that overlap `tile`, ascending.
     pub fn inputs_of(&self, tile: u32) -> impl Iterator<Item = u32> + use<> {
         let point = self.tile_point(tile);
-        BoxPoints::new(self.along(&point, |slice, at| (slice.inputs_of(at), slice.inputs.count())))
+        let of_grid = |(first, slices): (u32, &[AxisSlice])| {
+            let axes = slices.iter().zip(&point);
+            let inputs = BoxPoints::new(
+                axes.map(|(slice, at)| (slice.inputs_of(*at), slice.inputs.count())),
+            );
+            inputs.map(move |input| first + input)
+        };
+        self.grids().map(of_grid).collect::<Vec<_>>().into_iter().flatten()
     }
 
-    /// The inputs of `tile`, as a box in this sub-shuffle's grid of inputs. Tiles with equal boxes
-    /// have the same inputs.
-    pub fn input_box(&self, tile: u32) -> Region {
-        Region(self.along(&self.tile_point(tile), AxisSlice::inputs_of).collect())
+    /// The inputs of `tile`, as a box in each of this sub-shuffle's grids of inputs. There is one grid,
+    /// except in a join. Tiles with equal boxes have the same inputs.
+    pub fn input_boxes(&self, tile: u32) -> Vec<Region> {
+        let point = self.tile_point(tile);
+        let of_grid = |(_, slices): (_, &[AxisSlice])| {
+            Region(slices.iter().zip(&point).map(|(slice, at)| slice.inputs_of(*at)).collect())
+        };
+        self.grids().map(of_grid).collect()
+    }
+
+    /// The number of inputs that overlap `tile`.
+    pub fn pieces_of(&self, tile: u32) -> u64 {
+        self.input_boxes(tile).iter().map(Region::elements).sum()
     }
 
     /// The number of elements in the largest input chunk, as it is stored.
     pub fn largest_input_elements(&self) -> u64 {
-        self.volume(|slice| slice.inputs.longest())
+        self.largest_volume(|slice| slice.inputs.longest())
     }
 
     /// The number of elements in the largest overlap of an input chunk with a tile.
     pub fn largest_piece_elements(&self) -> u64 {
-        self.volume(AxisSlice::longest_piece)
+        self.largest_volume(AxisSlice::longest_piece)
     }
 
     /// An upper bound on all tiles, for sizing memory. On every axis it has the longest extent, the
@@ -226,8 +250,28 @@ impl SubShuffle {
         product(self.slices.iter().map(measure))
     }
 
-    fn input_point(&self, input: u32) -> Vec<u64> {
-        unravel(input.into(), self.slices.iter().map(|slice| slice.inputs.count()))
+    fn largest_volume(&self, measure: impl Fn(&AxisSlice) -> u64) -> u64 {
+        self.grids().map(|(_, slices)| product(slices.iter().map(&measure))).max().unwrap_or(0)
+    }
+
+    /// Each grid of input chunks, with the number of its first.
+    fn grids(&self) -> impl Iterator<Item = (u32, &[AxisSlice])> {
+        let grids =
+            if self.joined.is_empty() { slice::from_ref(&self.slices) } else { &self.joined };
+        grids.iter().scan(0, |next, slices| {
+            Some((mem::replace(next, *next + input_count(slices)), &slices[..]))
+        })
+    }
+
+    /// The number and the slices of the grid that has `input`, and its coordinates there.
+    fn input_point(&self, input: u32) -> (u64, &[AxisSlice], Vec<u64>) {
+        let begun = (0..).zip(self.grids()).take_while(|(_, (first, _))| *first <= input);
+        let (grid, (first, slices)) = begun.last().expect("the first grid begins with input 0");
+        (
+            grid,
+            slices,
+            unravel((input - first).into(), slices.iter().map(|slice| slice.inputs.count())),
+        )
     }
 
     fn tile_point(&self, tile: u32) -> Vec<u64> {
@@ -242,6 +286,10 @@ impl SubShuffle {
     ) -> impl DoubleEndedIterator<Item = T> {
         self.slices.iter().zip(point).map(move |(slice, at)| measure(slice, *at))
     }
+}
+
+fn input_count(slices: &[AxisSlice]) -> u32 {
+    product(slices.iter().map(|slice| slice.inputs.count())) as u32
 }
 
 /// For each place in a tile, the longest group that any tile has there.

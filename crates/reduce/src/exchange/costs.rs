@@ -57,6 +57,18 @@ impl LinearBytes {
     }
 }
 
+impl std::ops::Add for LinearBytes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            fixed_bytes: self.fixed_bytes + other.fixed_bytes,
+            per_piece_bytes: self.per_piece_bytes + other.per_piece_bytes,
+            per_64_elements_bytes: self.per_64_elements_bytes + other.per_64_elements_bytes,
+        }
+    }
+}
+
 /// The sizes of a sender's partial result for one tile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PartialCosts {

@@ -30,7 +30,7 @@ pub struct Evaluator {
 pub struct Registers(Vec<[f64; STRIP]>);
 
 /// What is done with the elements that an output already has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Store {
     /// They are overwritten.
     Replace,

@@ -162,6 +162,8 @@ static FUNCTIONS: &[Function] = functions! {
         "int32": Cast(Type::Number(Dtype::I32)), |a| a.trunc();
         "int64": Cast(Type::Number(Dtype::I64)), |a| a.trunc();
         "uint8": Cast(Type::Number(Dtype::U8)), |a| a.trunc();
+        "uint16": Cast(Type::Number(Dtype::U16)), |a| a.trunc();
+        "uint32": Cast(Type::Number(Dtype::U32)), |a| a.trunc();
     }
 };
 

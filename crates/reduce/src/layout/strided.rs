@@ -6,9 +6,12 @@ use smallvec::SmallVec;
 /// One axis of the box, with its stride in elements in the array that is read (`from`) and in the
 /// one that is written (`to`).
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Stride {
+pub struct Stride {
+    /// The length of the box along the axis.
     pub len: usize,
+    /// The stride in the array that is read. With 0, one element is repeated.
     pub from: usize,
+    /// The stride in the array that is written.
     pub to: usize,
 }
 
@@ -67,6 +70,20 @@ fn descend(steps: &[Stride], from: usize, to: usize, visit: &mut impl FnMut(usiz
                 .for_each(|i| descend(inner, from + i * step.from, to + i * step.to, visit));
         }
     }
+}
+
+/// Copies a box of elements of `width` bytes. Its `axes` are given from the outermost inwards.
+pub fn copy_strided(from: &[u8], to: &mut [u8], width: usize, axes: &[Stride]) {
+    let runs = StridedIter::new(axes.iter().rev().copied());
+    runs.for_each_run(0, 0, |start, target| {
+        let (from, to) =
+            (&from[start * width..], &mut to[target * width..][..runs.run.len * width]);
+        if runs.run.from == 0 {
+            to.chunks_exact_mut(width).for_each(|element| element.copy_from_slice(&from[..width]));
+        } else {
+            gather(from, runs.run.from, width, to);
+        }
+    });
 }
 
 /// Fills `to` with elements of `width` bytes that lie `stride` elements apart in `from`.

@@ -10,7 +10,7 @@ use gridshift_grid::{Encoding, Tile};
 use super::Aggregation;
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Error, Exchange,
-    ExchangeOptions, LinearBytes, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
+    ExchangeOptions, PartialCosts, Received, TileCosts, TileCounts, WrittenBlock,
     block::{bitpack::BitPacking, writer::OUTPUT_FITS},
     exchange::container::ContainerFormat,
     values::decode::ValueDecoder,
@@ -56,11 +56,7 @@ impl Exchange for Branches {
         let costs = |branch: &Branch| branch.exchange.costs(tile.grouping(branch.grouping));
         let each: Vec<_> = self.each.iter().map(costs).collect();
         let table_bytes = self.format.table_bytes() as u64;
-        let values = each.iter().filter_map(|costs| costs.values).reduce(|a, b| LinearBytes {
-            fixed_bytes: a.fixed_bytes + b.fixed_bytes,
-            per_piece_bytes: a.per_piece_bytes + b.per_piece_bytes,
-            per_64_elements_bytes: a.per_64_elements_bytes + b.per_64_elements_bytes,
-        });
+        let values = each.iter().filter_map(|costs| costs.values).reduce(|a, b| a + b);
         let partial = each.iter().filter_map(|costs| costs.partial).reduce(|a, b| PartialCosts {
             memory_bytes: a.memory_bytes + b.memory_bytes,
             block_bytes: a.block_bytes + b.block_bytes,

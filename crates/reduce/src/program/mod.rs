@@ -10,6 +10,8 @@
 //! shuffle a whole program is one [`Exchange`].
 
 mod branches;
+mod join;
+mod local;
 mod ops;
 mod tile_ops;
 

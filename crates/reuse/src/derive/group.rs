@@ -7,7 +7,7 @@ use gridshift_grid::{
     Region, Shard, Tile,
     index::{BoxPoints, length},
 };
-use gridshift_reduce::{Finisher, MinCount, OutputArray};
+use gridshift_reduce::{Finisher, MinCount, OutputArray, TileArray};
 use gridshift_runtime::{Buffer, BufferPool, MemoryPool, Reservation};
 use gridshift_shuffle::{Outcome, ShardBuffers};
 use gridshift_storage::ResultFile;
@@ -67,7 +67,9 @@ impl ShardGroup {
             let len = shard.tiles.len() * chunk_bytes(&chunk_shape, layers.iter().sum()) as usize;
             let mut chunks = buffer_pool.buffer(take(&memory, derivation.memory.shard_bytes), len);
             let mut rest = &mut chunks[..];
-            for array in derivation.arrays.iter().cycle().take(shard.tiles.len() * layers.len()) {
+            for (array, _) in
+                derivation.arrays.iter().cycle().take(shard.tiles.len() * layers.len())
+            {
                 let chunk;
                 (chunk, rest) = rest.split_at_mut(chunk_bytes(&chunk_shape, array.layers) as usize);
                 chunk.as_chunks_mut().0.fill(array.fill.to_ne_bytes());
@@ -211,7 +213,7 @@ fn element_at(chunk: &[u8], byte: usize) -> u64 {
 
 /// Gives the fill value to the cells of `tile` that have too few valid values, in all its `chunks` but
 /// the last, which has the counts.
-fn apply_min_count(min_count: MinCount, tile: &Tile, arrays: &[OutputArray], chunks: &mut [u8]) {
+fn apply_min_count(min_count: MinCount, tile: &Tile, arrays: &[TileArray], chunks: &mut [u8]) {
     if min_count == MinCount::default() {
         return;
     }
@@ -231,7 +233,7 @@ fn apply_min_count(min_count: MinCount, tile: &Tile, arrays: &[OutputArray], chu
             MinCount::All => elements_of((byte / ELEMENT_BYTES) as u64),
         };
         if element_at(counts, byte) < needed {
-            let fills = arrays.iter().flat_map(|array| (0..array.layers).map(|_| array.fill));
+            let fills = arrays.iter().flat_map(|(array, _)| (0..array.layers).map(|_| array.fill));
             for (layer, fill) in values.chunks_mut(layer_bytes).zip(fills) {
                 layer[byte..][..ELEMENT_BYTES].copy_from_slice(&fill.to_ne_bytes());
             }

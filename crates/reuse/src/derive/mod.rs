@@ -15,7 +15,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use futures::future::try_join_all;
 use gridshift_grid::{Region, Shard, index::product};
 use gridshift_plan::SubShuffle;
-use gridshift_reduce::OutputArray;
+use gridshift_reduce::{OutputArray, TileArray};
 use gridshift_runtime::size_class;
 use gridshift_shuffle::{Outcome, ShardBuffers, Task};
 use gridshift_storage::{CacheEntry, ResultFile};
@@ -41,7 +41,7 @@ const TILE_LIST_BYTES: u64 = 128;
 /// How a task's result is made from cached results that together contain it.
 pub(crate) struct Derivation {
     wanted: ResultDescription,
-    arrays: Vec<OutputArray>,
+    arrays: Vec<TileArray>,
     pub(crate) sources: Vec<CachedSource>,
     memory: DeriveMemory,
     /// How many shards are made at once, so that a cached file which they all touch is read once.
@@ -102,8 +102,10 @@ impl DeriveMemory {
         let ResultDescription { sub_shuffle, encoder, layers, .. } = wanted;
         let (tile, tiles) =
             (sub_shuffle.largest_tile(), u64::from(sub_shuffle.max_tiles_per_shard()));
-        let arrays: Vec<_> =
-            layers.iter().map(|&layers| OutputArray { layers, ..OutputArray::COUNT }).collect();
+        let arrays: Vec<_> = layers
+            .iter()
+            .map(|&layers| (OutputArray { layers, ..OutputArray::COUNT }, 0))
+            .collect();
         let encoder_bytes = ShardBuffers::encoding_bytes(encoder, &arrays, &tile);
         let tile_bytes = chunk_bytes(&tile.chunk_shape, layers.iter().sum());
         Self {
@@ -165,7 +167,7 @@ impl Derivation {
             (shards, files) = (1, 1);
         }
         Ok(Self {
-            arrays: task.pipeline.outputs().into_iter().map(|(array, _)| array).collect(),
+            arrays: task.pipeline.outputs(),
             shards_per_group: shards as u32,
             groups_in_flight: (share_bytes / memory.bytes(shards, files)).max(1) as usize,
             files_in_flight: files,

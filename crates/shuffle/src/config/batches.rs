@@ -11,7 +11,6 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range, sync::Arc};
 
-use gridshift_local_cache::ArrayKey;
 use gridshift_plan::SubShuffle;
 use gridshift_reduce::BlockSet;
 use gridshift_runtime::{NodeId, Scope};
@@ -158,7 +157,7 @@ impl Batches {
         let Some(placement) = &attempt.local_cache else {
             return Self::in_order(order, batching);
         };
-        let array = ArrayKey::new(&task.arrays[0].identity());
+        let array = task.array_key();
         let inputs = (0..task.sub_shuffle.inputs()).map(|input| task.sub_shuffle.input(input));
         let home_of_input = placement.homes(inputs.map(|input| array.chunk(&input)));
         // Other exchanges keep neighbours together, because a batch then overlaps few tiles and cells.

@@ -104,7 +104,7 @@ impl BlockLimits {
         compaction: Compaction,
     ) -> u64 {
         let tiles = sub_shuffle.shard(shard).tiles.into_iter().map(|(index, _)| {
-            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.input_box(index).elements());
+            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.pieces_of(index));
             spill_range_bytes(self.tile_bytes(&tile, &exchange.costs(&tile), pieces, compaction))
         });
         tiles.sum::<u64>().next_multiple_of(PAGE_BYTES)

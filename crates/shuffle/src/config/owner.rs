@@ -127,10 +127,7 @@ fn finishing_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes, memory_bytes: u
         return StreamMemory::min(task, largest, tile.streaming_bytes)
             .reservation_bytes(optional_bytes);
     }
-    let (fields, shard_tiles) = (
-        task.pipeline.outputs().into_iter().map(|(array, _)| array).collect::<Vec<_>>(),
-        task.sub_shuffle.shard(0).tiles.len(),
-    );
+    let (fields, shard_tiles) = (task.pipeline.outputs(), task.sub_shuffle.shard(0).tiles.len());
     let result_bytes = ShardBuffers::bytes(&task.encoder, &fields, largest, shard_tiles);
     let (resident, streamed) = (&costs.resident_work_bytes, &costs.streamed_work_bytes);
     let min_bytes = size_class(tile.streaming_bytes) + streamed.start.max(resident.start);

@@ -99,8 +99,7 @@ pub(super) struct Flow<'a> {
 impl<'a> Sizer<'a> {
     pub fn new(task: &'a Task, source: &'a dyn Source, gang: Gang) -> Self {
         let (sub_shuffle, element_bytes) = (&task.sub_shuffle, task.pipeline.element_bytes());
-        let tile_inputs =
-            (0..sub_shuffle.tiles()).map(|tile| sub_shuffle.input_box(tile).elements());
+        let tile_inputs = (0..sub_shuffle.tiles()).map(|tile| sub_shuffle.pieces_of(tile));
         let (largest_tile, max_tile_inputs) =
             (sub_shuffle.largest_tile(), tile_inputs.max().unwrap_or(0));
         Self {

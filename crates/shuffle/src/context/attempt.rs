@@ -33,6 +33,8 @@ pub(crate) struct AttemptContext {
     pub exchange: Arc<dyn Exchange>,
     /// Whether the exchange's receivers look at each block only once.
     pub is_single_pass: bool,
+    /// The room that one element takes in an input chunk.
+    pub element_bytes: u64,
 }
 
 impl AttemptContext {
@@ -87,11 +89,6 @@ impl AttemptContext {
     /// Turns `reservation` into a buffer that holds any frame of this attempt.
     pub fn frame_buffer(&self, reservation: Reservation) -> Buffer {
         self.budgets.buffer_pool.buffer(reservation, self.sizing().frames.max_bytes as usize)
-    }
-
-    /// The size of one stored element of the input.
-    pub fn element_bytes(&self) -> u64 {
-        self.attempt.task.pipeline.element_bytes()
     }
 
     pub fn sizing(&self) -> &Sizing {

@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use gridshift_reduce::{BandedFinish, OutputArray};
+use gridshift_reduce::{BandedFinish, TileArray};
 use gridshift_runtime::{Buffer, Reservation, SubPool};
 use gridshift_storage::Destination;
 use tokio::sync::Semaphore;
@@ -16,7 +16,7 @@ const STREAMS_PER_PERMIT: u32 = 2;
 pub(crate) struct OwnerContext {
     shared: Arc<AttemptContext>,
     /// The arrays of the result.
-    pub(super) fields: Vec<OutputArray>,
+    pub(super) fields: Vec<TileArray>,
     pub(super) dest: Destination,
     pub(super) memory: OwnerMemory,
     /// Whether tiles may be finished as streams. See [`StreamMemory::suits`].
@@ -46,7 +46,7 @@ impl OwnerContext {
         let (task, sizing, capacity) = (&attempt.task, &attempt.sizing, budgets.capacity);
         let mut sub_pool = |bytes| SubPool::new(minimum.split(bytes));
         Ok(Self {
-            fields: task.pipeline.outputs().into_iter().map(|(array, _)| array).collect(),
+            fields: task.pipeline.outputs(),
             dest: Destination::new(scope.host().store(&attempt.dest)?, attempt.dest.clone())
                 .copying_within(worker.copy_budget.clone()),
             memory: OwnerMemory {

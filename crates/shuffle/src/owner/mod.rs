@@ -134,7 +134,7 @@ impl Owner {
 
         let (mut offset, mut expected) = (0, PerInputBox::default());
         let mut new_tile = |index: u32| {
-            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.input_box(index).elements());
+            let (tile, pieces) = (sub_shuffle.tile(index), sub_shuffle.pieces_of(index));
             let bytes = sizing.blocks.tile_bytes(
                 &tile,
                 &exchange.costs(&tile),

@@ -195,7 +195,7 @@ impl Batch {
         tile.sender.take_if(|_| inputs.is_last);
         if let Some(cache) = feedback.filter(|_| message.is_some()) {
             let (pieces, sent_bytes) = (chunks.len() as u64, written.len as u64);
-            let input_bytes = written.elements * context.element_bytes();
+            let input_bytes = written.elements * context.element_bytes;
             cache.record(index, FeedbackStats { pieces, input_bytes, sent_bytes });
         }
         let len = if compresses {

@@ -57,7 +57,7 @@ impl CachedFetch {
         leader: watch::Receiver<(Peer, u32)>,
     ) -> Option<(Self, Option<Reservation>)> {
         let (placement, sizing) = (attempt.local_cache.clone()?, &attempt.sizing);
-        let array = ArrayKey::new(&attempt.task.arrays[0].identity());
+        let array = attempt.task.array_key();
         let is_blocking = sizing.reader.read_memory.fetch.is_none();
         let mut fetching = None;
         if is_blocking {

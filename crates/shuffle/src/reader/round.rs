@@ -58,10 +58,14 @@ impl RoundBuffer {
         let inputs = batch.round(context, index);
         // This is timed as decoding, except where the source itself records a wait for a file.
         let versions = during(Activity::Decoding, || context.source.read(&inputs, buffers))?;
-        let elements: u64 = inputs.iter().map(|input| input.region.elements()).sum();
+        let size = |input: &Input| {
+            let whole = (1, input.region.elements() * context.element_bytes);
+            context.source.stored_size(input).unwrap_or(whole)
+        };
+        let (chunks, bytes) = inputs.iter().map(size).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
         let mut pending = context.report_state.pending();
-        pending.costs.input_chunks += inputs.len() as u64;
-        pending.costs.bytes_read += elements * context.element_bytes();
+        pending.costs.input_chunks += chunks;
+        pending.costs.bytes_read += bytes;
         drop(pending);
 
         let numbers = batch.numbers_in(index).iter();
@@ -90,7 +94,7 @@ impl RoundBuffer {
             let index = position as usize - self.first;
             let (input, hash) = &self.inputs[index];
             hashes = hashes.wrapping_add(*hash);
-            let len = (input.region.elements() * context.element_bytes()) as usize;
+            let len = (input.region.elements() * context.element_bytes) as usize;
             let elements = self.elements.as_ref().expect("the round is in memory");
             Chunk { region: &input.region, bytes: &elements[index * stride..][..len] }
         };

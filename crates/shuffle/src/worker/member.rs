@@ -137,6 +137,7 @@ impl Member {
             report_state: self.report_state.clone(),
             timer: self.timer.clone(),
             batches,
+            element_bytes: task.pipeline.element_bytes(),
             is_single_pass: exchange.costs(&task.sub_shuffle.tile(0)).is_single_pass,
             exchange,
             attempt,

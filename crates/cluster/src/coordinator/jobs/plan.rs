@@ -66,9 +66,11 @@ impl JobPlan {
     ) -> Result<Self, Error> {
         let arrays_of = |stage: &Stage| {
             let array = |input: &PipelineInput| match &input.origin {
-                Origin::Source { variable } => {
-                    Some(catalog.array(variable).within(&input.region(&stage.selection)))
-                }
+                Origin::Source { variable } => Some(
+                    catalog
+                        .array(variable)
+                        .within(&input.region(&stage.pipeline.source_region(&stage.selection))),
+                ),
                 Origin::Stage { .. } => None,
             };
             stage.pipeline.inputs().iter().map(array).collect()
@@ -130,7 +132,7 @@ impl JobPlan {
         let (pipeline, region) = (self.physical.pipeline_of(&sub_shuffle), sub_shuffle.region());
         let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
         let arrays = inputs.map(|(input, array)| match array {
-            Some(array) => array.clone().within(&input.region(&region)),
+            Some(array) => array.clone().within(&input.region(&pipeline.source_region(&region))),
             None => self.intermediate(&sub_shuffle, input),
         });
         let (arrays, encoder) =

@@ -458,7 +458,7 @@ impl DispatchRound<'_> {
             self.state.cache.describe(key, &task);
         }
         let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
-        let reads_stored_chunks = !reuse.needs_no_gang() && task.stored_array().is_some();
+        let reads_stored_chunks = !reuse.needs_no_gang() && !task.pipeline.is_dependent();
         let local_cache = if reads_stored_chunks { self.cache_placement(next) } else { None };
         let attempt = Attempt {
             id,

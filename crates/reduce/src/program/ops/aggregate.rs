@@ -1,15 +1,11 @@
-//! A further aggregate. It runs an ordinary exchange within the owner, with the input as its only
-//! chunk, so its results have the bits that they would have if the input had been stored first.
+//! A further aggregate: an ordinary exchange within the owner, whose only chunk is the input.
 
 use std::{ops::Range, sync::Arc};
 
 use gridshift_grid::{Region, Tile};
 
 use super::{Aggregation, Operation, TileArray};
-use crate::{
-    BlockInputs, BlockSet, Blocks, Chunk, Error, Evaluator, Exchange, ExchangeOptions, Expr,
-    Received, Store,
-};
+use crate::{Chunk, Error, Evaluator, Exchange, ExchangeOptions, Expr, Store, program::local};
 
 #[derive(Debug)]
 pub(super) struct Aggregate {
@@ -45,15 +41,12 @@ impl Aggregate {
         Region(cells.zip(shape).map(|(cells, len)| cells.start..cells.start + len).collect())
     }
 
-    /// The lengths of the joined inputs, and of the block that is made of the input.
-    fn buffer_bytes(&self, tile: &Tile) -> (u64, u64) {
-        let own = tile.grouping(self.grouping);
-        let joined_bytes = self.joiner.as_ref().map_or(0, |joiner| {
+    /// The size of the chunk that several inputs are copied into.
+    fn joined_bytes(&self, tile: &Tile) -> u64 {
+        self.joiner.as_ref().map_or(0, |joiner| {
             let cell_bytes = self.inputs.len() * joiner.result().dtype.bytes();
             self.input_region(tile).elements() * cell_bytes as u64
-        });
-        let block = self.exchange.costs(own).values.expect("without options, values are sent");
-        (joined_bytes, block.bytes(own.region.elements(), 1))
+        })
     }
 }
 
@@ -63,9 +56,8 @@ impl Operation for Aggregate {
     }
 
     fn work_bytes(&self, tile: &Tile) -> Range<u64> {
-        let (joined_bytes, block_bytes) = self.buffer_bytes(tile);
-        let work = self.exchange.costs(tile.grouping(self.grouping)).resident_work_bytes;
-        joined_bytes + block_bytes + work.start..joined_bytes + block_bytes + work.end
+        let work = local::work_bytes(&*self.exchange, tile.grouping(self.grouping));
+        self.joined_bytes(tile) + work.start..self.joined_bytes(tile) + work.end
     }
 
     fn run(
@@ -76,7 +68,7 @@ impl Operation for Aggregate {
         out: &mut [&mut [u8]],
     ) -> Result<(), Error> {
         let (own, region) = (tile.grouping(self.grouping), &self.input_region(tile));
-        let (joined_bytes, block_bytes) = self.buffer_bytes(tile);
+        let joined_bytes = self.joined_bytes(tile);
         let inputs: Vec<_> = self.inputs.iter().map(|&input| earlier[input]).collect();
         let mut joined = vec![0; joined_bytes as usize];
         if let Some(joiner) = &self.joiner {
@@ -85,15 +77,7 @@ impl Operation for Aggregate {
             let len = region.elements() as usize;
             joiner.run(&mut joiner.registers(), len, &inputs, &mut parts, Store::Replace)?;
         }
-        let chunks = [Chunk { region, bytes: if joined.is_empty() { inputs[0] } else { &joined } }];
-        let (round, mut block) =
-            (BlockInputs::whole_batch(0, &chunks), vec![0; block_bytes as usize]);
-        let written = self.exchange.clone().sender(own).write(&round, &mut [], &mut block);
-        let received = Received {
-            blocks: Blocks::Resident(&[&block[..written.len]]),
-            feedback: None,
-            work_bytes: work_bytes.saturating_sub(joined_bytes + block_bytes),
-        };
-        self.exchange.receiver(own).finish(received, &BlockSet::from_iter([0]), out).map(|_| ())
+        let chunk = Chunk { region, bytes: if joined.is_empty() { inputs[0] } else { &joined } };
+        local::run(&self.exchange, own, chunk, work_bytes.saturating_sub(joined_bytes), out)
     }
 }

@@ -33,6 +33,12 @@ pub enum TileOp {
 }
 
 impl TileOp {
+    /// The numbers of the arrays that it reads.
+    pub fn inputs_mut(&mut self) -> &mut [usize] {
+        let (Self::Aggregate { inputs, .. } | Self::Map { inputs, .. }) = self;
+        inputs
+    }
+
     /// The operation for a tile that has these `earlier` arrays.
     pub(super) fn bind(&self, earlier: &[TileArray]) -> Box<dyn Operation> {
         match self {

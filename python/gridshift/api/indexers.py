@@ -1,12 +1,13 @@
-"""What the calls on a Dataset have asked for so far, and the checks of their arguments.
+"""The arguments of `sel`, `isel` and `chunk`, and their form in a logical plan.
 
 Only what a logical plan cannot express is refused here. The engine checks the rest.
 """
 
 from __future__ import annotations
 
+import datetime
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -23,33 +24,6 @@ class Nearest:
     """An indexer that selects the label closest to `label`."""
 
     label: Any
-
-
-@dataclass(frozen=True)
-class Grouping:
-    """The dates along `dim`, reduced by "year", "month" or "day"."""
-
-    dim: str
-    period: str
-
-
-@dataclass(frozen=True)
-class Request:
-    """The state of a lazy computation. `sel`, `isel` and `drop` are as the user gave them."""
-
-    source: str
-    variables: tuple[str, ...]
-    absent_chunks: str
-    sel: Selections = ()
-    isel: Selections = ()
-    drop: tuple[str, ...] = ()
-    chunks: Mapping[str, int | str] = field(default_factory=dict)
-    reduce: tuple[str, ...] = ()
-    by: Grouping | None = None
-    over: tuple[str, ...] = ()
-    method: str | None = None
-    ddof: int | None = None
-    min_count: int | str | None = None
 
 
 def chunk_rule(chunk: Any) -> int | str:
@@ -99,3 +73,52 @@ def _contiguous(dim: str, at: Any) -> Any:
         "  Select one value, or a slice without a step. Pick from the result in xarray,\n"
         "  or run one job for each value."
     )
+
+
+def label_selector(at: Any) -> dict[str, Any]:
+    """The `by` of a select operator, for one checked argument of `sel`."""
+    if isinstance(at, slice):
+        return {"between": [None if end is None else _label(end) for end in (at.start, at.stop)]}
+    if isinstance(at, Nearest):
+        return {"nearest": _label(at.label)}
+    return {"label": _label(at[0] if isinstance(at, list) else at)}
+
+
+def index_selector(dim: str, at: Any) -> dict[str, Any]:
+    """The `by` of a select operator, for one checked argument of `isel`."""
+
+    def index(value: Any) -> int:
+        if np.asarray(value).dtype.kind not in "iu":
+            raise RequestRefused(
+                f"cannot select {dim}={at!r} with isel\n  Give integers, or use sel."
+            )
+        return int(value)
+
+    if isinstance(at, slice):
+        return {"indices": [None if end is None else index(end) for end in (at.start, at.stop)]}
+    start = index(at[0] if isinstance(at, list) else at)
+    return {"indices": [start, None if start == -1 else start + 1]}
+
+
+def _label(label: Any) -> str:
+    """`label` as text, which the engine reads by the type of the coordinate."""
+    if not isinstance(label, str) and hasattr(label, "__array__"):
+        label = np.asarray(label)[()]
+    if isinstance(label, bytes):
+        return label.decode()
+    if isinstance(label, np.floating):
+        return repr(float(label))  # A float32 of 0.1 is not the float64 that prints as 0.1.
+    return _instant(label) or str(label)
+
+
+def _instant(label: Any) -> str | None:
+    """A time as text, to the nanosecond: fewer digits would select a whole day or second."""
+    if hasattr(label, "to_datetime64"):  # A Timestamp of pandas, which may have nanoseconds.
+        label = label.to_datetime64()
+    elif isinstance(label, datetime.date):
+        label = np.datetime64(label)
+    if isinstance(label, np.datetime64):
+        return str(np.datetime_as_string(label, unit="ns"))
+    if hasattr(label, "calendar"):  # A date of cftime.
+        return f"{label.isoformat(timespec='microseconds')}000"
+    return None

@@ -1,0 +1,246 @@
+//! The map at the reader: one [`Source`] whose elements are expressions of several others
+//! (journal 098).
+//!
+//! ```text
+//!   chunks of u ─► decode ─► align ─┐
+//!   chunks of v ─► decode ─► align ─┼─► evaluate ─► one box: an input chunk to the shuffle
+//!   threshold ───► held ───► align ─┘
+//! ```
+//!
+//! The version of a box is a hash of the versions of all the chunks behind it. So the receipts, the
+//! manifests and both caches cover every input without knowing that there are several.
+
+mod fetch;
+mod operand;
+
+use std::{slice, sync::Arc};
+
+use async_trait::async_trait;
+use gridshift_grid::{Input, Region, index::length};
+use gridshift_plan::{Boxes, Fold, Pipeline, SubShuffle};
+use gridshift_reduce::{Evaluator, Registers, Store};
+use gridshift_storage::{FetchLimits, Version};
+
+use self::{
+    fetch::PackedChunks,
+    operand::{Operand, Workspace},
+};
+use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
+
+/// Evaluates expressions of several arrays, box by box. In a join it only aligns their chunks.
+pub struct MappedSource {
+    operands: Vec<Operand>,
+    evaluator: Evaluator,
+    /// The number of expressions. A box holds the elements of each, one after the other.
+    results: usize,
+    /// With a fold, the expression of the extremes that it has taken.
+    then: Option<Evaluator>,
+    boxes: Boxes,
+}
+
+/// The memory that the boxes of one read share.
+struct Work<'a> {
+    operands: Vec<Workspace<'a>>,
+    registers: Registers,
+    /// The `float64` extremes of a fold.
+    extremes: &'a mut [u8],
+}
+
+impl MappedSource {
+    /// A source of the input chunks of `sub_shuffle`. It reads the inputs of `pipeline` from `sources`.
+    pub fn new(
+        sub_shuffle: &SubShuffle,
+        pipeline: &Pipeline,
+        sources: Vec<Arc<dyn Source>>,
+    ) -> Result<Self> {
+        let boxes = Boxes::new(sub_shuffle, pipeline);
+        let evaluator = Evaluator::new(pipeline.map(), &pipeline.input_encodings())?;
+        let then = pipeline.fold().map(|fold| {
+            Evaluator::new(slice::from_ref(&fold.then), &[Fold::extremes(evaluator.result())])
+        });
+        let inputs = pipeline.inputs().iter().zip(sources).enumerate();
+        let operands =
+            inputs.map(|(number, (input, source))| Operand::new(number, input, source, &boxes));
+        let (operands, results, then) =
+            (operands.collect(), pipeline.map().len(), then.transpose()?);
+        Ok(Self { operands, evaluator, results, then, boxes })
+    }
+
+    fn extremes_bytes(&self) -> u64 {
+        self.then.as_ref().map_or(0, |_| 8 * self.boxes.max_elements)
+    }
+
+    /// Computes the elements of the box `input`, and returns its version.
+    fn read_box(
+        &self,
+        input: &Input,
+        packed: PackedChunks,
+        work: &mut Work,
+        into: &mut [u8],
+    ) -> Result<Version> {
+        let Work { operands: workspaces, registers, extremes } = work;
+        let mut reads: Vec<_> = packed.into_iter().map(|stored| (stored, Vec::new())).collect();
+        let (len, operands) = (input.region.elements() as usize, &self.operands);
+        if self.boxes.is_joined {
+            for ((operand, workspace), (stored, versions)) in
+                operands.iter().zip(workspaces.iter_mut()).zip(&mut reads)
+            {
+                for step in self.boxes.steps(input, operand.number) {
+                    let elements = operand.read(&step, stored.as_mut(), workspace, versions)?;
+                    into[..len * operand.width].copy_from_slice(&elements[..len * operand.width]);
+                }
+            }
+        } else {
+            extremes.as_chunks_mut().0.fill(f64::NAN.to_ne_bytes());
+            for step in self.boxes.steps(input, 0) {
+                let each = operands.iter().zip(workspaces.iter_mut()).zip(&mut reads);
+                let elements = each.map(|((operand, workspace), (stored, versions))| {
+                    operand.read(&step, stored.as_mut(), workspace, versions)
+                });
+                let elements = elements.collect::<Result<Vec<_>>>()?;
+                if let Some(fold) = &self.boxes.fold {
+                    self.fold_step(fold, &step, input, &elements, registers, extremes)?;
+                } else {
+                    let result_bytes = len * self.evaluator.result().dtype.bytes();
+                    let mut outputs: Vec<_> =
+                        into.chunks_mut(result_bytes).take(self.results).collect();
+                    self.evaluator.run(registers, len, &elements, &mut outputs, Store::Replace)?;
+                }
+            }
+        }
+        if let Some(then) = &self.then {
+            then.run(&mut then.registers(), len, &[extremes], &mut [into], Store::Replace)?;
+        }
+        Ok(combined(operands.iter().zip(reads).map(|(operand, (_, of_chunks))| {
+            operand.held_version().unwrap_or_else(|| combined(of_chunks))
+        })))
+    }
+
+    /// Takes the map of the `elements` of one `step` into the `extremes` of the box `input`.
+    fn fold_step(
+        &self,
+        fold: &Fold,
+        step: &Region,
+        input: &Input,
+        elements: &[&[u8]],
+        registers: &mut Registers,
+        extremes: &mut [u8],
+    ) -> Result<()> {
+        let len = (step.elements() / length(&step.0[0])) as usize;
+        for (row, index) in step.0[0].clone().enumerate() {
+            let rows = elements.iter().zip(&self.operands);
+            let rows: Vec<_> =
+                rows.map(|(all, operand)| &all[row * len * operand.width..]).collect();
+            let period = (fold.period_of(index) - input.region.0[0].start) as usize;
+            self.evaluator.run(
+                registers,
+                len,
+                &rows,
+                &mut [&mut extremes[period * len * 8..]],
+                fold.store,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// One version that changes with each of `versions`, and is recent if any of them is.
+fn combined(versions: impl IntoIterator<Item = Version>) -> Version {
+    let versions: Vec<_> = versions.into_iter().collect();
+    let all = Version::of(&Version::digest(&versions).to_le_bytes());
+    if versions.iter().any(|version| version.is_recent()) { all.recent() } else { all }
+}
+
+#[async_trait]
+impl Source for MappedSource {
+    fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory {
+        let needs_fetch = self.operands.iter().any(Operand::is_remote);
+        ReadMemory {
+            fetch: self.fetch_memory(inputs, chunk_bytes).filter(|_| needs_fetch),
+            scratch_bytes: self.operands.iter().map(Operand::scratch_bytes).sum::<u64>()
+                + self.extremes_bytes(),
+            heap_bytes: self.operands.iter().map(Operand::heap_bytes).sum::<u64>()
+                + self
+                    .then
+                    .iter()
+                    .chain([&self.evaluator])
+                    .map(Evaluator::register_bytes)
+                    .sum::<u64>()
+                + (inputs * size_of::<Version>()) as u64,
+        }
+    }
+
+    fn fetch_memory(&self, inputs: usize, _: u64) -> Option<FetchMemory> {
+        self.fetch_layout(inputs).map(|(memory, _)| memory)
+    }
+
+    async fn fetch(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+        limits: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        self.fetch_boxes(inputs, into, stride, &limits).await
+    }
+
+    fn request_window(&self) -> u32 {
+        self.operands.iter().map(|operand| operand.source.request_window()).max().unwrap_or(0)
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let ReadBuffers { into, stride, fetched, stored, stored_stride, mut scratch, .. } = buffers;
+        let mut work = Work {
+            operands: self.operands.iter().map(|operand| operand.workspace(&mut scratch)).collect(),
+            registers: self.evaluator.registers(),
+            extremes: &mut scratch[..self.extremes_bytes() as usize],
+        };
+        let read = |(index, input): (usize, &Input)| {
+            let packed = fetched
+                .get(index)
+                .map(|chunk| &stored[index * stored_stride..][..chunk.len.unwrap_or(0)]);
+            self.read_box(
+                input,
+                self.unpack(input, packed)?,
+                &mut work,
+                &mut into[index * stride..],
+            )
+        };
+        inputs.iter().enumerate().map(read).collect()
+    }
+
+    fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
+        let sizes = self.operands.iter().map(|operand| operand.stored_size(&self.boxes, input));
+        sizes.reduce(|a, b| (a.0 + b.0, a.1 + b.1))
+    }
+
+    async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+        let mut by_operand = Vec::new();
+        for operand in &self.operands {
+            by_operand.push(operand.versions(&self.boxes, inputs).await?);
+        }
+        Ok((0..inputs.len())
+            .map(|index| combined(by_operand.iter().map(|all| all[index])))
+            .collect())
+    }
+
+    fn content_version(&self, input: &Input) -> Result<Version> {
+        let each = self.operands.iter().map(|operand| operand.content_version(&self.boxes, input));
+        Ok(combined(each.collect::<Result<Vec<_>>>()?))
+    }
+
+    fn lists_versions(&self) -> bool {
+        self.operands.iter().any(|operand| operand.source.lists_versions())
+    }
+
+    fn name(&self, input: &Input) -> String {
+        let names =
+            self.operands.iter().map(|operand| match &operand.chunks(&self.boxes, input)[..] {
+                [first, .., last] => {
+                    format!("{} to {}", operand.source.name(first), operand.source.name(last))
+                }
+                few => few.iter().map(|only| operand.source.name(only)).collect(),
+            });
+        names.filter(|name| !name.is_empty()).collect::<Vec<_>>().join(" or ")
+    }
+}

@@ -1,0 +1,314 @@
+//! One input of a map: reading its chunks, and aligning their elements with a box.
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use futures::executor::block_on;
+use gridshift_grid::{Input, Region, index::length};
+use gridshift_plan::{Boxes, PipelineInput};
+use gridshift_reduce::{Stride, copy_strided};
+use gridshift_storage::Version;
+use tokio::{runtime::Handle, sync::OnceCell};
+
+use super::{combined, fetch::StoredChunks};
+use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source};
+
+/// The largest input that a reader keeps in memory, where several boxes need the same chunks of it.
+/// A global threshold at a quarter of a degree takes 8 MB. A larger input is read for each box.
+const MAX_HELD_BYTES: u64 = 32 << 20;
+/// An upper bound on the coordinates, key and version of one chunk.
+const CHUNK_ENTRY_BYTES: u64 = 512;
+/// The most chunks whose versions are looked up at once, unless the caller asks for more boxes.
+const MIN_LOOKUPS: usize = 1024;
+
+pub(super) struct Operand {
+    /// Its place among the inputs of the pipeline.
+    pub number: usize,
+    pub source: Arc<dyn Source>,
+    input: PipelineInput,
+    /// The size of one stored element.
+    pub width: usize,
+    /// The decoded size of the largest chunk.
+    pub chunk_bytes: u64,
+    /// The most chunks behind one box, or if the operand is held, the number of all its chunks.
+    pub max_chunks: usize,
+    /// The size of the operand's elements for the largest step of a box.
+    step_bytes: u64,
+    /// What the source needs to read one chunk.
+    memory: ReadMemory,
+    pub held: Option<Held>,
+    runtime: Option<Handle>,
+}
+
+/// An input that is read once, by the first box that needs it. All boxes have its one version.
+pub(super) struct Held {
+    /// The part of the input that the sub-shuffle uses, on the input's own axes.
+    region: Region,
+    pub chunks: Vec<Input>,
+    /// The listed version, and for an object store the stored bytes.
+    pub fetched: OnceCell<(Version, Vec<u8>)>,
+    decoding: Mutex<()>,
+    decoded: OnceLock<(Version, Vec<u8>)>,
+    /// The version with the contents of recent files, if it was taken since the last listing.
+    content_version: Mutex<Option<Version>>,
+}
+
+/// An operand's share of the scratch space.
+pub(super) struct Workspace<'a> {
+    step: &'a mut [u8],
+    chunk: &'a mut [u8],
+    stored: &'a mut [u8],
+    scratch: &'a mut [u8],
+}
+
+impl Operand {
+    pub fn new(
+        number: usize,
+        input: &PipelineInput,
+        source: Arc<dyn Source>,
+        boxes: &Boxes,
+    ) -> Self {
+        let (width, whole) = (input.encoding.dtype.bytes(), &boxes.source_region);
+        let chunk_bytes = input.largest_chunk_elements() * width as u64;
+        let region = input.region(whole);
+        let all_bytes = |chunks: u64| chunks.saturating_mul(chunk_bytes + CHUNK_ENTRY_BYTES);
+        let is_held =
+            boxes.shared_chunks_of(input).is_some_and(|chunks| all_bytes(chunks) <= MAX_HELD_BYTES);
+        let held = is_held.then(|| Held {
+            region,
+            chunks: input.chunks(whole),
+            fetched: OnceCell::new(),
+            decoding: Mutex::default(),
+            decoded: OnceLock::new(),
+            content_version: Mutex::default(),
+        });
+        Self {
+            number,
+            input: input.clone(),
+            width,
+            chunk_bytes,
+            max_chunks: held
+                .as_ref()
+                .map_or(boxes.max_chunks_of(input) as usize, |held| held.chunks.len()),
+            step_bytes: boxes.max_step_elements * width as u64,
+            memory: source.read_memory(1, chunk_bytes),
+            held,
+            source,
+            runtime: Handle::try_current().ok(),
+        }
+    }
+
+    /// Whether its chunks must be fetched before they are read.
+    pub fn is_remote(&self) -> bool {
+        self.memory.fetch.is_some()
+    }
+
+    /// The room that a fetch needs for one chunk, and the rest of its memory for so many `chunks`.
+    pub fn fetch_memory(&self, chunks: usize) -> Option<(usize, FetchMemory)> {
+        let memory = self.source.fetch_memory(chunks, self.chunk_bytes)?;
+        Some((memory.stored_stride_bytes.unwrap_or(self.chunk_bytes) as usize, memory))
+    }
+
+    fn buffer_bytes(&self) -> [u64; 4] {
+        let fetch = self.source.fetch_memory(1, self.chunk_bytes);
+        let stored_bytes = fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0);
+        [self.step_bytes, self.chunk_bytes, stored_bytes, self.memory.scratch_bytes]
+            .map(|bytes| bytes.next_multiple_of(64))
+    }
+
+    pub fn scratch_bytes(&self) -> u64 {
+        self.buffer_bytes().iter().sum()
+    }
+
+    pub fn heap_bytes(&self) -> u64 {
+        let held_bytes = self.held.as_ref().map_or(0, |held| {
+            let fetch = self.fetch_memory(self.max_chunks).filter(|_| self.is_remote());
+            held.region.elements() * self.width as u64
+                + fetch.map_or(0, |(stride, fetch)| {
+                    (self.max_chunks * stride) as u64 + fetch.heap_bytes
+                })
+        });
+        self.memory.heap_bytes + self.max_chunks as u64 * CHUNK_ENTRY_BYTES + held_bytes
+    }
+
+    /// Takes [`scratch_bytes`](Self::scratch_bytes) from the start of `all`.
+    #[expect(clippy::mut_mut, reason = "the slice itself is shortened")]
+    pub fn workspace<'a>(&self, all: &mut &'a mut [u8]) -> Workspace<'a> {
+        let [step, chunk, stored, scratch] = self.buffer_bytes().map(|bytes| {
+            all.split_off_mut(..bytes as usize).expect("the scratch space is as long as announced")
+        });
+        Workspace { step, chunk, stored, scratch }
+    }
+
+    /// The chunks behind a box, in the order in which they are read.
+    pub fn chunks(&self, boxes: &Boxes, of: &Input) -> Vec<Input> {
+        match &self.held {
+            Some(held) => held.chunks.clone(),
+            None => boxes
+                .steps(of, self.number)
+                .iter()
+                .flat_map(|step| self.input.chunks(step))
+                .collect(),
+        }
+    }
+
+    /// The number and the decoded size of the chunks that are read for a box. Those of a held operand
+    /// are charged to the first box.
+    pub fn stored_size(&self, boxes: &Boxes, of: &Input) -> (u64, u64) {
+        if self.held.is_some() && !boxes.is_first(of) {
+            return (0, 0);
+        }
+        let chunks = self.chunks(boxes, of);
+        let elements: u64 = chunks.iter().map(|chunk| chunk.region.elements()).sum();
+        (chunks.len() as u64, elements * self.width as u64)
+    }
+
+    /// The operand's stored element for each index of `step`, in C order. The chunks that it reads are
+    /// taken from `stored` if they were fetched, and their versions are added to `versions`.
+    pub fn read<'a>(
+        &self,
+        step: &Region,
+        mut stored: Option<&mut StoredChunks>,
+        workspace: &'a mut Workspace,
+        versions: &mut Vec<Version>,
+    ) -> Result<&'a [u8]> {
+        let (axes, wanted) = (self.input.stage_axes(), self.input.region(step));
+        let align = |from: &[u8], region: &Region, to: &mut [u8]| {
+            let (start, target, strides) = overlap(region, &wanted, &axes, &step.shape());
+            copy_strided(
+                &from[start * self.width..],
+                &mut to[target * self.width..],
+                self.width,
+                &strides,
+            );
+        };
+        if let Some(held) = &self.held {
+            align(self.decode_held(held, workspace)?, &held.region, workspace.step);
+            return Ok(workspace.step);
+        }
+        let chunks = self.input.chunks(step);
+        for chunk in &chunks {
+            versions.push(self.decode(chunk, &wanted, stored.as_deref_mut(), workspace)?);
+            let (start, _, strides) = overlap(&chunk.region, &wanted, &axes, &step.shape());
+            if chunks.len() == 1 && strides.iter().all(|axis| axis.len == 1 || axis.from == axis.to)
+            {
+                return Ok(&workspace.chunk[start * self.width..]);
+            }
+            align(workspace.chunk, &chunk.region, workspace.step);
+        }
+        Ok(workspace.step)
+    }
+
+    /// Decodes at least the `wanted` part of one `chunk` into the workspace.
+    fn decode(
+        &self,
+        chunk: &Input,
+        wanted: &Region,
+        stored: Option<&mut StoredChunks>,
+        workspace: &mut Workspace,
+    ) -> Result<Version> {
+        let fetched = stored.and_then(Iterator::next).map(|(fetched, bytes)| {
+            let is_in_place = workspace.stored.is_empty();
+            let target = if is_in_place { &mut *workspace.chunk } else { &mut *workspace.stored };
+            target[..bytes.len()].copy_from_slice(bytes);
+            fetched
+        });
+        let buffers = ReadBuffers {
+            stride: workspace.chunk.len(),
+            into: workspace.chunk,
+            wanted: Some(wanted),
+            fetched: fetched.as_slice(),
+            stored_stride: workspace.stored.len(),
+            stored: workspace.stored,
+            scratch: workspace.scratch,
+        };
+        Ok(self.source.read(std::slice::from_ref(chunk), buffers)?[0])
+    }
+
+    fn decode_held<'a>(&self, held: &'a Held, workspace: &mut Workspace) -> Result<&'a [u8]> {
+        let _one_at_a_time = held.decoding.lock();
+        if let Some((_, elements)) = held.decoded.get() {
+            return Ok(elements);
+        }
+        let (region, mut versions) = (&held.region, Vec::new());
+        let mut elements = vec![0; region.elements() as usize * self.width];
+        let fetched = held.fetched.get().filter(|_| self.is_remote());
+        let mut stored = fetched.and_then(|(_, bytes)| StoredChunks::parse(&mut &bytes[..], self));
+        let same_axes: Vec<_> = (0..region.0.len()).map(Some).collect();
+        for chunk in &held.chunks {
+            versions.push(self.decode(chunk, region, stored.as_mut(), workspace)?);
+            let (start, target, strides) =
+                overlap(&chunk.region, region, &same_axes, &region.shape());
+            let (from, to) =
+                (&workspace.chunk[start * self.width..], &mut elements[target * self.width..]);
+            copy_strided(from, to, self.width, &strides);
+        }
+        Ok(&held.decoded.get_or_init(|| (combined(versions), elements)).1)
+    }
+
+    /// The version that a held operand was read in.
+    pub fn held_version(&self) -> Option<Version> {
+        Some(self.held.as_ref()?.decoded.get()?.0)
+    }
+
+    /// The operand's version in each of the boxes `inputs`, as a listing shows it.
+    pub async fn versions(&self, boxes: &Boxes, inputs: &[Input]) -> Result<Vec<Version>> {
+        if let Some(held) = &self.held {
+            *held.content_version.lock().expect("no thread panics with the lock") = None;
+            return Ok(vec![combined(self.source.versions(&held.chunks).await?); inputs.len()]);
+        }
+        let mut versions = Vec::with_capacity(inputs.len());
+        for some in inputs.chunks(inputs.len().max(MIN_LOOKUPS).div_ceil(self.max_chunks)) {
+            let chunks: Vec<_> = some.iter().map(|input| self.chunks(boxes, input)).collect();
+            let mut listed = self.source.versions(&chunks.concat()).await?.into_iter();
+            versions.extend(chunks.iter().map(|own| combined(listed.by_ref().take(own.len()))));
+        }
+        Ok(versions)
+    }
+
+    /// The operand's version in one box, with the contents of its recent files. Blocks.
+    pub fn content_version(&self, boxes: &Boxes, of: &Input) -> Result<Version> {
+        let mut known = self.held.as_ref().and_then(|held| held.content_version.lock().ok());
+        if let Some(&Some(version)) = known.as_deref() {
+            return Ok(version);
+        }
+        let (_inside, chunks) = (self.runtime.as_ref().map(Handle::enter), self.chunks(boxes, of));
+        let mut versions = block_on(self.source.versions(&chunks))?;
+        for (version, chunk) in
+            versions.iter_mut().zip(&chunks).filter(|(listed, _)| listed.is_recent())
+        {
+            *version = self.source.content_version(chunk)?;
+        }
+        let version = combined(versions);
+        if let Some(known) = &mut known {
+            **known = Some(version);
+        }
+        Ok(version)
+    }
+}
+
+/// How to copy what an array that holds `region` has of `wanted` into a box of this `shape`: where it
+/// starts in each, and the strides. `axes` has the box's axis, if any, for each of the array's. The
+/// array is repeated along the box's other axes.
+fn overlap(
+    region: &Region,
+    wanted: &Region,
+    axes: &[Option<usize>],
+    shape: &[u64],
+) -> (usize, usize, Vec<Stride>) {
+    let mut strides = vec![Stride { len: 0, from: 0, to: 0 }; shape.len()];
+    let (mut start, mut target, mut to, mut from) = (0, 0, 1, 1);
+    for (stride, &len) in strides.iter_mut().zip(shape).rev() {
+        (stride.len, stride.to) = (len as usize, to);
+        to *= len as usize;
+    }
+    for ((held, wanted), axis) in region.0.iter().zip(&wanted.0).zip(axes).rev() {
+        let shared = held.start.max(wanted.start)..held.end.min(wanted.end);
+        start += (shared.start - held.start) as usize * from;
+        if let Some(stride) = axis.map(|axis| &mut strides[axis]) {
+            (stride.len, stride.from) = (length(&shared) as usize, from);
+            target += (shared.start - wanted.start) as usize * stride.to;
+        }
+        from *= length(held) as usize;
+    }
+    (start, target, strides)
+}

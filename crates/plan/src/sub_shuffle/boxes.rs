@@ -1,0 +1,121 @@
+//! The input chunks of a sub-shuffle that has a map, as its readers need to know them.
+
+use std::ops::Range;
+
+use gridshift_grid::{
+    AxisChunks, Input, Region,
+    index::{length, product, total},
+};
+
+use super::{AxisSlice, SubShuffle};
+use crate::{Fold, InputAxis, Pipeline, PipelineInput};
+
+/// The boxes of one sub-shuffle. Each is read in *steps*, of which it has one unless there is a fold.
+pub struct Boxes {
+    /// The stage's fold, if it has one.
+    pub fold: Option<Fold>,
+    /// Whether each box is a chunk of one input. [`SubShuffle::input`] says of which.
+    pub is_joined: bool,
+    /// The elements of the map that all boxes together are made from.
+    pub source_region: Region,
+    /// The most elements in a box.
+    pub max_elements: u64,
+    /// The most elements in a step.
+    pub max_step_elements: u64,
+    first: Region,
+    /// For each axis and each box along it, its steps.
+    steps: Vec<Vec<Vec<Range<u64>>>>,
+}
+
+impl Boxes {
+    /// The boxes of `sub_shuffle`, which runs `pipeline`.
+    pub fn new(sub_shuffle: &SubShuffle, pipeline: &Pipeline) -> Self {
+        let (fold, is_joined) = (pipeline.fold(), !sub_shuffle.joined.is_empty());
+        let along = |(axis, slice): (usize, &AxisSlice)| {
+            let steps = |indices| match fold.filter(|_| axis == 0) {
+                Some(fold) => fold.steps_of(&indices).collect(),
+                None => vec![indices],
+            };
+            (0..slice.inputs.count()).map(|input| steps(slice.input(input))).collect()
+        };
+        let steps: Vec<Vec<Vec<_>>> = sub_shuffle.slices.iter().enumerate().map(along).collect();
+        let longest =
+            steps.iter().map(|boxes| boxes.iter().flatten().map(length).max().unwrap_or(0));
+        let max_elements = sub_shuffle.largest_input_elements();
+        Self {
+            fold: fold.cloned(),
+            is_joined,
+            source_region: pipeline.source_region(&sub_shuffle.input_region()),
+            max_elements,
+            max_step_elements: if is_joined { max_elements } else { product(longest) },
+            first: sub_shuffle.input(0).region,
+            steps,
+        }
+    }
+
+    /// Whether `input` is the sub-shuffle's first box.
+    pub fn is_first(&self, input: &Input) -> bool {
+        input.region == self.first
+    }
+
+    /// The steps of the box `input` in which the pipeline's input number `operand` is read.
+    pub fn steps(&self, input: &Input, operand: usize) -> Vec<Region> {
+        let axes = &input.region.0;
+        match (&self.fold, axes.split_last()) {
+            (Some(fold), _) => {
+                let step = |first| Region([&[first], &axes[1..]].concat());
+                fold.steps_of(&axes[0]).map(step).collect()
+            }
+            (_, Some((own, axes))) if self.is_joined => {
+                Vec::from_iter((own.start == operand as u64).then(|| Region(axes.to_vec())))
+            }
+            _ => vec![input.region.clone()],
+        }
+    }
+
+    /// The most chunks of `input` that are read for one box.
+    pub fn max_chunks_of(&self, input: &PipelineInput) -> u64 {
+        if self.is_joined {
+            1
+        } else {
+            product(self.chunks_of(input).map(|counts| counts.into_iter().max().unwrap_or(0)))
+        }
+    }
+
+    /// How many chunks of `input` the sub-shuffle needs, if some are needed for several steps.
+    pub fn shared_chunks_of(&self, input: &PipelineInput) -> Option<u64> {
+        let along = |own: &InputAxis| length(&own.chunks_in(own.indices(&self.source_region)));
+        let distinct = product(input.axes.iter().map(along));
+        Some(distinct)
+            .filter(|_| !self.is_joined && product(self.chunks_of(input).map(total)) > distinct)
+    }
+
+    /// For each axis, how many chunks of `input` each box along it reads.
+    fn chunks_of(&self, input: &PipelineInput) -> impl Iterator<Item = Vec<u64>> {
+        self.steps.iter().enumerate().map(|(axis, boxes)| {
+            let own = input.axes.iter().find(|own| own.along == Some(axis));
+            let count = |step| own.map_or(1, |own| length(&own.chunks_in(own.shifted(step))));
+            boxes.iter().map(|steps| total(steps.iter().map(count))).collect()
+        })
+    }
+}
+
+/// For each of `inputs`, the `slices` with that input's own chunks, clipped, as their input chunks.
+/// Along an axis that it lacks, an input is repeated in the chunks of the first that has the axis.
+pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<AxisSlice>> {
+    let of_input = |input: &PipelineInput| {
+        let own_slice = |(axis, slice): (usize, &AxisSlice)| {
+            let mut axes = input.axes.iter().chain(inputs.iter().flat_map(|other| &other.axes));
+            let own = axes.find(|own| own.along == Some(axis)).expect("an input has the axis");
+            let wanted = own.shifted(&slice.indices);
+            let clipped = own.chunks_in(wanted.clone()).map(|chunk| {
+                let stored = own.stored(&(chunk..chunk + 1));
+                stored.end.min(wanted.end) - stored.start.max(wanted.start)
+            });
+            let inputs = AxisChunks::from_lengths(clipped);
+            AxisSlice { inputs, input_origin: slice.indices.start, first_input: 0, ..slice.clone() }
+        };
+        slices.iter().enumerate().map(own_slice).collect()
+    };
+    inputs.iter().map(of_input).collect()
+}

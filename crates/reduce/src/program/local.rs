@@ -1,0 +1,42 @@
+//! Running an exchange within one owner, on elements that are all in memory. The results have the
+//! bits that they would have had if the elements had been stored and shuffled.
+
+use std::{ops::Range, sync::Arc};
+
+use gridshift_grid::Tile;
+
+use crate::{BlockInputs, BlockSet, Blocks, Chunk, Error, Exchange, Received};
+
+/// From the least that [`run`] must allocate to the most that it can use.
+pub(super) fn work_bytes(exchange: &dyn Exchange, tile: &Tile) -> Range<u64> {
+    let (block_bytes, work) =
+        (block_bytes(exchange, tile), exchange.costs(tile).resident_work_bytes);
+    block_bytes + work.start..block_bytes + work.end
+}
+
+fn block_bytes(exchange: &dyn Exchange, tile: &Tile) -> u64 {
+    let block = exchange.costs(tile).values.expect("without options, values are sent");
+    block.bytes(tile.region.elements(), 1)
+}
+
+/// Writes the arrays of `tile`, all of whose elements are in `chunk`. `exchange` has no options set.
+pub(super) fn run(
+    exchange: &Arc<dyn Exchange>,
+    tile: &Tile,
+    chunk: Chunk,
+    work_bytes: u64,
+    out: &mut [&mut [u8]],
+) -> Result<(), Error> {
+    let (chunks, mut block) = ([chunk], vec![0; block_bytes(&**exchange, tile) as usize]);
+    let written = exchange.clone().sender(tile).write(
+        &BlockInputs::whole_batch(0, &chunks),
+        &mut [],
+        &mut block,
+    );
+    let received = Received {
+        blocks: Blocks::Resident(&[&block[..written.len]]),
+        feedback: None,
+        work_bytes: work_bytes.saturating_sub(block.len() as u64),
+    };
+    exchange.receiver(tile).finish(received, &BlockSet::from_iter([0]), out).map(drop)
+}

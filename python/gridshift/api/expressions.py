@@ -1,0 +1,190 @@
+"""Elementwise functions of lazy variables and scalars. Each is a map, which the engine inlines."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from gridshift import engine
+from gridshift.api.logical_plan import Node
+from gridshift.api.variable import Variable, as_operand
+from gridshift.errors import RequestRefused
+from gridshift.result.xarray_compat import Form
+
+
+def _names(text: str) -> frozenset[str]:
+    return frozenset(text.split())
+
+
+_PREDICATES = _names(
+    "greater greater_equal less less_equal equal not_equal isnan isinf isfinite bool "
+    "logical_and logical_or logical_xor logical_not"
+)
+_STEPS = _names(
+    "floor ceil trunc rint sign floor_divide remainder fmod "
+    "int8 int16 int32 int64 uint8 uint16 uint32"
+)
+_KEEP_BOOLEANS = _names(
+    "bitwise_and bitwise_or bitwise_xor invert add multiply absolute maximum minimum fmax fmin "
+    "where"
+)
+_SMOOTH = _names(
+    "subtract divide power square negative positive fabs sqrt cbrt hypot exp exp2 expm1 log log2 "
+    "log10 log1p sin cos tan arcsin arccos arctan arctan2 sinh cosh tanh arcsinh arccosh arctanh "
+    "deg2rad rad2deg mask float32 float64"
+)
+FUNCTIONS = _PREDICATES | _STEPS | _KEEP_BOOLEANS | _SMOOTH
+"""The functions that the engine has: NumPy's ufuncs, `where`, `mask`, and casts by their types."""
+
+_PRECISION = "numpy_precision"
+
+
+def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = None) -> Variable:
+    """`function` of `operands`, which are variables and scalars.
+
+    Dimensions come in the order of their first appearance, among the operands taken in `order`.
+    """
+    if function in _STEPS or (function in _PREDICATES and function != "isnan"):
+        operands = [_in_numpy_precision(operand) for operand in operands]
+    places = [
+        place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
+    ]
+    form, drop = broadcast([operands[place] for place in places])
+    # The engine lays the result out as its first input, so the largest goes first.
+    inputs = sorted(
+        zip(places, drop, strict=True), key=lambda own: -len(operands[own[0]].form.dims)
+    )
+    expr: list[dict[str, Any]] = [{"input": number} for number in range(len(inputs))]
+    arguments = {place: number for number, (place, _) in enumerate(inputs)}
+    for place, operand in enumerate(operands):
+        if place not in arguments:
+            arguments[place] = _append_scalar(expr, operand)
+    expr.append({"call": [function, [arguments[place] for place in range(len(operands))]]})
+
+    first, values = operands[places[0]], operands[1:] if function == "where" else operands
+    fields = {
+        "expr": expr,
+        "name": first.name,
+        "drop": [own for _, own in inputs] if any(drop) else None,
+    }
+    node = Node("map", fields, tuple(as_operand(operands[place].node) for place, _ in inputs))
+    is_boolean = function in _PREDICATES or (
+        function in _KEEP_BOOLEANS and all(map(_is_boolean, values))
+    )
+    return Variable(first.source, node, first.name, form, is_boolean)
+
+
+def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
+    """The form of a function of `variables`, and the stored dimensions that each loses first."""
+    if len({variable.source for variable in variables}) > 1:
+        raise RequestRefused(
+            "the operands come from different sources\n  Store them in one Zarr group first."
+        )
+    forms = [
+        _with_text_labels(variable) if variables[1:] else variable.form for variable in variables
+    ]
+
+    def selections(dim: str) -> set[tuple[bool, tuple[str, ...]]]:
+        having = [form for form in forms if dim in form.dims or dim in form.scalars]
+        return {
+            (dim in form.scalars, tuple(at for own, at in form.selections if own == dim))
+            for form in having
+        }
+
+    # As in xarray, a scalar coordinate is kept only if all operands that have it agree.
+    drop = [sorted(dim for dim in form.scalars if len(selections(dim)) > 1) for form in forms]
+    forms = [form.without(own) for form, own in zip(forms, drop, strict=True)]
+    dims = tuple(dict.fromkeys(dim for form in forms for dim in form.dims))
+    for dim in dims:
+        having = [form for form in forms if dim in form.dims]
+        if (
+            len({form.periods[dim].label if dim in form.periods else "start" for form in having})
+            > 1
+        ):
+            raise RequestRefused(
+                f"the operands have different labels along {dim}\n  Resample them alike."
+            )
+    combined = Form(
+        dims,
+        scalars=frozenset().union(*(form.scalars for form in forms)),
+        texts={dim: text for form in forms for dim, text in form.texts.items()},
+        dropped=frozenset().union(*(form.dropped for form in forms)),
+        selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
+        periods={dim: period for form in forms for dim, period in form.periods.items()},
+        bare=all(form.bare for form in forms),
+    )
+    return combined, drop
+
+
+def _with_text_labels(variable: Variable) -> Form:
+    """The form of `variable`, in which text that is no date has selected a scalar."""
+    form = variable.form
+    if form.texts:
+        dates = engine.call("describe", variable.source, "--dates")["dates"]
+        for dim in form.texts.keys() - dates.keys():
+            form = form.with_scalar(dim)
+    return form
+
+
+def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:
+    """Appends `scalar`, and returns the index of its value. One of NumPy keeps its type."""
+    if isinstance(scalar, np.ndarray | xr.DataArray) and scalar.ndim == 0:
+        scalar = np.asarray(scalar)[()]
+    cast = scalar.dtype.name if isinstance(scalar, np.generic) else None
+    if not (cast in FUNCTIONS if cast else isinstance(scalar, bool | int | float)):
+        raise RequestRefused(
+            f"cannot compute with a {type(scalar).__name__}\n"
+            "  An operand must be a number, or an array from the same gridshift.source."
+        )
+    expr.append({"constant": repr(scalar.item() if cast else scalar).lower()})
+    if cast:
+        expr.append({"call": [cast, [len(expr) - 1]]})
+    return len(expr) - 1
+
+
+def _is_boolean(operand: Any) -> bool:
+    return (
+        operand.is_boolean
+        if isinstance(operand, Variable)
+        else isinstance(operand, bool | np.bool_)
+    )
+
+
+def _in_numpy_precision(operand: Any) -> Any:
+    """`operand`, with all that is reduced on the way to it rounded to NumPy's type first.
+
+    The engine rounds a comparison's own operands so. Without this, `w > w.quantile(0.9)` would
+    compare rounded values with a quantile of unrounded ones, and be wrong where the two are equal.
+    """
+    rewritten: dict[Node, Node] = {}
+
+    def rewrite(node: Node) -> Node:
+        if node not in rewritten and _function(node) not in {*_PREDICATES, _PRECISION}:
+            inputs = [rewrite(earlier) for earlier in node.inputs]
+            if node.op == "aggregate":
+                expr = [{"input": 0}, {"call": [_PRECISION, [0]]}]
+                inputs = [own if _is_rounded(own) else own.then("map", expr=expr) for own in inputs]
+            rewritten[node] = replace(node, inputs=tuple(inputs))
+        return rewritten.get(node, node)
+
+    return (
+        replace(operand, node=rewrite(operand.node)) if isinstance(operand, Variable) else operand
+    )
+
+
+def _function(node: Node) -> str | None:
+    """The last function of a map."""
+    return node.fields["expr"][-1].get("call", [None])[0] if node.op == "map" else None
+
+
+def _is_rounded(node: Node) -> bool:
+    """Whether the values of a rewritten `node` have no more bits than xarray's."""
+    if node.op == "aggregate":
+        return node.fields["functions"][0]["name"] in ("min", "max", "count", "quantile")
+    if node.op == "map":
+        return _function(node) in {*_PREDICATES, *_STEPS, _PRECISION}
+    return all(map(_is_rounded, node.inputs))

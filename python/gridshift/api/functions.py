@@ -1,0 +1,93 @@
+"""xarray's functions of several arrays, and its ways to put several results into one job."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from typing import Any
+
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.dataset import DataArray, Dataset, Lazy
+from gridshift.api.expressions import broadcast
+from gridshift.api.reductions import Dims
+from gridshift.api.variable import Aggregate, as_operand
+from gridshift.errors import RequestRefused
+
+
+def where(cond: Any, x: Any, y: Any) -> Any:
+    """`x` where `cond` is true, and elsewhere `y`. At least one of them must be lazy."""
+    for operand in (cond, x, y):
+        if isinstance(operand, Lazy):
+            return operand._apply("where", [cond, x, y])
+    raise RequestRefused("none of the operands is lazy\n  Use xarray.where.")
+
+
+def cov(da_a: DataArray, da_b: DataArray, dim: Dims = None, ddof: int = 1) -> DataArray:
+    """The covariance along `dim`, of the elements that are valid in both arrays."""
+    return _reduce_pair({"name": "cov", "parameters": {"ddof": ddof}}, da_a, da_b, dim)
+
+
+def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None) -> DataArray:
+    """Pearson's correlation along `dim`, of the elements that are valid in both arrays."""
+    return _reduce_pair({"name": "corr"}, da_a, da_b, dim)
+
+
+def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
+    if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
+        raise RequestRefused(f"{function['name']} takes two lazy DataArrays")
+    # The product has the dimensions, the labels and the name of the pair.
+    product: DataArray = a * b
+    pair = [a._operand(""), b._operand("")]
+    how = Aggregate([function], product._reduced_dims(dim))
+    inputs = [
+        as_operand(own.node).then("map", expr=[{"input": 0}], drop=[dims]) if dims else own.node
+        for own, dims in zip(pair, broadcast(pair)[1], strict=True)
+    ]
+    return product._each(
+        lambda own: replace(
+            own.aggregate(how, in_dataset=False), node=how.node(*map(as_operand, inputs))
+        ),
+        how.node,
+    )
+
+
+def merge(objects: Iterable[DataArray | Dataset]) -> Dataset:
+    """One Dataset of named arrays and Datasets. What they share is read and computed once."""
+    arrays = [(name, dataset[name]) for dataset in map(_as_dataset, objects) for name in dataset]
+    if len(dict(arrays)) < len(arrays):
+        raise RequestRefused("two of the variables have the same name\n  Use rename.")
+    return Dataset(dict(arrays))
+
+
+def _as_dataset(lazy: DataArray | Dataset) -> Dataset:
+    if not isinstance(lazy, Lazy):
+        raise RequestRefused(f"a {type(lazy).__name__} is no lazy Dataset or DataArray")
+    return lazy if isinstance(lazy, Dataset) else lazy.to_dataset()
+
+
+class DataTree(Computation):
+    """Results in named groups, which may differ in their labels. It gives an `xarray.DataTree`."""
+
+    @classmethod
+    def from_dict(cls, groups: Mapping[str, DataArray | Dataset]) -> DataTree:
+        """One job for all `groups`, as in `{"yearly": mean, "monthly": maximum}`."""
+        if any(not group.strip("/") or "/" in group.strip("/") for group in groups):
+            raise RequestRefused("each group must lie directly under the root")
+        return cls(
+            {
+                f"{group.strip('/')}/{name}": variable
+                for group, lazy in groups.items()
+                for name, variable in _as_dataset(lazy)._variables.items()
+            }
+        )
+
+    @staticmethod
+    def _combine(parts: Mapping[str, xr.Dataset]) -> Any:
+        groups: dict[str, dict[str, xr.Dataset]] = {}
+        for path, part in parts.items():
+            groups.setdefault(path.partition("/")[0], {})[path] = part
+        return xr.DataTree.from_dict(
+            {name: Computation._combine(own) for name, own in groups.items()}
+        )
