@@ -86,3 +86,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks
 - [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
 - [075](075-blame-and-patience.md) Trial reads for poison inputs, and a slow cache that is not a damaged one
+- [076](076-typed-failures.md) An error is a typed value from the node to Python

@@ -1,34 +1,78 @@
-"""The exceptions of the package. Their messages are the engine's own wherever it has one."""
+"""The exceptions of the package, and the typed failures of the engine that they are made from."""
 
-import re
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import Any, Self
 
 from gridshift.escape import escape
 
-_PYTHON_WORDS = {
-    "--absent-chunks fill": 'absent_chunks="fill" to gridshift.source',
-    "--reduce var or std": "a var or a std",
-    "--var": "ds[...]",
-    "--sel": "sel",
-    "--isel": "isel",
-    "--chunks": "chunk",
-    "--by": "resample",
-    "--over": "dim",
-    "--reduce": "reduction",
-    "--ddof": "ddof",
-    "--min-count": "min_count",
-    "--codec": "codec",
-    "--layout": "layout",
+# The engine's messages name the options of a request by these keys (crates/failure).
+_OPTION_WORDS = {
+    "var": "ds[...]",
+    "sel": "sel",
+    "isel": "isel",
+    "chunks": "chunk",
+    "by": "resample",
+    "over": "dim",
+    "reduce": "reduction",
+    "ddof": "ddof",
+    "min_count": "min_count",
+    "codec": "codec",
+    "layout": "layout",
+    "absent_chunks_fill": 'absent_chunks="fill" to gridshift.source',
 }
-_FLAG = re.compile(rf"(?<!\S)(?:{'|'.join(_PYTHON_WORDS)})(?![\w-])")
 
 
-def in_python_words(message: str) -> str:
-    """An error of the engine, with each request flag replaced by its counterpart in Python."""
-    return _FLAG.sub(lambda flag: _PYTHON_WORDS[flag[0]], message)
+@dataclass(frozen=True)
+class Failure:
+    """Why the engine refused a request, or why a job ended early."""
+
+    kind: str
+    """Such as "missing_input". The reference lists all kinds."""
+    message: str
+    """What happened and what to do, in Python's words."""
+    objects: tuple[str, ...] = ()
+    """The chunks, files or folders that are at fault."""
+    name: str | None = None
+    """The variable, dimension or keyword that is at fault."""
+    option: str | None = None
+    """The method or keyword that is at fault, such as "sel"."""
+    min_memory_bytes: int | None = None
+    """The smallest memory budget of a node with which the request would be accepted."""
+
+    @classmethod
+    def from_report(cls, report: dict[str, Any]) -> Self | None:
+        """The failure in a command's `--json` output, if it has one."""
+        if (failure := report.get("failure")) is None:
+            return cls("other", report["error"]) if report.get("error") else None
+        parts = (
+            part["text"] if "text" in part else _OPTION_WORDS[part["option"]]
+            for part in failure["message"]
+        )
+        return cls(
+            kind=failure["kind"],
+            message="".join(parts),
+            objects=tuple(failure["objects"]),
+            name=failure["name"],
+            option=_OPTION_WORDS.get(failure["option"]),
+            min_memory_bytes=failure["min_memory_bytes"],
+        )
 
 
 class GridshiftError(Exception):
     """The base of everything that Gridshift raises."""
+
+    failure: Failure | None = None
+    """The engine's account of it. `None` if the package raised it by itself."""
+
+    @classmethod
+    def of(cls, failure: Failure) -> GridshiftError:
+        """An exception of this class, or of its direct subclass for the failure's kind."""
+        specific = _CLASS_OF_KIND.get(failure.kind, cls)
+        error = (specific if cls in specific.__bases__ else cls)(failure.message)
+        error.failure = failure
+        return error
 
     def __str__(self) -> str:
         return escape(super().__str__())
@@ -38,8 +82,48 @@ class RequestRefused(GridshiftError, ValueError):
     """The request cannot be run as it stands. Nothing was written."""
 
 
+class UnknownName(RequestRefused):
+    """There is no variable, dimension or keyword called `failure.name`."""
+
+
+class AccessDenied(RequestRefused):
+    """The cluster does not let this user do that."""
+
+
+class DestinationInUse(RequestRefused):
+    """The store holds something else, which is never overwritten."""
+
+
+class ClusterTooSmall(RequestRefused):
+    """The job does not fit the nodes. `failure.min_memory_bytes` may say what it would fit."""
+
+
+class ClusterBusy(RequestRefused):
+    """The cluster has too many jobs. The same request may be accepted later."""
+
+
 class JobFailed(GridshiftError):
     """The job ended early. What it committed is kept, and the same request resumes it."""
+
+
+class MissingInput(JobFailed):
+    """The input chunk in `failure.objects` is not in the store."""
+
+
+class CorruptInput(JobFailed):
+    """An input chunk in `failure.objects` cannot be decoded, or crashes the nodes that read it."""
+
+
+class SourceChanged(JobFailed):
+    """The source changed while the job ran, or since a part of the result was committed."""
+
+
+class StoreFailed(JobFailed):
+    """A store has failed, is full or does not answer."""
+
+
+class NodesLost(JobFailed):
+    """Nodes kept dying, or could not reach each other."""
 
 
 class JobCancelled(GridshiftError):
@@ -48,3 +132,18 @@ class JobCancelled(GridshiftError):
 
 class IncompleteResult(GridshiftError):
     """Some of a result's chunks are not there."""
+
+
+_CLASS_OF_KIND: dict[str, type[GridshiftError]] = {
+    "unknown_name": UnknownName,
+    "access_denied": AccessDenied,
+    "dest_conflict": DestinationInUse,
+    "insufficient_resources": ClusterTooSmall,
+    "overloaded": ClusterBusy,
+    "missing_input": MissingInput,
+    "corrupt_input": CorruptInput,
+    "poison_input": CorruptInput,
+    "source_changed": SourceChanged,
+    "store_failed": StoreFailed,
+    "nodes_lost": NodesLost,
+}

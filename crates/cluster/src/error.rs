@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, path::PathBuf};
 
 use bytesize::ByteSize;
+use gridshift_failure::{Failure, FailureKind, Flag, Message, message};
 use gridshift_runtime::Capacity;
 use gridshift_storage::Location;
 
@@ -68,16 +69,7 @@ pub enum Error {
     InCluster(Location),
 
     /// The nodes are too small for the job, however it is sized.
-    #[error(
-        "no plan fits nodes with {} of memory and {} of scratch\n  \
-         Give them --memory {}MiB, or ask for smaller tiles with --chunks. \
-         Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory. \
-         A rechunk to blosc or gzip:1 also needs twice the tile in memory; to zstd it does not.",
-        ByteSize(node.memory_bytes),
-        ByteSize(node.scratch_bytes),
-        min_memory_bytes.max(&NodeOptions::MIN_MEMORY_BYTES) >> 20,
-        ByteSize(*shard_bytes),
-    )]
+    #[error("{}", Failure::from(self))]
     NoPlanFits {
         /// The capacity of the largest node.
         node: Capacity,
@@ -119,12 +111,7 @@ pub enum Error {
     TooLittleMemory(u64),
 
     /// The job's plan, or its result's coordinates, would exceed the coordinator's quota.
-    #[error(
-        "this job's plan and coordinates take {}, which the coordinator cannot spare\n  \
-         Give the nodes --memory {}MiB, select less, or ask for longer --chunks.",
-        ByteSize(*bytes),
-        min_memory_bytes.div_ceil(1 << 20)
-    )]
+    #[error("{}", Failure::from(self))]
     PlanTooLarge {
         /// The memory that the plan or the coordinates take.
         bytes: u64,
@@ -140,13 +127,13 @@ pub enum Error {
     #[error("the cluster has too many jobs waiting\n  Submit this one again later.")]
     Overloaded,
 
-    /// The coordinator refused the command, with this message.
+    /// The coordinator refused the command.
     #[error("{0}")]
-    Refused(String),
+    Refused(Failure),
 
-    /// The coordinator tried the command and failed, with this message.
+    /// The coordinator tried the command and failed.
     #[error("{0}")]
-    Failed(String),
+    Failed(Failure),
 
     /// No coordinator answered for as long as the client would wait.
     #[error(
@@ -269,7 +256,88 @@ impl Error {
         }
     }
 
+    /// A refusal that has no variant of its own.
+    pub(crate) fn refused(kind: FailureKind, message: impl Into<Message>) -> Self {
+        Self::Refused(Failure::new(kind, message))
+    }
+
+    /// A failure that has no variant of its own.
+    pub(crate) fn failed(kind: FailureKind, message: impl Into<Message>) -> Self {
+        Self::Failed(Failure::new(kind, message))
+    }
+
     pub(crate) fn cluster_file(cluster: &Location, name: &str, reason: &dyn ToString) -> Self {
         Self::ClusterFile { file: cluster.join(name), reason: reason.to_string() }
+    }
+}
+
+impl From<&Error> for Failure {
+    fn from(error: &Error) -> Self {
+        let plain = |kind| Self::new(kind, error.to_string());
+        match error {
+            Error::Store(error) => error.into(),
+            Error::Refused(failure) | Error::Failed(failure) => failure.clone(),
+            Error::NoPlanFits { node, min_memory_bytes, shard_bytes } => {
+                no_plan_fits(*node, *min_memory_bytes, *shard_bytes)
+            }
+            Error::PlanTooLarge { bytes, min_memory_bytes } => {
+                let text = format!(
+                    "this job's plan and coordinates take {}, which the coordinator cannot spare\n  \
+                     Give the nodes --memory {}MiB, select less, or ask for longer ",
+                    ByteSize(*bytes),
+                    min_memory_bytes.div_ceil(1 << 20)
+                );
+                needs_memory(*min_memory_bytes, message![text, Flag::Chunks, "."])
+            }
+            Error::TooLittleMemory(_) => {
+                needs_memory(NodeOptions::MIN_MEMORY_BYTES, error.to_string().into())
+            }
+            Error::NoNodeFits | Error::DisksFailed { .. } => {
+                plain(FailureKind::InsufficientResources)
+            }
+            Error::NoCluster(cluster) | Error::NoCoordinator { cluster, .. } => {
+                plain(FailureKind::ClusterUnavailable).about(cluster)
+            }
+            Error::Unavailable(_) | Error::CancelNeedsNodes { .. } => {
+                plain(FailureKind::ClusterUnavailable)
+            }
+            Error::NotOperator(location)
+            | Error::Forbidden { location, .. }
+            | Error::InCluster(location) => plain(FailureKind::AccessDenied).about(location),
+            Error::MalformedToken => plain(FailureKind::AccessDenied),
+            Error::ClusterFile { file, .. } => plain(FailureKind::StoreFailed).about(file),
+            Error::CancelUnconfirmed { .. } => plain(FailureKind::StoreFailed),
+            Error::NoSuchJob(job) => {
+                Self { name: Some(job.to_string()), ..plain(FailureKind::UnknownName) }
+            }
+            Error::UserName(_) | Error::RequestTooLarge(_) => plain(FailureKind::InvalidRequest),
+            Error::Overloaded => plain(FailureKind::Overloaded),
+            Error::Incompatible(_) | Error::UnexpectedResponse => plain(FailureKind::Incompatible),
+            Error::Listen { .. } | Error::Scratch { .. } => plain(FailureKind::Other),
+        }
+    }
+}
+
+fn no_plan_fits(node: Capacity, min_memory_bytes: u64, shard_bytes: u64) -> Failure {
+    let min_memory_bytes = min_memory_bytes.max(NodeOptions::MIN_MEMORY_BYTES);
+    let problem = format!(
+        "no plan fits nodes with {} of memory and {} of scratch\n  \
+         Give them --memory {}MiB, or ask for smaller tiles with ",
+        ByteSize(node.memory_bytes),
+        ByteSize(node.scratch_bytes),
+        min_memory_bytes >> 20,
+    );
+    let reason = format!(
+        ". Holding one tile takes up to {}, in scratch if --scratch-budget allows and else in memory. \
+         A rechunk to blosc or gzip:1 also needs twice the tile in memory; to zstd it does not.",
+        ByteSize(shard_bytes),
+    );
+    needs_memory(min_memory_bytes, message![problem, Flag::Chunks, reason])
+}
+
+fn needs_memory(min_memory_bytes: u64, message: Message) -> Failure {
+    Failure {
+        min_memory_bytes: Some(min_memory_bytes),
+        ..Failure::new(FailureKind::InsufficientResources, message)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{fmt::Display, io};
 
+use gridshift_failure::{Failure, FailureKind, Flag, message};
 use gridshift_storage::Location;
 use zarrs::array::ArrayError;
 
@@ -28,9 +29,7 @@ pub enum Error {
     Expression(#[from] gridshift_reduce::Error),
 
     /// A compressor failed on a chunk of the result.
-    #[error(
-        "cannot encode a chunk of {array}: {cause}\n  Choose smaller --chunks, or another --codec."
-    )]
+    #[error("{}", Failure::from(self))]
     Unencodable {
         /// The result array.
         array: String,
@@ -85,10 +84,7 @@ pub enum SourceError {
     NotZarr(Location),
 
     /// Metadata that is not what Zarr or the CF conventions prescribe.
-    #[error(
-        "the metadata {object} is malformed: {problem}\n  \
-         Repair or restore it. If its array is not needed, name the others with --var."
-    )]
+    #[error("{}", Failure::from(self))]
     Malformed {
         /// The metadata object.
         object: Location,
@@ -97,11 +93,7 @@ pub enum SourceError {
     },
 
     /// An array that is stored in a way that cannot be read.
-    #[error(
-        "cannot read the array {array}: {problem}\n  \
-         Name other variables with --var, or store this one as integers or floats, \
-         compressed with zstd, blosc, gzip, zlib, lz4 or bz2."
-    )]
+    #[error("{}", Failure::from(self))]
     Unsupported {
         /// The array's location.
         array: Location,
@@ -110,10 +102,7 @@ pub enum SourceError {
     },
 
     /// An input chunk that is not in the store.
-    #[error(
-        "input chunk {0} is missing\n  Restore the chunk and run the same command again, \
-         or pass --absent-chunks fill to read it as the array's fill value."
-    )]
+    #[error("{}", Failure::from(self))]
     Absent(String),
 
     /// Stored bytes that do not decode to the chunk that the metadata describes.
@@ -172,5 +161,61 @@ impl SourceError {
 
     pub(crate) fn corrupt(chunk: impl Display, problem: impl Display) -> Error {
         Self::Corrupt { chunk: chunk.to_string(), problem: problem.to_string() }.into()
+    }
+}
+
+impl From<&Error> for Failure {
+    fn from(error: &Error) -> Self {
+        match error {
+            Error::Storage(error) => error.into(),
+            Error::Source(error) => error.into(),
+            Error::Refused(error) => error.into(),
+            Error::Expression(error) => error.into(),
+            Error::Unencodable { array, cause } => {
+                let text = format!("cannot encode a chunk of {array}: {cause}\n  Choose smaller ");
+                let message = message![text, Flag::Chunks, ", or another ", Flag::Codec, "."];
+                Self::new(FailureKind::Unrepresentable, message).about(array)
+            }
+        }
+    }
+}
+
+impl From<&SourceError> for Failure {
+    fn from(error: &SourceError) -> Self {
+        use FailureKind::{CorruptInput, MissingInput, SourceChanged, UnsupportedSource};
+        let plain = |kind| Self::new(kind, error.to_string());
+        match error {
+            SourceError::NotZarr(location) => plain(UnsupportedSource).about(location),
+            SourceError::Corrupt { chunk, .. } => plain(CorruptInput).about(chunk),
+            SourceError::Redefined(array) => plain(SourceChanged).about(array),
+            SourceError::Intermediate { file, .. } => plain(FailureKind::DamagedResult).about(file),
+            SourceError::Malformed { object, problem } => {
+                let text = format!(
+                    "the metadata {object} is malformed: {problem}\n  \
+                     Repair or restore it. If its array is not needed, name the others with "
+                );
+                Self::new(CorruptInput, message![text, Flag::Var, "."]).about(object)
+            }
+            SourceError::Unsupported { array, problem } => {
+                let message = message![
+                    format!(
+                        "cannot read the array {array}: {problem}\n  Name other variables with "
+                    ),
+                    Flag::Var,
+                    ", or store this one as integers or floats, compressed with zstd, blosc, gzip, \
+                     zlib, lz4 or bz2.",
+                ];
+                Self::new(UnsupportedSource, message).about(array)
+            }
+            SourceError::Absent(chunk) => {
+                let message = message![
+                    format!("input chunk {chunk} is missing\n  "),
+                    "Restore the chunk and run the same command again, or pass ",
+                    Flag::AbsentChunksFill,
+                    " to read it as the array's fill value.",
+                ];
+                Self::new(MissingInput, message).about(chunk)
+            }
+        }
     }
 }

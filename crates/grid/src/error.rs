@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use gridshift_failure::{Failure, FailureKind, Message, message};
+
 /// Why a request is refused. The message says what to change, and nothing has been written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidRequest {
@@ -16,14 +18,14 @@ pub enum InvalidRequest {
         known: String,
     },
     /// An option that is malformed, or does not suit the source or the other options.
-    #[error("{option}: {problem}; {advice}")]
+    #[error("{}", Failure::from(self))]
     Option {
-        /// The option as it is written on the command line.
-        option: String,
+        /// The option, and perhaps its value.
+        option: Message,
         /// What is wrong with it.
-        problem: String,
+        problem: Message,
         /// What to change.
-        advice: String,
+        advice: Message,
     },
     /// A logical plan that is malformed, or that the engine cannot run, and what is wrong with it.
     #[error("cannot run this plan: {0}")]
@@ -37,14 +39,14 @@ pub enum InvalidRequest {
         problem: String,
     },
     /// A variable whose metadata is inconsistent, or that does not suit the request.
-    #[error("variable `{name}` {problem}; {advice}")]
+    #[error("{}", Failure::from(self))]
     Variable {
         /// The variable.
         name: String,
         /// What is wrong with it.
         problem: String,
         /// What to change.
-        advice: String,
+        advice: Message,
     },
 }
 
@@ -56,17 +58,47 @@ impl InvalidRequest {
     }
 
     /// `option` has a `problem`, which following `advice` would solve.
-    pub fn option(option: impl Display, problem: impl Display, advice: impl Display) -> Self {
-        let (problem, advice) = (problem.to_string(), advice.to_string());
-        Self::Option { option: option.to_string(), problem, advice }
+    pub fn option(
+        option: impl Into<Message>,
+        problem: impl Into<Message>,
+        advice: impl Into<Message>,
+    ) -> Self {
+        Self::Option { option: option.into(), problem: problem.into(), advice: advice.into() }
+    }
+
+    /// The message for a value in a plan's JSON, which no flag has given. It goes through serde as text.
+    pub fn without_flag(self) -> String {
+        let Self::Option { mut option, problem, advice } = self else { return self.to_string() };
+        let value: String = option.texts_mut().map(|text| text.trim()).collect();
+        format!("{value}: {problem}; {advice}")
     }
 
     /// The variable `name` has a `problem`, which following `advice` would solve.
-    pub fn variable(name: &str, problem: impl Display, advice: impl Display) -> Self {
-        Self::Variable {
-            name: name.into(),
-            problem: problem.to_string(),
-            advice: advice.to_string(),
+    pub fn variable(name: &str, problem: impl Display, advice: impl Into<Message>) -> Self {
+        Self::Variable { name: name.into(), problem: problem.to_string(), advice: advice.into() }
+    }
+}
+
+impl From<&InvalidRequest> for Failure {
+    fn from(error: &InvalidRequest) -> Self {
+        let invalid = |message: Message| Self::new(FailureKind::InvalidRequest, message);
+        match error {
+            InvalidRequest::Unknown { name, .. } => Self {
+                name: Some(name.clone()),
+                ..Self::new(FailureKind::UnknownName, error.to_string())
+            },
+            InvalidRequest::Option { option, problem, advice } => Self {
+                option: option.first_flag(),
+                ..invalid(message![option, ": ", problem, "; ", advice])
+            },
+            InvalidRequest::Variable { name, problem, advice } => Self {
+                name: Some(name.clone()),
+                ..invalid(message![format!("variable `{name}` {problem}; "), advice])
+            },
+            InvalidRequest::Plan(_) => invalid(error.to_string().into()),
+            InvalidRequest::Times { .. } => {
+                Self::new(FailureKind::UnsupportedSource, error.to_string())
+            }
         }
     }
 }

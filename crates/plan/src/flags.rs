@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
+use gridshift_failure::{Flag, message};
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
 use gridshift_reduce::{MinCount, QuantileMethod, Reduction, ReductionSpec};
 
@@ -173,9 +174,10 @@ impl RequestFlags {
             let takers = ReductionSpec::available().filter(|spec| spec.parameter("ddof").is_some());
             let names: Vec<_> =
                 takers.filter(|spec| spec.inputs == 1).map(|spec| spec.name).collect();
-            let advice = format!("add --reduce {}, or leave this out", names.join(" or "));
+            let advice =
+                message!["add ", Flag::Reduce.with(names.join(" or ")), ", or leave this out"];
             let problem = "there is no variance to apply it to";
-            return Err(InvalidRequest::option("--ddof", problem, advice));
+            return Err(InvalidRequest::option(Flag::Ddof, problem, advice));
         }
         let for_all = [
             (self.method != QuantileMethod::default()).then(|| ("method", self.method.to_string())),
@@ -216,7 +218,7 @@ impl RequestFlags {
         for ChunkRule { dim, size } in &self.chunks {
             if sizes.insert(dim.clone(), *size).is_some() {
                 let problem = format!("`{dim}` is given twice");
-                return Err(InvalidRequest::option("--chunks", problem, "give it once"));
+                return Err(InvalidRequest::option(Flag::Chunks, problem, "give it once"));
             }
         }
         Ok(sizes)
@@ -225,13 +227,13 @@ impl RequestFlags {
     /// Refuses the flags that mean nothing without a reduction.
     fn check_rechunk(&self) -> Result<(), InvalidRequest> {
         let given = [
-            ("--by", self.by.is_some()),
-            ("--over", !self.over.is_empty()),
-            ("--ddof", self.ddof > 0),
-            ("--min-count", self.min_count != MinCount::default()),
+            (Flag::By, self.by.is_some()),
+            (Flag::Over, !self.over.is_empty()),
+            (Flag::Ddof, self.ddof > 0),
+            (Flag::MinCount, self.min_count != MinCount::default()),
         ];
         given.into_iter().find(|(_, is_given)| *is_given).map_or(Ok(()), |(flag, _)| {
-            let advice = "add one, such as --reduce mean, or leave this out";
+            let advice = message!["add one, such as ", Flag::Reduce, " mean, or leave this out"];
             Err(InvalidRequest::option(flag, "there is no reduction to apply it to", advice))
         })
     }

@@ -1,5 +1,7 @@
 //! What an exchange can find wrong with blocks.
 
+use gridshift_failure::{Failure, FailureKind, Flag, message};
+
 /// Why blocks could not be compacted or finished. After any of these, the output holds nothing of
 /// use.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,11 +39,7 @@ pub enum Error {
         received: u64,
     },
     /// An integer answer does not fit the result's type. No other node would do better.
-    #[error(
-        "the {op} {value} cannot be written exactly as {dtype}. The extremes of integers are \
-         float64 if the result needs NaN: if the variable has no mask, select a range with no empty \
-         period, and give no --min-count"
-    )]
+    #[error("{}", Failure::from(self))]
     Inexact {
         /// The reduction's name.
         op: &'static str,
@@ -69,4 +67,23 @@ pub enum Error {
     /// The exchange cannot compact this tile, or not into the space given.
     #[error("the tile's blocks cannot be compacted into the space given")]
     CannotCompact,
+}
+
+impl From<&Error> for Failure {
+    fn from(error: &Error) -> Self {
+        match error {
+            Error::Inexact { op, value, dtype } => {
+                let text = format!(
+                    "the {op} {value} cannot be written exactly as {dtype}. The extremes of integers are \
+                     float64 if the result needs NaN: if the variable has no mask, select a range with no \
+                     empty period, and give no "
+                );
+                Self::new(FailureKind::Unrepresentable, message![text, Flag::MinCount])
+            }
+            Error::IntegerRange | Error::DateOutOfRange { .. } => {
+                Self::new(FailureKind::Unrepresentable, error.to_string())
+            }
+            _ => Self::new(FailureKind::Internal, error.to_string()),
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use gridshift_cluster::{Client, Error, JobId, JobState, JobStatus, Submitted};
+use gridshift_failure::FailureKind;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -82,10 +83,15 @@ impl User {
                     return job;
                 }
                 // A duplicate of the earlier submission was delayed, and arrived after the wipe.
-                Err(Error::Refused(why)) if why.contains("another request") && self.wipes() => {
+                Err(Error::Refused(why))
+                    if why.kind == FailureKind::DestConflict
+                        && why.to_string().contains("another request")
+                        && self.wipes() =>
+                {
                     self.sim.bucket.wipe(&self.dest);
                 }
                 Err(Error::Refused(why)) => {
+                    let why = why.to_string();
                     log::record(SimEvent::JobRefused { error: why.clone() });
                     self.check_failure(workload, &why);
                 }
@@ -121,7 +127,9 @@ impl User {
         loop {
             match ask().await {
                 Ok(status) => return status,
-                Err(Error::Refused(why)) => self.sim.world.violate(Promise::Liveness, why),
+                Err(Error::Refused(why)) => {
+                    self.sim.world.violate(Promise::Liveness, why.to_string());
+                }
                 Err(error) => tracing::info!(%error, "the user has no answer"),
             }
             sleep(Duration::from_secs(1)).await;

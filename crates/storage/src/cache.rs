@@ -33,7 +33,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     BLOCK_BYTES, Counts, Manifest, Purpose, Version, VersionDigest, commit::records::envelope,
-    disk_bytes, error::FailureKind, fs::NoSync,
+    disk_bytes, error::StoreErrorKind, fs::NoSync,
 };
 
 /// How long a write to the result cache may take, apart from its transfer. It is short, because it
@@ -287,7 +287,7 @@ impl Cache {
         loop {
             match timeout(limit, read()).await {
                 Ok(Ok(found)) => return Ok(found),
-                Ok(Err(error)) if FailureKind::of(&error) != FailureKind::Transient => {
+                Ok(Err(error)) if StoreErrorKind::of(&error) != StoreErrorKind::Transient => {
                     return Ok(ok_or_log(Err(error)));
                 }
                 Ok(Err(error)) => tracing::debug!(%error, "a read of the cache has failed"),

@@ -2,6 +2,8 @@
 
 use std::io::{self, ErrorKind};
 
+use gridshift_failure::{Failure, FailureKind};
+
 use crate::{Location, panics::Panic};
 
 /// The result of an operation on a store.
@@ -108,7 +110,7 @@ pub enum Error {
     },
 
     /// The store rejected a request, or did not answer.
-    #[error("cannot {action} {object}: {cause}\n  {}", FailureKind::of(cause).advice())]
+    #[error("cannot {action} {object}: {cause}\n  {}", StoreErrorKind::of(cause).advice())]
     Store {
         /// A verb: "read", "write", "list".
         action: &'static str,
@@ -149,8 +151,33 @@ impl Error {
 
     /// Whether the same call may succeed later, or on another node, without anyone's help.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Store { cause, .. } if FailureKind::of(cause) == FailureKind::Transient)
+        matches!(self, Self::Store { cause, .. } if StoreErrorKind::of(cause) == StoreErrorKind::Transient)
             || matches!(self, Self::Changing(_))
+    }
+}
+
+impl From<&Error> for Failure {
+    fn from(error: &Error) -> Self {
+        let (kind, object): (_, &dyn std::fmt::Display) = match error {
+            Error::BadLocation { location, .. } => (FailureKind::InvalidRequest, location),
+            Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
+            Error::Occupied { dest, .. } | Error::Fenced { dest, .. } => {
+                (FailureKind::DestConflict, dest)
+            }
+            Error::OtherFormat { dest, .. } => (FailureKind::Incompatible, dest),
+            Error::DamagedResult { object, .. } | Error::DamagedMetadata { object } => {
+                (FailureKind::DamagedResult, object)
+            }
+            Error::Relabelled { object } | Error::Changing(object) => {
+                (FailureKind::SourceChanged, object)
+            }
+            Error::Panicked { .. } => return Self::new(FailureKind::Internal, error.to_string()),
+            Error::Store { object, cause, .. } => match StoreErrorKind::of(cause) {
+                StoreErrorKind::Forbidden => (FailureKind::AccessDenied, object),
+                _ => (FailureKind::StoreFailed, object),
+            },
+        };
+        Self::new(kind, error.to_string()).about(object)
     }
 }
 
@@ -170,7 +197,7 @@ pub enum Fence {
 
 /// The kinds of store error that call for different advice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FailureKind {
+pub(crate) enum StoreErrorKind {
     Full,
     Forbidden,
     BadPath,
@@ -179,7 +206,7 @@ pub(crate) enum FailureKind {
     Transient,
 }
 
-impl FailureKind {
+impl StoreErrorKind {
     pub(crate) fn of(error: &object_store::Error) -> Self {
         use object_store::Error as E;
         match error {
@@ -223,7 +250,7 @@ impl FailureKind {
 
 /// Whether a write failed because its volume or its quota is full.
 pub(crate) fn is_full(error: &object_store::Error) -> bool {
-    FailureKind::of(error) == FailureKind::Full
+    StoreErrorKind::of(error) == StoreErrorKind::Full
 }
 
 /// The operating system's error at the bottom of `error`, if there is one.

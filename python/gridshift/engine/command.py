@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from gridshift.errors import GridshiftError, RequestRefused, in_python_words
+from gridshift.errors import Failure, GridshiftError, RequestRefused
 
 Report = dict[str, Any]
 """What a command prints with `--json`."""
@@ -120,10 +120,8 @@ class Command:
             report: Report = json.loads(self._stdout)
         except json.JSONDecodeError:
             report = {"error": "".join(self._log).strip() or f"the engine ended with {status}"}
-        if status == REFUSED:
-            raise RequestRefused(in_python_words(report["error"]))
-        if report.get("error") and "id" not in report:
-            raise GridshiftError(report["error"])
+        if "id" not in report and (failure := Failure.from_report(report)):
+            raise (RequestRefused if status == REFUSED else GridshiftError).of(failure)
         return report
 
     def _follow(self) -> None:

@@ -12,7 +12,7 @@ from gridshift import engine
 from gridshift.engine import Command
 from gridshift.engine.progress import progress_bar
 from gridshift.engine.status import JobStatus
-from gridshift.errors import JobCancelled, JobFailed, in_python_words
+from gridshift.errors import Failure, JobCancelled, JobFailed
 from gridshift.escape import escape
 
 _REDRAW_INTERVAL_S = 0.2
@@ -53,9 +53,10 @@ class Job(ABC):
         for warning in status.warnings:
             warnings.warn(escape(warning), stacklevel=2)
         if status.state == "cancelled":
-            raise JobCancelled(status.error or "the job was cancelled; the same request resumes it")
+            cancelled = Failure("cancelled", "the job was cancelled; the same request resumes it")
+            raise JobCancelled.of(status.failure or cancelled)
         if status.state != "committed":
-            raise JobFailed(in_python_words(status.error or ""))
+            raise JobFailed.of(status.failure or Failure("other", "the job failed"))
         return self._open_result()
 
     def _wait(self, progress: bool | None) -> JobStatus:

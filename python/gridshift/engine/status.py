@@ -6,6 +6,7 @@ from dataclasses import dataclass, fields
 from typing import Literal, Self
 
 from gridshift.engine import Report
+from gridshift.errors import Failure
 
 
 @dataclass(frozen=True)
@@ -56,11 +57,13 @@ class JobStatus:
     limit: Limit | None
     warnings: list[str]
     error: str | None
+    failure: Failure | None
 
     @classmethod
     def from_report(cls, report: Report) -> Self:
         """Builds a status from the output of `gridshift status --json`."""
-        values = {field.name: report[field.name] for field in fields(cls)}
+        values: Report = {field.name: report.get(field.name) for field in fields(cls)}
+        values["failure"] = Failure.from_report(report)
         values["limit"] = report["limit"] and Limit(**report["limit"])
         return cls(**values)
 

@@ -12,6 +12,7 @@ use std::{
 };
 
 use clap::{Args, ValueEnum};
+use gridshift_failure::{Failure, FailureKind};
 use serde::Serialize;
 use serde_json::json;
 
@@ -86,7 +87,8 @@ impl Output {
         let message = explain(error);
         print_stderr(format_args!("{ERROR_PREFIX}{message}"));
         if self.json {
-            self.answer(&json!({ "state": outcome, "error": message }), "");
+            let failure = failure_of(error, &message);
+            self.answer(&json!({ "state": outcome, "error": message, "failure": failure }), "");
         }
         outcome
     }
@@ -100,8 +102,14 @@ pub fn report_usage_error(error: &clap::Error) -> ExitState {
     }
     if std::env::args_os().any(|argument| argument == "--json") {
         let text = error.to_string();
-        let message = text.trim_start_matches(ERROR_PREFIX).split("\n\n").next();
-        let _ = writeln!(stdout(), "{}", json!({ "state": ExitState::Refused, "error": message }));
+        let message =
+            text.trim_start_matches(ERROR_PREFIX).split("\n\n").next().unwrap_or_default();
+        let failure = Failure::new(FailureKind::InvalidRequest, message);
+        let _ = writeln!(
+            stdout(),
+            "{}",
+            json!({ "state": ExitState::Refused, "error": message, "failure": failure })
+        );
     }
     ExitState::Refused
 }
@@ -120,6 +128,31 @@ pub fn explain(error: &anyhow::Error) -> String {
     error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |message, cause| {
         if message.contains(&cause) { message } else { format!("{message}: {cause}") }
     })
+}
+
+/// `error` as a typed value. `message` is its [explanation](explain).
+fn failure_of(error: &anyhow::Error, message: &str) -> Failure {
+    fn typed<E: std::error::Error + 'static>(
+        cause: &(dyn std::error::Error + 'static),
+    ) -> Option<Failure>
+    where
+        for<'a> &'a E: Into<Failure>,
+    {
+        cause.downcast_ref::<E>().map(Into::into)
+    }
+    let failure = error.chain().find_map(|cause| {
+        (cause.is::<UsageError>().then(|| Failure::new(FailureKind::InvalidRequest, message)))
+            .or_else(|| typed::<gridshift_grid::InvalidRequest>(cause))
+            .or_else(|| typed::<gridshift_cluster::Error>(cause))
+            .or_else(|| typed::<gridshift_formats::Error>(cause))
+            .or_else(|| typed::<gridshift_storage::Error>(cause))
+    });
+    match failure {
+        Some(failure) if failure.to_string() == message => failure,
+        // The command has added its own context.
+        Some(failure) => Failure { message: message.into(), ..failure },
+        None => Failure::new(FailureKind::Other, message),
+    }
 }
 
 fn is_refusal(error: &(dyn std::error::Error + 'static)) -> bool {

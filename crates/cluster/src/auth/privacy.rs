@@ -18,6 +18,7 @@ impl JobStatus {
             source: REDACTED.into(),
             dest: REDACTED.into(),
             error: self.error.map(|_| format!("only {} may see why", self.user)),
+            failure: None,
             warnings: Vec::new(),
             groups: Vec::new(),
             valid_elements: 0,

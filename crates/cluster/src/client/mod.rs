@@ -5,6 +5,7 @@ mod precompute;
 
 use std::{io::ErrorKind, pin::pin, sync::Arc, time::Duration};
 
+use gridshift_failure::FailureKind;
 use gridshift_runtime::{Host, Rpc};
 use gridshift_storage::Location;
 use gridshift_timing::TracePage;
@@ -154,9 +155,12 @@ impl Client {
         if record.subscribers.is_empty() {
             return Ok(());
         }
-        Err(Error::Refused(format!(
-            "job {job} stays, because an identical request wants it\n  `gridshift cancel` ends it."
-        )))
+        Err(Error::refused(
+            FailureKind::InvalidRequest,
+            format!(
+                "job {job} stays, because an identical request wants it\n  `gridshift cancel` ends it."
+            ),
+        ))
     }
 
     /// The live nodes, the jobs and the latest faults.
@@ -250,8 +254,8 @@ impl Client {
                     Error::Unavailable("it has not finished yet".into())
                 }
                 Ok(Ok(ClientResponse::Unavailable(reason))) => Error::Unavailable(reason),
-                Ok(Ok(ClientResponse::Refused(message))) => return Err(Error::Refused(message)),
-                Ok(Ok(ClientResponse::Failed(message))) => return Err(Error::Failed(message)),
+                Ok(Ok(ClientResponse::Refused(failure))) => return Err(Error::Refused(failure)),
+                Ok(Ok(ClientResponse::Failed(failure))) => return Err(Error::Failed(failure)),
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(error @ Error::NoCoordinator { .. })) => {
                     if let Ok(Some(status)) =
@@ -301,7 +305,9 @@ impl Client {
             }
             Ok(None) => Err(self.no_coordinator(format!("{address} no longer coordinates"))),
             Err(error) => Err(match error.kind() {
-                ErrorKind::PermissionDenied => Error::Refused(error.to_string()),
+                ErrorKind::PermissionDenied => {
+                    Error::refused(FailureKind::AccessDenied, error.to_string())
+                }
                 ErrorKind::Unsupported => Error::Incompatible(format!("{address}: {error}")),
                 _ => self.no_coordinator(format!("{address}: {error}")),
             }),

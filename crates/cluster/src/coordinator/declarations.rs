@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use gridshift_failure::FailureKind;
 use gridshift_reuse::Declaration;
 use gridshift_storage::DeclarationId;
 use serde::{Deserialize, Serialize};
@@ -65,9 +66,10 @@ impl DeclarationList {
             return Ok(());
         }
         if self.declarations.len() >= MAX_DECLARATIONS {
-            return Err(Error::Refused(format!(
-                "at most {MAX_DECLARATIONS} variables can be declared"
-            )));
+            return Err(Error::refused(
+                FailureKind::InvalidRequest,
+                format!("at most {MAX_DECLARATIONS} variables can be declared"),
+            ));
         }
         loop {
             self.last_id = self.last_id.wrapping_add(1);

@@ -36,6 +36,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use gridshift_events::Event;
+use gridshift_failure::Failure;
 use gridshift_formats::SourceOpener;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
@@ -198,7 +199,7 @@ impl Coordinator {
         };
         let sized = self.context.scope.blocking(|| panics::catch(size)).await;
         let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
-        let sized = sized.map_err(|error| error.to_string());
+        let sized = sized.map_err(|error| Failure::from(&error));
         self.context.scheduler.update(|it, now| it.on_sized(now, job, sized));
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod versions;
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
 use gridshift_runtime::{NodeId, Peer, Rpc};
 use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
@@ -139,9 +140,9 @@ pub(crate) enum ClientResponse {
     Cluster(ClusterStatus),
     Done,
     /// The request is invalid or not allowed, and nothing was written.
-    Refused(String),
+    Refused(Failure),
     /// The request was tried, and failed.
-    Failed(String),
+    Failed(Failure),
     /// The coordinator is held up, for this reason. Ask again, but not for ever.
     Unavailable(String),
     /// Declarations and their statistics. If they are those of one source, also the location by which the
@@ -159,8 +160,8 @@ impl From<Error> for ClientResponse {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable(reason) => Self::Unavailable(reason),
-            error if error.is_refusal() => Self::Refused(error.to_string()),
-            error => Self::Failed(error.to_string()),
+            error if error.is_refusal() => Self::Refused((&error).into()),
+            error => Self::Failed((&error).into()),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Submissions, and the status of jobs, nodes and the cluster. Field names appear in `--json`.
 
+use gridshift_failure::Failure;
 use gridshift_plan::LogicalPlan;
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{NodeId, identifier};
@@ -143,6 +144,8 @@ pub struct JobStatus {
     /// What the user should check in the result, such as periods with few valid values.
     pub warnings: Vec<String>,
     /// Why the job ended early, what is committed, and what to do.
+    pub failure: Option<Failure>,
+    /// The message of `failure`, as the command line prints it. Records of older formats have only this.
     pub error: Option<String>,
     /// The result's groups, in the `groups` layout.
     pub groups: Vec<String>,

@@ -21,10 +21,10 @@ pub(crate) const JOB_FORMAT: u32 = 4;
 pub(crate) const LEASE_FORMAT: u32 = 2;
 
 /// Covers `closing/JOB`. Older formats are still read.
-pub(crate) const CLOSING_FORMAT: u32 = 2;
+pub(crate) const CLOSING_FORMAT: u32 = 3;
 
 /// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
-pub(crate) const ENDING_FORMAT: u32 = 4;
+pub(crate) const ENDING_FORMAT: u32 = 5;
 
 /// Covers `declarations/NUMBER`.
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;

@@ -3,6 +3,7 @@
 use std::num::NonZero;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_failure::Flag;
 use gridshift_grid::{Dtype, InvalidRequest, Region};
 use gridshift_plan::{ChunkRule, ChunkSize, Codec};
 use gridshift_storage::Location;
@@ -43,17 +44,13 @@ impl SynthOptions {
                 ChunkSize::All => shape[axis],
                 ChunkSize::Period(_) => {
                     let (problem, advice) = ("these chunks are regular", "give a length, or all");
-                    return Err(InvalidRequest::option(
-                        format!("--chunks {rule}"),
-                        problem,
-                        advice,
-                    ));
+                    return Err(InvalidRequest::option(Flag::Chunks.with(rule), problem, advice));
                 }
             };
         }
         if chunk.iter().product::<u64>() > MAX_CHUNK_BYTES / 4 {
             let problem = format!("a chunk of {chunk:?} is too large to hold in memory");
-            return Err(InvalidRequest::option("--chunks", problem, "give shorter lengths"));
+            return Err(InvalidRequest::option(Flag::Chunks, problem, "give shorter lengths"));
         }
         Ok(chunk)
     }

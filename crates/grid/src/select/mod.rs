@@ -5,6 +5,9 @@ mod selector;
 use std::{cmp::Ordering, ops::Range};
 
 pub use self::selector::{Isel, LabelQuery, Sel};
+
+use gridshift_failure::{Flag, Message, message};
+
 use crate::{
     InvalidRequest, Labels, Times,
     index::{bisect, length},
@@ -21,7 +24,11 @@ pub fn by_label(
 ) -> Result<Range<u64>, InvalidRequest> {
     let labels = labels.ok_or_else(|| {
         let problem = format!("`{}` has no coordinate", sel.dim);
-        InvalidRequest::option(format!("--sel {sel}"), problem, "select by index with --isel")
+        InvalidRequest::option(
+            Flag::Sel.with(sel),
+            problem,
+            message!["select by index with ", Flag::Isel],
+        )
     })?;
     LabelSearch { sel, labels, indices }.run()
 }
@@ -36,11 +43,7 @@ pub fn by_index(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequ
     let indices = isel.start.map_or(all.start, resolve)..isel.stop.map_or(all.end, resolve);
     if indices.is_empty() {
         let advice = format!("choose START below STOP within 0:{len}");
-        return Err(InvalidRequest::option(
-            format!("--isel {isel}"),
-            "this selects nothing",
-            advice,
-        ));
+        return Err(InvalidRequest::option(Flag::Isel.with(isel), "this selects nothing", advice));
     }
     Ok(indices)
 }
@@ -92,13 +95,13 @@ impl LabelSearch<'_> {
         let mut found =
             self.indices.clone().filter(|index| compare(*index) == Some(Ordering::Equal));
         let Some(start) = found.next() else {
-            return Err(self.refuse(&format!("there is no label {label}"), &self.describe_labels()));
+            return Err(self.refuse(&format!("there is no label {label}"), self.describe_labels()));
         };
         let end = found.try_fold(start + 1, |end, index| (index == end).then_some(end + 1));
         end.map(|end| start..end).ok_or_else(|| {
             self.refuse(
                 &format!("{label} is found in several places"),
-                "select by index with --isel",
+                message!["select by index with ", Flag::Isel],
             )
         })
     }
@@ -125,7 +128,7 @@ impl LabelSearch<'_> {
                 by_difference(&|index| times.instant(index) - instant)
             }
             Labels::Text(_) => {
-                return Err(self.refuse("text has no nearest", &self.describe_labels()));
+                return Err(self.refuse("text has no nearest", self.describe_labels()));
             }
         };
         Ok(closest.unwrap_or(self.indices.start))
@@ -147,7 +150,7 @@ impl LabelSearch<'_> {
     }
 
     fn unreadable(&self, label: &str, kind: &str) -> InvalidRequest {
-        self.refuse(&format!("`{label}` is not {kind}"), &self.describe_labels())
+        self.refuse(&format!("`{label}` is not {kind}"), self.describe_labels())
     }
 
     fn comparison<'a>(&'a self, label: &'a str) -> Result<LabelComparison<'a>, InvalidRequest> {
@@ -191,19 +194,23 @@ impl LabelSearch<'_> {
         })
     }
 
-    fn describe_labels(&self) -> String {
+    fn describe_labels(&self) -> Message {
         let Range { start, end } = self.indices;
         let show = |index| self.labels.show(index);
         match (self.labels, self.direction()) {
-            (Labels::Text(_), _) => format!("its labels are {}", list((start..end).map(show))),
-            (_, Some(_)) => format!("its labels run from {} to {}", show(start), show(end - 1)),
+            (Labels::Text(_), _) => {
+                format!("its labels are {}", list((start..end).map(show))).into()
+            }
+            (_, Some(_)) => {
+                format!("its labels run from {} to {}", show(start), show(end - 1)).into()
+            }
             (_, None) => {
-                "its labels are out of order, so name ones that exist or use --isel".into()
+                message!["its labels are out of order, so name ones that exist or use ", Flag::Isel]
             }
         }
     }
 
-    fn refuse(&self, problem: &str, advice: &str) -> InvalidRequest {
-        InvalidRequest::option(format!("--sel {}", self.sel), problem, advice)
+    fn refuse(&self, problem: &str, advice: impl Into<Message>) -> InvalidRequest {
+        InvalidRequest::option(Flag::Sel.with(self.sel), problem, advice)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, rc::Rc};
 
+use gridshift_failure::{Flag, Message, message};
 use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Period, Times, list};
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
@@ -73,7 +74,7 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
         return Err(invalid_operator(id, "it has no function"));
     }
     let refuse = |name, problem: &str, advice: &str| {
-        Err(InvalidRequest::option(format!("--reduce {name}"), problem, advice))
+        Err(InvalidRequest::option(Flag::Reduce.with(name), problem, advice))
     };
     if let Some(name) = repeated(reductions.iter().map(Reduction::name)) {
         let has_levels = |reduction: &Reduction| {
@@ -117,8 +118,12 @@ fn count_of(
         None => graph.time_axis(&axes, &array.chunks, named),
     };
     let lacks = |what: &str| {
-        let advice =
-            format!("its dimensions, for --over, are {}", list(axes.iter().map(|axis| &axis.dim)));
+        let advice = message![
+            "its dimensions, for ",
+            Flag::Over,
+            ", are ",
+            list(axes.iter().map(|axis| &axis.dim))
+        ];
         InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
     };
     let (mut roles, mut grouped) = (vec![AxisRole::Kept; axes.len()], None);
@@ -132,10 +137,11 @@ fn count_of(
     if let Some(grouping) = grouping {
         let time = time.ok_or_else(|| lacks("time dimension"))?;
         if roles[time] == AxisRole::Kept {
-            let advice = format!("add {} to --over, or leave out --by", axes[time].dim);
+            let advice =
+                message!["add ", &axes[time].dim, " to ", Flag::Over, ", or leave out ", Flag::By];
             return Err(InvalidRequest::option(
-                "--by",
-                "it groups times, but --over keeps them",
+                Flag::By,
+                message!["it groups times, but ", Flag::Over, " keeps them"],
                 advice,
             ));
         }
@@ -167,7 +173,7 @@ fn has_empty_period(graph: &Graph, grouped: Option<&Axis>) -> bool {
 }
 
 fn split(graph: &Graph, axis: &Axis, period: Period) -> Result<Periods, InvalidRequest> {
-    let option = format!("--by {period}");
+    let option = Flag::By.with(period);
     let (times, numbers) =
         period_numbers(&option, &axis.dim, graph.times(axis), period, &axis.range)?;
     let edges = times.edges(period, &numbers);
@@ -177,19 +183,23 @@ fn split(graph: &Graph, axis: &Axis, period: Period) -> Result<Periods, InvalidR
 
 /// The numbers of the periods that the `indices` of `dim` span. A refusal names `option`.
 pub(crate) fn period_numbers<'a>(
-    option: &str,
+    option: &Message,
     dim: &str,
     times: Option<&'a Times>,
     period: Period,
     indices: &Range<u64>,
 ) -> Result<(&'a Times, Range<i64>), InvalidRequest> {
-    let refuse =
-        |problem, advice| InvalidRequest::option(option, format!("`{dim}` {problem}"), advice);
+    let refuse = |problem, advice: Message| {
+        InvalidRequest::option(option, format!("`{dim}` {problem}"), advice)
+    };
     let times = times.ok_or_else(|| {
-        refuse("is not a time axis with CF dates", "give a length in --chunks, and no --by")
+        refuse(
+            "is not a time axis with CF dates",
+            message!["give a length in ", Flag::Chunks, ", and no ", Flag::By],
+        )
     })?;
     let numbers = times.periods(period, indices).ok_or_else(|| {
-        refuse("has times that go backwards", "select a stretch in which they ascend")
+        refuse("has times that go backwards", "select a stretch in which they ascend".into())
     })?;
     check_count(dim, "periods", numbers.start.abs_diff(numbers.end))?;
     Ok((times, numbers))
@@ -202,7 +212,7 @@ pub(crate) fn check_count(dim: &str, what: &str, count: u64) -> Result<(), Inval
     }
     let problem =
         format!("`{dim}` would have {count} {what}, above the limit of {MAX_TILES_PER_AXIS}");
-    Err(InvalidRequest::option("--chunks", problem, "make them longer, or select less"))
+    Err(InvalidRequest::option(Flag::Chunks, problem, "make them longer, or select less"))
 }
 
 /// Checks that `reduction` can run on the groups of `counting`, and gives it the labels that it needs.
@@ -213,7 +223,7 @@ fn bind_labels(
 ) -> Result<Reduction, InvalidRequest> {
     let (spec, axes) = (reduction.spec(), &graph.nodes[counting.input].axes);
     let refuse = |problem: String, advice: &str| {
-        Err(InvalidRequest::option(format!("--reduce {}", spec.name), problem, advice))
+        Err(InvalidRequest::option(Flag::Reduce.with(spec.name), problem, advice))
     };
     if !spec.uses_position {
         return Ok(reduction);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use gridshift_failure::{Flag, message};
 use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
 
 use super::graph::{Array, Axis, AxisLabels, Derivation, Graph, NodeKind, repeated};
@@ -23,7 +24,7 @@ pub(super) fn bind(
 ) -> Result<Vec<Array>, InvalidRequest> {
     let dataset = graph.dataset;
     if let Some(name) = repeated(scan.variables.iter().map(String::as_str)) {
-        let option = format!("--var {name}");
+        let option = Flag::Var.with(name);
         return Err(InvalidRequest::option(option, "it is given twice", "give it once"));
     }
     let find = |name: &String| {
@@ -95,7 +96,7 @@ fn suitable_variables<'a>(
             .map(|(name, variable)| format!("{name}({})", list(&variable.dims)));
         let problem = "no variable has all the dimensions that the request needs";
         let advice = format!("the source has {}", list(shapes));
-        return Err(InvalidRequest::option("--var", problem, advice));
+        return Err(InvalidRequest::option(Flag::Var, problem, advice));
     }
     Ok(suitable)
 }
@@ -114,7 +115,7 @@ fn check_variable(
         return Err(InvalidRequest::variable(
             name,
             "is a scalar or is empty",
-            "choose others with --var",
+            message!["choose others with ", Flag::Var],
         ));
     }
     if shape.len() != dims.len() || chunks.len() != dims.len() {

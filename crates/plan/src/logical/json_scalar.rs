@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
 /// A value that is spelled as on the command line: a JSON number if it is a whole number, such as
@@ -19,12 +20,11 @@ impl JsonScalar {
         text.parse().map_or(Self::Text(text), Self::Number)
     }
 
-    fn parse<T: std::str::FromStr<Err: fmt::Display>, E: serde::de::Error>(self) -> Result<T, E> {
+    fn parse<T: std::str::FromStr>(self) -> Result<T, T::Err> {
         match self {
             Self::Number(number) => number.to_string().parse(),
             Self::Text(text) => text.parse(),
         }
-        .map_err(E::custom)
     }
 }
 
@@ -32,18 +32,21 @@ impl JsonScalar {
 pub(super) mod scalar {
     use std::{fmt::Display, str::FromStr};
 
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-    use super::JsonScalar;
+    use super::{InvalidRequest, JsonScalar};
 
     pub fn serialize<S: Serializer>(value: &impl Display, to: S) -> Result<S::Ok, S::Error> {
         JsonScalar::of(value).serialize(to)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(
+    pub fn deserialize<'de, D: Deserializer<'de>, T: FromStr<Err = InvalidRequest>>(
         from: D,
     ) -> Result<T, D::Error> {
-        JsonScalar::deserialize(from)?.parse()
+        JsonScalar::deserialize(from)?
+            .parse()
+            .map_err(InvalidRequest::without_flag)
+            .map_err(D::Error::custom)
     }
 }
 
@@ -51,7 +54,7 @@ pub(super) mod scalar {
 pub(super) mod scalar_map {
     use std::{collections::BTreeMap, fmt::Display, str::FromStr};
 
-    use serde::{Deserialize, Deserializer, Serializer};
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
     use super::JsonScalar;
 
@@ -66,6 +69,9 @@ pub(super) mod scalar_map {
         from: D,
     ) -> Result<BTreeMap<String, T>, D::Error> {
         let scalars = BTreeMap::<String, JsonScalar>::deserialize(from)?;
-        scalars.into_iter().map(|(key, value)| Ok((key, value.parse()?))).collect()
+        scalars
+            .into_iter()
+            .map(|(key, value)| Ok((key, value.parse().map_err(D::Error::custom)?)))
+            .collect()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use gridshift_failure::{Flag, message};
 use gridshift_grid::{InvalidRequest, Period};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,7 @@ impl ChunkSize {
         if self != Self::Length(0) {
             return Ok(());
         }
-        let option = format!("--chunks {dim}=0");
+        let option = message![Flag::Chunks, format!(" {dim}=0")];
         Err(InvalidRequest::option(option, "a chunk cannot be empty", "give at least 1"))
     }
 }
@@ -64,7 +65,7 @@ impl FromStr for ChunkRule {
         });
         rule.ok_or_else(|| {
             let advice = format!("write DIM=N, where N is {SIZE_SYNTAX}");
-            InvalidRequest::option(format!("--chunks {text}"), "this cannot be read", advice)
+            InvalidRequest::option(Flag::Chunks.with(text), "this cannot be read", advice)
         })
     }
 }

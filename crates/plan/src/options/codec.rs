@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use gridshift_failure::Flag;
 use gridshift_grid::{InvalidRequest, keyword_enum};
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +42,7 @@ impl Codec {
 
 fn malformed(codec: impl fmt::Display) -> InvalidRequest {
     InvalidRequest::option(
-        format!("--codec {codec}"),
+        Flag::Codec.with(codec),
         "there is no such codec or level",
         "write none, zstd[:-7..22], gzip[:0..9] or blosc[:lz4|lz4hc|blosclz|zstd|zlib][:0..9]",
     )

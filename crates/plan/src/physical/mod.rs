@@ -23,6 +23,7 @@ use std::{
     ops::Range,
 };
 
+use gridshift_failure::Flag;
 use gridshift_grid::{
     Dataset, Input, InvalidRequest,
     index::{length, total},
@@ -79,7 +80,7 @@ impl PhysicalPlan {
                 let problem =
                     format!("the job would have more than {MAX_SUB_SHUFFLES} sub-shuffles");
                 return Err(InvalidRequest::option(
-                    "--chunks",
+                    Flag::Chunks,
                     problem,
                     "make them longer, or select less",
                 ));

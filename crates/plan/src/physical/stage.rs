@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
+use gridshift_failure::{Flag, message};
 use gridshift_grid::{
     AxisChunks, InvalidRequest, Period, Region, Times,
     index::{length, product, ravel, total, unravel},
@@ -233,7 +234,7 @@ impl Stage {
             Some((_, max, what)) => Err(InvalidRequest::variable(
                 &self.name,
                 format!("would have more than {max} {what}"),
-                "select less, or change --chunks",
+                message!["select less, or change ", Flag::Chunks],
             )),
             None => Ok(()),
         }

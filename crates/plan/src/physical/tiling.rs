@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use gridshift_failure::Flag;
 use gridshift_grid::{
     AxisChunks, InvalidRequest, Period, Times,
     index::{length, product},
@@ -217,7 +218,7 @@ impl AxisRequest<'_> {
     }
 
     fn periods(&self, period: Period) -> Result<(&Times, Range<i64>), InvalidRequest> {
-        let option = format!("--chunks {}={period}", self.dim);
+        let option = Flag::Chunks.with(format_args!("{}={period}", self.dim));
         period_numbers(&option, self.dim, self.times, period, &self.selection)
     }
 }

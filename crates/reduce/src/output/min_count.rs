@@ -2,6 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
+use gridshift_failure::Flag;
 use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +36,7 @@ impl FromStr for MinCount {
 
     fn from_str(text: &str) -> Result<Self, InvalidRequest> {
         let count = if text == "all" { Ok(Self::All) } else { text.parse().map(Self::AtLeast) };
-        let option = format!("--min-count {text}");
+        let option = Flag::MinCount.with(text);
         count.map_err(|_| {
             InvalidRequest::option(option, "this cannot be read", "write a number, or all")
         })

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use gridshift_failure::Flag;
 use gridshift_grid::InvalidRequest;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +75,7 @@ impl ParameterSpec {
         };
         let key = if self.default.is_some() { format!("{name}=") } else { String::new() };
         let advice = format!("write it as in {reduction}:{key}{example}");
-        InvalidRequest::option(format!("--reduce {reduction}"), problem, advice)
+        InvalidRequest::option(Flag::Reduce.with(reduction), problem, advice)
     }
 
     /// What stands for its value in help.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
+use gridshift_failure::Flag;
 use gridshift_grid::{InvalidRequest, NumericLabels, Region};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
@@ -232,7 +233,7 @@ impl FromStr for Reduction {
             let named = part.split_once('=').or_else(|| Some((unnamed.take()?.name, part)));
             named.ok_or_else(|| {
                 let advice = format!("write {}", spec.usage());
-                InvalidRequest::option(format!("--reduce {text}"), "this cannot be read", advice)
+                InvalidRequest::option(Flag::Reduce.with(text), "this cannot be read", advice)
             })
         });
         Self::of_spec(spec, parameters.collect::<Result<Vec<_>, _>>()?)
@@ -255,7 +256,10 @@ impl<'de> Deserialize<'de> for Reduction {
             }
             _ => text.parse(),
         };
-        Ok(Reduction { labels, ..parsed.map_err(D::Error::custom)? })
+        Ok(Reduction {
+            labels,
+            ..parsed.map_err(InvalidRequest::without_flag).map_err(D::Error::custom)?
+        })
     }
 }
 

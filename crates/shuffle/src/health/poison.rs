@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 
 /// Readers write crash markers once a sub-shuffle has spent this much of its retry budget, or one
 /// batch has seen this many crashes. Each costs two requests (journal 034).
@@ -58,12 +59,13 @@ impl PoisonTracker {
     }
 
     /// The job's error, if readers keep crashing and nothing comes of their work.
-    pub fn unexplained_crashes(&self) -> Option<String> {
+    pub fn unexplained_crashes(&self) -> Option<Failure> {
         let most = self.crashes.values().max().filter(|&&most| most >= MAX_UNEXPLAINED_CRASHES)?;
-        Some(format!(
+        let message = format!(
             "{most} nodes in a row died before they had finished the same piece of work, and no \
              input was found to cause that\n  Check the nodes' logs and memory limits."
-        ))
+        );
+        Some(Failure::new(FailureKind::NodesLost, message))
     }
 
     /// Takes the next batch to read out of `queue`: the one with the most crashes, if any has one,
@@ -78,16 +80,17 @@ impl PoisonTracker {
 }
 
 /// The error for a job that fails because one of these input `chunks` is a poison input.
-pub(crate) fn poison_error(chunks: &[String]) -> String {
+pub(crate) fn poison_error(chunks: &[String]) -> Failure {
     Event::PoisonInputFound { chunks: chunks.join(" ") }.emit();
     let (named, others) = chunks.split_at(chunks.len().min(MAX_NAMED_CHUNKS));
     let others = match others.len() {
         0 => String::new(),
         others => format!(" or one of {others} others, which the leader's log lists"),
     };
-    format!(
+    let message = format!(
         "node after node died while reading input chunk {}{others}\n  \
          Check those chunks, and the nodes' logs and memory limits.",
         named.join(" or ")
-    )
+    );
+    Failure { objects: named.to_vec(), ..Failure::new(FailureKind::PoisonInput, message) }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{LongPolls, NodeId, Peer, Priority, Scope};
 use gridshift_storage::{Claim, Committed, Destination, Manifest, Slot, Version};
 use gridshift_timing::Activity;
@@ -25,7 +26,7 @@ use crate::{
     context::WorkerContext,
     health::PoisonTracker,
     owner::StagingWrites,
-    receipts::{Receipt, seal},
+    receipts::{Receipt, Unsealed, seal},
     wire::{Report, ReportResponse},
 };
 
@@ -380,9 +381,12 @@ impl LeaderDriver {
         Err(match actions.recv().await.expect("the driver holds the sender") {
             LeaderAction::NotifyMembers | LeaderAction::ReadsEnded => return Ok(None),
             LeaderAction::Seal(receipts) => return Ok(Some(receipts)),
-            LeaderAction::Fail(message) => Outcome::Failed(message),
-            LeaderAction::Stall(message) => Outcome::Stalled(message),
-            LeaderAction::Resign => Outcome::Resigned("a leader could not reach its gang".into()),
+            LeaderAction::Fail(failure) => Outcome::Failed(failure),
+            LeaderAction::Stall(failure) => Outcome::Stalled(failure),
+            LeaderAction::Resign => Outcome::Resigned(Failure::new(
+                FailureKind::NodesLost,
+                "a leader could not reach its gang",
+            )),
         })
     }
 
@@ -398,7 +402,11 @@ impl LeaderDriver {
         });
         let sealed = sealing.await.map_err(|unsealed| {
             let label = &self.attempt.task.sub_shuffle.label;
-            Outcome::Failed(format!("{label} was not committed: {unsealed}"))
+            let kind = match unsealed {
+                Unsealed::Versions(_) => FailureKind::SourceChanged,
+                _ => FailureKind::Internal,
+            };
+            Outcome::Failed(Failure::new(kind, format!("{label} was not committed: {unsealed}")))
         })?;
         let write_id = self.scope.host().random();
         Ok(sealed.into_manifest(&self.attempt, write_id, self.progress().costs))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{Result, Source};
 use gridshift_runtime::{Budgets, Buffer, Priority, Scope};
 use gridshift_storage::{Manifest, RecentInputs, RecentSince, Version, VersionDigest};
@@ -159,11 +160,8 @@ impl<'a> Inputs<'a> {
         if versions.matches(&now) {
             return Ok(());
         }
-        let what = match versions.only_change(&now) {
-            Some(input) => format!("input chunk {} has", self.name(input as u32)),
-            None => "several input chunks have".to_owned(),
-        };
-        Err(Outcome::Failed(format!("{what} changed since {label} was committed\n  {advice}")))
+        let since = format!("{label} was committed");
+        Err(self.changed(versions.only_change(&now), &since, advice))
     }
 
     /// Fails, naming a chunk, unless all inputs are still listed with these `versions`.
@@ -176,12 +174,20 @@ impl<'a> Inputs<'a> {
         let now = self.listed().await?;
         match (0..now.len()).find(|&input| versions.get(input) != Some(&now[input])) {
             None => Ok(()),
-            Some(input) => {
-                let name = self.name(input as u32);
-                Err(Outcome::Failed(format!(
-                    "input chunk {name} has changed since {since}\n  {advice}"
-                )))
-            }
+            input => Err(self.changed(input, since, advice)),
         }
+    }
+
+    /// The outcome if this `input` has changed, or else several.
+    fn changed(&self, input: Option<usize>, since: &str, advice: &str) -> Outcome {
+        let name = input.map(|input| self.name(input as u32));
+        let what = name
+            .as_ref()
+            .map_or("several input chunks have".into(), |name| format!("input chunk {name} has"));
+        let message = format!("{what} changed since {since}\n  {advice}");
+        Outcome::Failed(Failure {
+            objects: Vec::from_iter(name),
+            ..Failure::new(FailureKind::SourceChanged, message)
+        })
     }
 }

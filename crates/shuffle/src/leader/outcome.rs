@@ -1,5 +1,6 @@
 //! What a leader tells the coordinator.
 
+use gridshift_failure::Failure;
 use gridshift_runtime::NodeId;
 use gridshift_storage::{CacheKey, CacheUnavailable, Costs, Counts, Manifest};
 use gridshift_timing::Breakdown;
@@ -62,13 +63,13 @@ pub enum Outcome {
     /// This cached result could not be read, and may well be intact.
     CacheUnavailable(CacheKey),
     /// This leader cannot go on. Another may, and the gang keeps all that it holds.
-    Resigned(String),
+    Resigned(Failure),
     /// The store denies this leader access. Another leader may have it.
-    Denied(String),
+    Denied(Failure),
     /// This gang cannot finish the sub-shuffle. Another gang may.
-    Stalled(String),
+    Stalled(Failure),
     /// The job cannot succeed, and this is the error for its user.
-    Failed(String),
+    Failed(Failure),
     /// Statistics have been computed for the cache, and nothing was committed.
     Precomputed {
         /// What computing the statistics cost.
@@ -89,7 +90,7 @@ impl Outcome {
 
 impl From<gridshift_formats::Error> for Outcome {
     fn from(error: gridshift_formats::Error) -> Self {
-        let why = error.to_string();
+        let why = Failure::from(&error);
         if error.is_denial() {
             Self::Denied(why)
         } else if error.is_transient() {

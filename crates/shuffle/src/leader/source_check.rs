@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::SourceArray;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_storage::StoreProvider;
@@ -52,6 +53,7 @@ pub(super) async fn check(
              cannot be read again: {error}\n  Run the same command again.",
                 array.location()
             );
+            let why = Failure::new(FailureKind::SourceChanged, why).about(array.location());
             match error {
                 SandboxError::TooLarge(_) => Outcome::Failed(why),
                 SandboxError::NoFreeMemory | SandboxError::Process(_) => Outcome::Resigned(why),

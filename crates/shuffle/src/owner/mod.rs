@@ -29,6 +29,7 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_grid::Shard;
 use gridshift_reduce::BlockSet;
 use gridshift_timing::blocked;
@@ -261,11 +262,12 @@ impl Owner {
                 | gridshift_reduce::Error::IntegerRange
                 | gridshift_reduce::Error::DateOutOfRange { .. }),
             ) => {
-                context.report_state.fail(MemberError { message: error.to_string(), local: false });
+                context.report_state.fail(MemberError { failure: (&error).into(), local: false });
             }
             ShardError::Exchange(error) => {
                 let message = format!("the blocks of shard {} are wrong: {error}", held.index);
-                context.report_state.fail(MemberError { message, local: true });
+                let failure = Failure::new(FailureKind::Internal, message);
+                context.report_state.fail(MemberError { failure, local: true });
             }
             ShardError::Store(error) => context.report_state.fail(error),
         }

@@ -60,8 +60,8 @@ impl Reader {
         for inputs in crashed_in.chunk_by(|a, b| crashes(a) == crashes(b)) {
             if crashes(&inputs[0]) >= POISON_TRIAL_CRASHES {
                 let name = |&input| context.source.name(&context.sub_shuffle().input(input));
-                let message = poison_error(&inputs.iter().map(name).collect::<Vec<_>>());
-                return Err(MemberError { message, local: false });
+                let failure = poison_error(&inputs.iter().map(name).collect::<Vec<_>>());
+                return Err(MemberError { failure, local: false });
             }
             for step in inputs.chunks(inputs.len().div_ceil(STEPS_AFTER_CRASH)) {
                 self.try_step(read, in_flight, step).await?;

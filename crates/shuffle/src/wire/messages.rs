@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, fmt, ops::AddAssign, sync::Arc, time::Duration};
 
+use gridshift_failure::Failure;
 use gridshift_reduce::SparseBitSet;
 use gridshift_runtime::{AttemptId, NodeId, Peer, ReadState, Rpc};
 use gridshift_storage::{Costs, Version};
@@ -78,7 +79,7 @@ pub(crate) struct ReadRequest {
 /// Why a member cannot go on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MemberError {
-    pub message: String,
+    pub failure: Failure,
     /// Whether the cause may lie with this node, so that another could succeed. If not, the job
     /// fails.
     pub local: bool,
@@ -86,7 +87,7 @@ pub(crate) struct MemberError {
 
 impl From<gridshift_formats::Error> for MemberError {
     fn from(error: gridshift_formats::Error) -> Self {
-        Self { message: error.to_string(), local: error.is_transient() || error.is_denial() }
+        Self { failure: (&error).into(), local: error.is_transient() || error.is_denial() }
     }
 }
 

@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
+use gridshift_failure::Failure;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::LocalCacheStatus;
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
@@ -57,7 +58,7 @@ struct AttemptHandle {
     /// The panic boundary around both roles.
     scope: (Scope, DropGuard),
     /// Set once a panic has ended the roles, or if they cannot start. It fails the job.
-    fatal_error: Arc<OnceLock<String>>,
+    fatal_error: Arc<OnceLock<Failure>>,
 }
 
 /// A worker's state, as sent in each heartbeat. From these alone a new coordinator learns what is
@@ -88,7 +89,7 @@ pub struct AttemptStatus {
     /// The leader's state, if this node leads the attempt.
     pub leading: Option<LeaderStatus>,
     /// An error that fails the job without a retry: a panic on this node, or different tuning.
-    pub fatal_error: Option<String>,
+    pub fatal_error: Option<Failure>,
 }
 
 impl Worker {
@@ -188,7 +189,7 @@ impl Worker {
         let (worker, first_error) = (self.context.clone(), fatal_error.clone());
         let doing = format!("computing {}", attempt.task.sub_shuffle.label);
         let scope = self.scope.isolated_child(move |panic| {
-            first_error.get_or_init(|| panic.into_error(&doing).to_string());
+            first_error.get_or_init(|| Failure::from(&panic.into_error(&doing)));
             worker.status_changed.notify_one();
         });
         let is_member = !attempt.reuse.needs_no_gang();

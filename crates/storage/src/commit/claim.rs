@@ -14,7 +14,9 @@ use super::{
         limits::{MAX_GENERATIONS, MAX_KEY_BYTES},
     },
 };
-use crate::{Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, error::FailureKind};
+use crate::{
+    Error, Fence, Result, commit::client::CONCURRENT_COMMIT_REQUESTS, error::StoreErrorKind,
+};
 
 /// A claim keeps at most this much of a job's description.
 const MAX_DESCRIPTION_CHARS: usize = 2048;
@@ -152,7 +154,7 @@ impl Destination {
         let (mut claim_record, listing) =
             match try_join!(self.claim_record(), self.list_data(&root)) {
                 Err(Error::Store { cause, .. })
-                    if FailureKind::of(&cause) == FailureKind::NotAFolder =>
+                    if StoreErrorKind::of(&cause) == StoreErrorKind::NotAFolder =>
                 {
                     return Err(self.occupied("is a file, or lies under one".to_owned()));
                 }

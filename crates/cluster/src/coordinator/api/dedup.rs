@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use gridshift_failure::FailureKind;
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, watch},
@@ -99,7 +100,11 @@ impl DedupTable {
         self.expire();
         let response = match self.pending.get(&id) {
             Some((first, response)) if first == caller => return Some(response.clone()),
-            Some(_) => Error::Refused(format!("another user is submitting job {id}")).into(),
+            Some(_) => Error::refused(
+                FailureKind::AccessDenied,
+                format!("another user is submitting job {id}"),
+            )
+            .into(),
             None => self.callers.get(caller)?.responses.iter().find(|it| it.1 == id)?.2.clone(),
         };
         Some(watch::channel(response).1)
@@ -128,7 +133,10 @@ impl DedupTable {
 
 fn held_bytes(response: &ClientResponse) -> usize {
     let text_bytes = match response {
-        ClientResponse::Refused(text) | ClientResponse::Failed(text) => text.len(),
+        ClientResponse::Refused(failure) | ClientResponse::Failed(failure) => {
+            // A field's text is in the message too.
+            2 * failure.to_string().len()
+        }
         _ => 0,
     };
     size_of::<(Instant, JobId, ClientResponse)>() + text_bytes
@@ -173,7 +181,8 @@ mod tests {
             table.finish(begin(&table, caller, id).unwrap().1.unwrap(), response);
         };
         submit(&Caller::Operator, 0, ClientResponse::Done);
-        (1..100).for_each(|id| submit(&ada, id, ClientResponse::Refused("x".repeat(30_000))));
+        let long = || Error::refused(FailureKind::Other, "x".repeat(30_000)).into();
+        (1..100).for_each(|id| submit(&ada, id, long()));
         assert_eq!(table.0.lock().callers[&ada].responses.len(), 4);
         assert!(matches!(begin(&table, &Caller::Operator, 0), Some((ClientResponse::Done, None))));
     }

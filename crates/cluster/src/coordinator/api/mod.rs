@@ -12,6 +12,7 @@ mod submit;
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
 use tokio::time::timeout;
 
@@ -121,7 +122,10 @@ impl ClientApi {
 
     fn shut_down(&self, caller: &Caller) -> Result<ClientResponse, Error> {
         if *caller != Caller::Operator {
-            return Err(Error::Refused("only the operator may shut the cluster down".into()));
+            return Err(Error::refused(
+                FailureKind::AccessDenied,
+                "only the operator may shut the cluster down",
+            ));
         }
         self.context.scheduler.update(|scheduler, _| scheduler.shut_down());
         Ok(ClientResponse::Done)
@@ -141,7 +145,7 @@ impl ClientApi {
         let user = self.directory.get(id).await?.user;
         if !caller.may_act_for(&user) {
             let refusal = format!("job {id} is {user}'s, and only they may cancel it");
-            return Err(Error::Refused(refusal));
+            return Err(Error::refused(FailureKind::AccessDenied, refusal));
         }
         self.context.scheduler.update(|scheduler, _| scheduler.end_job(id, EndReason::CANCELLED));
         Ok(ClientResponse::Job(self.directory.wait_for_end(id).await?.into()))

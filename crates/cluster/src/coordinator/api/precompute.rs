@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridshift_failure::FailureKind;
 use gridshift_reuse::Declaration;
 use gridshift_storage::Location;
 use tokio::sync::oneshot;
@@ -27,8 +28,9 @@ pub(super) async fn handle(
             Some(policy.await?.permit_read(caller, &source, stores).await?)
         }
         _ if *caller != Caller::Operator => {
-            return Err(Error::Refused(
-                "only the operator may manage precomputed statistics".into(),
+            return Err(Error::refused(
+                FailureKind::AccessDenied,
+                "only the operator may manage precomputed statistics",
             ));
         }
         PrecomputeRequest::List => None,
@@ -42,7 +44,7 @@ pub(super) async fn handle(
         }
         PrecomputeRequest::Declare(mut declarations) => {
             for declaration in &mut declarations {
-                declaration.check().map_err(|invalid| Error::Refused(invalid.to_string()))?;
+                declaration.check().map_err(|invalid| Error::Refused((&invalid).into()))?;
                 declaration.real_source = stores.resolve_links(&declaration.source).await?;
             }
             let (first, policy) = (declarations.first().cloned(), policy.await.ok());

@@ -13,6 +13,7 @@ use std::{
 
 use futures::TryFutureExt;
 use gridshift_events::Event;
+use gridshift_failure::FailureKind;
 use gridshift_storage::{Destination, Location, panics};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
@@ -119,8 +120,9 @@ impl SubmissionPipeline {
     ) -> Result<JobId, Error> {
         let received_at = Instant::now();
         if submission.fill && (caller != Caller::Operator || !submission.sink) {
-            return Err(Error::Refused(
-                "only the operator may fill in statistics, and to no DEST".into(),
+            return Err(Error::refused(
+                FailureKind::AccessDenied,
+                "only the operator may fill in statistics, and to no DEST",
             ));
         }
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
@@ -186,7 +188,7 @@ impl SubmissionPipeline {
         );
         if submission.sink && plan.physical.has_intermediates() {
             let problem = "--sink writes nothing, and a later stage of this plan reads what an earlier one writes";
-            return Err(Error::Refused(problem.into()));
+            return Err(Error::refused(FailureKind::InvalidRequest, problem));
         }
         let user = match &caller {
             Caller::User(user) => user.clone(),

@@ -80,8 +80,10 @@ impl Finalizer {
     /// Records why `job` ends early. Returns the reason that stands, which may be an earlier one.
     async fn record_reason(&self, job: &Job) -> Option<EndReason> {
         let (context, mut reason) = (&self.context, job.end_reason()?.clone());
-        if let Some(error) = reason.error.take() {
-            reason.error = Some(self.add_chunk_time(job, error).await);
+        if let Some(text) =
+            reason.failure.as_mut().and_then(|failure| failure.message.texts_mut().next())
+        {
+            *text = self.add_chunk_time(job, text.clone()).await;
         }
         if reason.state == JobState::Committed {
             return Some(reason);

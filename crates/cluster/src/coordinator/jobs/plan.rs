@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::OnceLock};
 
+use gridshift_failure::FailureKind;
 use gridshift_formats::{Catalog, IntermediateArray, ResultEncoder, SourceArray, open_catalog};
 use gridshift_local_cache::{ArrayKey, ChunkKey};
 use gridshift_plan::{
@@ -117,8 +118,9 @@ impl JobPlan {
     pub fn decode(bytes: &[u8], stores: &dyn StoreProvider) -> Result<Self, Error> {
         let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
         let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
-        let (plan, arrays) =
-            decoded.ok_or_else(|| Error::Failed("the job's plan cannot be read".into()))?;
+        let (plan, arrays) = decoded.ok_or_else(|| {
+            Error::failed(FailureKind::Incompatible, "the job's plan cannot be read")
+        })?;
         Self::open(plan, arrays, stores)
     }
 

@@ -10,9 +10,8 @@
 //! Reading the time axis of 45 hourly years takes 10 MB, for a plan of a few kilobytes.
 
 use bytes::Bytes;
-use gridshift_formats::{
-    Error as StoreError, SourceError, open_catalog, request_hash, result_metadata,
-};
+use gridshift_failure::{Failure, FailureKind};
+use gridshift_formats::{open_catalog, request_hash, result_metadata};
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_storage::{Location, ResultMetadata, StoreProvider};
@@ -44,27 +43,23 @@ pub(crate) struct PlannedJob {
     pub request_hash: u128,
 }
 
-/// The kind of a subprocess's error, which itself comes back only as text.
+/// A subprocess's error.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum PlanErrorKind {
-    Refused,
-    Corrupt,
-    Failed,
+pub(crate) enum PlanError {
+    Refused(Failure),
+    Failed(Failure),
 }
 
-impl PlanErrorKind {
-    fn of(error: &Error) -> Self {
-        match error {
-            Error::Store(StoreError::Source(SourceError::Corrupt { .. })) => Self::Corrupt,
-            error if error.is_refusal() => Self::Refused,
-            _ => Self::Failed,
-        }
+impl From<Error> for PlanError {
+    fn from(error: Error) -> Self {
+        let failure = Failure::from(&error);
+        if error.is_refusal() { Self::Refused(failure) } else { Self::Failed(failure) }
     }
 }
 
 impl Rpc for PlanRequest {
     const METHOD: u8 = 20;
-    type Response = Result<PlannedJob, (PlanErrorKind, String)>;
+    type Response = Result<PlannedJob, PlanError>;
 }
 
 impl SandboxCall for PlanRequest {
@@ -73,11 +68,11 @@ impl SandboxCall for PlanRequest {
     }
 
     async fn execute(&self, stores: &dyn StoreProvider) -> Self::Response {
-        self.plan(stores).await.map_err(|error| (PlanErrorKind::of(&error), error.to_string()))
+        self.plan(stores).await.map_err(PlanError::from)
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
-        matches!(answer, Err((PlanErrorKind::Corrupt, _)))
+        matches!(answer, Err(PlanError::Failed(Failure { kind: FailureKind::CorruptInput, .. })))
     }
 }
 
@@ -115,11 +110,11 @@ impl Planner {
         }
         match outcome {
             Ok(Ok(planned)) => Ok(planned),
-            Ok(Err((PlanErrorKind::Refused, refusal))) => Err(Error::Refused(refusal)),
-            Ok(Err((_, failure))) => Err(Error::Failed(failure)),
+            Ok(Err(PlanError::Refused(refusal))) => Err(Error::Refused(refusal)),
+            Ok(Err(PlanError::Failed(failure))) => Err(Error::Failed(failure)),
             Err(SandboxError::NoFreeMemory) => Err(Error::Overloaded),
             Err(SandboxError::Process(error)) => {
-                Err(Error::Failed(format!("cannot plan {source}: {error}")))
+                Err(Error::failed(FailureKind::Internal, format!("cannot plan {source}: {error}")))
             }
             Err(too_large @ SandboxError::TooLarge(_)) => {
                 let remedy = if source.is_confined() {
@@ -127,10 +122,13 @@ impl Planner {
                 } else {
                     "give the nodes more --memory"
                 };
-                Err(Error::Refused(format!(
-                    "{source} cannot be planned: {too_large}\n  \
-                     SubmissionTicket its metadata, ask for fewer and larger chunks, or {remedy}."
-                )))
+                Err(Error::refused(
+                    FailureKind::InsufficientResources,
+                    format!(
+                        "{source} cannot be planned: {too_large}\n  \
+                     Check its metadata, ask for fewer and larger chunks, or {remedy}."
+                    ),
+                ))
             }
         }
     }

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_storage::panics;
 use tokio::time::{Instant, timeout};
 
@@ -99,7 +100,7 @@ impl JobRecovery {
         let Some(StoredJob { mut record, age, plan }) = stored else { return Ok(None) };
         self.charge_for_failover(&mut record).await?;
         let plan = if record.retries.is_far_overspent() {
-            Err(Error::Failed(COORDINATORS_LOST.to_owned()))
+            Err(Error::failed(FailureKind::NodesLost, COORDINATORS_LOST))
         } else if JobPlan::has_current_format(&plan) {
             JobPlan::decode(&plan, self.context.scope.host().stores())
         } else {
@@ -145,7 +146,7 @@ impl JobRecovery {
 
     async fn fail_without_plan(&self, record: &JobRecord, error: &Error) {
         let fence = self.finalizer.fence(&record.user, &record.submission.dest, record.claim).await;
-        let reason = EndReason::failed(error.to_string());
+        let reason = EndReason::failed(error);
         let status = fence.status_without_plan(&reason, record.blank_status());
         self.finalizer.record_ending(status).await;
     }
@@ -158,16 +159,20 @@ impl JobRecovery {
             return Some(StoredJob { record, age: Duration::ZERO, plan: Vec::new() });
         }
         self.context.store.keep_damaged_copy(&records::job_key(id), &problem).await;
-        let reason = EndReason::failed(format!("the job's record cannot be used: {problem}"));
+        let reason = EndReason::failed(Failure::new(
+            FailureKind::Incompatible,
+            format!("the job's record cannot be used: {problem}"),
+        ));
         let status = if let Some(stable) = stable {
             let (user, dest) = (&stable.user, &stable.submission.dest);
             let fence = self.finalizer.fence(user, dest, stable.claim).await;
             fence.status_without_plan(&reason, stable.blank_status(id))
         } else {
-            let error =
-                reason.explain("Its DEST could not be reached, since only that record names it.");
-            let (state, user) = (reason.state, OPERATOR.into());
-            JobStatus { id, user, state, error, ..JobStatus::default() }
+            let committed = "Its DEST could not be reached, since only that record names it.";
+            reason.complete(
+                committed,
+                JobStatus { id, user: OPERATOR.into(), ..JobStatus::default() },
+            )
         };
         self.finalizer.record_ending(status).await;
         None
@@ -190,17 +195,23 @@ impl JobRecovery {
                     || dest.claim(request_hash, &metadata, id.0, format).await? != claim)
             {
                 let advice = "Run the same command again, with a new DEST if this one is refused.";
-                return Err(Error::Failed(format!("the new plan does not fit DEST\n  {advice}")));
+                return Err(Error::failed(
+                    FailureKind::Incompatible,
+                    format!("the new plan does not fit DEST\n  {advice}"),
+                ));
             }
             tracing::info!(job = %id, "a job of another release was planned again");
             JobPlan::decode(&plan, self.context.scope.host().stores())
         };
         let doing = || "planning the job again".into();
         Box::pin(panics::as_error(planning, doing)).await.map_err(|error| {
-            Error::Failed(format!(
-                "another version of gridshift planned this job, and gridshift {RELEASE} cannot \
+            Error::failed(
+                FailureKind::Incompatible,
+                format!(
+                    "another version of gridshift planned this job, and gridshift {RELEASE} cannot \
                  go on with it: {error}"
-            ))
+                ),
+            )
         })
     }
 }

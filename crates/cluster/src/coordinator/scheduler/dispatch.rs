@@ -440,7 +440,7 @@ impl DispatchRound<'_> {
             && !members.expects_larger_node();
         if is_hopeless || now - since > timeouts.node_absence() {
             let error = members.failed_disks().unwrap_or(Error::NoNodeFits);
-            jobs.end(next.job, EndReason::failed(error.to_string()), attempts);
+            jobs.end(next.job, EndReason::failed(&error), attempts);
         }
     }
 

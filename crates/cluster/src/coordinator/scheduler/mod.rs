@@ -33,6 +33,7 @@ mod work;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_reuse::{Declaration, ResultDescription};
 use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer};
 use gridshift_shuffle::{Assignment, AttemptStatus};
@@ -191,7 +192,10 @@ impl Scheduler {
         let exhausted: Vec<_> = exhausted.map(Job::id).collect();
         self.on_new_jobs(now, jobs);
         for id in exhausted {
-            self.end_job(id, EndReason::failed(COORDINATORS_LOST));
+            self.end_job(
+                id,
+                EndReason::failed(Failure::new(FailureKind::NodesLost, COORDINATORS_LOST)),
+            );
         }
     }
 
@@ -272,7 +276,7 @@ impl Scheduler {
     }
 
     /// A compute thread has sized the next sub-shuffle of the job `id`, or has failed to.
-    pub fn on_sized(&mut self, now: Instant, id: JobId, sized: Result<SizedSubShuffle, String>) {
+    pub fn on_sized(&mut self, now: Instant, id: JobId, sized: Result<SizedSubShuffle, Failure>) {
         let sized = sized.map_err(|error| self.end_job(id, EndReason::failed(error))).ok();
         self.dispatcher.on_sized(id, sized);
         self.reconcile(now);

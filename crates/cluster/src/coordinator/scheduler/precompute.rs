@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind, message};
 use gridshift_runtime::AttemptId;
 use gridshift_storage::{CacheKey, Costs};
 use tokio::time::Instant;
@@ -48,7 +49,7 @@ pub(super) fn missing_statistics(
     let keeps_failing = !job.is_fill() && job.record().retries.spent(index) > MAX_RETRIES_SPENT;
     let refusal = cache.refusal(now, statistics.candidate);
     if let Some(refusal) = refusal.or(keeps_failing.then_some("the job's nodes keep failing")) {
-        job.stop_precomputing(refusal);
+        job.stop_precomputing(&lacks_resources(refusal));
         return None;
     }
     Some(statistics)
@@ -70,13 +71,16 @@ pub(super) fn reserve(
         .collect();
     let in_use = |key| attempts.uses(key) || kept.binary_search(&key).is_ok();
     match sized {
-        None => job.stop_precomputing("they do not fit the nodes' memory and scratch space"),
+        None => job.stop_precomputing(&lacks_resources(
+            "they do not fit the nodes' memory and scratch space",
+        )),
         Some(key) if key != wanted.key => {}
         Some(key) if cache.reserve(wanted, in_use) => return Ok(Some(key)),
         // Running attempts have reserved more than their results will take.
         Some(_) if attempts.of_job(id).next().is_some() => return Err(PendingReason::Priority),
-        Some(_) => job
-            .stop_precomputing("their space is full\n  Declare them again with a larger --space."),
+        Some(_) => job.stop_precomputing(&lacks_resources(
+            "their space is full\n  Declare them again with a larger --space.",
+        )),
     }
     Ok(None)
 }
@@ -86,9 +90,11 @@ pub(super) fn fail_fill_if_hopeless(state: &mut ClusterState, id: JobId, index: 
     let Some(job) = state.jobs.get(id).filter(|job| job.precomputation(index).is_none()) else {
         return;
     };
-    let why =
-        job.precompute_failure().unwrap_or("they were lost at once, or are no longer declared");
-    let reason = EndReason::failed(format!("the statistics cannot be filled in: {why}"));
+    let mut failure = job.precompute_failure().cloned().unwrap_or_else(|| {
+        Failure::new(FailureKind::Other, "they were lost at once, or are no longer declared")
+    });
+    failure.message = message!["the statistics cannot be filled in: ", failure.message];
+    let reason = EndReason::failed(failure);
     state.jobs.end(id, reason, &mut state.attempts);
 }
 
@@ -117,14 +123,14 @@ pub(super) fn finish(
     job.requeue(running.index(), Costs { bytes_written: 0, ..costs });
     match kept_bytes {
         Some(_) => job.on_precomputed(running.index()),
-        None => job.stop_precomputing(UNWRITABLE),
+        None => job.stop_precomputing(&Failure::new(FailureKind::StoreFailed, UNWRITABLE)),
     }
     jobs.on_served(running.job());
 }
 
 /// If the attempt `id` precomputes, makes its job go on without that, because of `error`. Precomputing
 /// may be the error's only cause. Returns whether the attempt precomputes, and so must be stopped.
-pub(super) fn give_up(state: &mut ClusterState, id: AttemptId, error: &str) -> bool {
+pub(super) fn give_up(state: &mut ClusterState, id: AttemptId, error: &Failure) -> bool {
     let Some(running) = state.attempts.get(id).filter(|running| running.is_precomputing()) else {
         return false;
     };
@@ -140,7 +146,8 @@ pub(super) fn give_up_for_lack_of_leaders(state: &mut ClusterState, id: AttemptI
         let job = state.jobs.active(running.job());
         job.is_none_or(|job| !job.is_fill() && running.epoch + 1 >= MAX_LEADERS)
     });
-    has_had_enough && give_up(state, id, "their leaders were lost")
+    has_had_enough
+        && give_up(state, id, &Failure::new(FailureKind::NodesLost, "their leaders were lost"))
 }
 
 /// Whether the attempt `id` has outlived its job. Its first failure ends it, since no retry budget would.
@@ -155,4 +162,8 @@ pub(super) fn stop_unwanted(state: &mut ClusterState) {
     for id in orphans.collect::<Vec<_>>() {
         state.attempts.remove(id);
     }
+}
+
+fn lacks_resources(message: &str) -> Failure {
+    Failure::new(FailureKind::InsufficientResources, message)
 }

@@ -2,6 +2,7 @@
 //! the job. Each failure is charged to the job's retry budget (journal 045).
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::{AttemptId, NodeId};
 use gridshift_shuffle::{LeaderStatus, Outcome, Reuse};
 use tokio::time::Instant;
@@ -60,13 +61,13 @@ impl<'a> Supervisor<'a> {
 
     /// A node cannot run the attempt `id`. The same data would cause the same panic on any other
     /// node, so there is no retry.
-    pub fn on_fatal_error(&mut self, id: AttemptId, error: &str) {
+    pub fn on_fatal_error(&mut self, id: AttemptId, error: &Failure) {
         if precompute::give_up(self.state, id, error) {
             return self.requeue(id);
         }
         let ClusterState { attempts, jobs, .. } = self.state;
         if let Some(running) = attempts.get(id) {
-            jobs.end(running.job(), EndReason::failed(error), attempts);
+            jobs.end(running.job(), EndReason::failed(error.clone()), attempts);
         }
     }
 
@@ -80,6 +81,7 @@ impl<'a> Supervisor<'a> {
             let is_again = job.is_some_and(|it| it.record().retries.spent(index) > 0);
             let who = if is_again { "one leader after another" } else { "its leader" };
             let error = format!("{who} was lost\n  Check the nodes' logs and memory limits.");
+            let error = Failure::new(FailureKind::NodesLost, error);
             self.charge(id, index, AttemptFailure::LeaderLost, &error);
         }
     }
@@ -175,7 +177,7 @@ impl<'a> Supervisor<'a> {
         id: AttemptId,
         remedy: fn(&mut Self, AttemptId),
         failure: AttemptFailure,
-        error: &str,
+        error: &Failure,
     ) {
         let Some(running) = self.state.attempts.get(id) else { return };
         let (job_id, index, leader) = (running.job(), running.index(), running.leader.id);
@@ -214,17 +216,18 @@ impl<'a> Supervisor<'a> {
 
     /// Charges sub-shuffle `index` of the job `id`. If that exhausts its retry budget, the job fails
     /// with `error`.
-    fn charge(&mut self, id: JobId, index: u64, failure: AttemptFailure, error: &str) {
+    fn charge(&mut self, id: JobId, index: u64, failure: AttemptFailure, error: &Failure) {
         let ClusterState { attempts, jobs, faults, .. } = self.state;
         let Some(job) = jobs.active_mut(id) else { return };
         let (sub_shuffle, cause) = (Some(index), failure.cause());
         Event::RetryCharged { job: id.to_string(), sub_shuffle, cause }.emit();
         job.retries_mut().charge(index, failure);
         if job.record().retries.is_exhausted() {
-            return jobs.end(id, EndReason::failed(error), attempts);
+            return jobs.end(id, EndReason::failed(error.clone()), attempts);
         }
         let label = job.plan().physical.sub_shuffle(index).label;
-        let message = format!("job {id}, {label}: {}", error.lines().next().unwrap_or_default());
+        let message =
+            format!("job {id}, {label}: {}", error.to_string().lines().next().unwrap_or_default());
         faults.add(self.now, Audience::User(job.record().user.clone()), message);
         jobs.save(id);
     }

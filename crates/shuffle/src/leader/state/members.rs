@@ -9,6 +9,7 @@ use std::{
 };
 
 use gridshift_events::{Event, ExclusionCause};
+use gridshift_failure::Failure;
 use gridshift_runtime::{NodeId, Peer};
 use gridshift_tuning::Timeouts;
 use tokio::time::Instant;
@@ -31,7 +32,7 @@ pub(super) enum ExclusionReason {
     /// The member holds all the others up.
     Straggler,
     /// The member has reported this error of its own.
-    Failed(String),
+    Failed(Failure),
 }
 
 /// What the leader knows of one member.
@@ -179,7 +180,7 @@ impl Members {
         member.is_overdue &= !member.reading.is_empty();
         member.unreachable_owners.extend(report.cannot_reach.iter().map(|&owner| (owner, now)));
         if let Some(error) = report.error.take() {
-            member.exclusion = Some(ExclusionReason::Failed(error.message));
+            member.exclusion = Some(ExclusionReason::Failed(error.failure));
         }
         if let Some(inventory) = report.inventory.take() {
             member.inventory = Some((report.routes_version, inventory));
@@ -215,9 +216,9 @@ impl Members {
     }
 
     /// The first member's error, if every member has reported one.
-    pub fn error_if_all_failed(&self) -> Option<&str> {
+    pub fn error_if_all_failed(&self) -> Option<&Failure> {
         let errors = self.all.iter().map(|member| match &member.exclusion {
-            Some(ExclusionReason::Failed(message)) => Some(message.as_str()),
+            Some(ExclusionReason::Failed(failure)) => Some(failure),
             _ => None,
         });
         errors.collect::<Option<Vec<_>>>()?.first().copied()
@@ -260,7 +261,7 @@ impl Members {
                 ExclusionReason::Unreachable => (ExclusionCause::Unreachable, None),
                 ExclusionReason::Straggler => (ExclusionCause::Straggler, None),
                 ExclusionReason::Failed(error) => {
-                    (ExclusionCause::MemberFailed, Some(error.clone()))
+                    (ExclusionCause::MemberFailed, Some(error.to_string()))
                 }
             };
             Event::MemberExcluded { node: node.to_string(), cause, error }.emit();

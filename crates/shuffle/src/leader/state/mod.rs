@@ -27,6 +27,7 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_failure::Failure;
 use gridshift_runtime::{NodeId, Peer, ReadState};
 use gridshift_storage::Costs;
 use gridshift_timing::Breakdown;
@@ -57,9 +58,9 @@ pub(super) enum LeaderAction {
     /// Seal and commit these receipts: one for each shard, in order.
     Seal(Vec<Receipt>),
     /// End the term with an error that fails the job.
-    Fail(String),
+    Fail(Failure),
     /// End the term, because this gang cannot finish.
-    Stall(String),
+    Stall(Failure),
     /// End the term, because this leader cannot reach most of its gang.
     Resign,
 }
@@ -210,7 +211,7 @@ impl Leader {
             finished.for_each(|&batch| self.poison.record_success(batch));
         }
         if let Some(error) = report.error.take_if(|error| !error.local) {
-            self.end(LeaderAction::Fail(error.message));
+            self.end(LeaderAction::Fail(error.failure));
         }
         // A member that starts over while it owns shards may have lost them.
         let started_over =
@@ -269,7 +270,7 @@ impl Leader {
             return self.end(LeaderAction::Seal(self.receipts.values().cloned().collect()));
         }
         if let Some(error) = self.members.error_if_all_failed() {
-            return self.end(LeaderAction::Stall(error.to_owned()));
+            return self.end(LeaderAction::Stall(error.clone()));
         }
         match &self.phase {
             LeaderPhase::Gathering { since } => {

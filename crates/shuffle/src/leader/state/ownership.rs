@@ -6,6 +6,7 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_runtime::NodeId;
 
 use super::{Leader, LeaderAction, assign::assign_shards};
@@ -55,7 +56,7 @@ impl Leader {
         // Space that other attempts hold will come free, but that of a failed disk may not.
         let reports = self.members.active().filter_map(|member| member.report.as_ref());
         if let Some(fault) = reports.filter_map(|report| report.scratch_fault.clone()).min() {
-            self.end(LeaderAction::Stall(fault));
+            self.end(LeaderAction::Stall(Failure::new(FailureKind::InsufficientResources, fault)));
         }
     }
 

@@ -1,57 +1,78 @@
 //! Why a job ends, and how that is reconciled with what its DEST holds.
 
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_storage::ManifestSummary;
 use serde::{Deserialize, Serialize};
 
 use crate::{JobState, JobStatus};
 
-/// How a job is meant to end. It is stored in `closing/JOB`, as a pair.
+/// How a job is meant to end. It is stored in `closing/JOB`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "(JobState, Option<String>)", into = "(JobState, Option<String>)")]
+#[serde(from = "StoredReason", into = "StoredReason")]
 pub(crate) struct EndReason {
     pub state: JobState,
-    /// A line that says what happened, and then any indented lines of advice.
-    pub error: Option<String>,
+    pub failure: Option<Failure>,
 }
 
-impl From<(JobState, Option<String>)> for EndReason {
-    fn from((state, error): (JobState, Option<String>)) -> Self {
-        Self { state, error }
+/// Formats 1 and 2 have only the first two fields, of which the second is a failure's message.
+#[derive(Serialize, Deserialize)]
+struct StoredReason(JobState, Option<String>, #[serde(default)] Option<Failure>);
+
+impl From<StoredReason> for EndReason {
+    fn from(StoredReason(state, message, failure): StoredReason) -> Self {
+        let untyped = message.map(|message| Failure::new(FailureKind::Other, message));
+        Self { state, failure: failure.or(untyped) }
     }
 }
 
-impl From<EndReason> for (JobState, Option<String>) {
+impl From<EndReason> for StoredReason {
     fn from(reason: EndReason) -> Self {
-        (reason.state, reason.error)
+        Self(reason.state, None, reason.failure)
     }
 }
 
 impl EndReason {
-    pub const COMMITTED: Self = Self { state: JobState::Committed, error: None };
-    pub const CANCELLED: Self = Self { state: JobState::Cancelled, error: None };
+    pub const COMMITTED: Self = Self { state: JobState::Committed, failure: None };
+    pub const CANCELLED: Self = Self { state: JobState::Cancelled, failure: None };
 
-    pub fn failed(error: impl Into<String>) -> Self {
-        Self { state: JobState::Failed, error: Some(error.into()) }
+    pub fn failed(failure: impl Into<Failure>) -> Self {
+        Self { state: JobState::Failed, failure: Some(failure.into()) }
     }
 
     /// How the job really ends, given the result of fencing its DEST and whether that `is_complete`.
     pub fn after_fence(self, fence: &FenceResult, is_complete: bool) -> Self {
         match (self.state, &fence.error) {
             (JobState::Failed, _) => self,
-            (_, Some(error)) => Self::failed(error.to_string()),
+            (_, Some(error)) => Self::failed(error),
             // A cancel that comes after the last manifest is too late.
             (_, None) if is_complete => Self::COMMITTED,
-            (JobState::Committed, None) => Self::failed("a manifest has been removed"),
-            (state, None) => Self { state, error: Some("the job was cancelled".into()) },
+            (JobState::Committed, None) => Self::failed(Failure::new(
+                FailureKind::DamagedResult,
+                "a manifest has been removed",
+            )),
+            (state, None) => Self {
+                state,
+                failure: Some(Failure::new(FailureKind::Cancelled, "the job was cancelled")),
+            },
         }
     }
 
-    /// The error for the user: what happened, what is `committed`, and what to do.
-    pub fn explain(&self, committed: &str) -> Option<String> {
-        let error = self.error.as_ref()?;
-        let resume = "Run the same command again to resume.";
-        let (what, advice) = error.split_once("\n  ").unwrap_or((error, resume));
-        Some(format!("{what}\n  {committed}\n  {advice}"))
+    /// Completes a job's final `status`. Its failure says what happened, what is `committed`, and what
+    /// to do.
+    pub fn complete(&self, committed: &str, status: JobStatus) -> JobStatus {
+        let failure = self.failure.clone().map(|mut failure| {
+            let advice =
+                failure.message.texts_mut().find_map(|text| Some((text.find("\n  ")?, text)));
+            if let Some((at, text)) = advice {
+                text.insert_str(at, &format!("\n  {committed}"));
+            } else {
+                let resume = format!("\n  {committed}\n  Run the same command again to resume.");
+                failure.message = failure.message.then(resume);
+            }
+            failure
+        });
+        let error = failure.as_ref().map(ToString::to_string);
+        JobStatus { state: self.state, failure, error, ..status }
     }
 }
 
@@ -73,7 +94,19 @@ impl FenceResult {
         } else {
             format!("{count} sub-shuffles are committed.")
         };
-        let error = reason.explain(&committed);
-        JobStatus { state: reason.state, error, sub_shuffles_committed: count, ..blank }
+        reason.complete(&committed, JobStatus { sub_shuffles_committed: count, ..blank })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reason_is_read_in_every_format() {
+        let old: EndReason = serde_json::from_str(r#"["failed", "why"]"#).unwrap();
+        assert_eq!(old, EndReason::failed(Failure::new(FailureKind::Other, "why")));
+        let new = EndReason::failed(Failure::new(FailureKind::MissingInput, "why").about("c/1"));
+        assert_eq!(serde_json::from_value::<EndReason>(serde_json::json!(new)).unwrap(), new);
     }
 }

@@ -430,13 +430,12 @@ impl Job {
         let plan = &self.plan.physical;
         let nothing = CommitTally::default();
         let in_dest = if self.record.submission.sink { &nothing } else { &self.tally };
-        JobStatus {
-            state: reason.state,
-            error: reason.explain(&in_dest.describe(plan)),
+        let status = JobStatus {
             warnings: self.tally.warnings(plan),
             waiting_for: None,
             ..self.status(now, &BTreeMap::new())
-        }
+        };
+        reason.complete(&in_dest.describe(plan), status)
     }
 
     // Reports.

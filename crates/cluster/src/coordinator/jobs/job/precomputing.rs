@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridshift_events::Event;
+use gridshift_failure::Failure;
 
 use super::{Job, Precomputation};
 
@@ -13,7 +14,7 @@ pub(super) struct PrecomputeHistory {
     /// The sub-shuffles whose statistics are made, and that have yet to be derived from them.
     finished: BTreeSet<u64>,
     /// Why the job no longer precomputes.
-    failure: Option<String>,
+    failure: Option<Failure>,
     /// How many sub-shuffles have precomputed statistics.
     pub computed: u64,
     /// How many sub-shuffles were derived from statistics, whichever job made those.
@@ -53,15 +54,15 @@ impl Job {
     }
 
     /// From now on the job computes only what it was asked for.
-    pub fn stop_precomputing(&mut self, error: &str) {
+    pub fn stop_precomputing(&mut self, error: &Failure) {
         if self.precomputing.failure.is_none() {
-            Event::PrecomputeFailed { job: self.id().to_string(), error: error.to_owned() }.emit();
-            self.precomputing.failure = Some(error.to_owned());
+            Event::PrecomputeFailed { job: self.id().to_string(), error: error.to_string() }.emit();
+            self.precomputing.failure = Some(error.clone());
         }
     }
 
     /// Why the job no longer precomputes.
-    pub fn precompute_failure(&self) -> Option<&str> {
-        self.precomputing.failure.as_deref()
+    pub fn precompute_failure(&self) -> Option<&Failure> {
+        self.precomputing.failure.as_ref()
     }
 }

@@ -7,6 +7,7 @@ mod work;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::open_catalog;
 use gridshift_grid::Period;
 use gridshift_local_cache::LocalCacheStatus;
@@ -419,7 +420,8 @@ async fn once_all_have_failed_as_leaders_they_take_turns() {
     let leaders = [(); 4].map(|()| {
         let RunningAttempt { attempt, leader, epoch, .. } = cluster.first().unwrap();
         let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
-        let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
+        let (progress, outcome) =
+            (Progress::default(), Some(Outcome::Resigned(Failure::new(FailureKind::Other, ""))));
         let leading = Some(LeaderStatus { epoch, progress, outcome });
         cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
         leader.0
@@ -437,7 +439,8 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
     cluster.submit(1, "ada", 1, "2020..2020").await;
     let RunningAttempt { attempt, leader, epoch, .. } = cluster.first().unwrap();
     let (attempt, leader, epoch) = (attempt.id, leader.id, *epoch);
-    let (progress, outcome) = (Progress::default(), Some(Outcome::Resigned(String::new())));
+    let (progress, outcome) =
+        (Progress::default(), Some(Outcome::Resigned(Failure::new(FailureKind::Other, ""))));
     let leading = Some(LeaderStatus { epoch, progress, outcome });
     cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
     assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
