@@ -41,10 +41,14 @@ Our first guess was that this settles memory maps. But the very machine that we 
 (`vm.dirty_expire_centisecs`). So a reader also writes back a settled file that changed in the hour before, with `sync_file_range`. The kernel
 then write-protects its pages, and the next store stamps it. For a clean file that is one system call and no I/O.
 
+**A flat minute was the wrong shape.** With the write-back, dirty pages no longer need it. What is left to wait for is clock skew, and one long `write`, whose
+length grows with the file: a minute is too short for 1 GB on a busy file server, and it kept a small fresh archive out of the local cache for no reason.
+The default is now 10 s, plus a second for every 8 MiB, so 138 s for a chunk of 1 GiB. The price is less margin for skew, and for maps on `tmpfs`.
+
 ## Costs
 
 An archive on an object store, or one that has been unchanged for an hour, costs one comparison of integers for each file. A recent chunk is hashed by its
-reader, and read and hashed once more by the leader, on up to eight threads. That is bounded by what was written in the minute before the attempt.
+reader, and read and hashed once more by the leader, on up to eight threads. That is bounded by what was written just before the attempt.
 
 Two costs stay after the files have settled. A resume reads the then recent files of each committed sub-shuffle, since a manifest never changes.
 And a request that needs only some of a cached result's input chunks hashes its own, but does not rewrite the entry.

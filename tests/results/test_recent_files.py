@@ -1,7 +1,7 @@
 """A file's bytes can change under one timestamp. No cache, commit or resume may miss that.
 
 A memory map makes it happen at will: Linux stamps a file only when a clean page is stored to. A
-slow `write` has the same effect. Unless a test says otherwise, `--settle-time` has its default.
+slow `write` has the same effect. Unless a test says otherwise, files stay recent throughout.
 """
 
 import itertools
@@ -22,8 +22,8 @@ DAYS = 4
 
 
 @pytest.fixture(autouse=True)
-def default_settle_time(monkeypatch):
-    monkeypatch.setattr(Cluster, "settle_time", None)
+def long_settle_time(monkeypatch):
+    monkeypatch.setattr(Cluster, "settle_time", "1h")
 
 
 class Archive:
@@ -70,6 +70,17 @@ def test_an_edit_under_the_same_timestamp_is_seen(new_cluster, tmp_path, encodin
     assert archive.mean(cluster, *request_) == 2
     assert not any(map(is_cached_chunk, cluster.scratch.glob("*/*")))
     assert cluster.events("recent_inputs_checked")[0]["inputs"] == DAYS
+
+
+def test_an_edit_is_seen_under_the_default_settle_time(new_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(Cluster, "settle_time", None)
+    cluster = new_cluster(2, *CACHES)
+    archive = Archive(tmp_path)
+    assert archive.mean(cluster) == 1
+    assert cluster.events("recent_inputs_checked")
+
+    archive.set_mean(2)
+    assert archive.mean(cluster, "--no-reuse") == archive.mean(cluster) == 2
 
 
 def test_an_edit_between_the_read_and_the_commit_fails_the_job(new_cluster, tmp_path):

@@ -42,7 +42,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "SIZE")]
     pub cache: Option<ByteSize>,
     /// How long an input file must have been unchanged before its timestamp is trusted; until then
-    /// it is checked by its contents, and --local-cache does not keep it [default: 60s]
+    /// it is checked by its contents, and --local-cache does not keep it [default: 10s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub settle_time: Option<Duration>,
     /// Serve jobs in order of arrival [default: short jobs first, with a fair share for each user]

@@ -63,7 +63,7 @@ impl Default for Sharing {
         Self {
             queueing: Queueing::Fair,
             cache_bytes: 32 << 30,
-            settle_time: Duration::from_mins(1),
+            settle_time: Duration::from_secs(10),
             tuning: Tuning::default(),
         }
     }

@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// How long a kernel is taken to leave a page dirty at most. Linux's default is 35 s, but machines
 /// are often tuned to many minutes.
 const MAX_DIRTY_TIME: Duration = Duration::from_hours(1);
+/// The slowest that one `write` call is taken to be. A larger file therefore settles later.
+const MIN_WRITE_BYTES_PER_S: u64 = 8 << 20;
 /// Bytes that are only hashed are read in pieces of this size.
 const HASH_BUFFER_BYTES: u64 = 64 << 10;
 
@@ -53,18 +55,20 @@ impl RecentSince {
     }
 
     pub(super) fn includes(self, file: &Metadata) -> bool {
-        self.since_ns != Self::NEVER.since_ns && change_time_ns(file) >= self.since_ns
+        self.since_ns != Self::NEVER.since_ns && write_end_ns(file) >= self.since_ns
     }
 
     /// Whether `file` is at rest, but may still have dirty pages.
     pub(super) fn has_just_settled(self, file: &Metadata) -> bool {
         let earliest = self.settled_ns.saturating_sub(MAX_DIRTY_TIME.as_nanos() as i64);
-        (earliest..self.settled_ns).contains(&change_time_ns(file))
+        (earliest..self.settled_ns).contains(&write_end_ns(file))
     }
 }
 
-fn change_time_ns(file: &Metadata) -> i64 {
-    file.ctime().saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec())
+/// When a `write` of the whole `file` would have ended, had it begun at the file's change time.
+fn write_end_ns(file: &Metadata) -> i64 {
+    let end_s = file.ctime().saturating_add_unsigned(file.len() / MIN_WRITE_BYTES_PER_S);
+    end_s.saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec())
 }
 
 /// Writes back this machine's dirty pages of `file`. The kernel then write-protects them in every
@@ -112,4 +116,20 @@ fn hash_range(file: &File, range: Range<u64>, hash: &mut Xxh3Default) -> io::Res
         hash.update(piece);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_file_settles_later_than_a_small_one() {
+        let file = tempfile::tempfile().unwrap();
+        let in_a_minute = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_mins(1);
+        let since_ns = in_a_minute.as_nanos() as i64;
+        let since = RecentSince { since_ns, settled_ns: since_ns };
+        assert!(!since.includes(&file.metadata().unwrap()));
+        file.set_len(1 << 30).unwrap();
+        assert!(since.includes(&file.metadata().unwrap()));
+    }
 }
