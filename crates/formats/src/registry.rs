@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ArrayDescriptor, Catalog, CatalogQuery, Result, ResultSink, Synthetic, TileEncoder, ZarrSink,
+    sink::cache_encoder::CacheEncoder,
     synthetic::{SyntheticArray, SyntheticCatalog},
     zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
 };
@@ -99,6 +100,8 @@ pub fn metadata_format() -> &'static dyn MetadataFormat {
 pub enum ResultEncoder {
     /// Chunks or shards of Zarr v3 arrays.
     Zarr(ZarrEncoder),
+    /// Files that only the cache holds.
+    Cache(CacheEncoder),
 }
 
 impl ResultEncoder {
@@ -109,7 +112,7 @@ impl ResultEncoder {
 
     /// An encoder of the `arrays` of `sub_shuffle`, for a result that only the cache will hold.
     pub fn for_cache(sub_shuffle: &SubShuffle, arrays: &[OutputArray]) -> Self {
-        Self::Zarr(ZarrEncoder::for_cache(sub_shuffle, arrays))
+        Self::Cache(CacheEncoder::new(sub_shuffle, arrays))
     }
 }
 
@@ -119,6 +122,7 @@ impl Deref for ResultEncoder {
     fn deref(&self) -> &Self::Target {
         match self {
             Self::Zarr(encoder) => encoder,
+            Self::Cache(encoder) => encoder,
         }
     }
 }

@@ -83,7 +83,7 @@ impl CacheRestore<'_> {
     async fn stage_all(&self, entries: &CachedEntries) -> Result<CopiedShards, Outcome> {
         let ShardCopier { worker, attempt, .. } = &self.copier;
         let Some(dest) = self.dest else { return Ok(CopiedShards::default()) };
-        let waiting = Mutex::new(self.copier.batches().collect());
+        let waiting = Mutex::new(crate::stage::batches(&attempt.task).collect());
         let queue = &CopyQueue { waiting, staged: Mutex::default() };
         let (gang, digests) = (self.gang.borrow().clone(), &entries.digests());
         Event::CopyStarted {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridshift_runtime::{AttemptId, Buffer, Rpc};
-use gridshift_shuffle::{Outcome, StagingWrites};
+use gridshift_shuffle::{Outcome, StagingWrites, Task};
 use gridshift_storage::{CacheEntry, Claim, Destination, ResultFile, Staged, VersionDigest};
 use serde::{Deserialize, Serialize};
 
@@ -124,16 +124,6 @@ impl ShardCopier {
         Ok(copied)
     }
 
-    /// The shards of the attempt, in the batches in which they are given to nodes.
-    pub fn batches(&self) -> impl Iterator<Item = Range<u32>> + use<> {
-        let task = &self.attempt.task;
-        let shards = task.sub_shuffle.shards();
-        let shard_bytes = task.max_result_bytes().div_ceil(shards.into());
-        let arrays = task.result_files() / u64::from(shards);
-        let len = (COPY_BATCH_BYTES / shard_bytes).min(COPY_BATCH_FILES as u64 / arrays);
-        split(0..shards, len.max(1) as u32)
-    }
-
     /// Reads and verifies the file with this `number` of a result that has so many `arrays`. The
     /// file's bytes hold their reservation. It needs no CPU permit.
     async fn read_file(
@@ -174,8 +164,17 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
+/// The shards of `task`, in the batches in which they are given to nodes.
+pub(crate) fn batches(task: &Task) -> impl Iterator<Item = Range<u32>> + use<> {
+    let shards = task.sub_shuffle.shards();
+    let shard_bytes = task.max_result_bytes().div_ceil(shards.into());
+    let arrays = task.result_files() / u64::from(shards);
+    let len = (COPY_BATCH_BYTES / shard_bytes).min(COPY_BATCH_FILES as u64 / arrays);
+    split(0..shards, len.max(1) as u32)
+}
+
 /// Cuts `shards` into consecutive ranges of at most `len`.
-fn split(shards: Range<u32>, len: u32) -> impl Iterator<Item = Range<u32>> {
+pub(crate) fn split(shards: Range<u32>, len: u32) -> impl Iterator<Item = Range<u32>> {
     let end = shards.end;
     shards.step_by(len as usize).map(move |start| start..end.min(start.saturating_add(len)))
 }

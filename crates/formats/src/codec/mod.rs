@@ -13,7 +13,7 @@ mod deflate;
 mod filter;
 mod pcodec;
 mod pipeline;
-mod shuffle;
+pub(crate) mod shuffle;
 pub(crate) mod stream;
 
 use std::{fmt::Debug, io, ops::Range, sync::Arc};

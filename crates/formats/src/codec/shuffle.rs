@@ -40,7 +40,7 @@ impl BytesDecoder for ByteShuffle {
 }
 
 /// Fills `into`, which is as long as `shuffled`, with the bytes in their order before the shuffle.
-pub(super) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
+pub(crate) fn unshuffle(element_bytes: usize, shuffled: &[u8], into: &mut [u8]) {
     let count = shuffled.len() / element_bytes;
     let (planes, rest) = shuffled.split_at(count * element_bytes);
     let (elements, after) = into.split_at_mut(planes.len());

@@ -10,6 +10,7 @@
 //! A sink makes keys and bytes, and never touches DEST. The commit protocol in `gridshift-storage`
 //! writes them.
 
+pub(crate) mod cache_encoder;
 mod encoder;
 mod request_hash;
 

@@ -25,6 +25,8 @@ const WANTED_TILES: u64 = 32;
 const WANTED_SHARDS: u64 = 2000;
 /// The most tiles in a shard, which is finished in memory, and which a reader fetches whole.
 const MAX_TILES_PER_SHARD: u64 = 24;
+/// The height of a large shard in tiles. It is that of the usual request's shards on the largest grids.
+const SHARD_ROWS: u64 = 7;
 
 impl PhysicalPlan {
     /// The sub-shuffle that reduces the same times as `sub_shuffle`, in every cell of the same input
@@ -101,12 +103,13 @@ fn choose_tiles(kept: &mut [&mut AxisSlice], mut cells: u64) {
     }
 }
 
-/// Groups tiles into wide and low shards, because requests are derived in strips along the last axis.
+/// Groups tiles into shards. A request is derived in strips along the last axis, and each strip fetches
+/// every shard that it touches.
 fn choose_shards(kept: &mut [&mut AxisSlice]) {
     let tiles = product(kept.iter().map(|slice| slice.tiles.count()));
     let per_shard = tiles.div_ceil(WANTED_SHARDS).min(MAX_TILES_PER_SHARD);
-    let rows = if per_shard >= 8 && kept.len() > 1 { 2 } else { 1 };
-    for (slice, len) in kept.iter_mut().rev().zip([per_shard.div_ceil(rows), rows]) {
+    let rows = if per_shard >= 2 * SHARD_ROWS && kept.len() > 1 { SHARD_ROWS } else { 1 };
+    for (slice, len) in kept.iter_mut().rev().zip([per_shard / rows, rows]) {
         slice.tiles_per_shard = len.min(slice.tiles.count());
     }
 }

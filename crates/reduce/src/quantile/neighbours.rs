@@ -4,8 +4,8 @@
 //! Among `n` sorted values, each of NumPy's methods puts the quantile `q` between the ranks `nq - 1`
 //! and `nq`. So it uses only the rank `floor(nq)`, and the ranks on either side.
 //!
-//! The first layer holds the middle value. The others hold the bits in which the lower and the upper
-//! value differ from it. Those are mostly zeros, which compress well.
+//! The first layer holds the middle value. The others hold its distance from the lower and the upper
+//! value, as the difference of their bits. Those are small numbers, which compress well.
 
 use super::method::QuantilePosition;
 use crate::registry::Estimator;
@@ -45,7 +45,7 @@ impl Neighbours {
     /// The first layer and the layer of `side`, from the `values` at its [ranks](Self::ranks).
     pub(super) fn encode(side: Side, values: [f64; 2]) -> [(usize, u64); 2] {
         let [low, high] = values.map(f64::to_bits);
-        [(0, if side == Side::Lower { high } else { low }), (side as usize, low ^ high)]
+        [(0, if side == Side::Lower { high } else { low }), (side as usize, high.wrapping_sub(low))]
     }
 
     /// The quantile by `estimator`. `None` if that needs a rank beyond the three.
@@ -53,12 +53,12 @@ impl Neighbours {
         let position = QuantilePosition::by(estimator, self.level, self.count)?;
         let [low, high] = position.ranks.map(|rank| {
             let difference = match rank.checked_signed_diff(self.middle)? {
-                -1 => layers[Side::Lower as usize],
+                -1 => layers[Side::Lower as usize].wrapping_neg(),
                 0 => 0,
                 1 => layers[Side::Upper as usize],
                 _ => return None,
             };
-            Some(f64::from_bits(layers[0] ^ difference))
+            Some(f64::from_bits(layers[0].wrapping_add(difference)))
         });
         Some(position.value([low?, high?]))
     }

@@ -9,6 +9,8 @@
 //! go through the same [`ShardBuffers`] as an owner's, so its files have the same bytes (journal 067).
 
 mod group;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
@@ -28,8 +30,8 @@ use crate::{
 };
 
 /// Shards that are derived from other cached results are made in groups of this decoded size, which
-/// read each cached file once.
-const DERIVE_GROUP_BYTES: u64 = 8 << 20;
+/// read each cached file once. A file that lies across two groups is read by both (journal 089).
+const DERIVE_GROUP_BYTES: u64 = 32 << 20;
 /// The groups of one batch take at most the memory pool's size divided by this, unless one shard
 /// needs more.
 const DERIVE_MEMORY_DIVISOR: u64 = 8;
