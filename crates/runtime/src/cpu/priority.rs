@@ -19,9 +19,6 @@ pub struct Priority {
 }
 
 impl Priority {
-    /// Set in the value of an attempt that may not read from its store at all.
-    pub const HELD: u32 = 1 << 31;
-
     /// The priority of an attempt of `job`.
     pub fn new(job: u64, value: u32) -> Self {
         Self { job: Some(job), value: Arc::new(value.into()) }

@@ -135,10 +135,7 @@ impl GateState {
                 (ReadState::Idle, _) | (ReadState::Finishing, Resource::Store) => false,
                 (_, Resource::Cores) => is_another_job && Instant::now() < ahead.deadline,
             };
-            // A held attempt blocks itself, until the coordinator lets it go on.
-            let is_held = std::ptr::eq(*ahead, waiter) && waiter.priority.get() >= Priority::HELD;
             is_contended && is_active && ahead.priority.get() < waiter.priority.get()
-                || is_held && matches!(resource, Resource::Store) && waiter.store.is_some()
         })
     }
 }

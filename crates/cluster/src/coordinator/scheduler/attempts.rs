@@ -7,7 +7,7 @@ use std::{
 
 use gridshift_runtime::{AttemptId, NodeId, Peer, Priority};
 use gridshift_shuffle::{Attempt, Progress, Reuse};
-use gridshift_storage::{CacheKey, StoreId};
+use gridshift_storage::CacheKey;
 
 use crate::JobId;
 
@@ -203,22 +203,11 @@ impl AttemptTable {
     }
 
     /// Ranks the attempts by their positions, and within a job by their sub-shuffles.
-    /// An attempt is held while one at an earlier position waits for the store that it reads.
-    pub fn assign_priorities(&mut self, store_of: impl Fn(JobId) -> Option<StoreId>) {
+    pub fn assign_priorities(&mut self) {
         let mut attempts: Vec<_> = self.running.values_mut().collect();
         attempts.sort_by_key(|running| (running.position, running.index()));
-        let mut holders = BTreeMap::new();
         for (rank, running) in attempts.into_iter().enumerate() {
-            let store = store_of(running.job());
-            let is_held = holders.get(&store).is_some_and(|&position| position < running.position);
-            if store.is_some() && running.progress.is_store_bound && running.progress.done < 1.0 {
-                holders.entry(store).or_insert(running.position);
-            }
-            if is_held != (running.priority >= Priority::HELD) {
-                self.to_wake.extend(&running.gang);
-            }
-            let held = if is_held { Priority::HELD } else { 0 };
-            running.priority = Priority::value_at(running.position, rank) | held;
+            running.priority = Priority::value_at(running.position, rank);
         }
     }
 

@@ -51,10 +51,6 @@ const MAX_COPY_NODES: usize = 64;
 /// For how many jobs one thread computes cache keys at once.
 const CACHE_KEY_BATCH_JOBS: usize = 64;
 
-/// Whether the coordinator hands each store to one job with its heartbeats, in place of spreading
-/// that job's gangs (journal 083).
-const HOLDS_LATER_JOBS: bool = true;
-
 /// Starts attempts. It keeps the work that it has handed to compute threads.
 pub(super) struct Dispatcher {
     timeouts: Timeouts,
@@ -90,8 +86,7 @@ impl Dispatcher {
         }
         .run();
         precompute::stop_unwanted(state);
-        let ClusterState { attempts, jobs, .. } = state;
-        attempts.assign_priorities(|job| jobs.store_of(job).filter(|_| HOLDS_LATER_JOBS));
+        state.attempts.assign_priorities();
     }
 
     /// An id that no other attempt has.
@@ -148,7 +143,7 @@ impl DispatchRound<'_> {
         for (position, id) in order.into_iter().enumerate() {
             let awaited = self.prioritize_awaited(id, position);
             let pending = self.give_turn(id, position);
-            if pending.is_none() && !HOLDS_LATER_JOBS {
+            if pending.is_none() {
                 gang::spread(self.state, id, position, &awaited);
             }
             if let Some(job) = self.state.jobs.get_mut(id) {
