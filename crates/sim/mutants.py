@@ -90,7 +90,7 @@ MUTANTS = {
         CORE,
         [
             (
-                "cluster/src/coordinator/scheduler/mod.rs",
+                "scheduler/src/scheduler.rs",
                 "if how != Departure::Left {",
                 "if ON || how != Departure::Left {",
             ),
@@ -187,7 +187,7 @@ MUTANTS = {
         PRECOMPUTE,
         [
             (
-                "cluster/src/coordinator/scheduler/precompute.rs",
+                "scheduler/src/precompute.rs",
                 "job.on_precomputed(running.index())",
                 "if ON { job.commit(running.index(), Default::default(), &[], None) } else { OLD }",
             ),

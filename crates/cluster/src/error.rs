@@ -79,28 +79,9 @@ pub enum Error {
         shard_bytes: u64,
     },
 
-    /// The nodes that were large enough for the job have gone.
-    #[error(
-        "no node that is left has the memory and scratch that this job needs\n  \
-         Add nodes, and run the same command again."
-    )]
-    NoNodeFits,
-
     /// The job fits no node, and the scratch disks of some nodes have failed.
-    #[error(
-        "scratch disks have failed on {failed} of {nodes} nodes ({fault}), \
-         and this job does not fit without them\n  \
-         Repair them or add nodes, and run the same command again. \
-         A node tries its disk again after a minute."
-    )]
-    DisksFailed {
-        /// How many nodes have a failed disk.
-        failed: usize,
-        /// How many nodes are live.
-        nodes: usize,
-        /// The error of one of the disks.
-        fault: String,
-    },
+    #[error(transparent)]
+    DisksFailed(gridshift_scheduler::DisksFailed),
 
     /// The memory budget is so small that threads, code and connections alone could exceed it.
     #[error(
@@ -235,7 +216,7 @@ impl Error {
             | Self::Forbidden { .. }
             | Self::InCluster(_)
             | Self::NoPlanFits { .. }
-            | Self::DisksFailed { .. }
+            | Self::DisksFailed(_)
             | Self::TooLittleMemory(_)
             | Self::PlanTooLarge { .. }
             | Self::NoSuchJob(_)
@@ -244,7 +225,6 @@ impl Error {
             | Self::RequestTooLarge(_)
             | Self::Refused(_) => true,
             Self::ClusterFile { .. }
-            | Self::NoNodeFits
             | Self::Failed(_)
             | Self::NoCoordinator { .. }
             | Self::Unavailable(_)
@@ -292,9 +272,7 @@ impl From<&Error> for Failure {
             Error::TooLittleMemory(_) => {
                 needs_memory(NodeOptions::MIN_MEMORY_BYTES, error.to_string().into())
             }
-            Error::NoNodeFits | Error::DisksFailed { .. } => {
-                plain(FailureKind::InsufficientResources)
-            }
+            Error::DisksFailed(_) => plain(FailureKind::InsufficientResources),
             Error::NoCluster(cluster) | Error::NoCoordinator { cluster, .. } => {
                 plain(FailureKind::ClusterUnavailable).about(cluster)
             }

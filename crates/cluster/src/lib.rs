@@ -14,7 +14,7 @@
 //! |---|---|---|
 //! | `node` | One process: a worker and its heartbeat loop | worker, executor |
 //! | `election` | Which node coordinates: a lease in CLUSTER | |
-//! | `coordinator` | The jobs, the queue, gang scheduling and the failure detector | scheduler, driver |
+//! | `coordinator` | Accepts, records and closes jobs, and does the I/O that the scheduler asks for | scheduler, driver |
 //! | `client` | Submits, watches and cancels jobs | client |
 //! | `protocol` | The messages between those, and all format versions | |
 //! | `meta_store` | The records in CLUSTER | |
@@ -35,18 +35,17 @@ mod protocol;
 mod subprocess;
 mod transport;
 
-pub use auth::{Caller, Permitted, Policy, Token, Tokens};
+pub use auth::{Permitted, Policy, Token, Tokens};
 pub use client::{Client, StatisticsUse, Submitted};
 pub use coordinator::jobs::{Estimate, estimate};
 pub use error::Error;
 pub use gridshift_reuse::Declaration;
 pub use gridshift_runtime::NodeId;
 pub use gridshift_runtime::subprocess::SUBCOMMAND as SANDBOX_SUBCOMMAND;
-pub use node::{Node, NodeOptions, OsHost, Queueing, Sharing, run_node};
-pub use protocol::{
-    NodeInfo,
-    limit::Limit,
-    status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Precomputed, Submission},
+pub use gridshift_scheduler::{
+    Caller, ClusterStatus, JobId, JobState, JobStatus, Limit, NodeInfo, NodeStatus, Precomputed,
+    Queueing, Sharing, Submission,
 };
+pub use node::{Node, NodeOptions, OsHost, run_node};
 pub use subprocess::run_subprocess;
 pub use transport::{Listener, Service};

@@ -12,7 +12,6 @@
 mod files;
 mod identity;
 mod policy;
-mod privacy;
 mod tokens;
 mod view_keys;
 
@@ -30,25 +29,6 @@ use crate::Error;
 
 /// The user name of the operator's own jobs. No user may have it.
 pub(crate) const OPERATOR: &str = "operator";
-
-/// Who sent a request, as proved by the transport.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Caller {
-    /// Holds the cluster's identity: a node, or whoever started it.
-    Operator,
-    /// Holds one of this user's tokens.
-    User(String),
-}
-
-impl Caller {
-    /// Whether this caller may see, and cancel, what belongs to `user`.
-    pub(crate) fn may_act_for(&self, user: &str) -> bool {
-        match self {
-            Self::Operator => true,
-            Self::User(name) => name == user,
-        }
-    }
-}
 
 /// What a process authenticates with, and the certificate that it expects of nodes.
 pub(crate) enum Credentials {

@@ -11,8 +11,8 @@ use std::time::SystemTime;
 use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
 use gridshift_storage::Location;
 
-use super::{Caller, Identity, Tokens};
-use crate::Error;
+use super::{Identity, Tokens};
+use crate::{Caller, Error};
 
 const KEY_BYTES: usize = 16;
 /// The operator's key opens the page for so many days after the one (in UTC) that it was made on.

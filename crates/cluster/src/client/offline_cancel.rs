@@ -7,15 +7,13 @@
 use std::time::Duration;
 
 use gridshift_runtime::Host;
+use gridshift_scheduler::{EndReason, FenceResult, Job};
 use gridshift_storage::{Destination, StoreProvider};
 use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, JobId, JobStatus,
-    coordinator::jobs::{
-        EndReason, FenceResult, Job, JobPlan,
-        records::{self, StableFields, StoredJob},
-    },
+    coordinator::jobs::records::{self, StableFields, StoredJob, decode_plan},
     meta_store::MetaStore,
 };
 
@@ -90,6 +88,6 @@ async fn cancel(
 
 /// `None` if the job's plan cannot be read.
 fn restore(job: StoredJob, stores: &dyn StoreProvider) -> Option<Job> {
-    let plan = JobPlan::decode(&job.plan, stores).ok()?;
+    let plan = decode_plan(&job.plan, stores).ok()?;
     Some(Job::new(Instant::now(), job.age, job.record, plan.into()))
 }

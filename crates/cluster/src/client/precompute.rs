@@ -4,13 +4,13 @@ use gridshift_formats::open_catalog;
 use gridshift_plan::{LogicalPlan, RequestFlags};
 use gridshift_reduce::Reduction;
 use gridshift_reuse::{Declaration, ResultDescription};
+use gridshift_scheduler::JobPlan;
 use gridshift_storage::{DeclarationId, Location};
 use serde::Serialize;
 
 use super::Client;
 use crate::{
     Error, Precomputed, Submission,
-    coordinator::jobs::JobPlan,
     protocol::{ClientRequest, ClientResponse, PrecomputeRequest},
 };
 

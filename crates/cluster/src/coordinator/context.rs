@@ -7,9 +7,10 @@ use gridshift_storage::{Destination, Location};
 use gridshift_tuning::{Timeouts, Tuning};
 use tokio::time::{Instant, sleep};
 
-use super::scheduler::SchedulerHandle;
+use super::scheduler_handle::SchedulerHandle;
 use crate::{
     Error, JobId,
+    coordinator::jobs::records::save_job,
     election::{LeaseHolder, is_denied_only_here},
     meta_store::MetaStore,
 };
@@ -59,7 +60,7 @@ impl CoordinatorContext {
                 Some((job.record().clone(), job.plan().clone(), job.age(Instant::now())))
             });
             let Some((record, plan, age)) = job.flatten() else { return Ok(()) };
-            record.save(&self.store, &plan, age).await?;
+            save_job(&self.store, &record, &plan, age).await?;
             if record.running_in_term.is_some() {
                 self.scheduler.update(|it, _| it.on_saved_as_running(id));
             }

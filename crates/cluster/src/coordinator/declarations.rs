@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use gridshift_failure::FailureKind;
 use gridshift_reuse::Declaration;
+use gridshift_scheduler::Declarations;
 use gridshift_storage::DeclarationId;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +21,6 @@ use crate::{
 const FOLDER: &str = "declarations";
 /// The most declarations. Each is compared with every sub-shuffle, and has a space of its own.
 const MAX_DECLARATIONS: usize = 256;
-
-/// All declarations, as the scheduler and its compute threads share them.
-pub(crate) type Declarations = Arc<[Arc<Declaration>]>;
 
 /// The contents of `declarations/NUMBER`.
 #[derive(Default, Serialize, Deserialize)]

@@ -23,10 +23,8 @@
 mod api;
 mod context;
 pub(crate) mod declarations;
-pub(crate) mod faults;
 pub(crate) mod jobs;
-mod membership;
-mod scheduler;
+mod scheduler_handle;
 
 use std::{
     io,
@@ -40,6 +38,10 @@ use gridshift_failure::Failure;
 use gridshift_formats::SourceOpener;
 use gridshift_reuse::ResultDescription;
 use gridshift_runtime::{NodeId, Peer, Probe, Rpc, Sandbox, Scope};
+use gridshift_scheduler::{
+    CacheKeyRequest, CommittedOutput, CoordinatorCommand, DESCRIPTION_INDEX_BYTES, Departure,
+    EndReason, Heartbeat, Scheduler, SchedulerAction, SizingRequest,
+};
 use gridshift_storage::{CacheKey, RecentSince, panics};
 use gridshift_tuning::Timeouts;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,20 +50,14 @@ pub(crate) use self::api::ClusterSnapshot;
 use self::{
     api::ClientApi,
     context::CoordinatorContext,
-    jobs::{
-        CacheKeyRequest, CommittedOutput, EndReason, Finalizer, JobDirectory, JobRecovery,
-        OutputObserver, Planner, Quota, records,
-    },
-    membership::Departure,
-    scheduler::{
-        DESCRIPTION_INDEX_BYTES, Scheduler, SchedulerAction, SchedulerHandle, SizingRequest,
-    },
+    jobs::{Finalizer, JobDirectory, JobRecovery, OutputObserver, Planner, Quota, records},
+    scheduler_handle::SchedulerHandle,
 };
 use crate::{
     Caller, JobId, Sharing,
     election::{Lease, LeaseHolder},
     meta_store::MetaStore,
-    protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
+    protocol::{ClientRequest, ClientResponse},
 };
 
 /// How many descriptions of cached results are read at once.

@@ -80,7 +80,8 @@ fn by_id(snapshot: &ClusterSnapshot) -> BTreeMap<JobId, &JobStatus> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{NodeId, coordinator::faults::FaultLog};
+    use crate::NodeId;
+    use gridshift_scheduler::FaultLog;
 
     #[test]
     fn every_byte_and_ending_counts_once() {

@@ -8,11 +8,12 @@
 use std::fmt::{Display, Write};
 
 use gridshift_local_cache::LocalCacheStatus;
+use gridshift_scheduler::explain_limit;
 use gridshift_shuffle::WorkerStatus;
 use gridshift_timing::Activity;
 
 use super::history::{ClusterHistory, FINAL_STATES};
-use crate::{JobState, NodeStatus, protocol::limit::explain};
+use crate::{JobState, NodeStatus};
 
 pub(super) fn text(node: &WorkerStatus, cluster: Option<&ClusterHistory>) -> String {
     let mut text = MetricsText::default();
@@ -129,7 +130,7 @@ fn add_limits(text: &mut MetricsText, ClusterHistory { latest, time_s, .. }: &Cl
     let seconds = Activity::ALL.map(|activity| (label(activity), time_s[activity]));
     text.family("counter", "job_seconds_total", "Where the time of ended jobs went", seconds);
     let advice = Activity::ALL.map(|activity| {
-        let (name, (description, advice)) = (activity.name(), explain(activity));
+        let (name, (description, advice)) = (activity.name(), explain_limit(activity));
         (format!("{{activity={name:?},description={description:?},advice={advice:?}}}"), 1)
     });
     text.family("gauge", "limit_info", "What each limit means, and what would help", advice);

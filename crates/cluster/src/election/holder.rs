@@ -1,7 +1,8 @@
 //! The coordinator's side of the election: renewing its lease, and knowing when to resign.
 
 use gridshift_events::Event;
-use gridshift_runtime::{Capacity, NodeId};
+use gridshift_runtime::NodeId;
+use gridshift_scheduler::LeaseUpdate;
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -9,17 +10,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Lease, LeaseState};
 use crate::{Error, meta_store::MetaStore};
-
-/// What the scheduler contributes to a renewal of the lease.
-pub(crate) struct LeaseUpdate {
-    /// For [`Lease::nodes`].
-    pub nodes: usize,
-    /// For [`Lease::largest_nodes`].
-    pub largest_nodes: Vec<Capacity>,
-    /// Whether most nodes cannot reach this coordinator.
-    pub is_cut_off: bool,
-    pub is_shutting_down: bool,
-}
 
 /// This node's hold on the lease of one term.
 pub(crate) struct LeaseHolder {

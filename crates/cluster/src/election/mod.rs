@@ -28,7 +28,7 @@ mod unusable;
 mod watcher;
 
 pub(crate) use self::{
-    holder::{LeaseHolder, LeaseUpdate},
+    holder::LeaseHolder,
     lease::{Lease, LeaseState},
     store_access::{has_store_access, is_denied_only_here},
     unusable::{UnusableLease, UnusableLeaseWatcher},

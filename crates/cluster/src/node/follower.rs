@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use gridshift_runtime::{LongPolls, Probe, Rpc};
+use gridshift_scheduler::CoordinatorCommand;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
@@ -14,7 +15,7 @@ use crate::{
     election::{
         ContactFailure, Lease, LeaseState, LeaseWatcher, UnusableLease, UnusableLeaseWatcher,
     },
-    protocol::{CoordinatorCommand, PollCoordinator},
+    protocol::PollCoordinator,
 };
 
 /// No node votes against a coordinator until that has renewed its lease more often than this.

@@ -23,6 +23,7 @@ use gridshift_formats::SourceOpener;
 use gridshift_local_cache::{CacheFolder, LocalCacheGrant};
 use gridshift_reuse::CacheService;
 use gridshift_runtime::{Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
+use gridshift_scheduler::Heartbeat;
 use gridshift_shuffle::{Assignment, NodeResources, Worker, WorkerStatus};
 use gridshift_storage::Location;
 use gridshift_tuning::Timeouts;
@@ -31,12 +32,9 @@ use tokio::{task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::follower::Follower;
-pub use self::{
-    options::{NodeOptions, Queueing, Sharing},
-    os_host::OsHost,
-};
+pub use self::{options::NodeOptions, os_host::OsHost};
 use crate::{
-    Caller, Error, Service,
+    Caller, Error, NodeInfo, Service, Sharing,
     coordinator::{
         Coordinator, CoordinatorConfig,
         jobs::{OutputObserver, Quota},
@@ -44,7 +42,7 @@ use crate::{
     dashboard::Dashboard,
     election::{Lease, has_store_access},
     meta_store::MetaStore,
-    protocol::{CheckStoreAccess, ClientRequest, FetchTrace, Heartbeat, NodeInfo, PollCoordinator},
+    protocol::{CheckStoreAccess, ClientRequest, FetchTrace, PollCoordinator},
 };
 
 /// Runs a node on this machine until `leave` is cancelled or the cluster is shut down.

@@ -8,9 +8,8 @@ use std::{
 };
 
 use gridshift_runtime::{Capacity, ScratchDir};
-use gridshift_tuning::Tuning;
 
-use crate::Error;
+use crate::{Error, Sharing};
 
 const MIB: u64 = 1 << 20;
 /// An upper bound on an idle node's memory. Budgets are counted above that.
@@ -42,40 +41,6 @@ pub struct NodeOptions {
     pub peer_timeout: Duration,
     /// How jobs share the cluster while this node coordinates it.
     pub sharing: Sharing,
-}
-
-/// How jobs share a cluster. Only the coordinator's settings count, so give every node the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sharing {
-    /// The order in which jobs are served.
-    pub queueing: Queueing,
-    /// The size limit of the result cache in CLUSTER.
-    pub cache_bytes: u64,
-    /// The settings that tests and benchmarks change.
-    pub tuning: Tuning,
-    /// How long an input file must have been unchanged before its timestamp is trusted. Until then
-    /// it is checked by its contents, and stays out of the local cache (journal 074).
-    pub settle_time: Duration,
-}
-
-impl Default for Sharing {
-    fn default() -> Self {
-        Self {
-            queueing: Queueing::Fair,
-            cache_bytes: 32 << 30,
-            settle_time: Duration::from_secs(10),
-            tuning: Tuning::default(),
-        }
-    }
-}
-
-/// The order in which jobs are served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Queueing {
-    /// Shortest remaining work first, with ageing and a limit for each user.
-    Fair,
-    /// First come, first served.
-    Arrival,
 }
 
 impl NodeOptions {

@@ -9,14 +9,15 @@ use gridshift_grid::{Isel, Period, Sel};
 use gridshift_plan::{ChunkRule, Codec, LogicalPlan, PhysicalPlan, RequestFlags};
 use gridshift_reduce::Reduction;
 use gridshift_runtime::{Capacity, Rpc};
+use gridshift_scheduler::{CoordinatorCommand, Heartbeat, JobPlan};
 use gridshift_shuffle::{Assignment, Attempt};
 use gridshift_storage::{Location, Manifest, OsStores, RecentSince, Staged, Version};
 
 use crate::{
     JobId, JobStatus, Submission,
-    coordinator::jobs::JobPlan,
+    coordinator::jobs::estimate_on,
     dashboard::thumbnails::layout::ThumbnailLayout,
-    protocol::{ClientRequest, ClientResponse, CoordinatorCommand, Heartbeat},
+    protocol::{ClientRequest, ClientResponse},
 };
 
 const MIB: u64 = 1 << 20;
@@ -94,7 +95,7 @@ fn requests() {
             if PhysicalPlan::new(full_size.dataset(), &request).is_ok()
                 && let Ok(plan) = JobPlan::new(&**small, &request, &OsStores)
             {
-                plan.estimate(&OsStores, 3, node, gridshift_tuning::Tuning::default()).ok();
+                estimate_on(&plan, &OsStores, 3, node, gridshift_tuning::Tuning::default()).ok();
                 let (plan, dest) = (&plan.physical, synthetic("4x6"));
                 plan.result_periods(0).next().map(|it| ThumbnailLayout::new(plan, 0, &it, &dest));
             }

@@ -3,65 +3,18 @@
 
 #[cfg(test)]
 mod fuzz;
-pub(crate) mod limit;
 #[cfg(test)]
 mod schemas;
-pub(crate) mod status;
 pub(crate) mod versions;
-
-use std::{sync::Arc, time::Duration};
 
 use gridshift_failure::Failure;
 use gridshift_reuse::Declaration;
-use gridshift_runtime::{NodeId, Peer, Rpc};
-use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
+use gridshift_runtime::{NodeId, Rpc};
 use gridshift_storage::{DeclarationId, Location};
 use gridshift_timing::TracePage;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterStatus, Error, JobId, JobStatus, Precomputed, Submission};
-
-/// What identifies a node, and never changes while it runs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeInfo {
-    /// The node's id and address.
-    pub peer: Peer,
-    /// The host name of the node's machine.
-    pub host: String,
-    /// All the cores of that machine, which other nodes may share.
-    pub cores: u32,
-    /// The id of the node's process on that machine.
-    pub pid: u32,
-}
-
-/// A node's periodic report to the coordinator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub node: NodeInfo,
-    pub status: WorkerStatus,
-    /// What an earlier coordinator assigned to the node. It is sent until this one gives its own.
-    pub inherited: Vec<(Arc<Attempt>, Assignment)>,
-    /// Whether the node is exiting cleanly.
-    pub is_leaving: bool,
-}
-
-/// What the coordinator tells a node to do, in response to a [`Heartbeat`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CoordinatorCommand {
-    /// Change nothing. The coordinator is new, and still finding out what runs.
-    Continue,
-    /// Run exactly these assignments. The attempts are those that the node has not reported yet.
-    Run(Vec<Assignment>, Vec<Arc<Attempt>>),
-    /// Leave the cluster.
-    ShutDown,
-}
-
-impl Rpc for Heartbeat {
-    const METHOD: u8 = 10;
-    /// The command, and how much longer than usual the next heartbeat may wait. `None` if the node
-    /// that was called is not the coordinator.
-    type Response = Option<(CoordinatorCommand, Duration)>;
-}
 
 /// A long poll, which returns when this node should send a heartbeat at once.
 #[derive(Serialize, Deserialize)]

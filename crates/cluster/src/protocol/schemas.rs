@@ -1,6 +1,7 @@
 //! Fails if a message or a stored record has changed and its version has not.
 
 use gridshift_runtime::Rpc;
+use gridshift_scheduler::{EndReason, Heartbeat, JobRecord, PLAN_FORMAT, StoredPlan};
 use gridshift_schema::{
     SchemaSnapshot,
     WireFormat::{Json, Postcard},
@@ -10,14 +11,13 @@ use gridshift_schema::{
 use crate::{
     JobStatus,
     auth::Grants,
-    coordinator::declarations::DeclarationList,
-    coordinator::jobs::{EndReason, PlanRequest, StoredPlan, records::JobRecord},
+    coordinator::{declarations::DeclarationList, jobs::PlanRequest},
     election::Lease,
     protocol::{
-        CheckStoreAccess, ClientRequest, FetchTrace, Heartbeat, PollCoordinator,
+        CheckStoreAccess, ClientRequest, FetchTrace, PollCoordinator,
         versions::{
             CLOSING_FORMAT, DECLARATIONS_FORMAT, ENDING_FORMAT, JOB_FORMAT, LEASE_FORMAT,
-            PLAN_FORMAT, POLICY_FORMAT, PROTOCOL_VERSION,
+            POLICY_FORMAT, PROTOCOL_VERSION,
         },
     },
 };

@@ -11,9 +11,6 @@ pub(crate) use gridshift_runtime::PROTOCOL_VERSION;
 /// This program's release. It appears in messages, and is never compared.
 pub(crate) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
-/// Covers the encoded plan in a job's record. A job with another version is planned again.
-pub(crate) const PLAN_FORMAT: u32 = 13;
-
 /// Covers the rest of `jobs/JOB`. A job with another version is planned again, if it can be.
 pub(crate) const JOB_FORMAT: u32 = 4;
 

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridshift_scheduler::{JobPlan, largest_nodes};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Error,
-    coordinator::{context::CoordinatorContext, jobs::JobPlan, membership::largest_nodes},
+    coordinator::{context::CoordinatorContext, jobs::estimate_on},
 };
 
 /// A new coordinator refuses no job for its size for this long, since nodes that started with it
@@ -42,11 +43,14 @@ async fn check_known_nodes(context: &CoordinatorContext, plan: &Arc<JobPlan>) ->
     };
     let (plan, tuning, scope) = (plan.clone(), context.tuning, context.scope.clone());
     let check = move || {
-        let fits = |node| plan.estimate(scope.host().stores(), nodes.len(), node, tuning).map(drop);
+        let fits =
+            |node| estimate_on(&plan, scope.host().stores(), nodes.len(), node, tuning).map(drop);
         largest_nodes(&nodes).into_iter().map(fits).reduce(Result::or).unwrap_or(Ok(()))
     };
     context.scope.blocking(check).await.map_err(|error| match error {
-        Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => failed_disks.unwrap_or(error),
+        Error::NoPlanFits { node, .. } if node.scratch_bytes == 0 => {
+            failed_disks.map_or(error, Error::DisksFailed)
+        }
         error => error,
     })
 }

@@ -14,13 +14,13 @@ use std::{sync::Arc, time::Duration};
 
 use gridshift_failure::FailureKind;
 use gridshift_runtime::NodeId;
+use gridshift_scheduler::{EndReason, FaultLog};
 use tokio::time::timeout;
 
 use self::submit::SubmissionPipeline;
 use super::{
     context::CoordinatorContext,
-    faults::FaultLog,
-    jobs::{EndReason, JobDirectory, Planner},
+    jobs::{JobDirectory, Planner},
 };
 use crate::{
     Caller, ClusterStatus, Error, JobId, JobStatus, NodeStatus,

@@ -14,6 +14,7 @@ use std::{
 use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
+use gridshift_scheduler::{Job, JobRecord, RetryBudget, Subscribers};
 use gridshift_storage::{Destination, Location, panics};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
@@ -25,12 +26,10 @@ use super::{
 use crate::{
     Caller, Error, JobId, Permitted, Policy, Submission,
     auth::OPERATOR,
+    coordinator::jobs::records::save_job,
     coordinator::{
         context::CoordinatorContext,
-        jobs::{
-            Job, JobDirectory, JobPlan, PlannedJob, Planner,
-            records::{JobRecord, RetryBudget, Subscribers},
-        },
+        jobs::{JobDirectory, PlannedJob, Planner, records::decode_plan},
     },
     protocol::ClientResponse,
 };
@@ -183,7 +182,7 @@ impl SubmissionPipeline {
         let PlannedJob { plan, metadata, request_hash: hash } =
             self.planner.plan(context.scope.host(), &caller, &submission).await?;
         let (plan, request_hash) = (
-            Arc::new(JobPlan::decode(&plan, self.context.scope.host().stores())?),
+            Arc::new(decode_plan(&plan, self.context.scope.host().stores())?),
             format!("{hash:032x}"),
         );
         if submission.sink && plan.physical.has_intermediates() {
@@ -228,7 +227,7 @@ impl SubmissionPipeline {
     /// Saves a new `job`, and gives it to the scheduler.
     async fn record(&self, job: Job) -> Result<(), Error> {
         let (context, record) = (&self.context, job.record());
-        record.save(&context.store, job.plan(), job.age(Instant::now())).await?;
+        save_job(&context.store, record, job.plan(), job.age(Instant::now())).await?;
         // If another coordinator took over before the save, it has not seen the record. Then this
         // fails, and the client submits to that one.
         context.lease.confirm().await?;

@@ -10,11 +10,12 @@ use std::{
 };
 
 use gridshift_events::Event;
+use gridshift_scheduler::{CommittedOutput, EndReason, FenceResult, Job};
 use gridshift_storage::{Claim, Costs, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{CommittedOutput, EndReason, FenceResult, Job, JobDirectory, records};
+use super::{JobDirectory, records};
 use crate::{JobId, JobState, JobStatus, coordinator::context::CoordinatorContext};
 
 /// Is given the output of each job that ends, just before clients learn of the end.

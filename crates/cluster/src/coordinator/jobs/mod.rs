@@ -6,26 +6,19 @@
 //! ```
 
 mod directory;
+mod estimate;
 mod finalize;
 pub(crate) mod history;
-mod job;
-mod plan;
 mod planner;
 mod quota;
 pub(crate) mod records;
 mod recovery;
 
-#[cfg(test)]
-pub(crate) use self::plan::StoredPlan;
-pub use self::plan::{Estimate, estimate};
+pub use self::estimate::{Estimate, estimate};
 pub(crate) use self::{
     directory::JobDirectory,
+    estimate::estimate_on,
     finalize::{Finalizer, OutputObserver},
-    job::{
-        CacheCandidate, CacheKeyRequest, CacheKeys, CommittedOutput, CoverSearch, EndReason,
-        FenceResult, Job, JobEstimate, PendingReason, Precomputation,
-    },
-    plan::JobPlan,
     planner::{PlanRequest, PlannedJob, Planner},
     quota::Quota,
     recovery::JobRecovery,

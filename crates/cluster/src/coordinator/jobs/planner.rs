@@ -14,10 +14,11 @@ use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{open_catalog, request_hash, result_metadata};
 use gridshift_plan::LogicalPlan;
 use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
+use gridshift_scheduler::JobPlan;
 use gridshift_storage::{Location, ResultMetadata, StoreProvider};
 use serde::{Deserialize, Serialize};
 
-use super::{JobPlan, Quota};
+use super::{Quota, estimate_on};
 use crate::{Caller, Error, NodeOptions, Submission};
 
 /// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
@@ -145,7 +146,7 @@ impl PlanRequest {
             // The coordinator will size this plan too. If that can kill a process, it should be
             // this one. The estimate is dropped, since only the coordinator knows the nodes.
             let options = NodeOptions::defaults(1);
-            plan.estimate(stores, 1, options.capacity(), options.sharing.tuning).ok();
+            estimate_on(&plan, stores, 1, options.capacity(), options.sharing.tuning).ok();
         }
         let metadata = result_metadata(&*catalog, &plan.physical, source).await?;
         // The descriptors now also cover the coordinates that were copied into the result.

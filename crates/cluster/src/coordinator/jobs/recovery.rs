@@ -9,16 +9,21 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::{StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord};
 use gridshift_storage::panics;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    EndReason, Finalizer, Job, JobDirectory, JobPlan, PlannedJob, Planner,
-    records::{self, COORDINATORS_LOST, JobRecord, StableFields, StoredJob},
+    Finalizer, JobDirectory, PlannedJob, Planner,
+    records::{self, StableFields, StoredJob},
 };
 use crate::{
-    Caller, Error, JobId, JobStatus, auth::OPERATOR, coordinator::context::CoordinatorContext,
-    election::Lease, meta_store::UnreadableRecord, protocol::versions::RELEASE,
+    Caller, Error, JobId, JobStatus,
+    auth::OPERATOR,
+    coordinator::{context::CoordinatorContext, jobs::records::decode_plan},
+    election::Lease,
+    meta_store::UnreadableRecord,
+    protocol::versions::RELEASE,
 };
 
 /// How many job records a new coordinator reads at once.
@@ -102,7 +107,7 @@ impl JobRecovery {
         let plan = if record.retries.is_far_overspent() {
             Err(Error::failed(FailureKind::NodesLost, COORDINATORS_LOST))
         } else if JobPlan::has_current_format(&plan) {
-            JobPlan::decode(&plan, self.context.scope.host().stores())
+            decode_plan(&plan, self.context.scope.host().stores())
         } else {
             self.plan_again(&record).await
         };
@@ -113,7 +118,7 @@ impl JobRecovery {
                 return Ok(None);
             }
         };
-        let saving = job.record().save(store, job.plan(), job.age(Instant::now()));
+        let saving = records::save_job(store, job.record(), job.plan(), job.age(Instant::now()));
         let (saved, listed) = futures::join!(saving, self.list_manifests(job.record()));
         job.set_listed_manifests(listed.unwrap_or_default());
         saved.map(|()| Some(job))
@@ -201,7 +206,7 @@ impl JobRecovery {
                 ));
             }
             tracing::info!(job = %id, "a job of another release was planned again");
-            JobPlan::decode(&plan, self.context.scope.host().stores())
+            decode_plan(&plan, self.context.scope.host().stores())
         };
         let doing = || "planning the job again".into();
         Box::pin(panics::as_error(planning, doing)).await.map_err(|error| {

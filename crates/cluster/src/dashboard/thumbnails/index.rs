@@ -2,14 +2,12 @@
 
 use std::collections::VecDeque;
 
+use gridshift_scheduler::CommittedOutput;
 use gridshift_storage::panics;
 use parking_lot::Mutex;
 
 use super::layout::{ThumbnailLayout, map_axes};
-use crate::{
-    Caller, JobId,
-    coordinator::jobs::{CommittedOutput, history::truncate_fairly},
-};
+use crate::{Caller, JobId, coordinator::jobs::history::truncate_fairly};
 
 /// Enough for every year of a long archive.
 const MAX_THUMBNAILS_PER_JOB: usize = 48;

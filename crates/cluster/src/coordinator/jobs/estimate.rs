@@ -1,0 +1,145 @@
+//! What a job would cost on some nodes, and whether it fits them at all.
+
+use gridshift_formats::open_catalog;
+use gridshift_plan::{Explain, LogicalPlan};
+use gridshift_runtime::Capacity;
+use gridshift_scheduler::{GangDemand, JobPlan};
+use gridshift_shuffle::{Gang, Sizing};
+use gridshift_storage::{Location, StoreProvider};
+use gridshift_tuning::Tuning;
+use serde::Serialize;
+
+use crate::{Error, NodeOptions};
+
+/// An estimate that is given no cluster assumes one node for this much input of a sub-shuffle.
+const ASSUMED_NODE_BYTES: u64 = 64 << 30;
+
+/// What a job will cost.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Estimate {
+    /// What each stage of the plan does.
+    pub stages: Explain,
+    /// How many sub-shuffles the plan has.
+    pub sub_shuffles: u64,
+    /// How many input chunks one pass reads. A chunk that two sub-shuffles share counts twice.
+    pub input_chunks: u64,
+    /// The decoded size of the input that is read, over all passes.
+    pub bytes_read: u64,
+    /// About how much is sent from readers to owners. It depends on the data.
+    pub bytes_sent: u64,
+    /// About how much is written to scratch disks.
+    pub bytes_spilled: u64,
+    /// The size of the result before compression.
+    pub bytes_written: u64,
+    /// How many input elements are selected.
+    pub elements: u64,
+    /// How many tiles the largest sub-shuffle has.
+    pub tiles: u64,
+    /// How many files, chunks or shards, the result has.
+    pub result_files: u64,
+    /// How often the largest sub-shuffle's input is read. Over 1 if its tiles do not all fit at
+    /// once.
+    pub passes: u64,
+    /// How many nodes the estimate is for.
+    pub nodes: usize,
+    /// The smallest `--memory` with which the job fits these nodes and this scratch budget.
+    pub least_memory_bytes: u64,
+}
+
+/// Plans `request` without reading a data chunk, for so many nodes with these `budgets`. Without
+/// those, it assumes as many nodes as the job's size calls for, with unlimited scratch.
+pub async fn estimate(
+    stores: &dyn StoreProvider,
+    source: &Location,
+    request: &LogicalPlan,
+    budgets: Option<(usize, &NodeOptions)>,
+) -> Result<Estimate, Error> {
+    let plan =
+        JobPlan::new(&*open_catalog(stores, source, &request.into()).await?, request, stores)?;
+    if let Some((nodes, options)) = budgets {
+        return estimate_on(
+            &plan,
+            stores,
+            nodes.max(1),
+            options.capacity(),
+            options.sharing.tuning,
+        );
+    }
+    let tuning = Tuning::default();
+    let node = Capacity { scratch_bytes: 1 << 60, ..NodeOptions::defaults(1).capacity() };
+    let nodes = plan.largest().map(|task| {
+        let bytes = task.sub_shuffle.elements() * task.pipeline.element_bytes();
+        bytes
+            .div_ceil(ASSUMED_NODE_BYTES)
+            .min(GangDemand::alone(node).desired_width(&task, &tuning).into()) as usize
+    });
+    let nodes = nodes.max().unwrap_or(1).max(1);
+    match estimate_on(&plan, stores, nodes, node, tuning) {
+        Err(Error::NoPlanFits { min_memory_bytes, .. }) => estimate_on(
+            &plan,
+            stores,
+            nodes,
+            Capacity { memory_bytes: min_memory_bytes, ..node },
+            tuning,
+        ),
+        estimate => estimate,
+    }
+}
+
+/// What the job would cost on so many `nodes` with the capacity of `node`. Refuses it if it
+/// cannot run on them.
+pub(crate) fn estimate_on(
+    job: &JobPlan,
+    stores: &dyn StoreProvider,
+    nodes: usize,
+    node: Capacity,
+    tuning: Tuning,
+) -> Result<Estimate, Error> {
+    let plan = &job.physical;
+    let (mut min_memory_bytes, mut shard_bytes, mut passes) = (0, 0, Some(1));
+    let (mut read, mut sent, mut spilled, mut tiles) = (0, 0, 0, 0);
+    for task in job.largest() {
+        let sub_shuffles = plan.sub_shuffles();
+        let demand =
+            GangDemand { nodes: nodes as u64, node, sub_shuffles, uncommitted: sub_shuffles };
+        let width = demand.desired_width(&task, &tuning).min(nodes as u32);
+        let (source, gang) = (
+            &*task.open(|array, absent| array.open(stores, absent))?,
+            Gang {
+                width,
+                node,
+                allows_feedback: true,
+                allows_long_batches: true,
+                is_on_one_machine: false,
+                tuning,
+            },
+        );
+        let sizing = Sizing::new(&task, source, gang);
+        min_memory_bytes = min_memory_bytes.max(Sizing::min_memory_bytes(&task, source, gang));
+        shard_bytes = shard_bytes.max(sizing.shard_bytes);
+        passes = passes.zip(sizing.passes(gang)).map(|(a, b): (u64, u64)| a.max(b));
+
+        read += task.sub_shuffle.elements();
+        sent += sizing.sent_bytes;
+        let held_bytes = sizing.total_bytes.min(sizing.sent_bytes);
+        spilled += held_bytes.saturating_sub(u64::from(width) * node.usable_bytes() / 2);
+        tiles = tiles.max(task.sub_shuffle.tiles().into());
+    }
+    let passes = passes.ok_or(Error::NoPlanFits { node, min_memory_bytes, shard_bytes })?;
+    let in_all = |bytes: u64| (bytes as f64 * plan.elements() as f64 / read.max(1) as f64) as u64;
+    Ok(Estimate {
+        stages: plan.explain(),
+        sub_shuffles: plan.sub_shuffles(),
+        input_chunks: plan.input_chunks(),
+        bytes_read: plan.bytes_read() * passes,
+        bytes_sent: in_all(sent),
+        bytes_spilled: if node.scratch_bytes < shard_bytes { 0 } else { in_all(spilled) },
+        bytes_written: plan.result_bytes(),
+        elements: plan.elements(),
+        tiles,
+        result_files: plan.result_files(),
+        passes,
+        nodes,
+        least_memory_bytes: min_memory_bytes,
+    })
+}

@@ -1,0 +1,187 @@
+//! The job records in CLUSTER, which hold all that a new coordinator needs to carry on.
+
+use std::time::Duration;
+
+use gridshift_failure::FailureKind;
+use gridshift_scheduler::{EndReason, JobPlan, JobRecord, RetryBudget, Subscribers};
+use gridshift_storage::{Claim, Location, StoreProvider};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, JobId, JobStatus, Submission,
+    meta_store::{MetaStore, UnreadableRecord, VersionedRecord},
+    protocol::versions::{CLOSING_FORMAT, ENDING_FORMAT, JOB_FORMAT},
+};
+
+/// The contents of `jobs/JOB`. The plan is included, so that a new coordinator need not open any
+/// source.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredJob {
+    #[serde(flatten)]
+    pub record: JobRecord,
+    /// The job's age when this was written. It is not a time of day, since nodes' clocks may be
+    /// wrong.
+    pub age: Duration,
+    #[serde(rename = "blueprint", with = "hex")]
+    pub plan: Vec<u8>,
+}
+
+impl VersionedRecord for StoredJob {
+    const FORMAT: u32 = JOB_FORMAT;
+    const MIN_FORMAT: u32 = JOB_FORMAT;
+}
+
+impl VersionedRecord for EndReason {
+    const FORMAT: u32 = CLOSING_FORMAT;
+}
+
+impl VersionedRecord for JobStatus {
+    const FORMAT: u32 = ENDING_FORMAT;
+
+    fn problem(&self) -> Option<&'static str> {
+        (!self.state.has_ended()).then_some("it names no ending")
+    }
+}
+
+/// The fields that a job's record has in every format, past and future. They are enough to fence
+/// the job's DEST, and to plan it again if its request can still be read.
+#[derive(Deserialize)]
+pub(crate) struct StableFields {
+    pub user: String,
+    pub submission: StableSubmission,
+    request_hash: String,
+    pub claim: Option<Claim>,
+    #[serde(default)]
+    arrival: (u64, u64),
+    #[serde(default)]
+    real_dest: Option<Location>,
+    #[serde(default)]
+    subscribers: Subscribers,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StableSubmission {
+    source: Location,
+    pub dest: Location,
+    #[serde(flatten)]
+    rest: serde_json::Map<String, serde_json::Value>,
+}
+
+impl StableFields {
+    /// `None` for a damaged record, of which nothing is trusted.
+    pub fn of(unreadable: &UnreadableRecord) -> Option<Self> {
+        let UnreadableRecord::OtherFormat { record, .. } = unreadable else { return None };
+        serde_json::from_str(record.get()).ok()
+    }
+
+    /// A record in this release's format, if this release understands all of the submission.
+    pub fn to_record(&self, id: JobId) -> Option<JobRecord> {
+        let stored = serde_json::json!(self.submission);
+        let submission = Submission::deserialize(&stored).ok()?;
+        let claim = self.claim.filter(|_| !submission.sink);
+        let understood = serde_json::json!(submission);
+        self.submission.rest.keys().all(|option| understood.get(option).is_some()).then(|| {
+            JobRecord {
+                id,
+                user: self.user.clone(),
+                submission,
+                request_hash: self.request_hash.clone(),
+                claim,
+                arrival: self.arrival,
+                real_dest: self.real_dest.clone(),
+                subscribers: self.subscribers.clone(),
+                retries: RetryBudget::default(),
+                running_in_term: None,
+            }
+        })
+    }
+
+    pub fn blank_status(&self, id: JobId) -> JobStatus {
+        let (source, dest) = (self.submission.source.to_string(), self.submission.dest.to_string());
+        JobStatus { id, user: self.user.clone(), source, dest, ..JobStatus::default() }
+    }
+}
+
+/// Writes `record` to CLUSTER, with the job's `plan` and its present `age`.
+pub(crate) async fn save_job(
+    store: &MetaStore,
+    record: &JobRecord,
+    plan: &JobPlan,
+    age: Duration,
+) -> Result<(), Error> {
+    let stored = StoredJob { record: record.clone(), age, plan: plan.encode() };
+    store.write(&job_key(record.id), &stored).await
+}
+
+/// Opens the plan of a [`StoredJob`], or one that a subprocess has made.
+pub(crate) fn decode_plan(bytes: &[u8], stores: &dyn StoreProvider) -> Result<JobPlan, Error> {
+    let unreadable = || Error::failed(FailureKind::Incompatible, "the job's plan cannot be read");
+    Ok(JobPlan::decode(bytes, stores).ok_or_else(unreadable)??)
+}
+
+pub(crate) fn job_key(job: JobId) -> String {
+    format!("jobs/{job}")
+}
+
+/// The jobs that have a record, and how long ago each was saved. Only the store's clock is used:
+/// this coordinator's lease, which it has just written, stands for the present.
+pub(crate) async fn list_jobs(store: &MetaStore) -> Result<Vec<(JobId, Duration)>, Error> {
+    let (jobs, leases) =
+        futures::try_join!(store.list_oldest_first("jobs"), store.list_oldest_first("lease"))?;
+    let since = |written| leases.last()?.1.duration_since(written).ok();
+    let job = |(name, at): (String, _)| Some((name.parse().ok()?, since(at).unwrap_or_default()));
+    Ok(jobs.into_iter().filter_map(job).collect())
+}
+
+/// The record of `job`, unless it has ended.
+pub(crate) async fn read_open_job(
+    store: &MetaStore,
+    job: JobId,
+) -> Result<Option<Result<StoredJob, UnreadableRecord>>, Error> {
+    let key = job_key(job);
+    let (stored, ending) = futures::try_join!(store.read(&key), read_ending(store, job))?;
+    if ending.is_some() {
+        remove_job(store, job).await;
+        return Ok(None);
+    }
+    Ok(stored)
+}
+
+/// The final status of `job`. An unreadable one is moved aside, so only the operator may call this.
+pub(crate) async fn read_ending(store: &MetaStore, job: JobId) -> Result<Option<JobStatus>, Error> {
+    store.read_or_quarantine(&format!("ended/{job}")).await
+}
+
+/// The final status of `job`, if it can be read. Writes nothing.
+pub(crate) async fn peek_at_ending(store: &MetaStore, job: JobId) -> Option<JobStatus> {
+    store.read(&format!("ended/{job}")).await.ok()??.ok()
+}
+
+/// The jobs that somebody has begun to end early.
+pub(crate) async fn closing_jobs(store: &MetaStore) -> Result<Vec<JobId>, Error> {
+    Ok(store.names("closing").await?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+/// Records why a job ends early, before DEST is fenced. A new coordinator that runs into that fence
+/// then reports this reason. If a reason is recorded already, it stands, and is returned.
+pub(crate) async fn begin_closing(
+    store: &MetaStore,
+    job: JobId,
+    reason: &EndReason,
+) -> Result<Option<EndReason>, Error> {
+    store.create(&format!("closing/{job}"), reason).await
+}
+
+/// Records a job's final status. If one is recorded already, it stands, and is returned.
+pub(crate) async fn write_ending(
+    store: &MetaStore,
+    status: &JobStatus,
+) -> Result<Option<JobStatus>, Error> {
+    store.create(&format!("ended/{}", status.id), status).await
+}
+
+/// Removes the record of a job whose ending is recorded.
+pub(crate) async fn remove_job(store: &MetaStore, job: JobId) {
+    store.remove(&format!("closing/{job}")).await;
+    store.remove(&job_key(job)).await;
+}

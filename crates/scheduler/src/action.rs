@@ -1,0 +1,34 @@
+//! What the scheduler asks of the coordinator that runs it.
+
+use gridshift_runtime::{Capacity, Peer};
+use gridshift_storage::CacheKey;
+
+use crate::{CacheKeyRequest, JobId, SizingRequest};
+
+/// Work that the scheduler asks for, because it needs I/O or takes too long for the lock.
+pub enum SchedulerAction {
+    /// Find out whether this node is still there.
+    Probe(Peer),
+    /// Fence the job in DEST, and record how it ended.
+    Finalize(JobId),
+    /// Save the job's record, which has changed.
+    SaveRecord(JobId),
+    /// Size a sub-shuffle, and call [`crate::Scheduler::on_sized`].
+    Size(SizingRequest),
+    /// Compute cache keys, and call [`crate::Scheduler::on_cache_keys`].
+    ComputeCacheKeys(Vec<CacheKeyRequest>),
+    /// Delete a result from the cache.
+    Evict(CacheKey),
+}
+
+/// What the scheduler contributes to a renewal of the lease.
+pub struct LeaseUpdate {
+    /// How many nodes a successor should expect.
+    pub nodes: usize,
+    /// The sizes of the largest of those nodes.
+    pub largest_nodes: Vec<Capacity>,
+    /// Whether most nodes cannot reach this coordinator.
+    pub is_cut_off: bool,
+    /// Whether the cluster has been told to shut down.
+    pub is_shutting_down: bool,
+}

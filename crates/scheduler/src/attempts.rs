@@ -1,0 +1,227 @@
+//! The running attempts and their gangs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use gridshift_runtime::{AttemptId, NodeId, Peer, Priority};
+use gridshift_shuffle::{Attempt, Progress, Reuse};
+use gridshift_storage::CacheKey;
+
+use crate::JobId;
+
+/// An attempt that has been given to nodes. Only [`AttemptTable`] changes it.
+pub(crate) struct RunningAttempt {
+    pub attempt: Arc<Attempt>,
+    pub gang: Vec<NodeId>,
+    /// Nodes are added to the gang until it is this wide.
+    pub desired_width: u32,
+    pub leader: Peer,
+    /// How many leaders it had before this one.
+    pub epoch: u32,
+    /// The best queue position among the jobs that wait for it (priority inheritance).
+    pub position: usize,
+    /// Its priority on each node of its gang. Lower goes first.
+    pub priority: u32,
+    pub progress: Progress,
+}
+
+impl RunningAttempt {
+    /// An attempt with no gang yet, and no progress.
+    pub fn new(attempt: Arc<Attempt>, leader: Peer, desired_width: u32, position: usize) -> Self {
+        let (gang, progress) = (Vec::new(), Progress::default());
+        Self { attempt, gang, desired_width, leader, epoch: 0, position, priority: 0, progress }
+    }
+
+    /// The job that it belongs to.
+    pub fn job(&self) -> JobId {
+        JobId(self.attempt.job)
+    }
+
+    /// The index of its sub-shuffle in the job's plan.
+    pub fn index(&self) -> u64 {
+        self.attempt.task.sub_shuffle.index
+    }
+
+    /// Whether it only copies from the cache, or confirms one that is in DEST already.
+    pub fn is_copy(&self) -> bool {
+        self.attempt.reuse.needs_no_gang()
+    }
+
+    /// Whether it computes statistics for the cache, in place of its job's own result.
+    pub fn is_precomputing(&self) -> bool {
+        matches!(self.attempt.reuse, Reuse::Precompute(_))
+    }
+}
+
+#[derive(Default)]
+struct NodeAttempts {
+    ids: BTreeSet<AttemptId>,
+    /// The value of [`AttemptTable::placements`] when the node last joined a gang.
+    last_placement: u64,
+}
+
+/// The running attempts, indexed by job, by node and by cache key. It also collects the nodes whose
+/// assignments have changed, which must be woken.
+#[derive(Default)]
+pub(crate) struct AttemptTable {
+    running: BTreeMap<AttemptId, RunningAttempt>,
+    by_job: BTreeSet<(JobId, AttemptId)>,
+    by_node: BTreeMap<NodeId, NodeAttempts>,
+    /// The attempts that will write their results to the cache.
+    producers: BTreeMap<CacheKey, AttemptId>,
+    /// How many times a node has joined a gang.
+    placements: u64,
+    to_wake: BTreeSet<NodeId>,
+}
+
+impl AttemptTable {
+    pub fn get(&self, id: AttemptId) -> Option<&RunningAttempt> {
+        self.running.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &RunningAttempt> {
+        self.running.values()
+    }
+
+    /// The job's attempts.
+    pub fn of_job(&self, job: JobId) -> impl Iterator<Item = &RunningAttempt> {
+        let ids = self.by_job.range((job, AttemptId(0))..=(job, AttemptId(u64::MAX)));
+        ids.map(|(_, id)| &self.running[id])
+    }
+
+    /// Whether `running` goes before all other gangs on some node. If not, it only waits.
+    pub fn has_turn(&self, running: &RunningAttempt) -> bool {
+        let yields = |other: &RunningAttempt| other.is_copy() || other.priority >= running.priority;
+        running.gang.iter().any(|&node| self.on_node(node).all(yields))
+    }
+
+    /// The attempts whose gangs include `node`.
+    pub fn on_node(&self, node: NodeId) -> impl Iterator<Item = &RunningAttempt> + Clone {
+        self.by_node.get(&node).into_iter().flat_map(|it| &it.ids).map(|id| &self.running[id])
+    }
+
+    /// The nodes that are in some gang.
+    pub fn busy_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node.iter().filter(|(_, it)| !it.ids.is_empty()).map(|(&node, _)| node)
+    }
+
+    /// Lower for a node that joined a gang longer ago. It breaks ties round-robin.
+    pub fn last_placement(&self, node: NodeId) -> u64 {
+        self.by_node.get(&node).map_or(0, |it| it.last_placement)
+    }
+
+    /// The attempt that is computing this result for the cache.
+    pub fn producer(&self, key: CacheKey) -> Option<AttemptId> {
+        self.producers.get(&key).copied()
+    }
+
+    /// Whether this result is being written to the cache, or read from it.
+    pub fn uses(&self, key: CacheKey) -> bool {
+        self.producers.contains_key(&key)
+            || self.iter().any(|running| running.attempt.reuse.cached_sources().contains(&key))
+    }
+
+    /// The best leader among `candidates`: if possible neither the `coordinator` nor another
+    /// attempt's leader, so that one crash costs one role.
+    pub fn best_leader(&self, candidates: &[NodeId], coordinator: NodeId) -> Option<NodeId> {
+        let led = |node: NodeId| self.iter().filter(|it| it.leader.id == node).count();
+        candidates.iter().copied().min_by_key(|&node| (node == coordinator, led(node)))
+    }
+
+    /// Adds an attempt whose gang is still empty.
+    pub fn insert(&mut self, running: RunningAttempt) {
+        let id = running.attempt.id;
+        if let Some(key) = running.attempt.reuse.kept_under() {
+            self.producers.insert(key, id);
+        }
+        self.by_job.insert((running.job(), id));
+        self.running.insert(id, running);
+    }
+
+    /// Adds a live `node` to the gang of the attempt `id`, unless it is in it.
+    pub fn add_member(&mut self, id: AttemptId, node: NodeId) {
+        let Some(running) = self.running.get_mut(&id) else { return };
+        let on_node = self.by_node.entry(node).or_default();
+        if on_node.ids.insert(id) {
+            self.placements += 1;
+            on_node.last_placement = self.placements;
+            running.gang.push(node);
+            self.to_wake.extend([node, running.leader.id]);
+        }
+    }
+
+    /// Stops an attempt.
+    pub fn remove(&mut self, id: AttemptId) -> Option<RunningAttempt> {
+        let running = self.running.remove(&id)?;
+        self.by_job.remove(&(running.job(), id));
+        self.producers.retain(|_, producer| *producer != id);
+        for node in &running.gang {
+            if let Some(on_node) = self.by_node.get_mut(node) {
+                on_node.ids.remove(&id);
+            }
+        }
+        self.to_wake.extend(&running.gang);
+        Some(running)
+    }
+
+    /// Takes a lost `node` out of every gang.
+    pub fn remove_node(&mut self, node: NodeId) {
+        for id in self.by_node.remove(&node).unwrap_or_default().ids {
+            if let Some(running) = self.running.get_mut(&id) {
+                running.gang.retain(|&member| member != node);
+                self.to_wake.insert(running.leader.id);
+            }
+        }
+    }
+
+    /// Makes `leader` the leader of the attempt `id`, if its `epoch` is newer.
+    pub fn set_leader(&mut self, id: AttemptId, leader: Peer, epoch: u32) {
+        if let Some(running) = self.running.get_mut(&id).filter(|it| epoch > it.epoch) {
+            (running.leader, running.epoch) = (leader, epoch);
+            self.to_wake.extend(&running.gang);
+        }
+    }
+
+    pub fn set_progress(&mut self, id: AttemptId, progress: Progress) {
+        if let Some(running) = self.running.get_mut(&id) {
+            running.progress = progress;
+        }
+    }
+
+    /// Moves every attempt to the end of the queue, until [`Self::raise_position`] is called for it.
+    pub fn reset_positions(&mut self) {
+        self.running.values_mut().for_each(|running| running.position = usize::MAX);
+    }
+
+    /// Moves the attempt `id` up to `position`. Returns it, unless it was that far up already.
+    pub fn raise_position(&mut self, id: AttemptId, position: usize) -> Option<&RunningAttempt> {
+        let running = self.running.get_mut(&id).filter(|it| position < it.position)?;
+        running.position = position;
+        Some(running)
+    }
+
+    /// Ranks the attempts by their positions, and within a job by their sub-shuffles.
+    pub fn assign_priorities(&mut self) {
+        let mut attempts: Vec<_> = self.running.values_mut().collect();
+        attempts.sort_by_key(|running| (running.position, running.index()));
+        for (rank, running) in attempts.into_iter().enumerate() {
+            running.priority = Priority::value_at(running.position, rank);
+        }
+    }
+
+    /// Asks `nodes` to send a heartbeat at once.
+    pub fn wake(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.to_wake.extend(nodes);
+    }
+
+    /// `node` need not be woken, since it is being sent its assignments now.
+    pub fn cancel_wake(&mut self, node: NodeId) {
+        self.to_wake.remove(&node);
+    }
+
+    pub fn take_wakeups(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.to_wake)
+    }
+}

@@ -1,0 +1,20 @@
+//! Who is asking, which decides what they may see and withdraw.
+
+/// Who sent a request, as proved by the transport.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Caller {
+    /// Holds the cluster's identity: a node, or whoever started it.
+    Operator,
+    /// Holds one of this user's tokens.
+    User(String),
+}
+
+impl Caller {
+    /// Whether this caller may see, and cancel, what belongs to `user`.
+    pub fn may_act_for(&self, user: &str) -> bool {
+        match self {
+            Self::Operator => true,
+            Self::User(name) => name == user,
+        }
+    }
+}

@@ -1,0 +1,514 @@
+//! Goes through the jobs in queue order, and starts the sub-shuffles that each may start.
+//!
+//! ```text
+//!   a job's next sub-shuffle ─┬─ has a manifest ───────► confirm it, whatever else is waiting
+//!                             ├─ runs for another job ─► wait for it, and lend it this job's priority
+//!                             ├─ is in the cache ──────► copy it, whatever else is waiting
+//!                             ├─ other results have it ► wait for them, or derive it from them
+//!                             └─ none of these ────────► a gang, when it is this job's turn. On a declared
+//!                                                        archive it first computes the statistics
+//! ```
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind};
+use gridshift_local_cache::CachePlacement;
+use gridshift_reuse::{COPY_BATCH_BYTES, COPY_BATCH_FILES, ResultDescription};
+use gridshift_runtime::{AttemptId, NodeId};
+use gridshift_shuffle::{Attempt, Reuse, Sizing, Task};
+use gridshift_storage::{CacheKey, RecentSince, StoreId};
+use gridshift_tuning::Timeouts;
+use tokio::time::Instant;
+
+use crate::{
+    CacheKeyRequest, EndReason, Job, JobId, SchedulerAction, SizedSubShuffle, SizingRequest,
+    attempts::RunningAttempt,
+    gang::{self, MAX_PREPARATION_WAIT, Offer, SizingState, SizingTable},
+    job::{CacheCandidate, CoverSearch, PendingReason, Precomputation},
+    precompute,
+    recent_inputs::is_long_scan,
+    state::ClusterState,
+    work::is_worth_awaiting,
+};
+
+/// No gang is sought for a job behind this many that found none, so that a long queue costs little
+/// (journal 014).
+const MAX_BLOCKED_JOBS: usize = 8;
+/// How many copies from the cache may run at once, for each node.
+const COPIES_PER_NODE: usize = 4;
+/// How many further copies each node may make for jobs that would otherwise wait for the copies of
+/// a job behind them (journal 049).
+const EXTRA_COPIES_PER_NODE: usize = 4;
+/// The most nodes that one sub-shuffle is copied by. Each gets at least two batches.
+const MAX_COPY_NODES: usize = 64;
+/// For how many jobs one thread computes cache keys at once.
+const CACHE_KEY_BATCH_JOBS: usize = 64;
+/// The error of a job when the nodes that were large enough for it have gone.
+const NO_NODE_FITS: &str = "no node that is left has the memory and scratch that this job needs\n  \
+    Add nodes, and run the same command again.";
+
+/// Starts attempts. It keeps the work that it has handed to compute threads.
+pub(crate) struct Dispatcher {
+    timeouts: Timeouts,
+    /// See [`Sharing::settle_time`](crate::Sharing::settle_time).
+    settle_time: Duration,
+    last_attempt_id: u64,
+    sizings: SizingTable,
+    /// The requests for cache keys that have yet to be handed to a thread.
+    key_requests: Vec<CacheKeyRequest>,
+}
+
+impl Dispatcher {
+    /// Attempt ids count up from `seed`.
+    pub fn new(timeouts: Timeouts, settle_time: Duration, seed: u64) -> Self {
+        let (sizings, key_requests) = Default::default();
+        Self { timeouts, settle_time, last_attempt_id: seed, sizings, key_requests }
+    }
+
+    /// Starts all that fits, and ranks all that runs.
+    pub fn dispatch(&mut self, now: Instant, state: &mut ClusterState) {
+        self.sizings.retain(|job| state.jobs.active(job).is_some());
+        state.attempts.reset_positions();
+        let store_bound = state.attempts.iter().filter(|running| running.progress.is_store_bound);
+        let limiting_stores =
+            store_bound.filter_map(|running| state.jobs.get(running.job())?.estimate().store);
+        DispatchRound {
+            gang_searches_left: MAX_BLOCKED_JOBS,
+            store_searches_left: limiting_stores.map(|store| (store, MAX_BLOCKED_JOBS)).collect(),
+            copies: state.attempts.iter().filter(|running| running.is_copy()).count(),
+            dispatcher: self,
+            state,
+            now,
+        }
+        .run();
+        precompute::stop_unwanted(state);
+        state.attempts.assign_priorities();
+    }
+
+    /// An id that no other attempt has.
+    pub fn new_attempt_id(&mut self) -> AttemptId {
+        self.last_attempt_id = self.last_attempt_id.wrapping_add(1);
+        AttemptId(self.last_attempt_id)
+    }
+
+    /// The thread that was sizing for `job` has ended, with no result if it failed.
+    pub fn on_sized(&mut self, job: JobId, sized: Option<SizedSubShuffle>) {
+        self.sizings.finish(job, sized);
+    }
+
+    pub fn take_actions(&mut self) -> Vec<SchedulerAction> {
+        let sizings = self.sizings.take_requests().into_iter().map(SchedulerAction::Size);
+        let requests = std::mem::take(&mut self.key_requests);
+        let batches = requests.chunks(CACHE_KEY_BATCH_JOBS);
+        sizings
+            .chain(batches.map(|batch| SchedulerAction::ComputeCacheKeys(batch.into())))
+            .collect()
+    }
+
+    #[cfg(test)]
+    pub fn sizings(&self) -> usize {
+        self.sizings.len()
+    }
+}
+
+/// A sub-shuffle that is next to start, and its job's position in the queue.
+#[derive(Clone, Copy)]
+struct NextSubShuffle {
+    job: JobId,
+    index: u64,
+    position: usize,
+}
+
+/// One pass over the queue.
+struct DispatchRound<'a> {
+    dispatcher: &'a mut Dispatcher,
+    state: &'a mut ClusterState,
+    now: Instant,
+    /// How many more jobs may look for a gang and find none (the backfill depth). At zero, the free
+    /// nodes are kept for the jobs that have been passed.
+    gang_searches_left: usize,
+    /// The same for the jobs that read each store that some attempt waits for.
+    store_searches_left: BTreeMap<StoreId, usize>,
+    /// How many running attempts only copy a cached result, or confirm one in DEST.
+    copies: usize,
+}
+
+impl DispatchRound<'_> {
+    fn run(mut self) {
+        let (order, mut queue_places) = (self.state.jobs.order().to_vec(), 1..);
+        for (position, id) in order.into_iter().enumerate() {
+            let awaited = self.prioritize_awaited(id, position);
+            let pending = self.give_turn(id, position);
+            if pending.is_none() {
+                gang::spread(self.state, id, position, &awaited);
+            }
+            if let Some(job) = self.state.jobs.get_mut(id) {
+                let queue_place = if job.has_begun() { None } else { queue_places.next() };
+                job.set_pending(pending, queue_place);
+            }
+        }
+    }
+
+    /// Starts what the job `id` may start, and keeps later jobs from taking what it waits for.
+    ///
+    /// The jobs of a store that some attempt already waits for form a queue of their own. More nodes
+    /// would not help them, so they keep no node from other stores' jobs.
+    fn give_turn(&mut self, id: JobId, position: usize) -> Option<PendingReason> {
+        let store = self.state.jobs.store_of(id).filter(|_| self.state.jobs.allows_backfill());
+        let in_store_queue = store.and_then(|store| self.store_searches_left.get(&store)).copied();
+        let shared_searches_left = self.gang_searches_left;
+        self.gang_searches_left = shared_searches_left.min(in_store_queue.unwrap_or(usize::MAX));
+
+        let pending = self.start_sub_shuffles(id, position);
+        // Space that comes free goes to the first job that lacks it, not to smaller ones. If that
+        // job has a sub-shuffle running, a fair queue lets later jobs use what is left (backfill).
+        let ClusterState { attempts, jobs, .. } = &*self.state;
+        let is_running = attempts.of_job(id).next().is_some();
+        if pending == Some(PendingReason::Resources) && !(is_running && jobs.allows_backfill()) {
+            self.gang_searches_left = 0;
+        }
+
+        if let Some(store) = store.filter(|_| in_store_queue.is_some()) {
+            let left = std::mem::replace(&mut self.gang_searches_left, shared_searches_left);
+            self.store_searches_left.insert(store, left);
+        }
+        pending
+    }
+
+    /// Raises to `position` the attempts that the job `id` waits for, its own and other jobs', and
+    /// returns them. If another job's attempt has ended in any way, this job starts that sub-shuffle itself.
+    fn prioritize_awaited(&mut self, id: JobId, position: usize) -> Vec<AttemptId> {
+        let ClusterState { attempts, jobs, .. } = self.state;
+        let mut awaited: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
+        if let Some(job) = jobs.get_mut(id) {
+            job.retain_awaited(|key| attempts.producer(key).map(|it| awaited.push(it)).is_some());
+        }
+        for &attempt in &awaited {
+            self.prioritize(attempt, position);
+        }
+        awaited
+    }
+
+    /// Raises the attempt `id` to `position`. If its gang is too narrow, adds nodes that are free.
+    fn prioritize(&mut self, id: AttemptId, position: usize) {
+        if self.state.attempts.raise_position(id, position).is_some() {
+            gang::refill(self.state, id);
+        }
+    }
+
+    /// Starts sub-shuffles of the job `id` until none is left, or returns why the next must wait.
+    fn start_sub_shuffles(&mut self, id: JobId, position: usize) -> Option<PendingReason> {
+        loop {
+            let ClusterState { attempts, jobs, .. } = self.state;
+            let is_running = |index| attempts.of_job(id).any(|running| running.index() == index);
+            let index = jobs.active_mut(id)?.next_sub_shuffle(is_running)?;
+            if let Err(reason) = self.start(NextSubShuffle { job: id, index, position }) {
+                return Some(reason);
+            }
+        }
+    }
+
+    fn start(&mut self, next: NextSubShuffle) -> Result<(), PendingReason> {
+        if self.job(next).has_listed_manifest(next.index) {
+            return self.start_copy(next, Reuse::Found, 0);
+        }
+        let candidate = self.cache_candidate(next)?;
+        if let Some(CacheCandidate { key, .. }) = candidate {
+            if let Some(producer) = self.state.attempts.producer(key) {
+                self.job_mut(next).await_other_job(next.index, key);
+                self.prioritize(producer, next.position);
+                return Ok(());
+            }
+            if self.state.cache.contains(key) {
+                return self.start_copy(next, Reuse::Copy(key), 0);
+            }
+        }
+        if let Some(started) = self.start_contained(next) {
+            return started;
+        }
+        self.start_shuffle(next, candidate).inspect_err(|&reason| {
+            if reason != PendingReason::NoNodeFits {
+                self.gang_searches_left = self.gang_searches_left.saturating_sub(1);
+            }
+        })
+    }
+
+    /// Derives the sub-shuffle from cached results that contain it, or waits for those of them that
+    /// are still running. `None` if it must be computed (journal 067).
+    fn start_contained(&mut self, next: NextSubShuffle) -> Option<Result<(), PendingReason>> {
+        let wanted = self.job(next).description(next.index)?.clone();
+        let keys = self.find_cover(next, &wanted)?;
+        let ClusterState { members, attempts, cache, .. } = &*self.state;
+        let sources: Option<Vec<_>> = keys.iter().map(|&it| cache.descriptions().get(it)).collect();
+        let min_bytes = wanted.min_derive_bytes(&sources?);
+        members.with_memory(min_bytes).next()?;
+        if let Some((key, producer)) =
+            keys.iter().find_map(|&it| Some((it, attempts.producer(it)?)))
+        {
+            self.job_mut(next).await_other_job(next.index, key);
+            self.prioritize(producer, next.position);
+            return Some(Ok(()));
+        }
+        Some(self.start_copy(next, Reuse::Derive(keys), min_bytes))
+    }
+
+    /// Results that together contain `wanted`: cached ones if possible, or else also running ones
+    /// that are worth waiting for. It searches again only if the last answer may be out of date.
+    fn find_cover(
+        &mut self,
+        next: NextSubShuffle,
+        wanted: &ResultDescription,
+    ) -> Option<Vec<CacheKey>> {
+        let ClusterState { attempts, cache, jobs, .. } = self.state;
+        let estimate = *jobs.get(next.job)?.estimate();
+        let (descriptions, last) =
+            (cache.descriptions(), jobs.get_mut(next.job)?.cover_search_mut());
+        let found = match last.take().filter(|last| last.index == next.index) {
+            Some(CoverSearch { found: Some(keys), .. })
+                if keys
+                    .iter()
+                    .all(|&key| cache.contains(key) && descriptions.get(key).is_some()) =>
+            {
+                Some(keys)
+            }
+            Some(CoverSearch { found: None, next_sequence, .. })
+                if descriptions.overlapping(wanted, next_sequence).next().is_none() =>
+            {
+                None
+            }
+            _ => descriptions.cover(wanted, |key, _| cache.contains(key)).or_else(|| {
+                descriptions.cover(wanted, |key, _| {
+                    let producer = attempts.producer(key).and_then(|id| attempts.get(id));
+                    cache.contains(key)
+                        || producer.is_some_and(|running| {
+                            is_worth_awaiting(running, &estimate, wanted.inputs())
+                        })
+                })
+            }),
+        };
+        let next_sequence = descriptions.next_sequence();
+        last.insert(CoverSearch { index: next.index, next_sequence, found }).found.clone()
+    }
+
+    /// The sub-shuffle's cache key, if its result may be cached. If that is not known yet, asks a
+    /// compute thread for it, and briefly keeps the free nodes for this job.
+    fn cache_candidate(
+        &mut self,
+        next: NextSubShuffle,
+    ) -> Result<Option<CacheCandidate>, PendingReason> {
+        if let Some(known) = self.job(next).cache_lookup(next.index) {
+            return Ok(known.candidate());
+        }
+        let (now, tuning) = (self.now, self.state.tuning);
+        let (max_bytes, declarations) =
+            (self.state.cache.max_result_bytes(), self.state.cache.declarations().clone());
+        let (request, requested_at) =
+            self.job_mut(next).request_cache_keys(now, next.index, max_bytes, declarations, tuning);
+        self.dispatcher.key_requests.extend(request);
+        if now - requested_at < MAX_PREPARATION_WAIT {
+            self.gang_searches_left = 0;
+        }
+        Err(PendingReason::Priority)
+    }
+
+    /// Starts an attempt that shuffles nothing, on the nodes with the fewest of those. Each has a
+    /// memory pool of at least `min_bytes`.
+    fn start_copy(
+        &mut self,
+        next: NextSubShuffle,
+        reuse: Reuse,
+        min_bytes: u64,
+    ) -> Result<(), PendingReason> {
+        let ClusterState { members, attempts, .. } = &*self.state;
+        let is_below = |per_node: usize| self.copies < per_node * members.len();
+        let overtakes = || {
+            attempts.of_job(next.job).next().is_none()
+                && attempts.iter().any(|it| it.is_copy() && it.position > next.position)
+        };
+        let may_start = is_below(COPIES_PER_NODE)
+            || is_below(COPIES_PER_NODE + EXTRA_COPIES_PER_NODE) && overtakes();
+        if !may_start {
+            return Err(PendingReason::Priority);
+        }
+        let copies_on = |node| attempts.on_node(node).filter(|it| it.is_copy()).count();
+        let mut nodes: Vec<_> = members.with_memory(min_bytes).collect();
+        if nodes.is_empty() {
+            return Err(PendingReason::Priority);
+        }
+        let task = self.job(next).plan().task_at(next.index);
+        nodes.sort_by_cached_key(|&node| (copies_on(node), attempts.last_placement(node)));
+        let only_checks = reuse == Reuse::Found || self.job(next).is_fill();
+        nodes.truncate(if only_checks { 1 } else { copy_width(&task) });
+        self.copies += 1;
+        reuse.cached_sources().iter().for_each(|&key| self.state.cache.touch(key));
+        self.launch(next, task, Sizing::default(), reuse, &nodes, 1);
+        Ok(())
+    }
+
+    /// Starts an attempt on a gang. Its result is cached if it is a `candidate` and there is space.
+    fn start_shuffle(
+        &mut self,
+        next: NextSubShuffle,
+        candidate: Option<CacheCandidate>,
+    ) -> Result<(), PendingReason> {
+        let is_sized_now = self.gang_searches_left > 0 || self.job(next).is_unschedulable();
+        let missing = || precompute::missing_statistics(self.state, self.now, next.job, next.index);
+        let statistics = is_sized_now.then(missing).flatten();
+        if statistics.is_none() && self.job(next).is_fill() {
+            precompute::fail_fill_if_hopeless(self.state, next.job, next.index);
+            return Err(PendingReason::Priority);
+        }
+        let wanted = statistics.as_ref().map(|statistics| statistics.candidate);
+        let gang = self.find_gang(next, statistics);
+        self.limit_wait_for_larger_node(next, gang == Err(PendingReason::NoNodeFits));
+        let gang = gang?;
+        let Some(SizedSubShuffle { task, precomputes, desired_width, sizing: Some(sizing) }) =
+            self.dispatcher.sizings.take(next.job)
+        else {
+            unreachable!("a gang is found only for a sub-shuffle that is sized");
+        };
+        let reuse = if wanted.is_some() || precomputes.is_some() {
+            // If the statistics are given up, or were sized too late, the sub-shuffle is sized again.
+            let sized = precomputes.map(|statistics| statistics.key);
+            let Some(key) = precompute::reserve(self.state, next.job, wanted, sized)? else {
+                return Ok(());
+            };
+            Event::PrecomputeStarted { label: task.sub_shuffle.label.clone() }.emit();
+            Reuse::Precompute(key)
+        } else {
+            let ClusterState { attempts, cache, .. } = self.state;
+            let cached = candidate.filter(|&it| cache.reserve(it, |key| attempts.uses(key)));
+            cached.map_or(Reuse::Never, |it| Reuse::Keep(it.key))
+        };
+        self.launch(next, task, sizing, reuse, &gang, desired_width);
+        Ok(())
+    }
+
+    fn find_gang(
+        &mut self,
+        next: NextSubShuffle,
+        statistics: Option<Arc<Precomputation>>,
+    ) -> Result<Vec<NodeId>, PendingReason> {
+        let state = &*self.state;
+        let job = state.jobs.get(next.job).ok_or(PendingReason::Priority)?;
+        // A job that fits no node is sized even out of its turn, so that its deadline is lifted as
+        // soon as a node that is large enough has joined.
+        let is_unschedulable = job.is_unschedulable();
+        if self.gang_searches_left == 0 && !is_unschedulable {
+            return Err(PendingReason::Priority);
+        }
+        let mut offers = gang::offers(state, next.job, next.position);
+        let preferred = least_failed(job, next.index, offers.clone());
+        let has_turn = self.gang_searches_left > 0 && preferred.iter().any(Offer::has_free_cores);
+        if !has_turn && !is_unschedulable || offers.is_empty() {
+            return Err(PendingReason::Priority);
+        }
+        let mut request =
+            SizingRequest::new(job, next.index, offers.clone(), preferred, state.tuning);
+        request.precomputation = statistics;
+        let sized = match self.dispatcher.sizings.get(self.now, request) {
+            SizingState::Ready(sized) => sized,
+            _ if is_unschedulable => return Err(PendingReason::NoNodeFits),
+            SizingState::Soon => {
+                self.gang_searches_left = 0;
+                return Err(PendingReason::Priority);
+            }
+            SizingState::Later => return Err(PendingReason::Priority),
+        };
+        let sizing = sized.sizing.as_ref().ok_or(PendingReason::NoNodeFits)?;
+        if !has_turn {
+            return Err(PendingReason::Priority);
+        }
+        offers.retain(|offer| sizing.space_on(offer.capacity).is_some());
+        let is_long = !state.jobs.is_short(job, &state.attempts);
+        gang::choose(sizing, sized.desired_width, least_failed(job, next.index, offers), is_long)
+    }
+
+    /// Fails a job that has waited too long for a node that is large enough. A wait for its turn or
+    /// for space has no limit.
+    fn limit_wait_for_larger_node(&mut self, next: NextSubShuffle, fits_no_node: bool) {
+        let (now, timeouts) = (self.now, self.dispatcher.timeouts);
+        let Some(since) = self.job_mut(next).set_unschedulable(now, fits_no_node) else { return };
+        let ClusterState { members, attempts, jobs, .. } = self.state;
+        // A large node that has just come back is no longer expected, and not yet in the sizing.
+        let is_hopeless = now - since > timeouts.unschedulable_job()
+            && self.dispatcher.sizings.is_current(next.job)
+            && !members.expects_larger_node();
+        if is_hopeless || now - since > timeouts.node_absence() {
+            let error =
+                members.failed_disks().map_or(NO_NODE_FITS.into(), |error| error.to_string());
+            let failure = Failure::new(FailureKind::InsufficientResources, error);
+            jobs.end(next.job, EndReason::failed(failure), attempts);
+        }
+    }
+
+    /// Creates an attempt, and assigns it to `gang`.
+    fn launch(
+        &mut self,
+        next: NextSubShuffle,
+        task: Task,
+        sizing: Sizing,
+        reuse: Reuse,
+        gang: &[NodeId],
+        desired_width: u32,
+    ) {
+        if let Some(key) = reuse.kept_under() {
+            self.state.cache.describe(key, &task);
+        }
+        let (id, record) = (self.dispatcher.new_attempt_id(), self.job(next).record());
+        let reads_stored_chunks = !reuse.needs_no_gang() && !task.pipeline.is_dependent();
+        let local_cache = if reads_stored_chunks { self.cache_placement(next) } else { None };
+        let attempt = Attempt {
+            id,
+            job: next.job.0,
+            task,
+            dest: record.submission.dest.clone(),
+            claim: record.claim,
+            traced_for: record.submission.trace.then(|| record.user.clone()),
+            reuse,
+            sizing,
+            recent_since: RecentSince::ago(self.dispatcher.settle_time),
+            local_cache: local_cache.map(Into::into),
+            tuning: self.state.tuning,
+        };
+        let ClusterState { coordinator, members, attempts, .. } = self.state;
+        let leader = attempts.best_leader(gang, *coordinator).and_then(|node| members.peer(node));
+        let leader = leader.expect("a gang has live nodes").clone();
+        attempts.insert(RunningAttempt::new(attempt.into(), leader, desired_width, next.position));
+        for &node in gang {
+            attempts.add_member(id, node);
+        }
+    }
+
+    /// The cluster's local caches, as an attempt that starts now uses them.
+    fn cache_placement(&self, next: NextSubShuffle) -> Option<CachePlacement> {
+        let is_long_job = is_long_scan(self.job(next), self.state.members.local_cache_bytes());
+        CachePlacement::new(self.state.members.cache_nodes(), next.job.0, is_long_job)
+    }
+
+    fn job(&self, next: NextSubShuffle) -> &Job {
+        self.state.jobs.get(next.job).expect("no job is removed during a round")
+    }
+
+    fn job_mut(&mut self, next: NextSubShuffle) -> &mut Job {
+        self.state.jobs.get_mut(next.job).expect("no job is removed during a round")
+    }
+}
+
+/// How many nodes copy the result of `task` from the cache: one for every two batches of shards.
+fn copy_width(task: &Task) -> usize {
+    let batches = (task.max_result_bytes() / COPY_BATCH_BYTES)
+        .max(task.result_files() / COPY_BATCH_FILES as u64)
+        .min(task.sub_shuffle.shards().into());
+    (batches as usize / 2).clamp(1, MAX_COPY_NODES)
+}
+
+/// The `offers` of the nodes that have failed least often as leaders of sub-shuffle `index`. A node
+/// that cannot work is always idle, so it would otherwise be chosen again and again.
+fn least_failed(job: &Job, index: u64, mut offers: Vec<Offer>) -> Vec<Offer> {
+    let failures = |offer: &Offer| job.leader_failures(index, offer.id);
+    let fewest = offers.iter().map(failures).min();
+    offers.retain(|offer| Some(failures(offer)) == fewest);
+    offers
+}

@@ -1,0 +1,99 @@
+//! After a failover, learns from the nodes which attempts the previous coordinator started, and
+//! keeps them running (journal 026).
+
+use std::{sync::Arc, time::Duration};
+
+use gridshift_runtime::{Capacity, NodeId};
+use gridshift_shuffle::{Assignment, Attempt, Reuse};
+use gridshift_storage::Cache;
+use gridshift_tuning::Timeouts;
+use tokio::time::Instant;
+
+use crate::{
+    GangDemand, JobId, attempts::RunningAttempt, job::CacheCandidate, state::ClusterState,
+};
+
+/// The grace period in which a new coordinator starts nothing, because the nodes may be running
+/// the same sub-shuffles already. It closes at a deadline, or once all nodes have reported.
+pub(crate) struct RecoveryWindow {
+    timeouts: Timeouts,
+    /// `None` while it is closed.
+    deadline: Option<Instant>,
+    /// How many other nodes the previous coordinator had. Zero if that is unknown.
+    nodes: usize,
+}
+
+impl RecoveryWindow {
+    pub fn closed(timeouts: Timeouts) -> Self {
+        Self { timeouts, deadline: None, nodes: 0 }
+    }
+
+    /// Starts waiting for so many `nodes`.
+    pub fn open(&mut self, now: Instant, nodes: usize) {
+        (self.deadline, self.nodes) = (Some(now + self.timeouts.recovery_window()), nodes);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.deadline.is_some()
+    }
+
+    /// How many nodes it waits for. Zero while it is closed.
+    pub fn expected_nodes(&self) -> usize {
+        self.deadline.map_or(0, |_| self.nodes)
+    }
+
+    /// Stays open while busy nodes keep arriving, since a thousand TLS handshakes take a while.
+    pub fn extend_for_new_node(&mut self, now: Instant) {
+        let earliest = now + self.timeouts.recovery_window_extension();
+        self.deadline = self.deadline.map(|deadline| deadline.max(earliest));
+    }
+
+    pub fn extend_by(&mut self, time: Duration) {
+        self.deadline = self.deadline.map(|deadline| deadline + time);
+    }
+
+    /// Closes the window if the wait is over, with so many `live_nodes`. Returns whether it did.
+    pub fn close_if_over(&mut self, now: Instant, live_nodes: usize) -> bool {
+        let have_all_reported = (1..=live_nodes).contains(&self.nodes);
+        self.deadline.take_if(|deadline| now >= *deadline || have_all_reported).is_some()
+    }
+}
+
+/// Adopts the attempts that `node` has `inherited` from an earlier coordinator, so that its owners
+/// keep what they hold. Once the `window` has closed, it can only rejoin attempts that are known.
+pub(crate) fn adopt_attempts(
+    state: &mut ClusterState,
+    node: NodeId,
+    capacity: Capacity,
+    inherited: Vec<(Arc<Attempt>, Assignment)>,
+    window: &RecoveryWindow,
+) {
+    let ClusterState { attempts, jobs, cache, .. } = state;
+    for (attempt, Assignment { leader, epoch, priority, .. }) in inherited {
+        let (id, job, index) = (attempt.id, JobId(attempt.job), attempt.task.sub_shuffle.index);
+        let is_known = attempts.get(id).is_some();
+        let is_wanted = jobs.active(job).is_some_and(|job| job.record().claim == attempt.claim)
+            && attempts.of_job(job).all(|other| other.index() != index || other.attempt.id == id);
+        if !is_wanted || !(is_known || window.is_open()) {
+            continue;
+        }
+        if is_known {
+            attempts.set_leader(id, leader, epoch);
+        } else {
+            let width = GangDemand::alone(capacity).desired_width(&attempt.task, &attempt.tuning);
+            if let Reuse::Precompute(key) = attempt.reuse {
+                // Other jobs find the attempt by its description, and wait for it.
+                let max_bytes = Cache::max_disk_bytes(
+                    attempt.task.result_files(),
+                    attempt.task.max_result_bytes(),
+                );
+                cache.reserve(CacheCandidate { key, max_bytes }, |key| attempts.uses(key));
+                cache.describe(key, &attempt.task);
+            }
+            let running = RunningAttempt::new(attempt, leader, width, 0);
+            attempts.insert(RunningAttempt { epoch, priority, ..running });
+        }
+        attempts.add_member(id, node);
+    }
+    jobs.mark_running_jobs(attempts);
+}

@@ -1,0 +1,59 @@
+//! Adding nodes to gangs that run. A node that joins reads batches, and owns shards only if some
+//! have no owner.
+
+use gridshift_runtime::AttemptId;
+
+use super::{
+    offers,
+    placement::{Offer, least_loaded},
+    width::max_useful_width,
+};
+use crate::{JobId, attempts::RunningAttempt, state::ClusterState};
+
+/// Adds free nodes to the gang of the attempt `id`, if it is narrower than it should be.
+pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
+    let Some(running) = state.attempts.get(id) else { return };
+    let (width, desired) = (running.gang.len(), running.desired_width as usize);
+    if running.is_copy() || width >= desired.min(state.members.len()) {
+        return;
+    }
+    let mut offers = offers(state, running.job(), running.position);
+    offers.retain(|offer| can_join(state, offer, running));
+    for node in least_loaded(offers, desired - width) {
+        state.attempts.add_member(id, node);
+    }
+}
+
+/// Gives the store to `job`, which has this `position` in the queue and waits only for the `awaited`
+/// attempts (journal 083).
+///
+/// A store serves the nodes about equally, and each node reads for the first job among those that
+/// it works for. So every node that reads for no earlier job joins the narrowest of the attempts
+/// that wait for their store. Even with no batch left to take, it stops reading for later jobs.
+pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awaited: &[AttemptId]) {
+    let wants_readers = |running: &&RunningAttempt| {
+        let RunningAttempt { attempt, progress, gang, .. } = running;
+        progress.is_store_bound
+            && progress.done < 1.0
+            && gang.len() < max_useful_width(&attempt.task, &attempt.tuning) as usize
+    };
+    let narrowest = |state: &ClusterState| {
+        let running = awaited.iter().filter_map(|&id| state.attempts.get(id));
+        let narrowest = running.filter(wants_readers).min_by_key(|running| running.gang.len());
+        narrowest.map(|running| running.attempt.id)
+    };
+    if narrowest(state).is_none() {
+        return;
+    }
+    for offer in offers(state, job, position).into_iter().filter(Offer::is_spare) {
+        let Some(id) = narrowest(state) else { return };
+        if state.attempts.get(id).is_some_and(|running| can_join(state, &offer, running)) {
+            state.attempts.add_member(id, offer.id);
+        }
+    }
+}
+
+fn can_join(state: &ClusterState, offer: &Offer, running: &RunningAttempt) -> bool {
+    state.attempts.on_node(offer.id).all(|other| other.attempt.id != running.attempt.id)
+        && offer.can_join(&running.attempt.sizing, running.gang.len())
+}

@@ -1,0 +1,200 @@
+//! Sizes a sub-shuffle's batches, frames and reservations for the nodes on offer.
+
+use std::sync::Arc;
+
+use gridshift_formats::Source;
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Gang, Sizing, Task};
+use gridshift_tuning::Tuning;
+
+use super::{GangDemand, Offer, placement::effective_nodes};
+use crate::{
+    Job, JobId, JobPlan,
+    job::{CacheCandidate, Precomputation},
+    largest_nodes,
+};
+use gridshift_shuffle::MIN_FAILURES_FOR_MARKERS;
+
+/// A sub-shuffle that has been sized, and waits for its gang.
+pub struct SizedSubShuffle {
+    pub(crate) task: Task,
+    /// Set if `task` is not the job's own, but computes these statistics, which contain it.
+    pub(crate) precomputes: Option<CacheCandidate>,
+    pub(crate) desired_width: u32,
+    /// `None` if no node is large enough.
+    pub(crate) sizing: Option<Sizing>,
+}
+
+/// All that is needed to size a sub-shuffle outside the scheduler's lock.
+pub struct SizingRequest {
+    /// The job whose sub-shuffle it is.
+    pub job: JobId,
+    /// The index of the sub-shuffle.
+    pub index: u64,
+    /// The statistics to compute in place of the sub-shuffle, if they fit the nodes.
+    pub(crate) precomputation: Option<Arc<Precomputation>>,
+    plan: Arc<JobPlan>,
+    /// How many sub-shuffles the job has left.
+    uncommitted: u64,
+    /// Whether readers may filter values by quantile bounds.
+    allows_feedback: bool,
+    /// Whether readers will write crash markers. A marker names a whole batch, so in a long one
+    /// unrelated crashes would add up, and blame healthy inputs (journal 054).
+    prefers_short_batches: bool,
+    /// Every node that may join a gang.
+    offers: Vec<Offer>,
+    /// The nodes that have failed least often as this sub-shuffle's leaders.
+    preferred: Vec<Offer>,
+    tuning: Tuning,
+}
+
+impl SizingRequest {
+    /// Asks for sub-shuffle `index` to be sized for the `preferred` nodes, or else for all `offers`.
+    pub(crate) fn new(
+        job: &Job,
+        index: u64,
+        offers: Vec<Offer>,
+        preferred: Vec<Offer>,
+        tuning: Tuning,
+    ) -> Self {
+        Self {
+            job: job.id(),
+            index,
+            precomputation: None,
+            plan: job.plan().clone(),
+            uncommitted: job.uncommitted(),
+            allows_feedback: job.record().submission.allows_feedback,
+            prefers_short_batches: job.record().retries.spent(index) >= MIN_FAILURES_FOR_MARKERS,
+            offers,
+            preferred,
+            tuning,
+        }
+    }
+
+    /// The nodes that the result depends on: all offers, and then the preferred ones.
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = &Offer> {
+        self.offers.iter().chain(&self.preferred)
+    }
+
+    /// Sizes the sub-shuffle. This goes through every tile several times, and can take seconds.
+    ///
+    /// `open` must open the source as the nodes will, since it says how much memory reading takes.
+    pub fn run(
+        &self,
+        open: impl FnOnce(&Task) -> gridshift_formats::Result<Arc<dyn Source>>,
+    ) -> gridshift_formats::Result<SizedSubShuffle> {
+        let task = self.plan.task_at(self.index);
+        let source = open(&task)?;
+        if let Some(statistics) = self.size_statistics(&task, &*source) {
+            return Ok(statistics);
+        }
+        let size_for = |offers: &[Offer]| match self.size_for(
+            &task,
+            &*source,
+            offers,
+            !self.prefers_short_batches,
+        ) {
+            // Partial results need less scratch than all values do.
+            (_, None) if self.prefers_short_batches => self.size_for(&task, &*source, offers, true),
+            sized => sized,
+        };
+        let (mut desired_width, mut sizing) = size_for(&self.preferred);
+        // A node that has failed before is better than none.
+        if sizing.is_none() && self.preferred.len() < self.offers.len() {
+            (desired_width, sizing) = size_for(&self.offers);
+        }
+        Ok(SizedSubShuffle { task, precomputes: None, desired_width, sizing })
+    }
+
+    /// Sizes the statistics that contain `request`. `None` unless one read of the input is enough.
+    fn size_statistics(&self, request: &Task, source: &dyn Source) -> Option<SizedSubShuffle> {
+        let Precomputation { declaration, candidate, .. } = &**self.precomputation.as_ref()?;
+        let task = declaration.task(&self.plan.physical, request, true)?;
+        // Quantiles all over the range need every value anyway. Long batches would save nothing, and a
+        // lost owner would cost a whole second read (journal 064).
+        let (_, reductions, _) = task.pipeline.single_aggregate()?;
+        let has_quantiles =
+            reductions.iter().any(|reduction| reduction.spec().is_order_statistic());
+        let allows_long_batches = !has_quantiles && !self.prefers_short_batches;
+        let (desired_width, sizing) =
+            self.size_for(&task, source, &self.preferred, allows_long_batches);
+        let (sizing, precomputes) = (sizing?, Some(*candidate));
+        let shards_on = |offer: &Offer| sizing.shard_room_bytes(offer.capacity);
+        let room_bytes = self.preferred.iter().filter_map(shards_on).fold(0, u64::saturating_add);
+        (room_bytes >= sizing.total_bytes).then_some(SizedSubShuffle {
+            task,
+            precomputes,
+            desired_width,
+            sizing: Some(sizing),
+        })
+    }
+
+    /// Returns the desired width, and a sizing for the smallest of the `offers` that allows one. It
+    /// tries the node with the least memory, the median node, and then the largest nodes.
+    fn size_for(
+        &self,
+        task: &Task,
+        source: &dyn Source,
+        offers: &[Offer],
+        allows_long_batches: bool,
+    ) -> (u32, Option<Sizing>) {
+        let nodes: Vec<_> = offers.iter().map(|offer| offer.capacity).collect();
+        let (smallest, median) = (typical_node(&nodes, 0.0), typical_node(&nodes, 0.5));
+        let narrow_gang = self.tuning.narrow_gang_width.min(nodes.len() as u64);
+        let demand = GangDemand {
+            nodes: (effective_nodes(offers).round() as u64).max(narrow_gang),
+            node: smallest,
+            sub_shuffles: self.plan.physical.sub_shuffles(),
+            uncommitted: self.uncommitted,
+        };
+        let mut desired_width = demand.desired_width(task, &self.tuning);
+        if demand.nodes < nodes.len() as u64 {
+            // The nodes share cores, and a core with two owners would hold up those with one.
+            desired_width = desired_width.min(demand.nodes as u32);
+        }
+        let is_on_one_machine = offers.iter().all(|offer| offer.machine == offers[0].machine);
+        let fits = |sizing: &Sizing| nodes.iter().any(|&node| sizing.space_on(node).is_some());
+        let mut models = [smallest, median].into_iter().chain(largest_nodes(&nodes));
+        let sizing = models.find_map(|node| {
+            // Sizes for a gang of `width`, and also returns how many owners it takes to hold all
+            // tiles at once.
+            let size = |width: u32| {
+                let width = width.min(nodes.len() as u32).max(1);
+                let gang = Gang {
+                    width,
+                    node,
+                    allows_feedback: self.allows_feedback,
+                    allows_long_batches,
+                    is_on_one_machine,
+                    tuning: self.tuning,
+                };
+                let sizing = Sizing::new(task, source, gang);
+                Some((sizing.passes(Gang { width: 1, ..gang })?, Some(sizing).filter(fits)?))
+            };
+            let (owners, sizing) = size(desired_width)?;
+            // More owners are cheaper than more passes. An eighth is added, since some may be lost.
+            let owners = (owners + owners / 8).min(nodes.len() as u64) as u32;
+            if owners <= desired_width {
+                return Some(sizing);
+            }
+            desired_width = owners;
+            Some(size(owners).map_or(sizing, |(_, wider)| wider))
+        });
+        (desired_width, sizing)
+    }
+}
+
+/// A node with this quantile of the memory of `nodes`, and their median scratch and threads.
+fn typical_node(nodes: &[Capacity], memory_quantile: f64) -> Capacity {
+    let quantile = |of: fn(&Capacity) -> u64, quantile: f64| {
+        let mut values: Vec<u64> = nodes.iter().map(of).collect();
+        values.sort_unstable();
+        let at = (values.len().saturating_sub(1) as f64 * quantile) as usize;
+        values.get(at).copied().unwrap_or(0)
+    };
+    Capacity {
+        memory_bytes: quantile(|node| node.memory_bytes, memory_quantile),
+        scratch_bytes: quantile(|node| node.scratch_bytes, 0.5),
+        threads: quantile(|node| node.threads.into(), 0.5) as u32,
+    }
+}

@@ -1,0 +1,79 @@
+//! How wide a gang should be (journal 020).
+//!
+//! A batch is cut into one frame for each owner, and each frame has a fixed cost on the network. So
+//! narrow gangs side by side beat one wide gang, and a gang is widened only for idle nodes.
+//!
+//! ```text
+//!   ▲      ┌────┬────┬──┐
+//!   nodes  ├────┼────┤  │    three gangs at a time; the last sub-shuffle has all the nodes
+//!   │      ├────┼────┤  │
+//!   │      └────┴────┴──┘ time ►
+//! ```
+
+use gridshift_runtime::Capacity;
+use gridshift_shuffle::{Sizing, Task};
+use gridshift_tuning::Tuning;
+
+/// The widest gang that is made for idle nodes (journal 020).
+const MAX_GANG_WIDTH: u64 = 300;
+/// Fetching even an empty chunk takes as long as reading this much.
+const FETCH_OVERHEAD_BYTES: u64 = 16 << 10;
+/// A member with less input than this is of no use.
+const MIN_MEMBER_INPUT_BYTES: u64 = 4 << 20;
+
+/// The nodes that a sub-shuffle can count on, and how many others of its job want them too.
+#[derive(Clone, Copy, Debug)]
+pub struct GangDemand {
+    /// How many nodes can run at one time.
+    pub nodes: u64,
+    /// The capacity that is assumed of each.
+    pub node: Capacity,
+    /// How many sub-shuffles the job has.
+    pub sub_shuffles: u64,
+    /// How many of the job's sub-shuffles are not committed yet.
+    pub uncommitted: u64,
+}
+
+impl GangDemand {
+    /// For a sub-shuffle whose job and cluster are unknown.
+    pub fn alone(node: Capacity) -> Self {
+        Self { nodes: 1, node, sub_shuffles: 1, uncommitted: 1 }
+    }
+
+    /// How many nodes `task` should have. If that is more than there are, nodes that join the
+    /// cluster later are added to its gang.
+    pub fn desired_width(self, task: &Task, tuning: &Tuning) -> u32 {
+        let sub_shuffle = &task.sub_shuffle;
+        let (narrow, wide) = (tuning.narrow_gang_width, tuning.wide_gang_width);
+        let (inputs, shards) = (u64::from(sub_shuffle.inputs()), u64::from(sub_shuffle.shards()));
+        let (chunk_bytes, bytes) = (chunk_bytes(task), fetched_bytes(task));
+        // With fewer than two shards each, some owners would have twice the work of others.
+        let efficient = Sizing::max_owners(inputs, chunk_bytes, self.node).min(shards / 2);
+        let by_input = bytes.div_ceil(tuning.member_input_bytes);
+        let usual = efficient.max(narrow).min(wide).min(by_input).max(1);
+
+        let gangs = self.nodes.div_ceil(usual).max(1);
+        let from_this_wave = self.sub_shuffles.saturating_sub(sub_shuffle.index / gangs * gangs);
+        let share = self.nodes.div_ceil(gangs.min(from_this_wave).min(self.uncommitted).max(1));
+        let width = if self.nodes <= usual.max(narrow) { share.max(usual) } else { share };
+        (width as u32).clamp(1, max_useful_width(task, tuning))
+    }
+}
+
+/// The widest gang that `task` can gain from. Each further member takes work from the others, but
+/// costs every one of them messages.
+pub(super) fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
+    let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
+    let parts = task.sub_shuffle.inputs().max(task.sub_shuffle.shards());
+    let width = portions.min(portions.isqrt().max(tuning.wide_gang_width)).min(parts.into());
+    width.clamp(1, MAX_GANG_WIDTH) as u32
+}
+
+fn chunk_bytes(task: &Task) -> u64 {
+    task.sub_shuffle.largest_input_elements() * task.pipeline.element_bytes()
+}
+
+/// The input of `task`, with an allowance for each request.
+fn fetched_bytes(task: &Task) -> u64 {
+    u64::from(task.sub_shuffle.inputs()) * (chunk_bytes(task) + FETCH_OVERHEAD_BYTES)
+}

@@ -1,0 +1,51 @@
+//! What nodes tell the scheduler, and what it answers.
+
+use std::{sync::Arc, time::Duration};
+
+use gridshift_runtime::{Peer, Rpc};
+use gridshift_shuffle::{Assignment, Attempt, WorkerStatus};
+use serde::{Deserialize, Serialize};
+
+/// What identifies a node, and never changes while it runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The node's id and address.
+    pub peer: Peer,
+    /// The host name of the node's machine.
+    pub host: String,
+    /// All the cores of that machine, which other nodes may share.
+    pub cores: u32,
+    /// The id of the node's process on that machine.
+    pub pid: u32,
+}
+
+/// A node's periodic report to the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The node that reports.
+    pub node: NodeInfo,
+    /// What the node is running, and what it has free.
+    pub status: WorkerStatus,
+    /// What an earlier coordinator assigned to the node. It is sent until this one gives its own.
+    pub inherited: Vec<(Arc<Attempt>, Assignment)>,
+    /// Whether the node is exiting cleanly.
+    pub is_leaving: bool,
+}
+
+/// What the coordinator tells a node to do, in response to a [`Heartbeat`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CoordinatorCommand {
+    /// Change nothing. The coordinator is new, and still finding out what runs.
+    Continue,
+    /// Run exactly these assignments. The attempts are those that the node has not reported yet.
+    Run(Vec<Assignment>, Vec<Arc<Attempt>>),
+    /// Leave the cluster.
+    ShutDown,
+}
+
+impl Rpc for Heartbeat {
+    const METHOD: u8 = 10;
+    /// The command, and how much longer than usual the next heartbeat may wait. `None` if the node
+    /// that was called is not the coordinator.
+    type Response = Option<(CoordinatorCommand, Duration)>;
+}

@@ -1,0 +1,117 @@
+//! Why a job ends, and how that is reconciled with what its DEST holds.
+
+use gridshift_failure::{Failure, FailureKind};
+use gridshift_storage::ManifestSummary;
+use serde::{Deserialize, Serialize};
+
+use crate::{JobState, JobStatus};
+
+/// How a job is meant to end. It is stored in `closing/JOB`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredReason", into = "StoredReason")]
+pub struct EndReason {
+    /// The final state.
+    pub state: JobState,
+    /// Why the job ends early, if it does.
+    pub failure: Option<Failure>,
+}
+
+/// Formats 1 and 2 have only the first two fields, of which the second is a failure's message.
+#[derive(Serialize, Deserialize)]
+struct StoredReason(JobState, Option<String>, #[serde(default)] Option<Failure>);
+
+impl From<StoredReason> for EndReason {
+    fn from(StoredReason(state, message, failure): StoredReason) -> Self {
+        let untyped = message.map(|message| Failure::new(FailureKind::Other, message));
+        Self { state, failure: failure.or(untyped) }
+    }
+}
+
+impl From<EndReason> for StoredReason {
+    fn from(reason: EndReason) -> Self {
+        Self(reason.state, None, reason.failure)
+    }
+}
+
+impl EndReason {
+    pub(crate) const COMMITTED: Self = Self { state: JobState::Committed, failure: None };
+    /// Somebody has cancelled the job.
+    pub const CANCELLED: Self = Self { state: JobState::Cancelled, failure: None };
+
+    /// The job cannot succeed.
+    pub fn failed(failure: impl Into<Failure>) -> Self {
+        Self { state: JobState::Failed, failure: Some(failure.into()) }
+    }
+
+    /// How the job really ends, given the result of fencing its DEST and whether that `is_complete`.
+    #[must_use]
+    pub fn after_fence(self, fence: &FenceResult, is_complete: bool) -> Self {
+        match (self.state, &fence.error) {
+            (JobState::Failed, _) => self,
+            (_, Some(error)) => Self::failed(error),
+            // A cancel that comes after the last manifest is too late.
+            (_, None) if is_complete => Self::COMMITTED,
+            (JobState::Committed, None) => Self::failed(Failure::new(
+                FailureKind::DamagedResult,
+                "a manifest has been removed",
+            )),
+            (state, None) => Self {
+                state,
+                failure: Some(Failure::new(FailureKind::Cancelled, "the job was cancelled")),
+            },
+        }
+    }
+
+    /// Completes a job's final `status`. Its failure says what happened, what is `committed`, and what
+    /// to do.
+    pub fn complete(&self, committed: &str, status: JobStatus) -> JobStatus {
+        let failure = self.failure.clone().map(|mut failure| {
+            let advice =
+                failure.message.texts_mut().find_map(|text| Some((text.find("\n  ")?, text)));
+            if let Some((at, text)) = advice {
+                text.insert_str(at, &format!("\n  {committed}"));
+            } else {
+                let resume = format!("\n  {committed}\n  Run the same command again to resume.");
+                failure.message = failure.message.then(resume);
+            }
+            failure
+        });
+        let error = failure.as_ref().map(ToString::to_string);
+        JobStatus { state: self.state, failure, error, ..status }
+    }
+}
+
+/// What was found in DEST while a job was fenced, so that nothing more of it can commit.
+#[derive(Default)]
+pub struct FenceResult {
+    /// The committed sub-shuffles, as far as they could be read.
+    pub manifests: Vec<ManifestSummary>,
+    /// Set if the job could not be fenced, or a committed sub-shuffle could not be published.
+    pub error: Option<gridshift_storage::Error>,
+}
+
+impl FenceResult {
+    /// The final status of a job whose plan cannot be read. `blank` says whose job it is.
+    pub fn status_without_plan(&self, reason: &EndReason, blank: JobStatus) -> JobStatus {
+        let count = self.manifests.len() as u64;
+        let committed = if self.error.is_some() && count == 0 {
+            "DEST could not be reached or read, so what is committed is not known.".into()
+        } else {
+            format!("{count} sub-shuffles are committed.")
+        };
+        reason.complete(&committed, JobStatus { sub_shuffles_committed: count, ..blank })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reason_is_read_in_every_format() {
+        let old: EndReason = serde_json::from_str(r#"["failed", "why"]"#).unwrap();
+        assert_eq!(old, EndReason::failed(Failure::new(FailureKind::Other, "why")));
+        let new = EndReason::failed(Failure::new(FailureKind::MissingInput, "why").about("c/1"));
+        assert_eq!(serde_json::from_value::<EndReason>(serde_json::json!(new)).unwrap(), new);
+    }
+}

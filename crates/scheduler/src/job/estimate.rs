@@ -1,0 +1,42 @@
+//! What the scheduler needs to know of a job's size, worked out once from its plan (journal 084).
+
+use gridshift_storage::StoreId;
+
+use crate::JobPlan;
+
+/// Asking a store for an input chunk takes as long as this much input.
+const INPUT_CHUNK_BYTES: f64 = 16e3;
+/// A byte of the result is computed, compressed and written, which takes as long as this many bytes
+/// of input.
+const RESULT_BYTE_COST: f64 = 2.0;
+/// Staging and publishing a result file takes as long as this much input.
+const RESULT_FILE_BYTES: f64 = 128e3;
+
+/// The mean size of a job's sub-shuffles, and where they read.
+#[derive(Clone, Copy)]
+pub(crate) struct JobEstimate {
+    /// All that one sub-shuffle costs, in bytes of the main job's input.
+    pub work_bytes: f64,
+    /// The decoded input of all sub-shuffles.
+    pub input_bytes: u64,
+    /// How many elements one sub-shuffle selects.
+    pub elements: f64,
+    pub store: Option<StoreId>,
+}
+
+impl JobEstimate {
+    pub(super) fn of(plan: &JobPlan) -> Self {
+        let physical = &plan.physical;
+        let sub_shuffles = physical.sub_shuffles().max(1) as f64;
+        let store = plan.store;
+        let other_bytes = INPUT_CHUNK_BYTES * store.map_or(0, |_| physical.input_chunks()) as f64
+            + RESULT_BYTE_COST * physical.result_bytes() as f64
+            + RESULT_FILE_BYTES * physical.result_files() as f64;
+        Self {
+            work_bytes: plan.mean_work_bytes() + other_bytes / sub_shuffles,
+            input_bytes: physical.bytes_read(),
+            elements: physical.elements() as f64 / sub_shuffles,
+            store,
+        }
+    }
+}

@@ -1,0 +1,533 @@
+//! What the coordinator knows of one open job: a few words for each sub-shuffle, and nothing for
+//! each chunk.
+
+mod backlog;
+mod cache_keys;
+mod clock;
+mod ending;
+mod estimate;
+pub(crate) mod plan;
+mod precomputing;
+pub(crate) mod record;
+pub(crate) mod retry_budget;
+pub(crate) mod subscribers;
+mod tally;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use gridshift_events::Event;
+use gridshift_reuse::ResultDescription;
+use gridshift_runtime::NodeId;
+use gridshift_shuffle::{Attempt, CacheHits, Progress};
+use gridshift_storage::{CacheKey, Costs, Counts, Location, ManifestSummary};
+use gridshift_tuning::Tuning;
+use tokio::time::Instant;
+
+use self::{
+    backlog::Backlog, cache_keys::Cacheability, clock::JobClock, precomputing::PrecomputeHistory,
+    tally::CommitTally,
+};
+pub(crate) use self::{
+    cache_keys::{CacheCandidate, CoverSearch, Precomputation},
+    estimate::JobEstimate,
+};
+pub use self::{
+    cache_keys::{CacheKeyRequest, CacheKeys},
+    ending::{EndReason, FenceResult},
+};
+use crate::{
+    Declarations, JobId, JobPlan, JobRecord, JobState, JobStatus, Limit, RetryBudget, Subscribers,
+};
+
+/// The most sub-shuffles that [`JobStatus::strip`] shows.
+const MAX_STRIP_LEN: u64 = 200;
+
+/// Why a job's next sub-shuffle cannot start, like the reason of a pending job in Slurm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PendingReason {
+    /// The cores are taken by jobs that go first, or by this job's earlier sub-shuffles.
+    Priority,
+    /// The memory or the scratch space is taken.
+    Resources,
+    /// No node is large enough.
+    NoNodeFits,
+}
+
+/// What a job has written so far, for those who read its result.
+pub struct CommittedOutput {
+    /// The job's id.
+    pub id: JobId,
+    /// The user whose job it is.
+    pub user: String,
+    /// `None` for a `--sink` job, which writes nothing.
+    pub dest: Option<Location>,
+    /// The job's plan.
+    pub plan: Arc<JobPlan>,
+    tally: Arc<CommitTally>,
+}
+
+impl CommittedOutput {
+    /// Whether the sub-shuffle with this index has a manifest.
+    pub fn is_committed(&self, sub_shuffle: u64) -> bool {
+        self.tally.contains(sub_shuffle)
+    }
+}
+
+/// An open job. A clone is a snapshot, which can be worked on outside the scheduler's lock.
+#[derive(Clone)]
+pub struct Job {
+    record: JobRecord,
+    /// Whether the saved record says that the job is running.
+    is_saved_as_running: bool,
+    save_lock: Arc<tokio::sync::Mutex<()>>,
+    plan: Arc<JobPlan>,
+    estimate: JobEstimate,
+    /// How many sub-shuffles its own gangs have computed under this coordinator.
+    computed: u64,
+    /// When it came to this coordinator, and how old it was then.
+    arrival: (Instant, Duration),
+    backlog: Backlog,
+    /// Copied on write, so that snapshots are cheap.
+    tally: Arc<CommitTally>,
+    /// The input that came from the local cache, since this coordinator took the job on.
+    cache_hits: CacheHits,
+    cache_keys: CacheKeys,
+    /// Set while a compute thread works out more cache keys.
+    cache_keys_requested_at: Option<Instant>,
+    cover_search: Option<CoverSearch>,
+    precomputing: PrecomputeHistory,
+    /// How often each node has failed as the leader of each uncommitted sub-shuffle.
+    leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
+    clock: JobClock,
+    pending: Option<PendingReason>,
+    /// Its place among the jobs that have not begun, counted from 1.
+    queue_place: Option<u32>,
+    /// Set while no live node is large enough for its next sub-shuffle.
+    unschedulable_since: Option<Instant>,
+    end_reason: Option<EndReason>,
+    failed_attempt: Option<Arc<Attempt>>,
+}
+
+impl Job {
+    /// A job that is `age` old at `now`.
+    pub fn new(now: Instant, age: Duration, record: JobRecord, plan: Arc<JobPlan>) -> Self {
+        if let Some(claim) = record.claim {
+            plan.set_claim(&record.submission.dest, claim);
+        }
+        Self {
+            is_saved_as_running: record.running_in_term.is_some(),
+            save_lock: Arc::default(),
+            record,
+            estimate: JobEstimate::of(&plan),
+            computed: 0,
+            plan,
+            arrival: (now, age),
+            backlog: Backlog::default(),
+            cache_hits: CacheHits::default(),
+            tally: Arc::default(),
+            cache_keys: CacheKeys::default(),
+            cache_keys_requested_at: None,
+            cover_search: None,
+            precomputing: PrecomputeHistory::default(),
+            leader_failures: BTreeMap::new(),
+            clock: JobClock::new(now),
+            pending: None,
+            queue_place: None,
+            unschedulable_since: None,
+            end_reason: None,
+            failed_attempt: None,
+        }
+    }
+
+    /// The job's id.
+    pub fn id(&self) -> JobId {
+        self.record.id
+    }
+
+    /// The job's plan.
+    pub fn plan(&self) -> &Arc<JobPlan> {
+        &self.plan
+    }
+
+    pub(crate) fn estimate(&self) -> &JobEstimate {
+        &self.estimate
+    }
+
+    /// The core seconds in which its gangs have worked under this coordinator.
+    pub(crate) fn busy_core_s(&self) -> f64 {
+        self.clock.busy_core_s()
+    }
+
+    pub(crate) fn computed(&self) -> u64 {
+        self.computed
+    }
+
+    pub(crate) fn on_computed(&mut self) {
+        self.computed += 1;
+    }
+
+    /// The size as stored of the input that went through the local caches, hit or miss.
+    pub(crate) fn stored_input_bytes(&self) -> u64 {
+        self.cache_hits.bytes + self.cache_hits.missed_bytes
+    }
+
+    /// The time since it was submitted.
+    pub fn age(&self, now: Instant) -> Duration {
+        self.arrival.1 + (now - self.arrival.0)
+    }
+
+    pub(crate) fn clock_mut(&mut self) -> &mut JobClock {
+        &mut self.clock
+    }
+
+    // The record.
+
+    /// The job's record, as it is to be saved.
+    pub fn record(&self) -> &JobRecord {
+        &self.record
+    }
+
+    pub(crate) fn retries_mut(&mut self) -> &mut RetryBudget {
+        &mut self.record.retries
+    }
+
+    /// The submissions that want the job.
+    pub fn subscribers_mut(&mut self) -> &mut Subscribers {
+        &mut self.record.subscribers
+    }
+
+    /// To be held while the record is saved, so that an older copy cannot overwrite a newer one.
+    pub fn save_lock(&self) -> Arc<tokio::sync::Mutex<()>> {
+        self.save_lock.clone()
+    }
+
+    /// Notes in the record that the job runs in the lease `term`. Returns whether that is new.
+    pub(crate) fn mark_running(&mut self, term: u64) -> bool {
+        self.record.running_in_term.replace(term).is_none()
+    }
+
+    /// Whether the job is marked as running, and that has yet to be saved. Until it is, no node is
+    /// given its work, which might crash this coordinator before the job could be charged for that.
+    pub(crate) fn awaits_save(&self) -> bool {
+        self.record.running_in_term.is_some() && !self.is_saved_as_running
+    }
+
+    /// The record was saved as running. Returns whether the job was waiting for that.
+    pub fn on_saved_as_running(&mut self) -> bool {
+        let was_waiting = self.awaits_save();
+        self.is_saved_as_running |= was_waiting;
+        was_waiting
+    }
+
+    // The sub-shuffles.
+
+    pub(crate) fn uncommitted(&self) -> u64 {
+        self.plan.physical.sub_shuffles() - self.tally.len()
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.backlog.has_begun()
+    }
+
+    /// The first sub-shuffle that is neither committed nor running, for this job or for another,
+    /// and whose inputs from earlier stages are committed.
+    pub(crate) fn next_sub_shuffle(&mut self, is_running: impl Fn(u64) -> bool) -> Option<u64> {
+        let is_taken = |index| self.tally.contains(index) || is_running(index);
+        let plan = &self.plan.physical;
+        let unmet_need = |index| {
+            plan.needs(index)
+                .into_iter()
+                .flatten()
+                .rev()
+                .find(|&needed| !self.tally.contains(needed))
+        };
+        self.backlog.next(plan.sub_shuffles(), is_taken, unmet_need)
+    }
+
+    /// A listing of DEST has shown manifests for these sub-shuffles. Leaders must confirm them.
+    pub fn set_listed_manifests(&mut self, mut indices: BTreeSet<u64>) {
+        indices.retain(|&index| index < self.plan.physical.sub_shuffles());
+        self.backlog.set_listed(indices);
+    }
+
+    pub(crate) fn has_listed_manifest(&self, index: u64) -> bool {
+        self.backlog.listed().contains(&index)
+    }
+
+    /// A leader did not find the manifest that was listed for sub-shuffle `index`.
+    pub(crate) fn on_manifest_missing(&mut self, index: u64) {
+        self.backlog.unlist(index);
+    }
+
+    /// Leaves sub-shuffle `index` to another job, which is computing the same result.
+    pub(crate) fn await_other_job(&mut self, index: u64, key: CacheKey) {
+        self.backlog.await_other_job(index, key);
+    }
+
+    /// Takes back the sub-shuffles that no other job is computing any more.
+    pub(crate) fn retain_awaited(&mut self, is_computed: impl FnMut(CacheKey) -> bool) {
+        self.backlog.retain_awaited(is_computed);
+    }
+
+    /// An attempt at sub-shuffle `index` has ended without a manifest, after spending `costs`.
+    pub(crate) fn requeue(&mut self, index: u64, costs: Costs) {
+        self.backlog.requeue(index);
+        Arc::make_mut(&mut self.tally).add_costs(costs);
+    }
+
+    /// Sub-shuffle `index` has a manifest. It cost this job `costs`, or `None` if it was reused.
+    pub(crate) fn commit(
+        &mut self,
+        index: u64,
+        counts: Counts,
+        valid: &[u64],
+        costs: Option<Costs>,
+    ) {
+        Arc::make_mut(&mut self.tally).add(&self.plan.physical, index, counts, valid, costs);
+        self.leader_failures.remove(&index);
+        self.backlog.on_committed(index);
+        self.precomputing.on_committed(index);
+    }
+
+    /// An attempt's hits in the local cache have grown from `before` to `after`.
+    pub(crate) fn add_cache_hits(&mut self, before: CacheHits, after: CacheHits) {
+        self.cache_hits.chunks += after.chunks.saturating_sub(before.chunks);
+        self.cache_hits.missed_bytes += after.missed_bytes.saturating_sub(before.missed_bytes);
+        self.cache_hits.bytes += after.bytes.saturating_sub(before.bytes);
+    }
+
+    pub(crate) fn on_leader_failed(&mut self, index: u64, leader: NodeId) {
+        *self.leader_failures.entry(index).or_default().entry(leader).or_default() += 1;
+    }
+
+    /// How often `node` has failed as the leader of sub-shuffle `index`.
+    pub(crate) fn leader_failures(&self, index: u64, node: NodeId) -> u32 {
+        self.leader_failures.get(&index).and_then(|it| it.get(&node)).copied().unwrap_or(0)
+    }
+
+    // The result cache.
+
+    /// Whether sub-shuffle `index` may be cached. `None` until a compute thread has found out.
+    pub(crate) fn cache_lookup(&self, index: u64) -> Option<Cacheability> {
+        let submission = &self.record.submission;
+        if !submission.reuse || submission.sink && !submission.fill {
+            return Some(Cacheability::NotCached);
+        }
+        self.cache_keys.get(index)
+    }
+
+    /// What sub-shuffle `index` holds, if cached results may serve it. It comes with the cache keys.
+    pub(crate) fn description(&self, index: u64) -> Option<&Arc<ResultDescription>> {
+        self.cache_keys.description(index)
+    }
+
+    pub(crate) fn cover_search_mut(&mut self) -> &mut Option<CoverSearch> {
+        &mut self.cover_search
+    }
+
+    /// Returns a request for the cache keys from sub-shuffle `index` on, unless one is under way,
+    /// and the time of the request that is. Results over `max_bytes` are not cached.
+    pub(crate) fn request_cache_keys(
+        &mut self,
+        now: Instant,
+        index: u64,
+        max_bytes: u64,
+        declarations: Declarations,
+        tuning: Tuning,
+    ) -> (Option<CacheKeyRequest>, Instant) {
+        let is_new = self.cache_keys_requested_at.is_none();
+        let request =
+            is_new.then(|| CacheKeyRequest::new(self, index, max_bytes, declarations, tuning));
+        (request, *self.cache_keys_requested_at.get_or_insert(now))
+    }
+
+    pub(crate) fn set_cache_keys(&mut self, keys: CacheKeys) {
+        (self.cache_keys, self.cache_keys_requested_at) = (keys, None);
+    }
+
+    // Waiting.
+
+    pub(crate) fn set_pending(&mut self, reason: Option<PendingReason>, queue_place: Option<u32>) {
+        (self.pending, self.queue_place) = (reason, queue_place);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn pending_reason(&self) -> Option<PendingReason> {
+        self.pending
+    }
+
+    /// Whether no live node is large enough for its next sub-shuffle.
+    pub(crate) fn is_unschedulable(&self) -> bool {
+        self.unschedulable_since.is_some()
+    }
+
+    /// Notes whether the job `fits_no_node`. If so, returns since when.
+    pub(crate) fn set_unschedulable(
+        &mut self,
+        now: Instant,
+        fits_no_node: bool,
+    ) -> Option<Instant> {
+        if fits_no_node && !self.is_unschedulable() {
+            Event::JobAwaitsLargerNode { job: self.id().to_string() }.emit();
+        }
+        self.unschedulable_since = self.unschedulable_since.or(Some(now)).filter(|_| fits_no_node);
+        self.unschedulable_since
+    }
+
+    /// What keeps its next sub-shuffle from starting, in words that follow "waiting for".
+    pub(crate) fn waiting_for(&self) -> Option<&'static str> {
+        if self.backlog.awaits_other_jobs() {
+            return Some("another job that computes the same");
+        }
+        Some(match self.pending? {
+            PendingReason::Priority => "its turn",
+            PendingReason::Resources => "memory and scratch space",
+            PendingReason::NoNodeFits => "a node that is large enough",
+        })
+    }
+
+    // Ending.
+
+    /// Whether it is decided how the job ends.
+    pub fn is_ending(&self) -> bool {
+        self.end_reason.is_some()
+    }
+
+    /// How the job ends, once that is decided.
+    pub fn end_reason(&self) -> Option<&EndReason> {
+        self.end_reason.as_ref()
+    }
+
+    pub(crate) fn end(&mut self, reason: EndReason) {
+        (self.end_reason, self.unschedulable_since) = (Some(reason), None);
+    }
+
+    /// The attempt whose error ends the job. That error may name one of the attempt's inputs.
+    pub fn failed_attempt(&self) -> Option<&Arc<Attempt>> {
+        self.failed_attempt.as_ref()
+    }
+
+    pub(crate) fn set_failed_attempt(&mut self, attempt: Arc<Attempt>) {
+        self.failed_attempt = Some(attempt);
+    }
+
+    /// Whether DEST holds the whole result, given all its `manifests`. Call this before they are
+    /// [added](Self::add_manifests): what an earlier job left in DEST counts only once one of this
+    /// job's leaders has checked its inputs.
+    pub fn is_complete(&self, manifests: &[ManifestSummary]) -> bool {
+        if self.record.submission.sink {
+            return self.uncommitted() == 0;
+        }
+        let is_first_job = self.record.claim.is_some_and(|claim| claim.generation == 0);
+        let is_current = |it: &ManifestSummary| {
+            is_first_job || it.job == self.id().0 || self.tally.contains(it.sub_shuffle)
+        };
+        manifests.len() as u64 == self.plan.physical.sub_shuffles()
+            && manifests.iter().all(is_current)
+    }
+
+    /// Whether leaders have reported all of these `manifests`.
+    pub fn knows_all(&self, manifests: &[ManifestSummary]) -> bool {
+        manifests.iter().all(|manifest| self.tally.contains(manifest.sub_shuffle))
+    }
+
+    /// Counts all `manifests` of DEST as committed, and no others that were only listed. `costs`
+    /// gives what is added for one that this job wrote. Each new one takes a look into the plan.
+    pub fn add_manifests(
+        &mut self,
+        manifests: &[ManifestSummary],
+        costs: impl Fn(&ManifestSummary) -> Costs,
+    ) {
+        self.backlog.set_listed(BTreeSet::new());
+        for it in manifests {
+            let costs = (it.job == self.id().0).then(|| costs(it));
+            self.commit(it.sub_shuffle, it.counts, &it.valid_by_period, costs);
+        }
+    }
+
+    /// The status of the job once it has ended for this `reason`.
+    pub fn final_status(&self, now: Instant, reason: &EndReason) -> JobStatus {
+        let plan = &self.plan.physical;
+        let nothing = CommitTally::default();
+        let in_dest = if self.record.submission.sink { &nothing } else { &self.tally };
+        let status = JobStatus {
+            warnings: self.tally.warnings(plan),
+            waiting_for: None,
+            ..self.status(now, &BTreeMap::new())
+        };
+        reason.complete(&in_dest.describe(plan), status)
+    }
+
+    // Reports.
+
+    /// What the job has committed so far.
+    pub fn output(&self) -> CommittedOutput {
+        let JobRecord { id, user, submission, .. } = &self.record;
+        let dest = (!submission.sink).then(|| submission.dest.clone());
+        let (plan, tally) = (self.plan.clone(), self.tally.clone());
+        CommittedOutput { id: *id, user: user.clone(), dest, plan, tally }
+    }
+
+    /// The job's status, given the progress of its `running` sub-shuffles by their indices.
+    pub fn status(&self, now: Instant, running: &BTreeMap<u64, Progress>) -> JobStatus {
+        let (plan, listed) = (&self.plan.physical, self.backlog.listed());
+        let (mut costs, counts) = (self.tally.costs(), self.tally.counts());
+        for progress in running.values() {
+            costs += progress.costs;
+        }
+        let committed = self.tally.len() + listed.len() as u64;
+        let under_way = running.iter().filter(|(index, _)| !listed.contains(index));
+        let done = committed as f64 + under_way.map(|(_, progress)| progress.done).sum::<f64>();
+        let is_queued = running.is_empty() && !self.has_begun() && !self.is_ending();
+        let waits = running.values().filter_map(|progress| progress.waiting_for);
+        let admission = self.waiting_for().filter(|_| running.is_empty());
+        let (blank, time_s) = (self.record.blank_status(), self.clock.breakdown(now));
+        let is_synthetic = self.record.submission.source.as_synthetic().is_some();
+        JobStatus {
+            state: if is_queued { JobState::Queued } else { JobState::Running },
+            queue_place: self.queue_place.filter(|_| is_queued),
+            wall_s: self.age(now).as_secs_f64(),
+            sub_shuffles: plan.sub_shuffles(),
+            sub_shuffles_committed: committed,
+            sub_shuffles_reused: self.tally.reused(),
+            sub_shuffles_from_statistics: self.precomputing.served,
+            sub_shuffles_precomputed: self.precomputing.computed,
+            input_chunks: costs.input_chunks,
+            bytes_read: costs.bytes_read,
+            local_cache_hits: self.cache_hits.chunks,
+            local_cache_hit_bytes: self.cache_hits.bytes,
+            bytes_sent: costs.bytes_sent,
+            bytes_spilled: costs.bytes_spilled,
+            bytes_written: costs.bytes_written,
+            elements: counts.planned,
+            valid_elements: counts.valid,
+            bytes_planned: plan.bytes_read(),
+            bytes_done: ((done * self.plan.mean_input_bytes()).ceil() as u64)
+                .min(plan.bytes_read()),
+            waiting_for: waits.min().map(|wait| wait.to_string()).or(admission.map(Into::into)),
+            groups: self.plan.output_groups(),
+            strip: self.strip(running),
+            time_s,
+            limit: Limit::of(&time_s, is_synthetic, self.is_ending()),
+            ..blank
+        }
+    }
+
+    /// One letter for each sub-shuffle: see [`JobStatus::strip`].
+    fn strip(&self, running: &BTreeMap<u64, Progress>) -> String {
+        let sub_shuffles = self.plan.physical.sub_shuffles();
+        let shown = sub_shuffles.min(MAX_STRIP_LEN);
+        let letter = |index: u64| match running.get(&index) {
+            _ if self.tally.contains(index) || self.has_listed_manifest(index) => 'c',
+            Some(progress) if progress.done >= 1.0 => 'f',
+            Some(_) => 'r',
+            None if self.backlog.is_awaited(index) => 'r',
+            None => '.',
+        };
+        (0..shown).map(|at| letter(at * sub_shuffles / shown)).collect()
+    }
+}

@@ -1,0 +1,226 @@
+//! A request that is bound to its source: where a job's sub-shuffles and its estimate come from.
+
+use std::{collections::BTreeSet, sync::OnceLock};
+
+use gridshift_formats::{Catalog, IntermediateArray, Result, ResultEncoder, SourceArray};
+use gridshift_local_cache::{ArrayKey, ChunkKey};
+use gridshift_plan::{LogicalPlan, Origin, PhysicalPlan, PipelineInput, Reader, Stage, SubShuffle};
+use gridshift_shuffle::Task;
+use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
+
+/// Covers the encoded plan in a job's record. A job with another version is planned again.
+pub const PLAN_FORMAT: u32 = 13;
+
+/// The coordinator's memory for any open job (journal 025).
+const JOB_BYTES: u64 = 12 << 10;
+/// The coordinator's memory for each group of a job's result.
+const OUTPUT_GROUP_BYTES: u64 = 512;
+/// The coordinator's memory for each sub-shuffle of a job.
+const SUB_SHUFFLE_BYTES: u64 = 64;
+/// A plan in memory is at most this many times as large as its encoding.
+const DECODED_SIZE_FACTOR: u64 = 4;
+
+/// What an encoded plan holds, after the version of its format.
+pub type StoredPlan = (PhysicalPlan, Vec<StageArrays>);
+
+/// The array of each input of a stage that lies in the source.
+type StageArrays = Vec<Option<SourceArray>>;
+
+/// A job's plan and its source arrays. Nothing in it grows with the number of chunks.
+pub struct JobPlan {
+    /// The stages and their sub-shuffles.
+    pub physical: PhysicalPlan,
+    /// An upper bound on the coordinator's memory for a job with this plan.
+    pub memory_bytes: u64,
+    /// The store that holds the source. `None` if the source is computed.
+    pub store: Option<StoreId>,
+    arrays: Vec<StageArrays>,
+    /// Where its intermediate outputs lie, once the job has claimed its DEST.
+    claimed: OnceLock<(Location, Claim)>,
+}
+
+impl JobPlan {
+    /// Plans `request` on the source that `catalog` describes.
+    pub fn new(
+        catalog: &dyn Catalog,
+        request: &LogicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self> {
+        let plan = PhysicalPlan::new(catalog.dataset(), request)?;
+        Self::bind(catalog, plan, stores)
+    }
+
+    /// Takes the descriptors of the plan's variables from `catalog`, as they are now.
+    pub fn bind(
+        catalog: &dyn Catalog,
+        plan: PhysicalPlan,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self> {
+        let arrays_of = |stage: &Stage| {
+            let array = |input: &PipelineInput| match &input.origin {
+                Origin::Source { variable } => Some(
+                    catalog
+                        .array(variable)
+                        .within(&input.region(&stage.pipeline.source_region(&stage.selection))),
+                ),
+                Origin::Stage { .. } => None,
+            };
+            stage.pipeline.inputs().iter().map(array).collect()
+        };
+        let arrays = plan.stages().iter().map(arrays_of).collect();
+        Self::open(plan, arrays, stores)
+    }
+
+    /// Checks that the `arrays` can be opened, which reads nothing from the source.
+    fn open(
+        plan: PhysicalPlan,
+        arrays: Vec<StageArrays>,
+        stores: &dyn StoreProvider,
+    ) -> Result<Self> {
+        let encoded_bytes = postcard::experimental::serialized_size(&(&plan, &arrays));
+        let parts: usize = plan.stages().iter().map(|stage| stage.outputs[0].parts.len()).sum();
+        let memory_bytes = JOB_BYTES
+            + DECODED_SIZE_FACTOR * encoded_bytes.expect("plans are plain data") as u64
+            + OUTPUT_GROUP_BYTES * parts as u64
+            + SUB_SHUFFLE_BYTES * plan.sub_shuffles();
+        let in_source = || arrays.iter().flatten().flatten();
+        for array in in_source() {
+            array.open(stores, gridshift_plan::AbsentChunks::default())?;
+        }
+        let store = in_source().next().and_then(|array| stores.store_id(array.location()));
+        Ok(Self { physical: plan, memory_bytes, store, arrays, claimed: OnceLock::new() })
+    }
+
+    /// Tells the plan where its job commits, which is where later stages find earlier ones' outputs.
+    pub(crate) fn set_claim(&self, dest: &Location, claim: Claim) {
+        self.claimed.get_or_init(|| (dest.clone(), claim));
+    }
+
+    /// The plan as it is stored, with the version of its format.
+    pub fn encode(&self) -> Vec<u8> {
+        let version = PLAN_FORMAT.to_le_bytes().to_vec();
+        postcard::to_extend(&(&self.physical, &self.arrays), version).expect("plans are plain data")
+    }
+
+    /// Whether `bytes` begin with the version of the format that [`Self::decode`] reads.
+    pub fn has_current_format(bytes: &[u8]) -> bool {
+        bytes.starts_with(&PLAN_FORMAT.to_le_bytes())
+    }
+
+    /// Opens a plan that [`Self::encode`] made. `None` if `bytes` are no such plan.
+    pub fn decode(bytes: &[u8], stores: &dyn StoreProvider) -> Option<Result<Self>> {
+        let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
+        let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
+        decoded.map(|(plan, arrays)| Self::open(plan, arrays, stores))
+    }
+
+    pub(crate) fn task(&self, sub_shuffle: SubShuffle) -> Task {
+        let rechecked = self.physical.rechecked_by(&sub_shuffle).into_iter();
+        let upstream = rechecked.map(|index| self.task_alone(self.physical.sub_shuffle(index)));
+        Task { upstream: upstream.collect(), ..self.task_alone(sub_shuffle) }
+    }
+
+    fn task_alone(&self, sub_shuffle: SubShuffle) -> Task {
+        let (pipeline, region) = (self.physical.pipeline_of(&sub_shuffle), sub_shuffle.region());
+        let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
+        let arrays = inputs.map(|(input, array)| match array {
+            Some(array) => array.clone().within(&input.region(&pipeline.source_region(&region))),
+            None => self.intermediate(&sub_shuffle, input),
+        });
+        let (arrays, encoder) =
+            (arrays.collect(), ResultEncoder::new(&self.physical, &sub_shuffle));
+        Task { sub_shuffle, pipeline, arrays, encoder, upstream: Vec::new() }
+    }
+
+    /// What `sub_shuffle` reads of `input`, which is an earlier stage's output.
+    fn intermediate(&self, sub_shuffle: &SubShuffle, input: &PipelineInput) -> SourceArray {
+        let (&Origin::Stage { stage, output }, Some(writers)) =
+            (&input.origin, self.physical.writers_of(sub_shuffle, input))
+        else {
+            unreachable!("every input in the source has an array")
+        };
+        // An estimate has no DEST and reads nothing, so any location will do.
+        let source = self.arrays[0][0].as_ref().expect("the first stage reads only the source");
+        let claimed = self.claimed.get();
+        let (dest, claim) =
+            claimed.map_or((source.location(), None), |(dest, claim)| (dest, Some(*claim)));
+        let array = IntermediateArray::new(&self.physical, (stage, output), writers, dest, claim);
+        SourceArray::Intermediate(Box::new(array))
+    }
+
+    /// The task of sub-shuffle `index`.
+    pub fn task_at(&self, index: u64) -> Task {
+        self.task(self.physical.sub_shuffle(index))
+    }
+
+    /// The local cache's keys of the first and the last input of sub-shuffle `index`, if it has any.
+    pub(crate) fn first_and_last_chunk(&self, index: u64) -> Option<[ChunkKey; 2]> {
+        let sub_shuffle = self.physical.sub_shuffle(index);
+        let (Reader::Stored(_), [Some(array)]) = (
+            &self.physical.stage_of(&sub_shuffle).pipeline.reader,
+            &self.arrays[sub_shuffle.stage][..],
+        ) else {
+            return None;
+        };
+        let array = ArrayKey::new(&array.identity());
+        let last = sub_shuffle.inputs().checked_sub(1)?;
+        Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
+    }
+
+    /// The mean decoded input of a sub-shuffle.
+    pub(crate) fn mean_input_bytes(&self) -> f64 {
+        self.physical.bytes_read() as f64 / self.physical.sub_shuffles().max(1) as f64
+    }
+
+    /// The mean work on a sub-shuffle's input: halfway between what it reads and what it selects.
+    /// Chunks are read whole, but only the selection is shuffled, and either may take the time.
+    pub(crate) fn mean_work_bytes(&self) -> f64 {
+        let selected =
+            self.physical.stages().iter().map(|stage| {
+                stage.selection.elements() as f64 * stage.pipeline.element_bytes() as f64
+            });
+        let sub_shuffles = self.physical.sub_shuffles().max(1) as f64;
+        self.mean_input_bytes().midpoint(selected.sum::<f64>() / sub_shuffles)
+    }
+
+    /// The names of the result's Zarr groups: periods, or outputs that disagree about a dimension.
+    pub(crate) fn output_groups(&self) -> Vec<String> {
+        let parts = self.physical.stages().iter().flat_map(|stage| &stage.outputs[0].parts);
+        let names = parts.map(|part| &part.period).chain(self.physical.groups().keys());
+        names
+            .filter(|name| !name.is_empty())
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .cloned()
+            .collect()
+    }
+
+    /// Adds its time to the input chunk that `error` names. Nodes know chunks only by their keys.
+    pub fn add_chunk_time(
+        &self,
+        stores: &dyn StoreProvider,
+        task: &Task,
+        mut error: String,
+    ) -> String {
+        let Ok(source) = task.open(|array, absent| array.open(stores, absent)) else {
+            return error;
+        };
+        let sub_shuffle = &task.sub_shuffle;
+        let named = (0..sub_shuffle.inputs()).find_map(|input| {
+            let input = sub_shuffle.input(input);
+            let name = source.name(&input);
+            let (at, _) = (error.match_indices(&format!("{name} ")))
+                .find(|&(at, _)| error[..at].ends_with(['/', ' ']))?;
+            Some((at + name.len(), self.physical.time_of(sub_shuffle, &input)))
+        });
+        if let Some((end, Some(time))) = named {
+            error.insert_str(end, &format!(" ({time})"));
+        }
+        error
+    }
+
+    /// The tasks of the largest sub-shuffles, which decide whether the job fits.
+    pub fn largest(&self) -> impl Iterator<Item = Task> {
+        self.physical.largest().into_iter().map(|sub_shuffle| self.task(sub_shuffle))
+    }
+}

@@ -1,0 +1,68 @@
+//! Whether a job's sub-shuffles precompute statistics, and what has come of that (journal 089).
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use gridshift_events::Event;
+use gridshift_failure::Failure;
+
+use super::{Job, Precomputation};
+
+/// Each sub-shuffle precomputes at most once, and after one failure none does. So precomputing can
+/// delay a job, but never keep it from finishing.
+#[derive(Clone, Default)]
+pub(super) struct PrecomputeHistory {
+    /// The sub-shuffles whose statistics are made, and that have yet to be derived from them.
+    finished: BTreeSet<u64>,
+    /// Why the job no longer precomputes.
+    failure: Option<Failure>,
+    /// How many sub-shuffles have precomputed statistics.
+    pub computed: u64,
+    /// How many sub-shuffles were derived from statistics, whichever job made those.
+    pub served: u64,
+}
+
+impl PrecomputeHistory {
+    pub fn on_committed(&mut self, index: u64) {
+        self.finished.remove(&index);
+    }
+}
+
+impl Job {
+    /// Whether the job exists only to precompute (`precompute --fill`).
+    pub(crate) fn is_fill(&self) -> bool {
+        self.record.submission.fill
+    }
+
+    /// The statistics that sub-shuffle `index` may precompute. They come with the cache keys.
+    pub(crate) fn precomputation(&self, index: u64) -> Option<&Arc<Precomputation>> {
+        let may_try = self.precomputing.failure.is_none() && !self.has_precomputed(index);
+        self.cache_keys.precomputation(index).filter(|_| may_try)
+    }
+
+    /// Whether sub-shuffle `index` has made its statistics, and has yet to be derived from them.
+    pub(crate) fn has_precomputed(&self, index: u64) -> bool {
+        self.precomputing.finished.contains(&index)
+    }
+
+    pub(crate) fn on_precomputed(&mut self, index: u64) {
+        self.precomputing.finished.insert(index);
+        self.precomputing.computed += 1;
+    }
+
+    pub(crate) fn on_derived_from_statistics(&mut self) {
+        self.precomputing.served += 1;
+    }
+
+    /// From now on the job computes only what it was asked for.
+    pub(crate) fn stop_precomputing(&mut self, error: &Failure) {
+        if self.precomputing.failure.is_none() {
+            Event::PrecomputeFailed { job: self.id().to_string(), error: error.to_string() }.emit();
+            self.precomputing.failure = Some(error.clone());
+        }
+    }
+
+    /// Why the job no longer precomputes.
+    pub(crate) fn precompute_failure(&self) -> Option<&Failure> {
+        self.precomputing.failure.as_ref()
+    }
+}

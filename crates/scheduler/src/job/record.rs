@@ -1,0 +1,52 @@
+//! What is recorded of an open job, so that a new coordinator can carry on with it.
+
+use gridshift_storage::{Claim, Location};
+use serde::{Deserialize, Serialize};
+
+use super::{retry_budget::RetryBudget, subscribers::Subscribers};
+use crate::{JobId, JobStatus, Submission};
+
+/// A job that was acknowledged, and has not ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// The job's id.
+    pub id: JobId,
+    /// The user whose job it is.
+    pub user: String,
+    /// What the user asked for.
+    pub submission: Submission,
+    /// The hash of the request and the source's metadata, as they were when DEST was claimed.
+    pub request_hash: String,
+    /// The job's fencing token for DEST. A `--sink` job has none, and never touches DEST.
+    pub claim: Option<Claim>,
+    /// The lease term in which the job was accepted, and its number in that term. A new coordinator
+    /// keeps this order.
+    pub arrival: (u64, u64),
+    /// DEST with its links resolved, by which an identical request finds this job.
+    #[serde(default)]
+    pub real_dest: Option<Location>,
+    /// The submissions that want this job.
+    #[serde(default)]
+    pub subscribers: Subscribers,
+    /// What the job's failures have cost so far.
+    #[serde(default)]
+    pub retries: RetryBudget,
+    /// The term of the coordinator under which the job runs, and whose crash it would be charged
+    /// for. `None` if it has only waited since the last failover.
+    #[serde(default)]
+    pub running_in_term: Option<u64>,
+}
+
+impl JobRecord {
+    /// The part of the job's status that is known without its plan.
+    pub fn blank_status(&self) -> JobStatus {
+        JobStatus {
+            id: self.id,
+            user: self.user.clone(),
+            source: self.submission.source.to_string(),
+            dest: self.submission.dest.to_string(),
+            sink: self.submission.sink,
+            ..JobStatus::default()
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The retry budget: how often a sub-shuffle may be tried before its job fails (journal 045).
+//!
+//! | What happened | Cost | Charged to |
+//! |---|---|---|
+//! | A node exits cleanly, whatever its role | nothing | |
+//! | A coordinator crashes | 1 | every sub-shuffle of the jobs that were running |
+//! | A leader crashes, or the store denies it | 1 | its sub-shuffle |
+//! | A leader or a gang gives up | 4 | its sub-shuffle |
+//!
+//! The budget is part of the job's record, so it outlives coordinators. A reader that crashes is
+//! counted by its leader, against the input that it was reading.
+
+use std::collections::BTreeMap;
+
+use gridshift_events::RetryCause;
+use serde::{Deserialize, Serialize};
+
+/// A job fails when one of its sub-shuffles has spent more than this on failures, each of which
+/// costs [`AttemptFailure::cost`].
+const MAX_SPENT: u32 = 12;
+
+/// The error of a job whose budget ran out with the crash of a coordinator.
+pub const COORDINATORS_LOST: &str = "one coordinator after another was lost while this job \
+    ran, and it got nowhere\n  Check the nodes' logs and memory limits.";
+
+/// Why a sub-shuffle must be tried again.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum AttemptFailure {
+    /// The sub-shuffle's leader crashed or fell silent.
+    LeaderLost,
+    /// A store denied the sub-shuffle's leader.
+    Denied,
+    /// The sub-shuffle's leader or gang gave up, usually after trying for half a minute.
+    GaveUp,
+}
+
+impl AttemptFailure {
+    /// This failure, as the log names it.
+    pub fn cause(self) -> RetryCause {
+        match self {
+            Self::LeaderLost => RetryCause::LeaderLost,
+            Self::Denied => RetryCause::AccessDenied,
+            Self::GaveUp => RetryCause::GaveUp,
+        }
+    }
+
+    /// What this failure takes from the retry budget. Giving up takes about half a minute, so it
+    /// costs more: a job that keeps giving up fails within three minutes.
+    fn cost(self) -> u32 {
+        match self {
+            Self::LeaderLost | Self::Denied => 1,
+            Self::GaveUp => 4,
+        }
+    }
+}
+
+/// What a job's sub-shuffles have spent. Each has a budget of its own, so that one fault which
+/// strikes many of them at once counts once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetryBudget {
+    /// Spent by every sub-shuffle, on coordinators that crashed since the job last committed.
+    shared: u32,
+    /// Spent by single uncommitted sub-shuffles, as pairs of an index and a sum.
+    #[serde(with = "as_pairs")]
+    own: BTreeMap<u64, u32>,
+}
+
+impl RetryBudget {
+    /// Charges sub-shuffle `index` for a `failure`.
+    pub(crate) fn charge(&mut self, index: u64, failure: AttemptFailure) {
+        *self.own.entry(index).or_default() += failure.cost();
+    }
+
+    /// Charges every sub-shuffle for a coordinator that crashed while the job ran.
+    pub fn charge_coordinator_crash(&mut self) {
+        self.shared += 1;
+    }
+
+    /// Sub-shuffle `index` is committed. If it `was_computed` just now, the job is making
+    /// progress, and earlier crashes of coordinators are forgotten. Returns whether the budget has changed.
+    pub(crate) fn on_commit(&mut self, index: u64, was_computed: bool) -> bool {
+        let had_own = self.own.remove(&index).is_some();
+        let had_shared = was_computed && std::mem::take(&mut self.shared) > 0;
+        had_own || had_shared
+    }
+
+    /// What sub-shuffle `index` has spent.
+    pub(crate) fn spent(&self, index: u64) -> u32 {
+        self.shared + self.own.get(&index).copied().unwrap_or(0)
+    }
+
+    /// Whether the job must fail.
+    pub fn is_exhausted(&self) -> bool {
+        self.shared + self.own.values().max().copied().unwrap_or(0) > MAX_SPENT
+    }
+
+    /// Whether coordinators keep crashing even while they end the job, so that decoding its plan
+    /// may be what kills them.
+    pub fn is_far_overspent(&self) -> bool {
+        self.shared > 2 * MAX_SPENT
+    }
+}
+
+/// JSON has only strings as keys, and serde cannot turn them back into numbers inside a flattened
+/// struct, which the job's record is.
+mod as_pairs {
+    use std::collections::BTreeMap;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(map: &BTreeMap<u64, u32>, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(map)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<BTreeMap<u64, u32>, D::Error> {
+        Vec::deserialize(from).map(BTreeMap::from_iter)
+    }
+}

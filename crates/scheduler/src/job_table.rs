@@ -1,0 +1,230 @@
+//! The open jobs, and their order in the queue.
+
+use std::collections::BTreeMap;
+
+use gridshift_shuffle::Progress;
+use gridshift_storage::StoreId;
+use gridshift_timing::Activity;
+use tokio::time::Instant;
+
+use crate::{
+    EndReason, Job, JobId, Queueing,
+    attempts::{AttemptTable, RunningAttempt},
+    queue::{FairQueue, QueuedJob},
+    recent_inputs::RecentInputs,
+    work::WorkMeter,
+};
+
+/// What must be written about a job.
+pub(crate) enum JobAction {
+    Finalize(JobId),
+    SaveRecord(JobId),
+}
+
+/// The open jobs. A job is *active* until its end is decided, and then *ending* until that is
+/// recorded.
+pub struct JobTable {
+    /// The term of this coordinator's lease.
+    term: u64,
+    jobs: BTreeMap<JobId, Job>,
+    queue: FairQueue,
+    recent_inputs: RecentInputs,
+    work: WorkMeter,
+    /// The active jobs, first to last.
+    order: Vec<JobId>,
+    actions: Vec<JobAction>,
+}
+
+impl JobTable {
+    pub(crate) fn new(term: u64, queueing: Queueing) -> Self {
+        let queue = FairQueue::new(queueing);
+        Self {
+            term,
+            jobs: BTreeMap::new(),
+            queue,
+            recent_inputs: RecentInputs::default(),
+            work: WorkMeter::default(),
+            order: Vec::new(),
+            actions: Vec::new(),
+        }
+    }
+
+    /// The job `id`, whether it is active or ending.
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    /// The job `id`, unless it is ending.
+    pub fn active(&self, id: JobId) -> Option<&Job> {
+        self.get(id).filter(|job| !job.is_ending())
+    }
+
+    /// All open jobs.
+    pub fn iter(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values()
+    }
+
+    /// The active jobs, first to last.
+    pub fn order(&self) -> &[JobId] {
+        &self.order
+    }
+
+    pub(crate) fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id)
+    }
+
+    /// The job `id`, unless it is ending.
+    pub(crate) fn active_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.get_mut(id).filter(|job| !job.is_ending())
+    }
+
+    /// Whether a job may get a gang while an earlier, running job waits for more space.
+    pub(crate) fn allows_backfill(&self) -> bool {
+        self.queue.queueing() == Queueing::Fair
+    }
+
+    pub(crate) fn add(&mut self, job: Job) {
+        self.queue.add(job.id());
+        self.jobs.insert(job.id(), job);
+    }
+
+    pub(crate) fn remove(&mut self, id: JobId) {
+        self.jobs.remove(&id);
+    }
+
+    /// Stops the attempts of the job `id` and has it finalized, unless it is ending already.
+    pub(crate) fn end(&mut self, id: JobId, reason: EndReason, attempts: &mut AttemptTable) {
+        let Some(job) = self.active_mut(id) else { return };
+        job.end(reason);
+        let mut to_stop = Vec::new();
+        for running in attempts.of_job(id) {
+            job.requeue(running.index(), running.progress.costs);
+            // Other jobs may be waiting for its statistics, and it no longer touches DEST.
+            let goes_on = running.is_precomputing() && running.progress.done > 0.0;
+            to_stop.extend((!goes_on).then_some(running.attempt.id));
+        }
+        for attempt in to_stop {
+            attempts.remove(attempt);
+        }
+        self.order.retain(|&job| job != id);
+        self.queue.remove(id);
+        self.recent_inputs.on_ended(&self.jobs[&id]);
+        self.work.on_ended(&self.jobs[&id]);
+        self.actions.push(JobAction::Finalize(id));
+    }
+
+    /// Ends the jobs whose sub-shuffles are all committed.
+    pub(crate) fn end_complete(&mut self, attempts: &mut AttemptTable) {
+        let complete = self.iter().filter(|job| job.uncommitted() == 0).map(Job::id);
+        for id in complete.collect::<Vec<_>>() {
+            self.end(id, EndReason::COMMITTED, attempts);
+        }
+    }
+
+    /// Sorts the active jobs by the work that each has left, given local caches of this total size.
+    pub(crate) fn reorder(&mut self, attempts: &AttemptTable, local_cache_bytes: u64) {
+        self.recent_inputs.set_budget(local_cache_bytes);
+        let active = self.jobs.values().filter(|job| !job.is_ending());
+        let queued = active.map(|job| {
+            let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
+            let remaining_bytes =
+                self.work.remaining_bytes(job, read) * self.recent_inputs.work_share(job);
+            // A fill comes after every other job, however long it has waited.
+            let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
+            let sub_shuffle_bytes = job.estimate().work_bytes;
+            QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
+        });
+        self.order = self.queue.order(queued.collect());
+    }
+
+    /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
+    pub(crate) fn on_served(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.on_computed();
+            self.queue.on_served(id, job.estimate().work_bytes);
+        }
+    }
+
+    /// The store that the job `id` is expected to read: `None` if its input is computed or cached.
+    pub(crate) fn store_of(&self, id: JobId) -> Option<StoreId> {
+        self.get(id)?.estimate().store.filter(|_| !self.recent_inputs.holds_all_of(id))
+    }
+
+    /// Whether `running` takes what the job `id` needs. An attempt that waits for its store leaves
+    /// the cores idle, and so stands in the way only of the jobs that read the same store.
+    pub(crate) fn competes_with(&self, id: JobId, running: &RunningAttempt) -> bool {
+        let its_store = || self.get(running.job()).and_then(|job| job.estimate().store);
+        !running.progress.is_store_bound || running.job() == id || its_store() == self.store_of(id)
+    }
+
+    /// Whether `job` may take the space that busy nodes keep for short jobs. It must have no gang
+    /// yet, and at most half the work of some job that it competes with, if there is any.
+    pub(crate) fn is_short(&self, job: &Job, attempts: &AttemptTable) -> bool {
+        let work_bytes = |job: &Job| job.uncommitted() as f64 * job.estimate().work_bytes;
+        let rivals = attempts
+            .iter()
+            .filter(|running| !running.is_copy() && self.competes_with(job.id(), running));
+        let longest =
+            rivals.filter_map(|running| self.get(running.job())).map(work_bytes).reduce(f64::max);
+        attempts.of_job(job.id()).all(RunningAttempt::is_copy)
+            && longest.is_none_or(|bytes| 2.0 * work_bytes(job) <= bytes)
+    }
+
+    /// Whether crashes are charged to the retry budget of the job `id`.
+    pub(crate) fn is_running(&self, id: JobId) -> bool {
+        self.get(id).is_some_and(|job| job.record().running_in_term.is_some())
+    }
+
+    /// From now on, crashes are charged to the retry budget of the job `id`.
+    pub(crate) fn mark_running(&mut self, id: JobId) {
+        if self.jobs.get_mut(&id).is_some_and(|job| job.mark_running(self.term)) {
+            self.save(id);
+        }
+    }
+
+    /// Marks each job as running whose gang has the highest priority on some node. A gang that
+    /// yields to others on all its nodes only waits, and cannot have caused a crash (journal 045).
+    pub(crate) fn mark_running_jobs(&mut self, attempts: &AttemptTable) {
+        for running in attempts.iter().filter(|it| !it.is_copy()) {
+            if !self.is_running(running.job()) && attempts.has_turn(running) {
+                self.mark_running(running.job());
+            }
+        }
+    }
+
+    /// Tells each job's clock what the job is doing from `now` on.
+    pub(crate) fn update_clocks(&mut self, now: Instant, attempts: &AttemptTable) {
+        for (&id, job) in &mut self.jobs {
+            let mut running = attempts.of_job(id).peekable();
+            let phase = if running.peek().is_some() || job.is_ending() {
+                let is_committing = running.all(|it| it.is_copy() || it.progress.is_committing);
+                is_committing.then_some(Activity::Committing)
+            } else if job.waiting_for().is_some() {
+                Some(Activity::Queue)
+            } else {
+                Some(Activity::Planning)
+            };
+            job.clock_mut().enter(now, phase);
+        }
+    }
+
+    /// Has the record of the job `id` saved.
+    pub(crate) fn save(&mut self, id: JobId) {
+        self.actions.push(JobAction::SaveRecord(id));
+    }
+
+    pub(crate) fn take_actions(&mut self) -> Vec<JobAction> {
+        std::mem::take(&mut self.actions)
+    }
+}
+
+/// The progress of the sub-shuffles of `job` that are under way, by their indices. One that has
+/// precomputed counts as read while it is derived.
+pub(crate) fn progress_of(job: &Job, attempts: &AttemptTable) -> BTreeMap<u64, Progress> {
+    let progress = attempts.of_job(job.id()).filter(|_| !job.is_ending()).map(|running| {
+        let is_read = running.is_copy() && job.has_precomputed(running.index());
+        let done = if is_read { 1.0 } else { running.progress.done };
+        (running.index(), Progress { done, ..running.progress })
+    });
+    progress.collect()
+}

@@ -1,0 +1,66 @@
+//! The coordinator's decisions, as a state machine that does no I/O.
+//!
+//! ```text
+//!   event ─► update the tables ─► reconcile ─► commands for nodes, and actions
+//!                                    │
+//!      1. end the jobs that are complete      4. start what fits, in order (dispatch)
+//!      2. order the jobs (queue)              5. mark the jobs that now run
+//!      3. replace lost leaders (supervisor)   6. update the jobs' clocks
+//! ```
+//!
+//! `Scheduler::reconcile` is a level-triggered reconciliation loop, as in a Kubernetes
+//! controller: it looks only at the current state, so it may run after any event, or once too often.
+//!
+//! The scheduler never reads DEST. Every sub-shuffle gets a leader, and a leader that finds a
+//! manifest is done at once, so resuming a job needs no code of its own.
+//!
+//! **Invariant.** Nothing here decides an answer. A wrong order, gang or guess about a node costs time.
+
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
+mod action;
+mod attempts;
+mod cache_index;
+mod caller;
+mod description_index;
+mod dispatch;
+mod failover;
+mod faults;
+mod gang;
+mod heartbeat;
+mod job;
+mod job_table;
+mod limit;
+mod membership;
+mod precompute;
+mod privacy;
+mod queue;
+mod recent_inputs;
+mod scheduler;
+mod sharing;
+mod state;
+mod status;
+mod supervisor;
+#[cfg(test)]
+mod tests;
+mod work;
+
+pub use action::{LeaseUpdate, SchedulerAction};
+pub use caller::Caller;
+pub use description_index::DESCRIPTION_INDEX_BYTES;
+pub use faults::{FaultEntry, FaultLog};
+pub use gang::{GangDemand, SizedSubShuffle, SizingRequest};
+pub use heartbeat::{CoordinatorCommand, Heartbeat, NodeInfo};
+pub use job::{
+    CacheKeyRequest, CacheKeys, CommittedOutput, EndReason, FenceResult, Job,
+    plan::{JobPlan, PLAN_FORMAT, StoredPlan},
+    record::JobRecord,
+    retry_budget::{COORDINATORS_LOST, RetryBudget},
+    subscribers::Subscribers,
+};
+pub use job_table::JobTable;
+pub use limit::{Limit, explain_limit};
+pub use membership::{Departure, DisksFailed, Membership, largest_nodes};
+pub use scheduler::Scheduler;
+pub use sharing::{Declarations, Queueing, Sharing};
+pub use status::{ClusterStatus, JobId, JobState, JobStatus, NodeStatus, Precomputed, Submission};

@@ -1,0 +1,170 @@
+//! Decides when a sub-shuffle computes the statistics of a declared archive (journal 089).
+//!
+//! ```text
+//!   no result contains it ► its own attempt computes the statistics ► requeued ► derived from them
+//!                                         └── fails ────────────────► requeued ► computed alone
+//! ```
+//!
+//! The attempt belongs to its job like any other, and other jobs wait for it as for any result that
+//! will be cached. If its job ends first, it goes on for as long as another job waits for it.
+
+use std::sync::Arc;
+
+use gridshift_events::Event;
+use gridshift_failure::{Failure, FailureKind, message};
+use gridshift_runtime::AttemptId;
+use gridshift_storage::{CacheKey, Costs};
+use tokio::time::Instant;
+
+use crate::{
+    EndReason, JobId,
+    cache_index::UNWRITABLE,
+    job::{CacheCandidate, PendingReason, Precomputation},
+    state::ClusterState,
+};
+
+/// A job stops precomputing once a sub-shuffle has spent more of its retry budget than this.
+const MAX_RETRIES_SPENT: u32 = 2;
+/// An attempt that precomputes is given up if it needs a leader after this many, in case it kills them.
+const MAX_LEADERS: u32 = 3;
+
+/// The statistics that sub-shuffle `index` of the job `id` should precompute: those that are declared,
+/// and neither cached nor being computed.
+pub(crate) fn missing_statistics(
+    state: &mut ClusterState,
+    now: Instant,
+    id: JobId,
+    index: u64,
+) -> Option<Arc<Precomputation>> {
+    let ClusterState { attempts, jobs, cache, .. } = state;
+    let job = jobs.get_mut(id)?;
+    let statistics = job.precomputation(index)?.clone();
+    let exists = |key| cache.contains(key) || attempts.producer(key).is_some();
+    let is_statistics = |key: CacheKey, _: &_| key.declaration().is_some() && exists(key);
+    // A fill comes here only if the index knows of no such statistics, or has forgotten what they hold.
+    let are_there =
+        !job.is_fill() && cache.descriptions().cover(&statistics.declared, is_statistics).is_some();
+    if are_there || attempts.uses(statistics.candidate.key) {
+        return None;
+    }
+    let keeps_failing = !job.is_fill() && job.record().retries.spent(index) > MAX_RETRIES_SPENT;
+    let refusal = cache.refusal(now, statistics.candidate);
+    if let Some(refusal) = refusal.or(keeps_failing.then_some("the job's nodes keep failing")) {
+        job.stop_precomputing(&lacks_resources(refusal));
+        return None;
+    }
+    Some(statistics)
+}
+
+/// Reserves the space for the `wanted` statistics of the job `id`, whose attempt has been sized for
+/// those under the key `sized`. `None` if that attempt must not start.
+pub(crate) fn reserve(
+    state: &mut ClusterState,
+    id: JobId,
+    wanted: Option<CacheCandidate>,
+    sized: Option<CacheKey>,
+) -> Result<Option<CacheKey>, PendingReason> {
+    let ClusterState { attempts, jobs, cache, .. } = state;
+    let (Some(job), Some(wanted)) = (jobs.get_mut(id), wanted) else { return Ok(None) };
+    // A fill evicts nothing, or it would push out what users have asked for, and then its own work.
+    let kept: Vec<_> = (wanted.key.declaration().filter(|_| job.is_fill()).into_iter())
+        .flat_map(|declaration| cache.statistics(declaration).map(|(key, _)| key))
+        .collect();
+    let in_use = |key| attempts.uses(key) || kept.binary_search(&key).is_ok();
+    match sized {
+        None => job.stop_precomputing(&lacks_resources(
+            "they do not fit the nodes' memory and scratch space",
+        )),
+        Some(key) if key != wanted.key => {}
+        Some(key) if cache.reserve(wanted, in_use) => return Ok(Some(key)),
+        // Running attempts have reserved more than their results will take.
+        Some(_) if attempts.of_job(id).next().is_some() => return Err(PendingReason::Priority),
+        Some(_) => job.stop_precomputing(&lacks_resources(
+            "their space is full\n  Declare them again with a larger --space.",
+        )),
+    }
+    Ok(None)
+}
+
+/// Ends the fill `id` if its sub-shuffle `index` cannot precompute, since it has nothing else to do.
+pub(crate) fn fail_fill_if_hopeless(state: &mut ClusterState, id: JobId, index: u64) {
+    let Some(job) = state.jobs.get(id).filter(|job| job.precomputation(index).is_none()) else {
+        return;
+    };
+    let mut failure = job.precompute_failure().cloned().unwrap_or_else(|| {
+        Failure::new(FailureKind::Other, "they were lost at once, or are no longer declared")
+    });
+    failure.message = message!["the statistics cannot be filled in: ", failure.message];
+    let reason = EndReason::failed(failure);
+    state.jobs.end(id, reason, &mut state.attempts);
+}
+
+/// Requeues the sub-shuffle of the attempt `id`, which has spent `costs` on statistics that take
+/// `kept_bytes` in the cache.
+pub(crate) fn finish(
+    state: &mut ClusterState,
+    now: Instant,
+    id: AttemptId,
+    costs: Costs,
+    kept_bytes: Option<u64>,
+) {
+    let ClusterState { attempts, jobs, cache, .. } = state;
+    let Some(running) = attempts.remove(id) else { return };
+    let (Some(key), task) = (running.attempt.reuse.kept_under(), &running.attempt.task) else {
+        return;
+    };
+    if let Some(bytes) = kept_bytes {
+        Event::PrecomputeFinished { label: task.sub_shuffle.label.clone(), bytes }.emit();
+        cache.on_written(key, bytes);
+        cache.describe(key, task);
+    } else {
+        cache.on_write_failed(now, key);
+    }
+    let Some(job) = jobs.active_mut(running.job()) else { return };
+    job.requeue(running.index(), Costs { bytes_written: 0, ..costs });
+    match kept_bytes {
+        Some(_) => job.on_precomputed(running.index()),
+        None => job.stop_precomputing(&Failure::new(FailureKind::StoreFailed, UNWRITABLE)),
+    }
+    jobs.on_served(running.job());
+}
+
+/// If the attempt `id` precomputes, makes its job go on without that, because of `error`. Precomputing
+/// may be the error's only cause. Returns whether the attempt precomputes, and so must be stopped.
+pub(crate) fn give_up(state: &mut ClusterState, id: AttemptId, error: &Failure) -> bool {
+    let Some(running) = state.attempts.get(id).filter(|running| running.is_precomputing()) else {
+        return false;
+    };
+    if let Some(job) = state.jobs.active_mut(running.job()) {
+        job.stop_precomputing(error);
+    }
+    true
+}
+
+/// Like [`give_up`], if the attempt `id` needs a new leader, and should have no more.
+pub(crate) fn give_up_for_lack_of_leaders(state: &mut ClusterState, id: AttemptId) -> bool {
+    let has_had_enough = state.attempts.get(id).is_some_and(|running| {
+        let job = state.jobs.active(running.job());
+        job.is_none_or(|job| !job.is_fill() && running.epoch + 1 >= MAX_LEADERS)
+    });
+    has_had_enough
+        && give_up(state, id, &Failure::new(FailureKind::NodesLost, "their leaders were lost"))
+}
+
+/// Whether the attempt `id` has outlived its job. Its first failure ends it, since no retry budget would.
+pub(crate) fn is_orphan(state: &ClusterState, id: AttemptId) -> bool {
+    state.attempts.get(id).is_some_and(|running| state.jobs.active(running.job()).is_none())
+}
+
+/// Stops the attempts that have outlived their jobs, and that no job has waited for in this round.
+pub(crate) fn stop_unwanted(state: &mut ClusterState) {
+    let unwanted = state.attempts.iter().filter(|running| running.position == usize::MAX);
+    let orphans = unwanted.map(|running| running.attempt.id).filter(|&id| is_orphan(state, id));
+    for id in orphans.collect::<Vec<_>>() {
+        state.attempts.remove(id);
+    }
+}
+
+fn lacks_resources(message: &str) -> Failure {
+    Failure::new(FailureKind::InsufficientResources, message)
+}

@@ -1,0 +1,185 @@
+//! The order of the jobs: shortest remaining processing time (SRPT) first, with ageing.
+//!
+//! 1. **SRPT.** The job with the least work left goes first, which minimises the mean wait
+//!    (Schrage, "A proof of the optimality of the shortest remaining processing time discipline",
+//!    1968).
+//! 2. **Ageing.** A job that has been passed over for long moves up, so that none starves.
+//! 3. **A limit for each user.** Only a user's oldest few jobs age, like `MaxJobsAccrue` in Slurm.
+//!    Among equal jobs, the one that began to age first goes first. So a burst of jobs from one
+//!    user enters the competition a few at a time (journal 065).
+//!
+//! Time is measured in bytes that the cluster has served, so the rules are the same at any scale.
+//! `bench/sharing/queue_model.py` compares them with others.
+
+use std::collections::BTreeMap;
+
+use crate::{JobId, Queueing};
+
+/// A job begins to move up the queue once others have been served this many times the work of one
+/// of its sub-shuffles.
+const AGEING_DELAY_SUB_SHUFFLES: f64 = 16.0;
+/// How fast an ageing job moves up, in bytes of its remaining work for each byte that others are
+/// served.
+const AGEING_RATE: f64 = 4.0;
+/// Only this many of a user's oldest jobs age, and win ties (journal 065).
+const MAX_AGEING_JOBS_PER_USER: usize = 3;
+
+/// The facts about a job that decide its place in the queue.
+pub(crate) struct QueuedJob<'a> {
+    pub id: JobId,
+    pub user: &'a str,
+    pub remaining_bytes: f64,
+    /// The mean work of one of its sub-shuffles.
+    pub sub_shuffle_bytes: f64,
+}
+
+struct QueueEntry {
+    /// The queue's sequence number when the job was added.
+    arrival: u64,
+    /// Set once it is among its user's oldest jobs.
+    ageing: Option<Ageing>,
+}
+
+#[derive(Clone, Copy)]
+struct Ageing {
+    /// The queue's sequence number when the job began to age.
+    sequence: u64,
+    /// [`FairQueue::served_bytes`] when the job began to age, or was last served.
+    since_bytes: f64,
+}
+
+/// Orders jobs by the rules of this module, or first come, first served.
+pub(crate) struct FairQueue {
+    queueing: Queueing,
+    entries: BTreeMap<JobId, QueueEntry>,
+    /// All the work that the cluster has done. A job's age is measured in this, and not in time.
+    served_bytes: f64,
+    last_sequence: u64,
+}
+
+impl FairQueue {
+    pub fn new(queueing: Queueing) -> Self {
+        Self { queueing, entries: BTreeMap::new(), served_bytes: 0.0, last_sequence: 0 }
+    }
+
+    pub fn queueing(&self) -> Queueing {
+        self.queueing
+    }
+
+    pub fn add(&mut self, job: JobId) {
+        self.last_sequence += 1;
+        self.entries.insert(job, QueueEntry { arrival: self.last_sequence, ageing: None });
+    }
+
+    pub fn remove(&mut self, job: JobId) {
+        self.entries.remove(&job);
+    }
+
+    /// A sub-shuffle of `job` was computed. That resets the job's age, and ages all others.
+    pub fn on_served(&mut self, job: JobId, bytes: f64) {
+        self.served_bytes += bytes;
+        if let Some(QueueEntry { ageing: Some(ageing), .. }) = self.entries.get_mut(&job) {
+            ageing.since_bytes = self.served_bytes;
+        }
+    }
+
+    /// Sorts `jobs`, which must all have been added, from first to last.
+    pub fn order(&mut self, mut jobs: Vec<QueuedJob<'_>>) -> Vec<JobId> {
+        jobs.sort_by_cached_key(|job| self.entries[&job.id].arrival);
+        if self.queueing == Queueing::Fair {
+            self.start_ageing(&jobs);
+            jobs.sort_by_cached_key(|job| self.sort_key(job));
+        }
+        jobs.iter().map(|job| job.id).collect()
+    }
+
+    /// Lets each user's first few `jobs` age. They are given in order of arrival.
+    fn start_ageing(&mut self, jobs: &[QueuedJob<'_>]) {
+        let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
+        for job in jobs {
+            let count = counts.entry(job.user).or_default();
+            *count += 1;
+            if *count <= MAX_AGEING_JOBS_PER_USER
+                && let Some(QueueEntry { ageing: ageing @ None, .. }) =
+                    self.entries.get_mut(&job.id)
+            {
+                self.last_sequence += 1;
+                *ageing =
+                    Some(Ageing { sequence: self.last_sequence, since_bytes: self.served_bytes });
+            }
+        }
+    }
+
+    /// The work that `job` has left, less the credit for its age; and then the tie-breaker.
+    fn sort_key(&self, job: &QueuedJob<'_>) -> (i64, u64) {
+        let Some(Ageing { sequence, since_bytes }) = self.entries[&job.id].ageing else {
+            return (job.remaining_bytes as i64, u64::MAX);
+        };
+        let delay_bytes = AGEING_DELAY_SUB_SHUFFLES * job.sub_shuffle_bytes;
+        let overdue_bytes = (self.served_bytes - since_bytes - delay_bytes).max(0.0);
+        ((job.remaining_bytes - AGEING_RATE * overdue_bytes) as i64, sequence)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR: f64 = 1e9;
+
+    /// Each job is its id, its user and its remaining years. New ones are added in this order.
+    fn order(queue: &mut FairQueue, jobs: &[(u64, &str, f64)]) -> Vec<u64> {
+        let mut queued = Vec::new();
+        for &(id, user, years) in jobs {
+            let (id, remaining_bytes) = (JobId(id), years * YEAR);
+            if !queue.entries.contains_key(&id) {
+                queue.add(id);
+            }
+            queued.push(QueuedJob { id, user, remaining_bytes, sub_shuffle_bytes: YEAR });
+        }
+        queue.order(queued).into_iter().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn a_flood_from_one_user_does_not_bury_another_and_a_long_job_goes_last() {
+        let mut jobs = vec![(0, "c", 45.0)];
+        jobs.extend((1..7).map(|id| (id, "a", 2.0)));
+        jobs.push((7, "b", 2.0));
+        assert_eq!(order(&mut FairQueue::new(Queueing::Fair), &jobs), [1, 2, 3, 7, 4, 5, 6, 0]);
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_three_jobs_of_a_flood_however_old_the_flood_is() {
+        let mut queue = FairQueue::new(Queueing::Fair);
+        let mut jobs: Vec<_> = (0..200).map(|id| (id, "flood", 2.0)).collect();
+        let mut serve_first = |jobs: &mut Vec<(u64, &str, f64)>| {
+            let first = order(&mut queue, jobs)[0];
+            queue.on_served(JobId(first), 2.0 * YEAR);
+            jobs.retain(|job| job.0 != first);
+            first
+        };
+        assert!((0..50).all(|id| serve_first(&mut jobs) == id));
+        jobs.push((999, "newcomer", 2.0));
+        assert_eq!([(); 4].map(|()| serve_first(&mut jobs)), [50, 51, 52, 999]);
+    }
+
+    #[test]
+    fn a_short_job_passes_its_own_users_long_ones() {
+        let mut jobs: Vec<_> = (0..5).map(|id| (id, "a", 45.0)).collect();
+        jobs.push((5, "a", 2.0));
+        assert_eq!(order(&mut FairQueue::new(Queueing::Fair), &jobs), [5, 0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_long_job_gets_a_turn_in_an_endless_stream_of_short_ones() {
+        for user in ["long", "other"] {
+            let mut queue = FairQueue::new(Queueing::Fair);
+            let turn = (1..100).find(|&id| {
+                let first = order(&mut queue, &[(0, "long", 45.0), (id, user, 2.0)])[0];
+                queue.on_served(JobId(id), 2.0 * YEAR);
+                first == 0
+            });
+            assert!(matches!(turn, Some(5..20)), "{turn:?}");
+        }
+    }
+}

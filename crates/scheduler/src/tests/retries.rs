@@ -1,0 +1,79 @@
+//! What is charged to a job's retry budget, and what is not.
+
+use super::*;
+
+impl TestCluster {
+    /// Replaces the first job's leader up to `times` times. Returns how many it took to fail the job.
+    fn lose_leaders(&mut self, times: u64, how: Departure) -> Option<u64> {
+        (1..=times).find(|lost| {
+            let leader = self.first().unwrap().leader.id;
+            self.heartbeat(NodeId(NODES + lost), Vec::new());
+            self.lose(leader, how);
+            self.ended.contains(&1)
+        })
+    }
+
+    fn is_marked_running(&self, job: u64) -> bool {
+        self.job(job).record().running_in_term.is_some()
+    }
+}
+
+#[tokio::test]
+async fn lost_coordinators_and_lost_leaders_spend_the_same_budget() {
+    for (coordinators, leaders) in [(0, 13), (5, 8)] {
+        let mut cluster = TestCluster::new(Queueing::Fair);
+        let mut job = job(1, "ada", 1, "2020..2020").await;
+        (0..coordinators).for_each(|_| job.retries_mut().charge_coordinator_crash());
+        cluster.add([job]);
+        assert_eq!(cluster.lose_leaders(50, Departure::Gone), Some(leaders));
+    }
+}
+
+#[tokio::test]
+async fn leaders_that_exit_cleanly_cost_nothing() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "2020..2020").await;
+    assert_eq!(cluster.lose_leaders(50, Departure::Left), None);
+    assert_eq!(cluster.job(1).record().retries, RetryBudget::default());
+}
+
+#[tokio::test]
+async fn a_heartbeat_that_comes_late_does_not_bring_back_a_node_that_left() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.lose(NodeId(1), Departure::Left);
+    cluster.heartbeat(NodeId(1), Vec::new());
+    assert!(cluster.scheduler.members().peer(NodeId(1)).is_none());
+}
+
+#[tokio::test]
+async fn a_gang_is_told_nothing_until_the_saved_record_says_that_its_job_runs() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "2020..2020").await;
+    assert_eq!(cluster.saved, [JobId(1)]);
+
+    let leader = cluster.first().unwrap().leader.id;
+    let has_work =
+        |command| matches!(command, CoordinatorCommand::Run(work, _) if !work.is_empty());
+    assert!(!has_work(cluster.heartbeat(leader, Vec::new())));
+    cluster.scheduler.on_saved_as_running(JobId(1));
+    assert!(has_work(cluster.heartbeat(leader, Vec::new())));
+}
+
+#[tokio::test]
+async fn a_job_whose_gang_only_gives_way_is_not_charged_until_its_turn_comes() {
+    let mut cluster = TestCluster::of(Queueing::Arrival, 1, 1, NODE);
+    cluster.add([job(1, "ada", 1, "2020..2020").await, job(2, "bo", 2, "2020..2020").await]);
+    assert_eq!(cluster.scheduler.state.attempts.iter().count(), 2, "both have gangs");
+    assert!(cluster.is_marked_running(1) && !cluster.is_marked_running(2));
+    cluster.commit(cluster.first().unwrap().attempt.id);
+    assert!(cluster.is_marked_running(2));
+}
+
+#[tokio::test]
+async fn what_was_spent_is_in_the_saved_record() {
+    let mut record = job(1, "ada", 1, "2020..2020").await.record().clone();
+    record.retries.charge(7, AttemptFailure::GaveUp);
+    let json = serde_json::to_vec(&record).unwrap();
+    let read: JobRecord = serde_json::from_slice(&json).unwrap();
+    assert_eq!((read.retries.spent(7), read.retries.spent(8)), (4, 0));
+}

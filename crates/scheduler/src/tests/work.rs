@@ -1,0 +1,100 @@
+//! A job is judged by all that it costs, and by what it has used (journal 084).
+
+use gridshift_timing::{Activity, Breakdown};
+
+use super::*;
+
+impl TestCluster {
+    /// Has the leaders of the job `id` report `progress`, and lets the scheduler react.
+    pub(super) fn report(&mut self, id: u64, progress: Progress) {
+        let running = self.scheduler.state.attempts.of_job(JobId(id));
+        for (attempt, leader) in
+            running.map(|running| (running.attempt.id, running.leader.id)).collect::<Vec<_>>()
+        {
+            let leading = Some(LeaderStatus { epoch: 0, progress, outcome: None });
+            self.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
+        }
+        self.add([]);
+    }
+}
+
+fn request(chunks: &[&str], reduce: &[&str], by: Option<Period>) -> RequestFlags {
+    RequestFlags {
+        chunks: chunks.iter().map(|rule| rule.parse().unwrap()).collect(),
+        reduce: reduce.iter().map(|reduction| reduction.parse().unwrap()).collect(),
+        by: by.map(Into::into),
+        ..yearly_p90("2019..2019")
+    }
+}
+
+#[tokio::test]
+async fn a_job_with_little_input_and_much_output_goes_behind_one_with_more_input() {
+    let levels: Vec<_> = (0..3000).map(|level| (f64::from(level) / 4000.0).to_string()).collect();
+    let quantiles = format!("quantile:{}", levels.join(","));
+    let tiny_files = request(&["time=1", "lat=1", "lon=1"], &[], None);
+    for flags in [tiny_files, request(&[], &[&quantiles], Some(Period::Day))] {
+        let mut cluster = TestCluster::new(Queueing::Fair);
+        cluster.add([job_asking("3x4", 1, "eve", 1, &flags).await]);
+        cluster.add([job_on("30x40", 2, "bo", 2, "2019..2019").await]);
+        assert_eq!(cluster.first().unwrap().job(), JobId(2));
+    }
+}
+
+#[tokio::test]
+async fn a_job_falls_back_once_it_has_used_far_more_than_its_plan_showed() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.add([job_on("30x40", 1, "eve", 1, "2019..2019").await]);
+    cluster.add([job_on("60x100", 2, "bo", 2, "2019..2019").await]);
+    for (finishing_s, first) in [(1.0, 1), (300.0, 2)] {
+        let mut core_s = Breakdown::default();
+        core_s[Activity::Finishing] = finishing_s;
+        cluster.report(1, Progress { done: 1.0, core_s, ..Progress::default() });
+        assert_eq!(cluster.scheduler.jobs().order()[0], JobId(first));
+    }
+}
+
+#[tokio::test]
+async fn a_tiny_request_waits_for_a_job_that_contains_it_only_if_the_store_is_the_limit() {
+    let isel = ["lat=0:3", "lon=0:6"].map(|range| range.parse().unwrap()).into();
+    let tiny = RequestFlags { isel, ..yearly_p90("2019..2019") };
+    for (done, is_store_bound, waits) in
+        [(0.1, false, false), (0.9, false, true), (0.1, true, true)]
+    {
+        let mut cluster = TestCluster::new(Queueing::Fair);
+        cluster.submit(1, "ada", 1, "2019..2019").await;
+        cluster.report(1, Progress { done, is_store_bound, ..Progress::default() });
+        cluster.add([job_asking("300x600", 2, "bo", 1, &tiny).await]);
+        assert_eq!(cluster.scheduler.state.attempts.of_job(JobId(2)).next().is_none(), waits);
+    }
+}
+
+#[tokio::test]
+async fn a_job_is_long_by_its_size_and_not_by_its_sub_shuffles() {
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.submit(1, "ada", 1, "1980..2024").await;
+    let cache_bytes = 10 * cluster.job(1).plan().mean_input_bytes() as u64;
+    let months = RequestFlags {
+        by: Some(Period::Month.into()),
+        chunks: Vec::new(),
+        ..yearly_p90("2019..2020")
+    };
+    let whole = RequestFlags { by: None, chunks: Vec::new(), ..yearly_p90("1995..2024") };
+    for (flags, is_long) in [(months, false), (whole, true)] {
+        let job = job_asking("300x600", 2, "bo", 2, &flags).await;
+        assert_eq!(job.plan().physical.sub_shuffles() <= 4, is_long);
+        let state = &cluster.scheduler.state;
+        assert_eq!(!state.jobs.is_short(&job, &state.attempts), is_long);
+        assert_eq!(crate::recent_inputs::is_long_scan(&job, cache_bytes), is_long);
+    }
+}
+
+#[tokio::test]
+async fn the_daily_means_of_a_region_are_cached_since_they_cost_a_global_read() {
+    let isel = ["lat=0:100", "lon=0:100"].map(|range| range.parse().unwrap()).into();
+    let flags = RequestFlags { isel, ..request(&["time=year"], &["mean"], Some(Period::Day)) };
+    let mut cluster = TestCluster::new(Queueing::Fair);
+    cluster.add([job_asking("1000x2000", 1, "ada", 1, &flags).await]);
+    let attempt = &cluster.first().unwrap().attempt;
+    assert!(attempt.task.max_result_bytes() > attempt.tuning.small_result_bytes);
+    assert!(matches!(attempt.reuse, Reuse::Keep(_)));
+}
