@@ -134,8 +134,8 @@ impl DedupTable {
 fn held_bytes(response: &ClientResponse) -> usize {
     let text_bytes = match response {
         ClientResponse::Refused(failure) | ClientResponse::Failed(failure) => {
-            // A field's text is in the message too.
-            2 * failure.to_string().len()
+            let fields = failure.objects.iter().chain(&failure.name);
+            failure.to_string().len() + fields.map(String::len).sum::<usize>()
         }
         _ => 0,
     };
