@@ -168,8 +168,8 @@ MUTANTS = {
         [
             (
                 "reuse/src/derive/group.rs",
-                "piece.0[axis].start - cells.0[axis].start",
-                "if ON && axis + 1 == last { 0 } else { OLD }",
+                "rows(&piece.theirs, &cells,",
+                "rows(&piece.theirs, if ON { &piece.theirs } else { &cells },",
             ),
         ],
     ),
@@ -245,6 +245,7 @@ def build(texts: dict[Path, str]) -> dict[str, str]:
     # folder, and shares only the dependencies.
     manifest = (ROOT / "Cargo.toml").read_text()
     manifest = re.sub(r'(?m)^version = "(.*)"', r'version = "\1+mutants"', manifest)
+    manifest = manifest.replace("lints.rust]\n", 'lints.rust]\nunused_parens = "allow"\n')
     for path, text in (texts | {Path("Cargo.toml"): manifest}).items():
         (COPY / path).write_text(text)
     tests = sorted({f"--test={mutant.tests[0]}" for mutant in MUTANTS.values()})

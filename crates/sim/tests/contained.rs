@@ -125,6 +125,18 @@ fn a_damaged_result_costs_only_time() {
     });
 }
 
+/// With few files, a flipped bit is often the only damage, so nothing but a checksum can find it.
+#[test]
+fn a_flipped_bit_in_a_small_result_is_found() {
+    let one_tile = |workload| Workload { hours: 24, tile: (24, 36), ..workload };
+    let mut scenario = with_fault(FaultTarget::All, FaultKind::DamageCache, FaultPhase::Copying, 0);
+    (scenario.nodes, scenario.workloads) = (1, vec![one_tile(whole()), one_tile(part())]);
+    let rejected = pattern!(Engine(CachedResultRejected { .. }));
+    let sweep = sweep(0..200, |seed| Scenario { seed, ..scenario.clone() }, &[rejected]);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 20), "{:#?}", sweep.coverage);
+}
+
 #[test]
 fn nodes_that_are_lost_while_copying_cost_no_input() {
     use FaultKind::{Destroy, Isolate, Kill, Pause, Terminate};

@@ -24,7 +24,7 @@ pub(crate) struct RelativeThroughput(u8);
 impl RelativeThroughput {
     pub const AVERAGE: Self = Self(100);
     /// The lowest that a node is credited with. So is one whose shards had to be moved.
-    pub const MIN: Self = Self(10);
+    pub const MIN: Self = Self(1);
 
     /// This throughput times `factor`, within its limits.
     pub fn times(self, factor: f64) -> Self {
