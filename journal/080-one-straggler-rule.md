@@ -37,8 +37,27 @@ and the three jobs of A to D were measured before the fixes under "wrong guesses
 D is the fastest, but early in a pass it acts on a delay of a few seconds, at a cost of many more. That is the mistake of the old rules.
 **We chose E,** which is ski rental: a wrong guess costs at most the delay that has happened already. Its second half keeps it from moving shards just before they would have finished, as C did.
 
+Without a fault E read the input exactly once in all 100 runs: with 6 and 16 nodes, unequal nodes, three jobs and a saturated store. Of 20 runs with a slow spell of 8 s
+and 20 with four pauses of 3 s, one moved shards and read 1.23 times the input. The six rules moved them in three, and read up to 1.77 times.
+E is worse for a p90 that turns slow halfway: 98 s and one read, for 52 s (at worst 93) and 1.74 reads.
+
+## On seven one-core VMs
+
+The p90 of one synthetic year (25 GB), alternately with the commit before. All runs wrote the same bytes, and those without a fault read the input once.
+
+| Seconds | The six rules | E | E, with the check for a backlog |
+|---|---|---|---|
+| First run on new nodes | 12.4, 11.8 | 15.9, 15.5 | 12.3 |
+| Later runs | 9.4, 10.3, 9.0, 8.9 | 9.6, 9.5, 9.0, 9.1 | 9.1 |
+| One link capped at 40 Mbit/s: first run, then later ones | 14.5, 11.2, 10.1 | 16.3, 10.2, 10.7 | not run |
+
+**So one of the six came back.** An owner with a longer backlog of frames than most gets no batches until it has caught up. Busy times are too coarse for that: we think that on fresh
+memory each node stalls briefly in turn. The check is flow control, since it takes no work away and reads nothing again. The simulated figures above are without it.
+
 ## Wrong guesses
 
+- *That a tenth of a share is little.* Behind the capped link it was still too much, and later runs took 16 to 21 s. The least share is now a hundredth.
+- *That those runs were slow because frames arrive one by one,* and so count as no work. We built a clock that counts them, and the runs were no faster.
 - *That a lower share could stand in for the quarantine by itself.* An owner that no longer reads looks only four or five times slower, so it kept a shard,
   and each of three jobs had to find it anew: 133 s. A member whose shards were moved is now credited with the least throughput at once: 93 s.
 - *That later jobs held shards there already, and should drop them on the first job's verdict.* We built that, and it changed nothing.

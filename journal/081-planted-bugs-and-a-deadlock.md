@@ -18,6 +18,12 @@ The copy gets another version number, so Cargo shares the dependencies with the 
 Each mutant names the tests of `make test` that should catch it. They are stopped at the first broken promise. Only a broken promise counts,
 and no other failed assertion.
 
+`make mutants` takes about three minutes on a busy machine, of which the build is half. Most of the 16 are caught within seconds. Two needed work:
+
+- Rows that were copied to the wrong place left cells unwritten. The engine noticed, and computed the result afresh, so no promise broke. That mutant now misplaces the rows that are read.
+- A skipped checksum was caught by one seed, and by none after an unrelated change: nearly always another file was damaged too, and the result was rejected for that.
+  `a_flipped_bit_in_a_small_result_is_found` has two files and 200 seeds.
+
 ## The deadlock
 
 A search over 96 combinations of nodes, memory, scratch, tiles and jobs, with the fix taken out, soon found a scenario that hangs. One node has

@@ -23,7 +23,7 @@ For the listed tests:
 |---|---|
 | Loosen the limits | It hides regressions, as above. |
 | Retry, or take the best of several runs | It hides rare faults of the system. |
-| **Judge the figure in simulated time over many seeds, and on real nodes with no other test running** | It adds about two minutes to `make test`. |
+| **Judge the figure in simulated time over many seeds, and on real nodes with no other test running** | It adds about three minutes to `make test`. |
 
 The mark `alone` does the second half. Branches are back at 1.1: real nodes gave 1.02 and 0.81 on the busy machine, and the simulation has 24 seeds on cores of three speeds.
 Other work on the machine can still disturb such a test. If it does, the figure belongs in a benchmark, and not under a looser limit.

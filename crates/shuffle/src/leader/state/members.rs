@@ -58,6 +58,8 @@ pub(super) struct MemberState {
     pub is_overdue: bool,
     /// The owners that it could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
+    /// At its last report: how many batches were assigned to readers and had not reached it.
+    lag: Option<f64>,
 }
 
 impl MemberState {
@@ -115,6 +117,7 @@ impl Members {
                 pace: Pace::default(),
                 read_delay: Delay::default(),
                 unreachable_owners: BTreeMap::new(),
+                lag: None,
             })
         }));
     }
@@ -252,6 +255,20 @@ impl Members {
                     .take_if(|exclusion| !matches!(exclusion, ExclusionReason::Failed(_)));
             }
         }
+    }
+
+    /// Records the `lag` of `node`, and says whether it exceeds that of two thirds of the readers
+    /// by half a batch for each core of the gang.
+    pub fn has_backlog(&mut self, node: NodeId, lag: impl Fn(&Report) -> f64) -> bool {
+        let Some(member) = self.get_mut(node) else { return false };
+        member.lag = member.report.as_ref().map(lag);
+        let own = member.lag.unwrap_or(0.0);
+        let cores: u32 =
+            self.active().filter_map(|member| Some(member.report.as_ref()?.threads)).sum();
+        let readers =
+            || self.all.iter().filter(|member| member.may_read()).filter_map(|member| member.lag);
+        let far_ahead = readers().filter(|lag| own - lag > f64::from(cores) / 2.0).count();
+        3 * far_ahead >= 2 * readers().count().max(1)
     }
 
     /// Gives the member `node` no more work in this term.

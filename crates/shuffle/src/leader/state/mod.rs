@@ -228,7 +228,9 @@ impl Leader {
         self.advance(now);
 
         response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
-        response.reads = self.assign_reads(now, node);
+        if !self.has_backlog(node) {
+            response.reads = self.assign_reads(now, node);
+        }
         response.throughput = self.throughput_of(node);
         response.mostly_waits_for_store =
             self.members.majority(|report| report.store_use.mostly_waits);

@@ -6,7 +6,7 @@ use gridshift_runtime::NodeId;
 use tokio::time::Instant;
 
 use super::{Leader, LeaderAction, LeaderPhase, members::MemberState};
-use crate::wire::{MissingBatches, ReadRequest, RoutingTable};
+use crate::wire::{MissingBatches, ReadRequest, Report, RoutingTable};
 
 /// Owners mostly lack the same batches, so equal groups are sought among only this many recent
 /// ones.
@@ -65,6 +65,20 @@ impl Leader {
             in_flight_at_loss,
         };
         self.advance(now);
+    }
+
+    /// Whether the owner at `node` has more frames on their way to it than the others. All owners receive the same
+    /// amount, so a slow machine can keep up only by leaving the reading to the rest.
+    pub(super) fn has_backlog(&mut self, node: NodeId) -> bool {
+        let LeaderPhase::Reading { queue, missing, .. } = &self.phase else { return false };
+        // After a loss, owners lack different batches, so their progress cannot be compared.
+        let ([group], false) = (&missing[..], queue.is_empty()) else { return false };
+        let owned = self.owned_elements(node);
+        let batches = group.batches.len() as f64;
+        let lag = |report: &Report| {
+            batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
+        };
+        owned > 0 && self.members.has_backlog(node, lag)
     }
 
     /// The next batches for the reader at `node`. Readers pull work as they finish, so slow ones
