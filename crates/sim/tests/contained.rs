@@ -129,7 +129,7 @@ fn a_damaged_result_costs_only_time() {
 #[test]
 fn a_flipped_bit_in_a_small_result_is_found() {
     let one_tile = |workload| Workload { hours: 24, tile: (24, 36), ..workload };
-    let mut scenario = with_fault(FaultTarget::All, FaultKind::DamageCache, FaultPhase::Copying, 0);
+    let mut scenario = with_fault(FaultTarget::All, FaultKind::DamageCache, FaultPhase::Closing, 0);
     (scenario.nodes, scenario.workloads) = (1, vec![one_tile(whole()), one_tile(part())]);
     let rejected = pattern!(Engine(CachedResultRejected { .. }));
     let sweep = sweep(0..200, |seed| Scenario { seed, ..scenario.clone() }, &[rejected]);

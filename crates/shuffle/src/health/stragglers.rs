@@ -29,6 +29,10 @@ const BEHIND_FACTOR: f64 = 1.25;
 /// Shards that have nearly all their input are awaited for this many times as long as a repeat takes.
 const MAX_PATIENCE: f64 = 3.0;
 
+/// An estimate grows by at most this factor in a pass. Until a slow owner finishes its few shards, it
+/// has had little to do, and looks fast.
+const MAX_RECOVERY: f64 = 2.0;
+
 /// The time that a gang has lost to one piece of work, as a
 /// [CUSUM](https://en.wikipedia.org/wiki/CUSUM): it grows while the median member is mostly idle,
 /// and shrinks otherwise. So short spells do not add up, and a short gap clears nobody.
@@ -105,7 +109,7 @@ impl Pace {
     ) -> Option<RelativeThroughput> {
         let has_recovered = self.throughput != RelativeThroughput::AVERAGE && self.owning < usual;
         (self.load > 0 && (has_recovered || self.is_behind(usual, report_interval)))
-            .then(|| self.throughput.times(usual.div_duration_f64(self.owning)))
+            .then(|| self.throughput.times(usual.div_duration_f64(self.owning).min(MAX_RECOVERY)))
     }
 }
 
@@ -167,7 +171,7 @@ mod tests {
         assert_eq!([5, 12, 40].map(|owning_s| estimate(average, owning_s)), [None, None, Some(25)]);
         assert_eq!(
             [1, 5, 12].map(|owning_s| estimate(quarter, owning_s)),
-            [Some(100), Some(50), None]
+            [Some(50), Some(50), None]
         );
     }
 }
