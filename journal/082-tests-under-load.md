@@ -26,6 +26,8 @@ For the listed tests:
 | **Judge the figure in simulated time over many seeds, and on real nodes with no other test running** | It adds about three minutes to `make test`. |
 
 The mark `alone` does the second half. Branches are back at 1.1: real nodes gave 1.02 and 0.81 on the busy machine, and the simulation has 24 seeds on cores of three speeds.
+**One of those misses the limit,** since the check for a backlog came back ([080](080-one-straggler-rule.md)). With seed 0, a p90 with a mean sends 1.22 times as much as apart. Together they send
+the usual 5.1 MB, but apart only 4.2 MB for the usual 4.8. The test keeps it as an expected failure, with a ceiling. The other seeds stay under 1.04, and without that check all are under 1.08.
 Other work on the machine can still disturb such a test. If it does, the figure belongs in a benchmark, and not under a looser limit.
 
 Two tests were changed to wait for events, or to check that their condition occurs. The polling reader now holds the last year back until it has seen a chunk.
