@@ -36,8 +36,10 @@ fn messages() {
         with_call::<FetchTrace>,
         with_call::<PlanRequest>,
     ];
-    let declared = occurrences("src".as_ref(), concat!("const METHOD", ": u8 ="));
-    assert_eq!(calls.len(), declared, "list every call of this crate here");
+    let declared_in =
+        |folder: &str| occurrences(folder.as_ref(), concat!("const METHOD", ": u8 ="));
+    let declared = declared_in("src") + declared_in("../scheduler/src");
+    assert_eq!(calls.len(), declared, "list every call of this crate and of the scheduler here");
     let schema = calls.iter().fold(SchemaSnapshot::default(), |schema, add| add(schema));
     schema.check("messages", Postcard, "PROTOCOL_VERSION", PROTOCOL_VERSION);
 }
