@@ -106,3 +106,28 @@ fn random_scenarios_on_shared_stores_keep_every_promise() {
     let violations = sweep(0..48, Scenario::draw_on_shared_stores, &[]).violations;
     assert!(violations.is_empty(), "{violations:#?}");
 }
+
+/// Holding jobs back must waste nothing: they end no later than if they ran one after another.
+#[test]
+fn random_jobs_take_no_longer_together_than_in_turn() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario::draw_on_shared_stores(seed).with_spare_memory(48 << 20);
+        (scenario.faults, scenario.sequential_faults) = Default::default();
+        scenario
+            .workloads
+            .iter_mut()
+            .for_each(|workload| (workload.chunk_fault, workload.reuse) = (None, false));
+        let start = Duration::from_secs(3);
+        scenario.users.iter_mut().for_each(|user| (user.start, user.interruption) = (start, None));
+        let longest_s = |users: &[_]| {
+            let report = checked(&Scenario { users: users.to_vec(), ..scenario.clone() });
+            report.waits_s().into_iter().fold(0.0, f64::max)
+        };
+        let in_turn_s: f64 = scenario.users.chunks(1).map(longest_s).sum();
+        let together_s = longest_s(&scenario.users);
+        assert!(
+            together_s <= 1.1 * in_turn_s,
+            "seed {seed}: {together_s} s, and {in_turn_s} s in turn"
+        );
+    });
+}

@@ -6,7 +6,7 @@ use gridshift_runtime::AttemptId;
 use super::{
     offers,
     placement::{Offer, least_loaded},
-    width::max_useful_width,
+    width::max_readers,
 };
 use crate::{JobId, attempts::RunningAttempt, state::ClusterState};
 
@@ -33,9 +33,7 @@ pub(crate) fn refill(state: &mut ClusterState, id: AttemptId) {
 pub(crate) fn spread(state: &mut ClusterState, job: JobId, position: usize, awaited: &[AttemptId]) {
     let wants_readers = |running: &&RunningAttempt| {
         let RunningAttempt { attempt, progress, gang, .. } = running;
-        progress.is_store_bound
-            && progress.done < 1.0
-            && gang.len() < max_useful_width(&attempt.task, &attempt.tuning) as usize
+        progress.is_store_bound && progress.done < 1.0 && gang.len() < max_readers(&attempt.task)
     };
     let narrowest = |state: &ClusterState| {
         let running = awaited.iter().filter_map(|&id| state.attempts.get(id));

@@ -62,11 +62,18 @@ impl GangDemand {
 
 /// The widest gang that `task` can gain from. Each further member takes work from the others, but
 /// costs every one of them messages.
-pub(super) fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
+fn max_useful_width(task: &Task, tuning: &Tuning) -> u32 {
     let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
     let parts = task.sub_shuffle.inputs().max(task.sub_shuffle.shards());
     let width = portions.min(portions.isqrt().max(tuning.wide_gang_width)).min(parts.into());
     width.clamp(1, MAX_GANG_WIDTH) as u32
+}
+
+/// The most readers that `task` may have while it waits for its store. Their cores and links are
+/// then mostly idle, so only the size of its input limits them.
+pub(super) fn max_readers(task: &Task) -> usize {
+    let portions = fetched_bytes(task).div_ceil(MIN_MEMBER_INPUT_BYTES);
+    portions.min(task.sub_shuffle.inputs().into()) as usize
 }
 
 fn chunk_bytes(task: &Task) -> u64 {

@@ -2,6 +2,7 @@
 
 mod cached_inputs;
 mod retries;
+mod six_hundred_nodes;
 mod unequal_nodes;
 mod work;
 
