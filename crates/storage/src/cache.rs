@@ -48,9 +48,9 @@ const MIN_CACHE_BYTES_PER_S: u64 = 16 << 20;
 const MAX_SIZINGS_IN_FLIGHT: usize = 32;
 /// A larger entry is not read, and counts as a miss.
 const MAX_ENTRY_BYTES: u64 = 16 << 20;
-/// No retry of a read starts later than this after its first try.
-const READ_PATIENCE: Duration = Duration::from_secs(20);
-/// The delay before the first retry of a read. It doubles with each.
+/// No retry of a request starts later than this after its first try.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// The delay before the first retry of a request. It doubles with each.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A hash of everything that decides a sub-shuffle's files, except the contents of its inputs.
@@ -139,7 +139,7 @@ impl Cache {
 
     /// Caches the file that will have this `number` in the manifest. A failure is ignored.
     pub async fn put_file(&self, key: CacheKey, number: usize, bytes: Bytes) {
-        self.write(&path(key, number), bytes).await;
+        self.write(key, number, bytes).await;
     }
 
     /// Writes the entry that makes the files under `key` usable, and returns the space that it, the files
@@ -158,19 +158,19 @@ impl Cache {
         };
         let entry = envelope::encode(&entry);
         let bytes = BLOCK_BYTES + file_bytes + disk_bytes(entry.len() as u64);
-        self.write(&path(key, "entry"), entry).await?;
+        self.write(key, "entry", entry).await?;
         if key.declaration().is_none() {
             return Some(bytes);
         }
         let bytes = bytes + BLOCK_BYTES;
-        self.write(&path(key, "size"), envelope::encode(&StoredSize { bytes })).await;
+        self.write(key, "size", envelope::encode(&StoredSize { bytes })).await;
         Some(bytes)
     }
 
     /// Writes `entry` again, with other versions that stand for the same inputs. A failure is ignored.
     pub async fn refresh_entry(&self, entry: &CacheEntry, versions: VersionDigest) {
         let refreshed = envelope::encode(&CacheEntry { versions, ..entry.clone() });
-        self.write(&path(entry.key, "entry"), refreshed).await;
+        self.write(entry.key, "entry", refreshed).await;
     }
 
     /// The entry under `key`, unless it is absent or damaged.
@@ -183,7 +183,7 @@ impl Cache {
     /// Stores the `description` of the result under `key`, with a checksum. A failure is ignored.
     pub async fn put_description(&self, key: CacheKey, mut description: Vec<u8>) {
         description.extend(description_checksum(key, &description));
-        self.write(&path(key, "description"), description.into()).await;
+        self.write(key, "description", description.into()).await;
     }
 
     /// The description under `key`, unless it is absent, damaged or longer than `max_bytes`.
@@ -198,7 +198,7 @@ impl Cache {
     /// Stores the `versions` of all inputs of the result under `key`. A failure is ignored.
     pub async fn put_versions(&self, key: CacheKey, versions: &[Version]) {
         let bytes = versions.iter().flat_map(|version| version.0.to_le_bytes());
-        self.write(&path(key, "versions"), bytes.collect()).await;
+        self.write(key, "versions", bytes.collect()).await;
     }
 
     /// The versions of the result's so many `inputs`. The caller must verify them by the entry.
@@ -266,39 +266,51 @@ impl Cache {
         ok_or_log(self.store.delete(&folder).await);
     }
 
-    async fn write(&self, path: &Path, bytes: Bytes) -> Option<()> {
-        let mut options = PutOptions::default();
+    /// Writes one object. Only those of precomputed statistics are retried: their job is waiting for
+    /// them, and one lost file of tens of thousands would make it read its input again.
+    async fn write(&self, key: CacheKey, name: impl fmt::Display, bytes: Bytes) -> Option<()> {
+        let (path, mut options) = (path(key, name), PutOptions::default());
         options.extensions.insert(NoSync);
         options.extensions.insert(Purpose::ResultCache);
-        let deadline = CACHE_WRITE_TIMEOUT + transfer_time(bytes.len() as u64);
-        let written = timeout(deadline, self.store.put_opts(path, bytes.into(), options)).await;
-        ok_or_log(ok_or_log(written)?).map(drop)
+        let limit = CACHE_WRITE_TIMEOUT + transfer_time(bytes.len() as u64);
+        let patience = key.declaration().map_or(Duration::ZERO, |_| PATIENCE);
+        let write = || self.store.put_opts(&path, bytes.clone().into(), options.clone());
+        ok_or_log(with_retries(limit, patience, write).await?).map(drop)
     }
 
-    /// Reads one object. Each try that times out doubles the time that the next may take.
     async fn read(&self, key: CacheKey, name: impl fmt::Display, max_bytes: u64) -> Found<Bytes> {
-        let (path, began) = (&path(key, name), Instant::now());
+        let path = &path(key, name);
         let read = || async move {
             let object = self.store.get(path).await?;
             if object.meta.size > max_bytes { Ok(None) } else { object.bytes().await.map(Some) }
         };
-        let (mut limit, mut delay) =
-            (CACHE_READ_TIMEOUT + transfer_time(max_bytes), FIRST_RETRY_DELAY);
-        loop {
-            match timeout(limit, read()).await {
-                Ok(Ok(found)) => return Ok(found),
-                Ok(Err(error)) if StoreErrorKind::of(&error) != StoreErrorKind::Transient => {
-                    return Ok(ok_or_log(Err(error)));
-                }
-                Ok(Err(error)) => tracing::debug!(%error, "a read of the cache has failed"),
-                Err(_) => limit *= 2,
+        let found =
+            with_retries(CACHE_READ_TIMEOUT + transfer_time(max_bytes), PATIENCE, read).await;
+        Ok(ok_or_log(found.ok_or(CacheUnavailable(key))?).flatten())
+    }
+}
+
+/// Repeats a `request` while it fails transiently or takes longer than `limit`, which doubles each time
+/// that happens. `None` once `patience` has run out.
+async fn with_retries<T, F: Future<Output = object_store::Result<T>>>(
+    mut limit: Duration,
+    patience: Duration,
+    request: impl Fn() -> F,
+) -> Option<object_store::Result<T>> {
+    let (began, mut delay) = (Instant::now(), FIRST_RETRY_DELAY);
+    loop {
+        match timeout(limit, request()).await {
+            Ok(Err(error)) if StoreErrorKind::of(&error) == StoreErrorKind::Transient => {
+                tracing::debug!(%error, "a request to the cache has failed");
             }
-            if began.elapsed() + delay > READ_PATIENCE {
-                return Err(CacheUnavailable(key));
-            }
-            sleep(delay).await;
-            delay *= 2;
+            Ok(outcome) => return Some(outcome),
+            Err(_) => limit *= 2,
         }
+        if began.elapsed() + delay > patience {
+            return None;
+        }
+        sleep(delay).await;
+        delay *= 2;
     }
 }
 

@@ -18,7 +18,7 @@ use gridshift_tuning::Tuning;
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use crate::{
-    Fault, FaultKind, FaultTarget, MetadataChange, SourceFormat, Workload,
+    ChunkFault, Fault, FaultKind, FaultTarget, MetadataChange, SourceFormat, Workload,
     host::zarr::MetadataOnly, scenario::random::pick,
 };
 
@@ -266,6 +266,12 @@ impl Scenario {
                 "max",
             ];
             workload.by = Some(period);
+            // The users start only after the declaration, so the chunk must change later too.
+            if let Some(ChunkFault::Rewritten(after) | ChunkFault::Restored(after, _)) =
+                &mut workload.chunk_fault
+            {
+                *after = Duration::from_millis(1500) + *after * 2;
+            }
             if workload.reduce.is_some() && rng.random() {
                 workload.reduce = Some(Reduction::of(pick(rng, others)));
             }
