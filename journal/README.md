@@ -87,3 +87,6 @@ Entries up to 051 use words that have since been replaced: see the
 - [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
 - [075](075-blame-and-patience.md) Trial reads for poison inputs, and a slow cache that is not a damaged one
 - [076](076-typed-failures.md) An error is a typed value from the node to Python
+- [088](088-shared-scans-go.md) Shared scans are deleted: what they gained, and what is lost
+- [089](089-precomputed-statistics.md) Precomputed statistics
+- [090](090-reuse-apart.md) Answering from the cache leaves the shuffle

@@ -258,6 +258,9 @@ impl Scenario {
         let mut scenario = Self::draw_with_shared_source(seed);
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(32));
         let period = scenario.workloads[0].by.unwrap_or(Period::Month);
+        // The users start only after the declaration, so a chunk must change later than elsewhere.
+        let after = Duration::from_millis(rng.random_range(1500..4000));
+        let rewritten = rng.random_ratio(1, 4).then_some(ChunkFault::Rewritten(after));
         for workload in &mut scenario.workloads {
             let others = [
                 "quantile:0.9:method=lower",
@@ -266,12 +269,7 @@ impl Scenario {
                 "max",
             ];
             workload.by = Some(period);
-            // The users start only after the declaration, so the chunk must change later too.
-            if let Some(ChunkFault::Rewritten(after) | ChunkFault::Restored(after, _)) =
-                &mut workload.chunk_fault
-            {
-                *after = Duration::from_millis(1500) + *after * 2;
-            }
+            workload.chunk_fault = rewritten.or(workload.chunk_fault);
             if workload.reduce.is_some() && rng.random() {
                 workload.reduce = Some(Reduction::of(pick(rng, others)));
             }

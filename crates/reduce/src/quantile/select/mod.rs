@@ -38,7 +38,7 @@ const MIN_WORK_BYTES: usize = 2 << 20;
 const RADIX_PASS_COST: usize = 3;
 
 /// From this many rank queries on, sorting a column is faster than a quickselect for each (journal 089).
-const MIN_QUERIES_TO_SORT: usize = 24;
+const MIN_QUERIES_TO_SORT: usize = 40;
 
 /// The most that one cell takes in a compacted block. `None` unless the quantiles lie in a tail,
 /// and a cell's whole column fits in the least memory that selection asks for.
