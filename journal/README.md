@@ -90,3 +90,6 @@ Entries up to 051 use words that have since been replaced: see the
 - [088](088-shared-scans-go.md) Shared scans are deleted: what they gained, and what is lost
 - [089](089-precomputed-statistics.md) Precomputed statistics
 - [090](090-reuse-apart.md) Answering from the cache leaves the shuffle
+- [083](083-sharing-the-store.md) The first job gets the store: spreading its gangs, or holding the others
+- [084](084-what-a-job-costs.md) What a job costs: its output, what it has used, and the places that it takes
+- [085](085-what-priority-needs.md) Each older mechanism off, and a request window that stuck
