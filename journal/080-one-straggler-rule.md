@@ -3,7 +3,7 @@
 ## The problem
 
 Six rules overlapped: the readers' blocked share with its vote, late owners, late reads, lag behind the other owners, the throughput estimate, and the
-coordinator's quarantine. They had 17 constants (the new rule has 6), and had misfired in journals [023](023-scale.md), [030](030-wide-gangs.md), [033](033-slow-owners.md),
+coordinator's quarantine. They had 17 constants (the new rule has 7), and had misfired in journals [023](023-scale.md), [030](030-wide-gangs.md), [033](033-slow-owners.md),
 [053](053-fetching-ahead.md) and [068](068-shared-scans.md). On 254 machines a healthy node was judged slow, and 3 TB were read again. With 60 seeds in place
 of 6, `a_slow_member_is_assigned_fewer_shards` failed.
 
@@ -59,6 +59,8 @@ memory each node stalls briefly in turn. The check is flow control, since it tak
 - *That a tenth of a share is little.* Behind the capped link it was still too much, and later runs took 16 to 21 s. The least share is now a hundredth.
 - *That those runs were slow because frames arrive one by one,* and so count as no work. We built a clock that counts them, and the runs were no faster.
 - *That an estimate may recover at once.* With one shard a slow owner looked fast until its last moment, and one seed of 60 gave it a full share again. It now at most doubles.
+- *That one peer is enough to compare with.* In seed 7089 of the local cache's sweep, a one-core node that was busy with other sub-shuffles lost its shards to a four-core node.
+  A pair now waits four peer timeouts. An owner's busy time still includes what other attempts of the same priority take from its cores.
 - *That a lower share could stand in for the quarantine by itself.* An owner that no longer reads looks only four or five times slower, so it kept a shard,
   and each of three jobs had to find it anew: 133 s. A member whose shards were moved is now credited with the least throughput at once: 93 s.
 - *That later jobs held shards there already, and should drop them on the first job's verdict.* We built that, and it changed nothing.

@@ -9,6 +9,9 @@ use tokio::time::Instant;
 use super::{Leader, LeaderPhase, members::ExclusionReason};
 use crate::health::{Delay, Pace, RelativeThroughput, lower_median};
 
+/// One of only two owners keeps its shards through a delay of this many peer timeouts.
+const PAIR_PATIENCE: u32 = 4;
+
 /// The gang's usual pace, which each member is compared with.
 pub(super) struct Baseline {
     /// The median owner's busy time since shards were last assigned.
@@ -66,11 +69,14 @@ impl Leader {
     /// Excludes the owner of late shards, so that they are recovered like those of a lost owner.
     fn move_late_shards(&mut self) {
         let repeat_time = self.baseline.earlier + self.baseline.usual;
+        // Of two owners, the other is no median: it may just have more cores, or fewer other jobs.
+        let owners = self.members.active().filter(|member| member.pace.load > 0).count();
+        let min_delay = self.timeouts.peer() * if owners < 3 { PAIR_PATIENCE } else { 1 };
         let late = self.members.active().find(|member| {
             let owned = self.owned_elements(member.peer.id);
             let held = member.report.as_ref().map_or(0, |report| report.held_elements);
             let received = held as f64 / owned as f64;
-            owned > 0 && member.pace.is_late(received, repeat_time, self.timeouts.peer())
+            owned > 0 && member.pace.is_late(received, repeat_time, min_delay)
         });
         if let Some(node) = late.map(|member| member.peer.id) {
             self.straggler = Some(node);
