@@ -21,11 +21,11 @@ node killed, which is the coordinator on every other seed. Each mechanism was sw
 | priority for CPU permits | 2.90, 1.03, 1.29, 1.04, 1.31, 1.88 | 0.59 | Where the cores are the limit, a request beside a long job takes 3.1 to 3.7 times its time alone, for 2.4 to 2.8. | Kept |
 | batch preemption | as with nothing off | 0.61 | Of seven yielding tests, only two passed in 100 s. | Kept |
 | the memory queue's order | as with nothing off | 0.61 | Only its unit test needs it: small requests must not pass a large one for ever. Preemption needs the rest of that queue. | Kept |
-| the discount | 2.30, 1.04, 1.29, 1.01, 1.30, 1.88 | 0.60 | It is how the scheduler knows that a job needs no store, and so gives it a place beside cold jobs. | Kept |
+| the discount | 2.30, 1.04, 1.29, 1.01, 1.30, 1.88 | 0.60 | Behind six cold jobs, a cached one takes 17.6 s without it, and under 1.6 s with it: it gets no place otherwise. | Kept |
 | the rule on delay | 2.95, 1.04, 1.27, 1.08, 1.32, 1.96 | 0.61 | The simulation has no TCP. On a narrow link the rule saved a tenth of the bytes ([053](053-fetching-ahead.md)). | Kept |
 
 **Only one mechanism went.** Six more show no gain on this day, whose store is the limit and whose nodes have ample memory. They serve other cases. The evidence is weakest for
-the discount and the memory queue's order. The discount could go if nodes reported what their caches hold. It now counts stored bytes against the caches' size, and not decoded ones.
+the gate for the cores and the memory queue's order. The discount could go if nodes reported what their caches hold. It now counts stored bytes against the caches' size, and not decoded ones.
 
 ## The window stuck at its floor
 

@@ -78,12 +78,13 @@ fn jobs_that_wait_for_a_slow_bucket_do_not_hold_up_a_job_on_another_store() {
 }
 
 #[test]
-fn a_job_on_cached_input_and_a_cold_one_do_not_hold_each_other_back() {
+fn a_job_on_cached_input_and_cold_ones_do_not_hold_each_other_back() {
     let cached = Workload { input_of: Some(0), reduce: Some(Reduction::of("median")), ..years(2) };
-    let jobs = vec![(3.0, years(2)), (12.0, years(2)), (12.1, years(2)), (13.0, cached)];
+    let mut jobs = vec![(3.0, years(2)), (12.0, years(2)), (13.0, cached)];
+    jobs.extend(vec![(12.5, years(2)); 5]);
     let local_cache = Some(CacheSetup { bytes: 16 << 20, decays: false });
     let report = checked(&Scenario { local_cache, ..Scenario::of_jobs(0, jobs) });
-    let [first_s, cold_s, cached_s] = [0, 1, 3].map(|workload| wait_s(&report, workload));
+    let [first_s, cold_s, cached_s] = [0, 1, 2].map(|workload| wait_s(&report, workload));
     assert!(
         cached_s <= 0.25 * first_s && cold_s <= 1.15 * first_s,
         "{first_s} {cold_s} {cached_s}"
