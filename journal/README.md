@@ -93,3 +93,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [083](083-sharing-the-store.md) The first job gets the store: spreading its gangs, or holding the others
 - [084](084-what-a-job-costs.md) What a job costs: its output, what it has used, and the places that it takes
 - [085](085-what-priority-needs.md) Each older mechanism off, and a request window that stuck
+- [092](092-a-plan-that-runs.md) A plan that runs: schemas, stages, and a hash of the pipeline
+- [093](093-dependent-stages.md) Stages that read other stages

@@ -406,7 +406,14 @@ impl LeaderDriver {
                 Unsealed::Versions(_) => FailureKind::SourceChanged,
                 _ => FailureKind::Internal,
             };
-            Outcome::Failed(Failure::new(kind, format!("{label} was not committed: {unsealed}")))
+            let advice = match unsealed {
+                Unsealed::Versions(_) if self.attempt.task.pipeline.is_dependent() => {
+                    "\n  That may be an intermediate result in DEST. If the next run fails too, write to \
+                     a new DEST, or remove this one."
+                }
+                _ => "",
+            };
+            Outcome::Failed(Failure::new(kind, format!("{label} was not committed: {unsealed}{advice}")))
         })?;
         let write_id = self.scope.host().random();
         Ok(sealed.into_manifest(&self.attempt, write_id, self.progress().costs))

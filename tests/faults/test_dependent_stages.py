@@ -1,0 +1,119 @@
+"""A stage that reads an earlier stage's output: what survives a failure, and what is trusted."""
+
+import json
+
+import numcodecs
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import support
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+# The days of each year on which `v` exceeds the 90th percentile of `u`.
+OPERATORS = [
+    {"op": "scan", "variables": ["u"]},
+    {"op": "rechunk", "input": 0, "chunks": {"lat": 3}},
+    {
+        "op": "aggregate",
+        "inputs": [1],
+        "functions": [{"name": "quantile", "parameters": {"q": [0.9]}}],
+    },
+    {"op": "scan", "variables": ["v"]},
+    {
+        "op": "map",
+        "inputs": [3, 2],
+        "expr": [{"input": 0}, {"input": 1}, {"call": ["greater", [0, 1]]}],
+    },
+    {
+        "op": "aggregate",
+        "inputs": [4],
+        "grouping": {"period": "year"},
+        "functions": [{"name": "sum"}],
+    },
+    {"op": "write", "outputs": [{"input": 5}]},
+]
+
+
+class Interrupted:
+    """A job whose first stage has committed, and whose second has failed on a missing chunk."""
+
+    def __init__(self, cluster, folder):
+        self.cluster, self.source, self.dest = cluster, folder / "in", folder / "out"
+        values = np.random.default_rng(0).random((2, 730, 6, 4))
+        dims, time = ("time", "lat", "lon"), pd.date_range("2021-01-01", periods=730)
+        self.input = xr.Dataset({"u": (dims, values[0]), "v": (dims, values[1])}, {"time": time})
+        self.input.chunk(time=73).to_zarr(self.source, zarr_format=3)
+        self.plan = folder / "plan.json"
+        self.plan.write_text(json.dumps({"version": 2, "operators": OPERATORS}))
+
+        chunk = self.source / "v/c/9/0/0"
+        chunk.rename(folder / "aside")
+        assert "v/c/9/0/0" in self.run(status=1)["error"]
+        (folder / "aside").rename(chunk)
+
+    def run(self, **options):
+        return self.cluster.run(
+            self.source, self.dest, "--plan", self.plan, "--no-reuse", **options
+        )
+
+    def intermediates(self):
+        files = (self.dest / "__gridshift/intermediate").rglob("*")
+        return sorted(file for file in files if file.is_file())
+
+
+@pytest.fixture
+def job(cluster, tmp_path):
+    return Interrupted(cluster, tmp_path)
+
+
+def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
+    assert len(job.intermediates()) == 2
+    assert set(xr.open_zarr(job.dest).data_vars) == {"v", "v_count"}
+
+    resumed = job.run()
+    assert resumed["sub_shuffles_reused"] >= 1
+    assert resumed["input_chunks"] <= 10, "`u` was read again"
+    assert not (job.dest / "__gridshift/intermediate").exists()
+    expected = (job.input.v > job.input.u.quantile(0.9, "time")).resample(time="YS").sum()
+    xr.testing.assert_equal(xr.open_zarr(job.dest).v, expected)
+
+    assert support.gridshift("verify", job.dest, "--deep")["complete"]
+    again = job.run()
+    assert (again["sub_shuffles_reused"], again["input_chunks"]) == (3, 0)
+
+
+def reverse_values(file):
+    """Leaves a valid chunk of the same length, but with other values."""
+    values = np.frombuffer(numcodecs.Zstd().decode(file.read_bytes()), "f8")
+    forged = numcodecs.Zstd(level=1).encode(values[::-1].copy())
+    assert len(forged) == file.stat().st_size
+    file.write_bytes(forged)
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        reverse_values,
+        lambda file: file.write_bytes(bytes(file.stat().st_size)),
+        lambda file: file.write_bytes(bytes(1 << 20)),
+        lambda file: file.unlink(),
+    ],
+    ids=["forged", "zeroed", "huge", "deleted"],
+)
+def test_a_changed_intermediate_file_fails_the_job(job, damage):
+    damage(job.intermediates()[0])
+
+    error = job.run(status=1)["error"]
+    assert "intermediate result" in error
+    assert "remove this one" in error
+    assert (xr.open_zarr(job.dest).v_count.sel(time="2022") == -1).all()
+
+
+def test_ddof_for_all_reductions_and_for_one_resume_each_other(cluster, tmp_path):
+    source = "synth://?years=2019&grid=2x3"
+    cluster.run(source, tmp_path / "out", "--reduce=var", "--ddof=1", "--no-reuse")
+    resumed = cluster.run(source, tmp_path / "out", "--reduce=var:ddof=1", "--no-reuse")
+    assert resumed["sub_shuffles_reused"] == resumed["sub_shuffles"]
