@@ -1,0 +1,101 @@
+//! Maps, chains of aggregates and dependent stages: their values under faults, and their hashes.
+
+use std::collections::BTreeMap;
+
+use futures::executor::block_on;
+use gridshift_cluster::JobState;
+use gridshift_events::Event::{JobEnded, LeaderStarted};
+use gridshift_formats::{CatalogQuery, ResultEncoder, open_catalog, request_hash};
+use gridshift_grid::Period;
+use gridshift_plan::{PhysicalPlan, RequestFlags};
+use gridshift_shuffle::Task;
+use gridshift_sim::{
+    ChunkFault, FaultKind, FaultPhase, Formula, Scenario, SimEvent::*, Workload, pattern, run,
+    sweep,
+};
+use gridshift_storage::OsStores;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+
+#[test]
+fn random_formulas_keep_every_promise() {
+    let patterns = [
+        pattern!(Engine(LeaderStarted { label, epoch: 1.., .. }) if label.starts_with("stage ")),
+        pattern!(Engine(gridshift_events::Event::CoordinatorElected { term: 2 })),
+        pattern!(ReplyLost { key } if key.contains("intermediate")),
+        pattern!(FaultInjected { kind: FaultKind::Kill, phase: FaultPhase::Publishing, .. }),
+        pattern!(UserTold(JobState::Cancelled)),
+        pattern!(DestWiped { .. }),
+    ];
+    let sweep = sweep(0..300, Scenario::draw_with_formulas, &patterns);
+    assert!(sweep.violations.is_empty(), "{:#?}", sweep.violations);
+    assert!(sweep.coverage.values().all(|&runs| runs > 0), "{:#?}", sweep.coverage);
+}
+
+/// The oracle knows the result of the input before the change and after it, and of no mixture.
+#[test]
+fn a_chunk_that_changes_between_two_stages_fails_the_job() {
+    let input = || Box::new(Formula::Input);
+    let maximum = Formula::OverTime("max", None, input());
+    let below = Formula::Binary("subtract", input(), maximum.into());
+    let formulas = vec![Formula::OverTime("min", Some(Period::Month), below.into())];
+    let scenario = |chunk_fault| {
+        let workload = Workload { formulas: formulas.clone(), chunk_fault, ..Workload::of(None) };
+        Scenario::fault_free(1, workload)
+    };
+    let committed_s = run(&scenario(None)).times_s(&pattern!(ManifestWritten { .. }))[0];
+    let just_after = std::time::Duration::from_secs_f64(committed_s + 0.001);
+    let report = run(&scenario(Some(ChunkFault::Rewritten(just_after))));
+    assert_eq!(report.violation, None);
+    assert!(report.has(&pattern!(Engine(JobEnded { error: Some(error), .. })
+        if error.contains("t2m/c/1000/0/0 has changed since stage 0"))));
+}
+
+/// Formulas that are this short differ in little, and many come up twice or in several spellings.
+#[test]
+fn plans_with_different_answers_never_share_a_hash() {
+    const HOURS: u64 = 800;
+    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+    let input: Vec<Vec<f32>> = (0..HOURS)
+        .map(|_| (0..2).map(|_| rng.random_range(0..4096_u16).into()).collect())
+        .collect();
+    let source = "synth://?years=2019&grid=1x2".parse().unwrap();
+    let catalog = block_on(open_catalog(&OsStores, &source, &CatalogQuery::default())).unwrap();
+    let flags = RequestFlags {
+        isel: vec![format!("time=:{HOURS}").parse().unwrap()],
+        ..Default::default()
+    };
+
+    let mut by_hash = BTreeMap::<_, Vec<_>>::new();
+    for depth in (1..=3).cycle().take(3000) {
+        let formula = Formula::draw(rng, HOURS, depth);
+        let logical = Formula::plan(std::slice::from_ref(&formula), &flags);
+        let plan = PhysicalPlan::new(catalog.dataset(), &logical).unwrap();
+        let recipe = |index| {
+            let sub_shuffle = plan.sub_shuffle(index);
+            let (pipeline, encoder) =
+                (plan.pipeline_of(&sub_shuffle), ResultEncoder::new(&plan, &sub_shuffle));
+            let arrays = vec![catalog.array("t2m"); pipeline.inputs().len()];
+            Task { sub_shuffle, pipeline, arrays, encoder, upstream: Vec::new() }.recipe()
+        };
+        let resume_hash = request_hash(&*catalog, &plan, &source).to_le_bytes().to_vec();
+        // Only the stages that read no other are cached.
+        let cache_keys = (!plan.has_intermediates())
+            .then(|| (0..plan.sub_shuffles()).flat_map(recipe).collect());
+        let answer = format!("{:?}", formula.evaluate(&input));
+        for hash in [resume_hash].into_iter().chain(cache_keys) {
+            by_hash.entry(hash).or_default().push((formula.clone(), answer.clone()));
+        }
+    }
+    let mut respelled = 0;
+    for sharers in by_hash.values() {
+        for pair in sharers.windows(2) {
+            assert!(pair[0].1 == pair[1].1, "{:?} and {:?} share a hash", pair[0].0, pair[1].0);
+            respelled += u32::from(pair[0].0 != pair[1].0);
+        }
+    }
+    assert!(
+        by_hash.len() > 1000 && respelled > 0,
+        "{} hashes, {respelled} respelled",
+        by_hash.len()
+    );
+}
