@@ -49,6 +49,10 @@ that type in which two inputs' stored integers reach one exchange.
 `absent_chunks` is taken out of the resume hash, on purpose. Labels and indices that select the same now resume each other. The `history`
 attribute still has flags where flags can spell the plan, since results must keep their bytes. It is no longer part of any hash.
 
+**Series.** To see whether the design takes a new kind of operator, `ffill` and `bfill` were added last. They need a dimension whole and in
+order, which no accumulator can give. That took a file in `bound/`, a file in `reduce`, and a few lines in each of a dozen others. Selections, later
+stages, hashes and faults needed nothing more. A further function of a series now takes one Rust file and one Python method.
+
 ## What was awkward
 
 - One recorded result has `--reduce median --method nearest` in its history, although a median has no method. With `method` a parameter of

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   RequestFlags (command line) ─┐
-//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan, Select, Rechunk, Map, Aggregate, Write
+//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan, Select, Rechunk, Map, Aggregate, Series, Write
 //!                                      │ bound:    give every operator its output schema
 //!                                      │ lower:    cut the graph into stages, one for each shuffle
 //!                                      │ physical: cut each stage into tiles

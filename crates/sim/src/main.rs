@@ -23,6 +23,9 @@ struct Options {
     /// Draw users who read one source, whose statistics are precomputed.
     #[arg(long)]
     precomputing: bool,
+    /// Draw requests with maps, chains and dependent stages.
+    #[arg(long)]
+    formulas: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -33,9 +36,11 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count, shared_source, shared_stores, precomputing } = Options::parse();
+    let Options { seeds, count, shared_source, shared_stores, precomputing, formulas } =
+        Options::parse();
     let draw = match (shared_source, shared_stores) {
         _ if precomputing => Scenario::draw_with_precomputing,
+        _ if formulas => Scenario::draw_with_formulas,
         (true, _) => Scenario::draw_with_shared_source,
         (_, true) => Scenario::draw_on_shared_stores,
         _ => Scenario::draw,

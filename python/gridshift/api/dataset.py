@@ -146,6 +146,24 @@ class Lazy(Computation, Elementwise, Reductions):
         """Groups by "time.year": as `resample(time="YS")`, but along a dimension `year`."""
         return Resample(self, grouped_by_year(group), Period("year", "year"))
 
+    def ffill(self, dim: str) -> Self:
+        """Replaces each missing value by the last valid one before it along `dim`."""
+        return self._along(dim, "ffill")
+
+    def bfill(self, dim: str) -> Self:
+        """Replaces each missing value by the first valid one after it along `dim`."""
+        return self._along(dim, "bfill")
+
+    def _along(self, shown: str, function: str) -> Self:
+        """Applies one of the engine's functions of a whole series."""
+        dim = self._stored(shown)
+        return self._of(
+            {
+                name: own.along(dim, function) if self._applies(dim, own) else own
+                for name, own in self._variables.items()
+            }
+        )
+
     def _stored(self, shown: str) -> str:
         """The engine's name for the dimension that xarray calls `shown`."""
         forms = [variable.form for variable in self._variables.values()]

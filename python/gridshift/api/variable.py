@@ -114,6 +114,11 @@ class Variable:
             node = node.then("map", expr=[{"input": 0}])
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
+    def along(self, dim: str, function: str) -> Variable:
+        """`function` of each series along `dim`."""
+        node = as_operand(self.node).then("series", dim=dim, function=function)
+        return replace(self, node=node, is_boolean=False)
+
     def _check_periods(self, how: Aggregate) -> None:
         """Refuses what would depend on how the periods of an earlier grouping are labelled."""
         specs = [reductions().get(function["name"]) for function in how.functions]

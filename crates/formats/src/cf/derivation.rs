@@ -40,6 +40,7 @@ impl<'a> DerivedAttributes<'a> {
                         operands.iter().any(|&at| all.derived[at].1),
                     )
                 }
+                Derivation::Series(input) => (attributes::derived(&all.derived[*input].0), false),
                 Derivation::Reduce { input, name, may_leave_cells_empty, .. } => {
                     let is_computed = !matches!(all.derivations[*input], Derivation::Variable(_));
                     if is_computed && attributes::holds_dates(&all.derived[*input].0) {
@@ -59,7 +60,9 @@ impl<'a> DerivedAttributes<'a> {
         let (derived, may_have_empty_cells) = &self.derived[result.derivation];
         let (mut attributes, has_no_other_mask) = match &self.derivations[result.derivation] {
             Derivation::Variable(_) => return derived.clone(),
-            Derivation::Map { .. } => (derived.clone(), output.numpy_type.is_some()),
+            Derivation::Map { .. } | Derivation::Series(_) => {
+                (derived.clone(), output.numpy_type.is_some())
+            }
             Derivation::Reduce { reduction, .. } => (
                 self.of_reduction(result.derivation, Some((result, output))),
                 matches!(reduction.spec().result, ResultType::Integer | ResultType::Float),

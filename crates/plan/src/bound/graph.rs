@@ -9,7 +9,7 @@ use std::{
 use gridshift_grid::{
     AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, Period, Times, index::length,
 };
-use gridshift_reduce::{Expr, MinCount, Reduction};
+use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
 use crate::options::{AbsentChunks, ChunkSize};
@@ -99,7 +99,9 @@ pub(crate) enum NodeKind {
     Map { operands: Vec<Operand>, exprs: Vec<Expr> },
     /// One reduction.
     Aggregate(Box<AggregateNode>),
-    /// A selection from the aggregate `whole`. `pushed_down` computes the same from less input, if
+    /// A function of each series along `axis` of `input`, which is a map.
+    Series { input: NodeId, axis: usize, function: SeriesFunction },
+    /// A selection from the result `whole`. `pushed_down` computes the same from less input, if
     /// that is possible. Lowering chooses between the two.
     Window { whole: NodeId, pushed_down: Option<NodeId> },
 }
@@ -143,6 +145,8 @@ pub enum Derivation {
         /// The attributes that the plan gives it, as a JSON object.
         attributes: String,
     },
+    /// The array is a function of each series of another, and is the same quantity.
+    Series(usize),
     /// The array is a reduction of another.
     Reduce {
         /// The derivation of the reduced array.

@@ -11,6 +11,7 @@ pub(crate) mod graph;
 mod map;
 pub(crate) mod scan;
 mod select;
+mod series;
 pub(crate) mod write;
 
 use std::rc::Rc;
@@ -41,6 +42,7 @@ pub(crate) fn bind<'a>(
             Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
+            Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
             Operator::Write(write) => {
                 return write::bind(&graph, id, write, &inputs).map(|result| (graph, result));
             }

@@ -76,6 +76,11 @@ impl Pushdown<'_, '_> {
                     operand.node = self.narrow(operand.node, positions)?;
                 }
             }
+            // Any part of a series depends on all of it.
+            NodeKind::Series { axis, .. } if node.axes[*axis].dim == self.dim => {
+                node.kind = NodeKind::Window { whole: id, pushed_down: None };
+            }
+            NodeKind::Series { input, .. } => *input = self.narrow(*input, positions)?,
             NodeKind::Aggregate(aggregate) => {
                 let aggregate = (**aggregate).clone();
                 let pushed_down = self.through(aggregate, &node, positions)?;

@@ -107,6 +107,7 @@ impl LogicalPlan {
                 | Operator::Aggregate(Aggregate { grouping: None, .. })
                 | Operator::Scan(_)
                 | Operator::Map(_)
+                | Operator::Series(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
                 Operator::Rechunk(Rechunk { chunks, .. }) => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
-use gridshift_reduce::{Expr, MinCount, ParameterValue, Reduction};
+use gridshift_reduce::{Expr, MinCount, ParameterValue, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
 use super::json_scalar::{scalar, scalar_map};
@@ -27,6 +27,8 @@ pub enum Operator {
     Map(Map),
     /// Reduces some dimensions.
     Aggregate(Aggregate),
+    /// Applies a function to each series along one dimension.
+    Series(Series),
     /// Stores its inputs as the result.
     Write(Write),
 }
@@ -36,7 +38,9 @@ impl Operator {
     pub fn inputs(&self) -> Vec<OperatorId> {
         match self {
             Self::Scan(_) => Vec::new(),
-            Self::Select(Select { input, .. }) | Self::Rechunk(Rechunk { input, .. }) => {
+            Self::Select(Select { input, .. })
+            | Self::Rechunk(Rechunk { input, .. })
+            | Self::Series(Series { input, .. }) => {
                 vec![*input]
             }
             Self::Map(Map { inputs, .. }) | Self::Aggregate(Aggregate { inputs, .. }) => {
@@ -181,6 +185,18 @@ impl From<&Reduction> for FunctionCall {
         let parameters = given.map(|(name, value)| (name.into(), value.clone())).collect();
         Self { name: reduction.name().into(), parameters }
     }
+}
+
+/// Applies a function to each series along one dimension, which it needs whole and in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Series {
+    /// The operator whose arrays hold the series.
+    pub input: OperatorId,
+    /// The dimension.
+    pub dim: String,
+    /// What to compute.
+    pub function: SeriesFunction,
 }
 
 /// Stores arrays in DEST.

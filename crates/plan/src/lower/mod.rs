@@ -27,9 +27,12 @@ pub(crate) use self::{
     placement::rank,
     program::{Grouping, Target},
 };
-use crate::bound::{
-    graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, TileLengths, key},
-    write::Written,
+use crate::{
+    bound::{
+        graph::{Axis, AxisLabels, Graph, NodeId, NodeKind, Operand, TileLengths, key},
+        write::Written,
+    },
+    options::ChunkSize,
 };
 
 /// A stage, before it is cut into tiles.
@@ -170,8 +173,11 @@ impl Draft {
         graph: &Graph,
         placements: &Placements,
     ) -> Result<LoweredStage, InvalidRequest> {
-        let Self { shuffle, chunks, mut targets } = self;
+        let Self { shuffle, mut chunks, mut targets } = self;
         let reader = &graph.nodes[shuffle.reader];
+        if let Some(Axis { dim, labels, .. }) = shuffle.series_axis.map(|axis| &reader.axes[axis]) {
+            Rc::make_mut(&mut chunks).insert(dim.clone(), (ChunkSize::All, labels.clone()));
+        }
         let (program, groupings) = program::build(graph, placements, &shuffle, &mut targets)?;
         let mut stage = LoweredStage {
             axes: reader.axes.clone(),

@@ -17,6 +17,8 @@ pub(super) struct Shuffle {
     pub reader: NodeId,
     /// Whether each of the reader's axes is reduced.
     pub is_reduced: Vec<bool>,
+    /// The axis along which it gathers whole series, if it reduces nothing.
+    pub series_axis: Option<usize>,
     pub time: Option<usize>,
     pub extreme_type: Dtype,
 }
@@ -28,6 +30,7 @@ impl Shuffle {
         Self {
             reader: node,
             is_reduced: vec![false; axes.len()],
+            series_axis: None,
             time: graph.time_axis(axes, chunks, &[]),
             extreme_type: graph.nodes[node].encoding.extreme_type,
         }
@@ -47,7 +50,7 @@ pub(super) struct Placements<'a> {
     graph: &'a Graph<'a>,
     /// For each node, the one that is computed in its place.
     resolved: Vec<NodeId>,
-    /// For each node, the most aggregates on a path from a scan to it.
+    /// For each node, the most aggregates and series on a path from a scan to it.
     depths: Vec<u32>,
     /// `None` for the nodes that only a reader can give: scans, windows, and maps of those.
     on_tile: Vec<Option<OnTile>>,
@@ -69,6 +72,14 @@ impl<'a> Placements<'a> {
                 NodeKind::Aggregate(aggregate) => {
                     on_tile = Some(placements.place_aggregate(aggregate));
                     placements.depth(aggregate.input) + 1
+                }
+                NodeKind::Series { input, axis, .. } => {
+                    let shuffle = Shuffle {
+                        series_axis: Some(*axis),
+                        ..Shuffle::gather(graph, *input, &node.chunks)
+                    };
+                    on_tile = Some(OnTile { shuffle, groupings: Vec::new() });
+                    placements.depth(*input) + 1
                 }
                 NodeKind::Window { whole, pushed_down } => {
                     // A part of what is computed anyway is read from there, and not computed again.
@@ -139,7 +150,13 @@ impl<'a> Placements<'a> {
             return OnTile { shuffle: earlier.shuffle.clone(), groupings };
         }
         let reader = self.resolve(*input);
-        let shuffle = Shuffle { reader, is_reduced, time: *time, extreme_type: *extreme_type };
+        let shuffle = Shuffle {
+            reader,
+            is_reduced,
+            series_axis: None,
+            time: *time,
+            extreme_type: *extreme_type,
+        };
         OnTile { shuffle, groupings: vec![grouped.clone()] }
     }
 
@@ -175,6 +192,7 @@ fn computed_groups(graph: &Graph, written: impl Iterator<Item = NodeId>) -> BTre
             NodeKind::Map { operands, .. } => {
                 needed.extend(operands.iter().map(|operand| operand.node));
             }
+            NodeKind::Series { input, .. } => needed.extend([*input]),
             NodeKind::Aggregate(aggregate) => needed.extend([aggregate.input]),
             NodeKind::Window { whole, pushed_down } => {
                 needed.extend([pushed_down.unwrap_or(*whole)]);

@@ -53,7 +53,8 @@ pub(super) fn build(
         program: Program { branches: Vec::new(), tile_ops: Vec::new(), outputs: Vec::new() },
         groupings: Vec::new(),
         numbers: BTreeMap::new(),
-        arrays: 0,
+        // Gathered elements are the first array.
+        arrays: usize::from(shuffle.series_axis.is_some()),
     };
     let nodes = builder.needed_by(targets);
     check_limit(nodes.len().max(targets.len()), MAX_TILE_ARRAYS, "arrays")?;
@@ -129,6 +130,10 @@ impl Builder<'_> {
             NodeKind::Map { exprs, .. } => {
                 self.number([node]);
                 self.program.tile_ops.push(TileOp::Map { inputs, expr: exprs[0].clone() });
+            }
+            &NodeKind::Series { axis, function, .. } => {
+                self.number([node]);
+                self.program.tile_ops.push(TileOp::Series { inputs: vec![0], axis, function });
             }
             NodeKind::Aggregate(_) if self.is_branch(node) => {
                 let aggregation = self.fuse(node, peers, None);

@@ -251,14 +251,18 @@ impl<'a> StageBuilder<'a> {
             groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
         };
         let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
-        let joins = matches!(pipeline.reader, Reader::Joined { .. });
+        let (reduces, has_tile_ops) =
+            (!lowered.program.branches.is_empty(), !lowered.program.tile_ops.is_empty());
+        // The owner then holds several copies of each element of a tile.
+        let holds_copies =
+            matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
         let rules = TileRules {
-            reduces: !lowered.program.branches.is_empty(),
-            keeps_values: joins
+            computes: reduces || has_tile_ops,
+            keeps_values: holds_copies
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
-            element_bytes: if joins {
+            element_bytes: if holds_copies {
                 boxes::JOINED_ELEMENT_BYTES
             } else {
                 pipeline.element_bytes()

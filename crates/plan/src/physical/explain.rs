@@ -71,6 +71,7 @@ struct StepSummary {
 enum Operation {
     Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<&'static str> },
     Map(String),
+    Series { function: &'static str, along: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -160,7 +161,8 @@ fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
         let by = stage.periods[aggregation.grouping].map(Period::name);
         (Operation::Aggregate { functions, over: over.to_vec(), by }, arrays)
     };
-    let mut next = 0;
+    // Without a branch, the gathered elements are the first array.
+    let mut next = usize::from(stage.pipeline.program.branches.is_empty());
     let mut step = |inputs: &[usize], (operation, arrays)| {
         next += arrays;
         StepSummary { inputs: inputs.to_vec(), operation, arrays: (next - arrays..next).collect() }
@@ -171,6 +173,10 @@ fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
     let tile_ops = program.tile_ops.iter().map(|tile_op| match tile_op {
         TileOp::Aggregate { inputs, aggregation } => step(inputs, aggregate(aggregation, time)),
         TileOp::Map { inputs, expr } => step(inputs, (Operation::Map(expr.to_string()), 1)),
+        TileOp::Series { inputs, axis, function } => {
+            let along = stage.dims[*axis].clone();
+            step(inputs, (Operation::Series { function: function.name(), along }, 1))
+        }
     });
     (branches, tile_ops.collect())
 }
@@ -235,6 +241,7 @@ impl fmt::Display for StepSummary {
         write!(f, "{} = ", numbered(&self.arrays))?;
         match &self.operation {
             Operation::Map(expr) => f.write_str(expr)?,
+            Operation::Series { function, along } => write!(f, "{function} along={along}")?,
             Operation::Aggregate { functions, over, by } => {
                 let by = by.map(|period| format!(" by={period}")).unwrap_or_default();
                 write!(f, "{} over=[{}]{by}", functions.join(" "), over.join(", "))?;

@@ -39,9 +39,10 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
     let mut lineages = Vec::new();
     for derivation in derivations {
         let (inputs, own) = match derivation {
-            Derivation::Variable(name) => (&[][..], name),
-            Derivation::Map { operands, attributes } => (&operands[..], attributes),
-            Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name),
+            Derivation::Variable(name) => (&[][..], name.as_str()),
+            Derivation::Map { operands, attributes } => (&operands[..], attributes.as_str()),
+            Derivation::Series(input) => (std::slice::from_ref(input), ""),
+            Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name.as_str()),
         };
         let inputs: Vec<u128> = inputs.iter().map(|&input| lineages[input]).collect();
         lineages.push(xxh3_128(key(&(inputs, own)).as_bytes()));

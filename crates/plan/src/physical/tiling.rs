@@ -34,8 +34,8 @@ const MAX_INNER_CELLS: u64 = 1 << 19;
 /// What decides the tiles of a stage, beside what is asked of each axis.
 #[allow(clippy::struct_excessive_bools, reason = "they are independent")]
 pub(super) struct TileRules {
-    /// Whether the stage has a branch.
-    pub reduces: bool,
+    /// Whether the stage has a branch or a tile operation.
+    pub computes: bool,
     /// Whether a branch needs all of a cell's values in one place.
     pub keeps_values: bool,
     /// Whether unequal periods may be stored on a rectilinear grid.
@@ -88,7 +88,7 @@ pub(super) fn tile(
 ) -> Result<Vec<Tiling>, InvalidRequest> {
     let mut tilings: Vec<_> =
         requests.iter().map(|request| request.tile(rules)).collect::<Result<_, _>>()?;
-    if rules.reduces {
+    if rules.computes {
         let inner_cells =
             inner_groups(&tilings[time]).map_or(u64::MAX, |groups| MAX_INNER_CELLS / groups);
         shrink_for_reduction(requests, &mut tilings, rules, inner_cells.max(1));

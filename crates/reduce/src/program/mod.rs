@@ -20,7 +20,7 @@ use std::sync::Arc;
 use gridshift_grid::Encoding;
 use serde::{Deserialize, Serialize};
 
-pub use self::ops::TileOp;
+pub use self::ops::{SeriesFunction, TileOp};
 use self::{branches::Branches, tile_ops::WithTileOps};
 use crate::{
     Computation, Exchange, ExchangeOptions, MinCount, OutputArray, Reduction, output_arrays,

@@ -24,6 +24,8 @@ pub enum Formula {
     OverTime(&'static str, Option<Period>, Box<Self>),
     /// The same over all cells.
     OverSpace(&'static str, Box<Self>),
+    /// `ffill` along time.
+    Filled(Box<Self>),
     /// `subtract`, `add` or `greater`.
     Binary(&'static str, Box<Self>, Box<Self>),
 }
@@ -92,6 +94,9 @@ impl Formula {
             };
             return Self::Binary(pick(rng, ["subtract", "add"]), first.into(), second.into());
         }
+        if depth > 1 && steps != Steps::None && rng.random_ratio(1, 8) {
+            return Self::Filled(Self::with_steps(rng, hours, steps, below).into());
+        }
         let by = match steps {
             Steps::Hourly => return Self::Input,
             Steps::By(period) => Some(period),
@@ -143,6 +148,9 @@ impl Formula {
             Self::OverSpace(name, operand) => {
                 json!({"op": "aggregate", "inputs": [add(operand)], "over": ["lat", "lon"], "functions": call(name)})
             }
+            Self::Filled(operand) => {
+                json!({"op": "series", "input": add(operand), "dim": "time", "function": "ffill"})
+            }
             Self::Binary(name, first, second) => {
                 let expr = json!([{"input": 0}, {"input": 1}, {"call": [name, [0, 1]]}]);
                 json!({"op": "map", "inputs": [add(first), add(second)], "expr": expr})
@@ -188,6 +196,17 @@ impl Formula {
                     hours,
                     rows: rows.into_iter().map(|row| vec![reduce(name, row.into_iter())]).collect(),
                 }
+            }
+            Self::Filled(operand) => {
+                let Values { hours, mut rows } = operand.evaluate(input);
+                for (step, cell) in (1..rows.len())
+                    .flat_map(|step| (0..input[0].len()).map(move |cell| (step, cell)))
+                {
+                    if rows[step][cell].is_nan() {
+                        rows[step][cell] = rows[step - 1][cell];
+                    }
+                }
+                Values { hours, rows }
             }
             Self::Binary(name, first, second) => {
                 let (Values { hours, mut rows }, second) =

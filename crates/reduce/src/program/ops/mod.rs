@@ -3,12 +3,14 @@
 
 mod aggregate;
 mod map;
+mod series;
 
 use std::{fmt::Debug, ops::Range, panic::RefUnwindSafe};
 
 use gridshift_grid::Tile;
 use serde::{Deserialize, Serialize};
 
+pub use self::series::SeriesFunction;
 use super::{Aggregation, TileArray};
 use crate::{Error, Expr};
 
@@ -30,12 +32,23 @@ pub enum TileOp {
         /// What to compute.
         expr: Expr,
     },
+    /// A function of each series along one axis. It makes one array.
+    Series {
+        /// One array of gathered elements.
+        inputs: Vec<usize>,
+        /// The axis, along which the tile is whole.
+        axis: usize,
+        /// What to compute.
+        function: SeriesFunction,
+    },
 }
 
 impl TileOp {
     /// The numbers of the arrays that it reads.
     pub fn inputs_mut(&mut self) -> &mut [usize] {
-        let (Self::Aggregate { inputs, .. } | Self::Map { inputs, .. }) = self;
+        let (Self::Aggregate { inputs, .. }
+        | Self::Map { inputs, .. }
+        | Self::Series { inputs, .. }) = self;
         inputs
     }
 
@@ -46,6 +59,9 @@ impl TileOp {
                 Box::new(aggregate::Aggregate::new(inputs, aggregation, earlier))
             }
             Self::Map { inputs, expr } => Box::new(map::Map::new(inputs, expr, earlier)),
+            Self::Series { inputs, axis, function } => {
+                Box::new(series::Series::new(*function, *axis, inputs[0], earlier))
+            }
         }
     }
 }

@@ -1,0 +1,51 @@
+//! Binding a `Series`: each array keeps its dimensions, and gets the type of the function's result.
+
+use std::{rc::Rc, slice};
+
+use gridshift_grid::InvalidRequest;
+use gridshift_reduce::Expr;
+
+use super::{
+    graph::{Array, Derivation, Graph, Node, NodeKind},
+    map,
+};
+use crate::logical::operator::{OperatorId, Series};
+
+/// The function of each array of `input`. One that lacks the dimension is left as it is.
+pub(super) fn bind(
+    graph: &mut Graph,
+    id: OperatorId,
+    series: &Series,
+    input: &[Array],
+) -> Result<Vec<Array>, InvalidRequest> {
+    let Series { input: _, dim, function } = series;
+    graph.check_dim(input, dim)?;
+    let bind_array = |array: &Array| {
+        let Node { kind, axes, encoding, .. } = graph.nodes[array.node].clone();
+        let Some(axis) = axes.iter().position(|axis| axis.dim == *dim) else {
+            return Ok(array.clone());
+        };
+        if matches!(kind, NodeKind::Scan { .. }) && encoding.decoded.is_wide_integer() {
+            let problem = format!("holds 64-bit integers, which `{function}` could round");
+            return Err(InvalidRequest::variable(
+                &array.name(),
+                problem,
+                "convert it to float64 first",
+            ));
+        }
+        // A map that only decodes, since tile operations know no packing.
+        let decoded = map::combine(graph, id, &[slice::from_ref(array)], &[], &[Expr::input(0)])?;
+        let node = graph.add_node(Node {
+            kind: NodeKind::Series { input: decoded.node, axis, function: *function },
+            axes,
+            encoding: function.output(&encoding).encoding(),
+            chunks: Rc::clone(&array.chunks),
+        })?;
+        Ok(Array {
+            node,
+            derivation: graph.derive(Derivation::Series(array.derivation)),
+            ..decoded
+        })
+    };
+    input.iter().map(bind_array).collect()
+}
