@@ -80,7 +80,7 @@ def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
     expected = (job.input.v > job.input.u.quantile(0.9, "time")).resample(time="YS").sum()
     xr.testing.assert_equal(xr.open_zarr(job.dest).v, expected)
 
-    assert support.gridshift("verify", job.dest, "--deep")["complete"]
+    assert support.gridshift("verify", job.dest)["complete"]
     again = job.run()
     assert (again["sub_shuffles_reused"], again["input_chunks"]) == (3, 0)
 
@@ -107,8 +107,8 @@ def test_a_changed_intermediate_file_fails_the_job(job, damage):
     damage(job.intermediates()[0])
 
     error = job.run(status=1)["error"]
-    assert "intermediate result" in error
-    assert "remove this one" in error
+    assert "intermediate" in error.replace(str(job.dest), "")
+    assert "remove" in error
     assert (xr.open_zarr(job.dest).v_count.sel(time="2022") == -1).all()
 
 

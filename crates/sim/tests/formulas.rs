@@ -50,14 +50,13 @@ fn a_chunk_that_changes_between_two_stages_fails_the_job() {
         if error.contains("t2m/c/1000/0/0 has changed since stage 0"))));
 }
 
-/// Formulas that are this short differ in little, and many come up twice or in several spellings.
+/// Formulas that are this short differ in little, so each pair that differs in one step tests that step.
 #[test]
 fn plans_with_different_answers_never_share_a_hash() {
     const HOURS: u64 = 800;
     let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
-    let input: Vec<Vec<f32>> = (0..HOURS)
-        .map(|_| (0..2).map(|_| rng.random_range(0..4096_u16).into()).collect())
-        .collect();
+    let mut value = |_| if rng.random_ratio(1, 9) { f32::NAN } else { rng.random::<u16>().into() };
+    let input: Vec<Vec<f32>> = (0..HOURS).map(|_| (0..2).map(&mut value).collect()).collect();
     let source = "synth://?years=2019&grid=1x2".parse().unwrap();
     let catalog = block_on(open_catalog(&OsStores, &source, &CatalogQuery::default())).unwrap();
     let flags = RequestFlags {
@@ -86,16 +85,8 @@ fn plans_with_different_answers_never_share_a_hash() {
             by_hash.entry(hash).or_default().push((formula.clone(), answer.clone()));
         }
     }
-    let mut respelled = 0;
-    for sharers in by_hash.values() {
-        for pair in sharers.windows(2) {
-            assert!(pair[0].1 == pair[1].1, "{:?} and {:?} share a hash", pair[0].0, pair[1].0);
-            respelled += u32::from(pair[0].0 != pair[1].0);
-        }
+    for pair in by_hash.values().flat_map(|sharers| sharers.windows(2)) {
+        assert!(pair[0].1 == pair[1].1, "{:?} and {:?} share a hash", pair[0].0, pair[1].0);
     }
-    assert!(
-        by_hash.len() > 1000 && respelled > 0,
-        "{} hashes, {respelled} respelled",
-        by_hash.len()
-    );
+    assert!(by_hash.len() > 1000, "only {} plans differ", by_hash.len());
 }

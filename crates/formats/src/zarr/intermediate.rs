@@ -30,8 +30,10 @@ use crate::{
 
 /// How many files or manifests are fetched at once.
 const CONCURRENT_REQUESTS: usize = 4;
-/// An upper bound on the keys, futures and HTTP buffers of one request.
-const REQUEST_BYTES: u64 = 1 << 20;
+/// An upper bound on the keys, futures and connection of one request.
+const REQUEST_BYTES: u64 = 64 << 10;
+/// The most that the HTTP client holds of one response.
+const MAX_RESPONSE_BYTES: u64 = 1 << 20;
 
 /// The [`ArrayDescriptor`] of an intermediate output. Each of its files is one input chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -236,8 +238,9 @@ impl IntermediateSource {
         self.files.as_ref().expect("a job that runs a dependent stage has a claim")
     }
 
+    /// Whether files are fetched first. An estimate assumes so, since that takes more memory.
     fn is_remote(&self) -> bool {
-        self.files.as_ref().is_some_and(|files| files.objects.are_remote())
+        self.files.as_ref().is_none_or(|files| files.objects.are_remote())
     }
 
     fn lost(&self, input: &Input, problem: impl std::fmt::Display) -> Error {
@@ -297,14 +300,15 @@ impl Source for IntermediateSource {
         let requests = inputs.clamp(1, CONCURRENT_REQUESTS) as u64;
         let fetch = FetchMemory {
             stored_stride_bytes: Some(file_bytes),
-            heap_bytes: requests * REQUEST_BYTES + (inputs * size_of::<FetchedChunk>()) as u64,
+            heap_bytes: requests * (REQUEST_BYTES + MAX_RESPONSE_BYTES.min(2 * file_bytes))
+                + (inputs * size_of::<FetchedChunk>()) as u64,
             requests: requests as u32,
         };
         ReadMemory {
             fetch: self.is_remote().then_some(fetch),
             scratch_bytes: chunk_bytes + if self.is_remote() { 0 } else { file_bytes },
             heap_bytes: self.array.encoder.decoding_bytes(chunk_bytes)
-                + (16 << 10)
+                + REQUEST_BYTES
                 + (inputs * size_of::<Version>()) as u64,
         }
     }
