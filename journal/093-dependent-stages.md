@@ -43,3 +43,12 @@ The check runs between the leader's two looks at its own inputs, and only if two
 cost is a product of two numbers of sub-shuffles. `x - x.mean("time")` in hourly chunks would have had 8,760 a year, each listing 8,760 chunks.
 So a stage that writes or reads an intermediate output is cut into at most 64, which still leaves one for each year of a 45-year archive.
 The exception is a result with a Zarr group for each period, which needs a sub-shuffle for each.
+
+## What the simulation found
+
+It draws random graphs, runs them under faults, and compares them with a naive evaluation. No value was wrong, but two things were.
+
+- A job was accepted and then failed for lack of memory. The estimate has no DEST, and took intermediate files for local ones, which need no
+  buffer for fetching. It now assumes the larger need.
+- Three of 300 seeds did not end in time, each on one slow core. Their dependent stages reduced by day, and so had a tile and a file for each day.
+  Such a stage now puts a month into a tile, unless the plan asks for other chunks.

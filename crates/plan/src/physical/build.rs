@@ -202,6 +202,10 @@ impl<'a> StageBuilder<'a> {
                 None if is_intermediate && role == AxisRole::Grouped => {
                     size = Some(ChunkSize::Period(Period::Year));
                 }
+                // Its sub-shuffles hold several days anyway, and a file for each would cost most.
+                None if pipeline.is_dependent() && is_time && by == Some(Period::Day) => {
+                    size = Some(ChunkSize::Period(Period::Month));
+                }
                 None => {}
             }
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
