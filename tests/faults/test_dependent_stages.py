@@ -75,7 +75,8 @@ def test_an_earlier_stage_is_resumed_and_its_output_is_removed_at_the_end(job):
 
     resumed = job.run()
     assert resumed["sub_shuffles_reused"] >= 1
-    assert resumed["input_chunks"] <= 10, "`u` was read again"
+    # Each year takes five chunks of `v`, and both intermediate files. `u` has ten more.
+    assert resumed["input_chunks"] <= 2 * (5 + 2), "`u` was read again"
     assert not (job.dest / "__gridshift/intermediate").exists()
     expected = (job.input.v > job.input.u.quantile(0.9, "time")).resample(time="YS").sum()
     xr.testing.assert_equal(xr.open_zarr(job.dest).v, expected)
