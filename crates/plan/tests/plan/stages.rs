@@ -71,8 +71,8 @@ fn outline(operators: &[Value], outputs: &[usize]) -> Vec<String> {
 #[test]
 fn a_map_and_a_chain_along_time_are_one_stage_that_reads_each_input_once() {
     let operators =
-        [scan("u"), scan("v"), map("hypot", [0, 1]), by(2, "max", "day"), by(3, "median", "year")];
-    assert_eq!(outline(&operators, &[4]), ["u v | max/day | median/year | u u_count"]);
+        [scan("u"), scan("v"), map("hypot", [0, 1]), by(2, "mean", "day"), by(3, "median", "year")];
+    assert_eq!(outline(&operators, &[4]), ["u v | mean/day | median/year | u u_count"]);
 
     let mut dataset = winds();
     let chunks = [
