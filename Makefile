@@ -57,7 +57,7 @@ test-python: build .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm ch
 	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not alone' $(DIFFERENTIAL_TESTS)
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
-# For users who read one source: make simulate SEEDS='7159 --shared-source'
+# For users who read one source: make simulate SEEDS='7159 --draw=shared-source'
 SEEDS ?= 1000..100000
 simulate:
 	cargo run --locked --quiet -p gridshift-sim -- $(SEEDS)

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, process::ExitCode};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use gridshift_sim::{EventPattern, Scenario, run, sweep};
 
 /// Simulates whole clusters under faults, and checks every promise.
@@ -14,18 +14,21 @@ struct Options {
     /// Count the runs that have an event with this text in its debug form, such as `term: 2`.
     #[arg(long)]
     count: Vec<String>,
-    /// Draw users who read one source.
+    /// Draw one kind of scenario instead of the usual ones.
     #[arg(long)]
-    shared_source: bool,
-    /// Draw users whose inputs lie in stores of limited bandwidth.
-    #[arg(long, conflicts_with = "shared_source")]
-    shared_stores: bool,
-    /// Draw users who read one source, whose statistics are precomputed.
-    #[arg(long)]
-    precomputing: bool,
-    /// Draw requests with maps, chains and dependent stages.
-    #[arg(long)]
-    formulas: bool,
+    draw: Option<Draw>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Draw {
+    /// Users who read one source.
+    SharedSource,
+    /// Users whose inputs lie in stores of limited bandwidth.
+    SharedStores,
+    /// Users who read one source, whose statistics are precomputed.
+    Precomputing,
+    /// Requests with maps, chains and dependent stages.
+    Formulas,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -36,14 +39,13 @@ fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, count, shared_source, shared_stores, precomputing, formulas } =
-        Options::parse();
-    let draw = match (shared_source, shared_stores) {
-        _ if precomputing => Scenario::draw_with_precomputing,
-        _ if formulas => Scenario::draw_with_formulas,
-        (true, _) => Scenario::draw_with_shared_source,
-        (_, true) => Scenario::draw_on_shared_stores,
-        _ => Scenario::draw,
+    let Options { seeds, count, draw } = Options::parse();
+    let draw = match draw {
+        None => Scenario::draw,
+        Some(Draw::SharedSource) => Scenario::draw_with_shared_source,
+        Some(Draw::SharedStores) => Scenario::draw_on_shared_stores,
+        Some(Draw::Precomputing) => Scenario::draw_with_precomputing,
+        Some(Draw::Formulas) => Scenario::draw_with_formulas,
     };
     if seeds.end == seeds.start + 1 {
         let scenario = draw(seeds.start);

@@ -8,7 +8,7 @@ use gridshift_reduce::Expr;
 use super::{
     axis::AxisPlan,
     boxes,
-    output::{Output, OutputPart},
+    output::Output,
     push_down, sharding,
     stage::{Stage, in_source_order},
     tiling::{self, AxisRequest, TileRules, Tiling},
@@ -371,7 +371,7 @@ impl<'a> StageBuilder<'a> {
             if written.is_none() {
                 self.intermediates.insert(node, (self.stages.len(), stage.outputs.len()));
             }
-            let (origin, parts) = ((0..kept.len()).map(origin).collect(), parts(stage, grouping));
+            let (origin, parts) = ((0..kept.len()).map(origin).collect(), stage.parts(grouping));
             let result = written.map(|index| self.written[index].array.clone());
             stage.outputs.push(Output { result, axes, parts, origin, tiles });
         }
@@ -383,33 +383,4 @@ impl<'a> StageBuilder<'a> {
 /// numbers of periods, as years have of days.
 fn needs_copy(grouping: &TimeGrouping) -> bool {
     grouping.in_tiles.step().is_none()
-}
-
-/// The parts of an output of `stage` that has this `grouping`.
-fn parts(stage: &Stage, grouping: usize) -> Vec<OutputPart> {
-    let chunks: Vec<_> = stage.axes.iter().map(|axis| axis.result_chunks(grouping)).collect();
-    let chunks_per_shard = |axis: &AxisPlan| axis.tiles_per_shard * axis.tiling.chunks_per_tile;
-    let mut whole = OutputPart {
-        period: String::new(),
-        region: stage.selection.clone(),
-        shape: chunks.iter().map(AxisChunks::extent).collect(),
-        chunks,
-        chunks_per_shard: stage.axes.iter().map(chunks_per_shard).collect(),
-        is_coalesced: stage.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
-    };
-    let (at, time) = (stage.outer_axis(), &stage.axes[stage.outer_axis()]);
-    let (true, Some(period), Some(times)) =
-        (time.tiling.has_group_per_tile, time.tiling.period, &stage.times)
-    else {
-        return vec![whole];
-    };
-    let part = |slice| {
-        let indices = time.indices_of(slice);
-        whole.period = times.period_label(period, indices.start);
-        whole.shape[at] = length(&indices);
-        whole.chunks[at] = AxisChunks::from_lengths([length(&indices)]);
-        whole.region.0[at] = indices;
-        whole.clone()
-    };
-    (0..time.slices()).map(part).collect()
 }

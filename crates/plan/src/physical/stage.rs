@@ -9,7 +9,10 @@ use gridshift_grid::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{axis::AxisPlan, output::Output};
+use super::{
+    axis::AxisPlan,
+    output::{Output, OutputPart},
+};
 use crate::{
     bound::{graph::AxisRole, scan::MAX_TOTAL_BYTES},
     options::Codec,
@@ -78,6 +81,35 @@ impl Stage {
         };
         let of_layers = (layers > 1).then(|| AxisChunks::regular(layers, layers));
         of_layers.into_iter().chain(axes.iter().map(files)).collect()
+    }
+
+    /// The parts of an output that has this `grouping`.
+    pub(super) fn parts(&self, grouping: usize) -> Vec<OutputPart> {
+        let chunks: Vec<_> = self.axes.iter().map(|axis| axis.result_chunks(grouping)).collect();
+        let chunks_per_shard = |axis: &AxisPlan| axis.tiles_per_shard * axis.tiling.chunks_per_tile;
+        let mut whole = OutputPart {
+            period: String::new(),
+            region: self.selection.clone(),
+            shape: chunks.iter().map(AxisChunks::extent).collect(),
+            chunks,
+            chunks_per_shard: self.axes.iter().map(chunks_per_shard).collect(),
+            is_coalesced: self.axes.iter().any(|axis| axis.tiling.chunks_per_tile > 1),
+        };
+        let (at, time) = (self.outer_axis(), &self.axes[self.outer_axis()]);
+        let (true, Some(period), Some(times)) =
+            (time.tiling.has_group_per_tile, time.tiling.period, &self.times)
+        else {
+            return vec![whole];
+        };
+        let part = |slice| {
+            let indices = time.indices_of(slice);
+            whole.period = times.period_label(period, indices.start);
+            whole.shape[at] = length(&indices);
+            whole.chunks[at] = AxisChunks::from_lengths([length(&indices)]);
+            whole.region.0[at] = indices;
+            whole.clone()
+        };
+        (0..time.slices()).map(part).collect()
     }
 
     /// The numbers in the stage from the first to the last sub-shuffle that writes `cells` of `output`,
