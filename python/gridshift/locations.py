@@ -1,6 +1,8 @@
 """Where a source, a result or a cluster's folder is."""
 
 import os
+import re
+from collections.abc import Iterable
 from typing import TypeAlias
 
 Location: TypeAlias = str | os.PathLike[str]
@@ -11,3 +13,18 @@ def absolute(location: Location) -> str:
     """`location` in a form that still means the same after a change of directory."""
     text = os.fspath(location)
     return text if "://" in text else os.path.abspath(os.path.expanduser(text))
+
+
+def as_one(files: Location | Iterable[Location]) -> Location:
+    """One location as it is, or a glob that matches exactly the listed `files`."""
+    if isinstance(files, str | os.PathLike):
+        return files
+    names = sorted({re.sub(r"[][*?{},]", r"[\g<0>]", absolute(file)) for file in files})
+    if not names:
+        raise ValueError("the list of files is empty")
+    folder = names[0].rpartition("/")[0]
+    while folder and not all(name.startswith(f"{folder}/") for name in names):
+        folder = folder.rpartition("/")[0]
+    if any("://" in name for name in names) and "://" not in folder:
+        raise ValueError("the files of a list must lie on file systems, or all in one bucket")
+    return f"{folder}/{{{','.join(name[len(folder) + 1 :] for name in names)}}}"

@@ -19,7 +19,7 @@ class Outcome(dict):
 
 
 def gridshift(*args, status=0, env=None, timeout_s=500, wrapper=()) -> Outcome:
-    """Runs a command with `--json`, and asserts its exit status."""
+    """Runs a command with `--json`, and asserts its exit status unless that is `None`."""
     command = [str(part) for part in (*wrapper, BINARY, *args, "--json")]
     done = subprocess.run(
         command,
@@ -29,7 +29,7 @@ def gridshift(*args, status=0, env=None, timeout_s=500, wrapper=()) -> Outcome:
         text=True,
         timeout=timeout_s,
     )
-    if done.returncode != status:
+    if status not in (None, done.returncode):
         raise AssertionError(
             f"exit status {done.returncode}, not {status}: {shlex.join(command)}\n"
             f"{done.stdout}{done.stderr}"

@@ -49,7 +49,12 @@ impl Error {
         match self {
             Self::Storage(error) => error.is_refusal(),
             Self::Source(error) => {
-                matches!(error, SourceError::NotZarr(_) | SourceError::Unsupported { .. })
+                matches!(
+                    error,
+                    SourceError::UnknownFormat(_)
+                        | SourceError::Unsupported { .. }
+                        | SourceError::FileSet { .. }
+                )
             }
             Self::Refused(_) => true,
             Self::Expression(_) | Self::Unencodable { .. } => false,
@@ -76,12 +81,32 @@ impl gridshift_storage::Retryable for Error {
 /// A fault in a source's contents. A failure to reach the source is an [`Error::Storage`].
 #[derive(Debug, thiserror::Error)]
 pub enum SourceError {
-    /// There is no Zarr metadata at the location.
+    /// There is neither Zarr metadata nor a NetCDF file at the location.
     #[error(
-        "{0} is not a Zarr group or array\n  \
-         Name the folder that holds zarr.json, .zgroup or .zarray."
+        "{0} is not a Zarr group or array, and names no NetCDF file\n  \
+         Name the folder that holds zarr.json, .zgroup or .zarray, or .nc files, or a glob of those."
     )]
-    NotZarr(Location),
+    UnknownFormat(Location),
+
+    /// A file of a file set that is missing, truncated, corrupt or of another format.
+    #[error(
+        "cannot read the file {file}: {problem}\n  Restore the file, or leave it out of the source."
+    )]
+    File {
+        /// The file's address.
+        file: Location,
+        /// What is wrong with the file.
+        problem: String,
+    },
+
+    /// Files that do not make one array together, or a glob that cannot be used.
+    #[error("{problem}\n  Name only files that belong together, by a glob or a list.")]
+    FileSet {
+        /// The file, or the glob, at which the problem was noticed.
+        location: Location,
+        /// The problem, which names the files.
+        problem: String,
+    },
 
     /// Metadata that is not what Zarr or the CF conventions prescribe.
     #[error("{}", Failure::from(self))]
@@ -151,6 +176,14 @@ impl SourceError {
         }
     }
 
+    pub(crate) fn file(file: Location, problem: impl Display) -> Error {
+        Self::File { file, problem: problem.to_string() }.into()
+    }
+
+    pub(crate) fn file_set(location: &Location, problem: String) -> Error {
+        Self::FileSet { location: location.clone(), problem }.into()
+    }
+
     pub(crate) fn malformed(object: &Location, problem: impl Display) -> Error {
         Self::Malformed { object: object.clone(), problem: problem.to_string() }.into()
     }
@@ -185,7 +218,10 @@ impl From<&SourceError> for Failure {
         use FailureKind::{CorruptInput, MissingInput, SourceChanged, UnsupportedSource};
         let plain = |kind| Self::new(kind, error.to_string());
         match error {
-            SourceError::NotZarr(location) => plain(UnsupportedSource).about(location),
+            SourceError::UnknownFormat(location) | SourceError::FileSet { location, .. } => {
+                plain(UnsupportedSource).about(location)
+            }
+            SourceError::File { file, .. } => plain(CorruptInput).about(file),
             SourceError::Corrupt { chunk, .. } => plain(CorruptInput).about(chunk),
             SourceError::Redefined(array) => plain(SourceChanged).about(array),
             SourceError::Intermediate { file, .. } => plain(FailureKind::DamagedResult).about(file),

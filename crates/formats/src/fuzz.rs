@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use gridshift_storage::Location;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 const SEPARATOR: &[u8] = b"\n--- ";
 
@@ -16,6 +16,14 @@ pub(crate) fn location() -> Location {
 /// A runtime on which pauses between retries take no time.
 pub(crate) fn runtime() -> Runtime {
     Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+/// A read blocks its thread, so another must run the timers of its retries.
+pub(crate) fn background_runtime() -> Handle {
+    let runtime = runtime();
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    handle
 }
 
 /// The input that stands for these objects.

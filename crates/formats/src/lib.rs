@@ -5,7 +5,7 @@
 //!   SOURCE ──► Catalog ► ArrayDescriptor ► Source ─ (shuffle) ─ TileEncoder ◄ ResultSink ──► DEST
 //!                 ▲                                                  ▲
 //!                 └─────────────── registry.rs chooses ──────────────┘
-//!                        zarr/, synthetic/, which share cf/ and codec/
+//!                     zarr/, netcdf/, synthetic/, which share cf/, codec/ and references/
 //! ```
 //!
 //! Other crates use only the traits, and name no format. `docs/extending.md` shows how to add one.
@@ -23,6 +23,8 @@ mod error;
 mod fuzz;
 mod json;
 mod mapped;
+mod netcdf;
+mod references;
 mod registry;
 mod sink;
 mod source;

@@ -12,7 +12,9 @@ use gridshift_storage::{Location, MetadataFormat, StoreProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArrayDescriptor, Catalog, CatalogQuery, Result, ResultSink, Synthetic, TileEncoder, ZarrSink,
+    ArrayDescriptor, Catalog, CatalogQuery, Error, Result, ResultSink, SourceError, Synthetic,
+    TileEncoder, ZarrSink,
+    netcdf::{self, NetCdfArray, NetCdfCatalog},
     sink::cache_encoder::CacheEncoder,
     synthetic::{SyntheticArray, SyntheticCatalog},
     zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
@@ -33,11 +35,20 @@ pub async fn open_catalog(
     if let Some(spec) = Synthetic::at(location)? {
         return Ok(Box::new(SyntheticCatalog::new(location, spec, query)?));
     }
-    Ok(Box::new(ZarrCatalog::open(stores, location, query).await?))
+    let files = match netcdf::named_files(stores, location).await? {
+        Some(files) => files,
+        None => match ZarrCatalog::open(stores, location, query).await {
+            Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
+                netcdf::files_in_folder(stores, location).await?.ok_or(unknown)?
+            }
+            catalog => return Ok(Box::new(catalog?)),
+        },
+    };
+    Ok(Box::new(NetCdfCatalog::open(stores, files, query).await?))
 }
 
 /// The [`ArrayDescriptor`] of one variable in any format, as it is sent to nodes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SourceArray {
     /// An array in a Zarr store.
     Zarr(Box<ZarrArray>),
@@ -45,6 +56,8 @@ pub enum SourceArray {
     Synthetic(SyntheticArray),
     /// An output of an earlier stage of the same job.
     Intermediate(Box<IntermediateArray>),
+    /// A variable in one or more NetCDF files.
+    NetCdf(Box<NetCdfArray>),
 }
 
 impl SourceArray {
@@ -55,6 +68,7 @@ impl SourceArray {
             Self::Zarr(array) => array.restrict(region),
             Self::Synthetic(array) => array.restrict(region),
             Self::Intermediate(array) => array.restrict(region),
+            Self::NetCdf(array) => array.restrict(region),
         }
         self
     }
@@ -65,6 +79,7 @@ impl SourceArray {
         let location = match &mut self {
             Self::Zarr(array) => &mut array.location,
             Self::Synthetic(array) => &mut array.0,
+            Self::NetCdf(array) => &mut array.source.location,
             Self::Intermediate(_) => return self,
         };
         *location = location.clone().unconfined();
@@ -80,6 +95,7 @@ impl Deref for SourceArray {
             Self::Zarr(array) => &**array,
             Self::Synthetic(array) => array,
             Self::Intermediate(array) => &**array,
+            Self::NetCdf(array) => &**array,
         }
     }
 }

@@ -64,3 +64,4 @@ pub use registry::{
     REDUCTIONS, Reduction, ReductionSpec, ResultType, StatisticKey,
 };
 pub use simd::InstructionSet;
+pub use values::decode::unpack;

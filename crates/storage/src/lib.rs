@@ -46,6 +46,7 @@ pub use provider::{OsStores, StoreProvider, WithRecentFiles};
 pub use read::{
     ByteSpan, ObjectBody, ObjectReader,
     download::requests_for,
+    list::EntryKind,
     recent::RecentSince,
     version::{RecentInputs, Version, VersionDigest},
 };

@@ -54,6 +54,25 @@ impl Location {
         }
     }
 
+    /// The folder that holds this location, and its name in there. `None` for a root or a bucket.
+    pub fn split_name(&self) -> Option<(Self, &str)> {
+        self.split_before(self.text.len())
+    }
+
+    /// For a glob, the deepest folder that has no wildcard in its path, and the pattern under it.
+    /// A glob matches only inside that folder, so access checks must be made on the folder.
+    pub fn split_glob(&self) -> Option<(Self, &str)> {
+        self.split_before(self.text.find(['*', '?', '[', '{'])?)
+    }
+
+    /// Splits at the last slash before the byte `end`.
+    fn split_before(&self, end: usize) -> Option<(Self, &str)> {
+        let slash = self.text[..end].rfind('/').filter(|_| self.as_synthetic().is_none())?;
+        let (folder, rest) = (&self.text[..slash.max(1)], &self.text[slash + 1..]);
+        let is_inside = !rest.is_empty() && (self.as_path().is_some() || slash > S3.len());
+        is_inside.then(|| (Self { text: folder.to_owned(), ..*self }, rest))
+    }
+
     /// This location, for a job that must stay inside it (journal 010). No symbolic link and no
     /// `..` is followed here or in any location joined to it. So the path itself must contain no
     /// link.

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, ClassVar, Literal, NoReturn, Self, overload
 
@@ -23,29 +23,33 @@ from gridshift.api.registry import reductions
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
-from gridshift.locations import Location, absolute
+from gridshift.locations import Location, absolute, as_one
 from gridshift.result.xarray_compat import Form
 
 
 def source(
-    location: Location,
+    location: Location | Iterable[Location],
     *,
     group: str | None = None,
     absent_chunks: Literal["error", "fill"] = "error",
 ) -> Dataset:
-    """Describes a Zarr archive, from its metadata alone.
+    """Describes a Zarr archive or NetCDF files, from their metadata alone.
 
     Parameters
     ----------
     location
-        A path, an `s3://` URL, or `synth://?years=1980..2024&grid=300x600&seed=7`.
+        A path, an `s3://` URL, or `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF files
+        are named as one file, a folder, a glob or a list, and are joined along time.
     group
-        The path of a group inside it.
+        The path of a group inside a Zarr archive.
     absent_chunks
         Whether a missing input chunk fails the job, or is read as the fill value.
     """
+    location = as_one(location)
     address = absolute(f"{location}/{group.strip('/')}" if group else location)
     described = engine.call("describe", address)
+    for warning in described["warnings"]:
+        warnings.warn(escape(warning), stacklevel=2)
     for name, reason in described["left_out"].items():
         warnings.warn(escape(f"leaving out {name}: {reason}"), stacklevel=2)
     dims = {name: it["dims"] for name, it in described["variables"].items() if it["dims"]}

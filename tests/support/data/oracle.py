@@ -89,7 +89,7 @@ class Request:
             warnings.simplefilter("ignore")  # xarray warns of the tests' unusual encodings.
             for name in self.vars:
                 if self.reduce:
-                    self._check_reduction(self.select(open_zarr(source))[name], open_zarr(dest))
+                    self.check_reduction(self.select(open_zarr(source))[name], open_zarr(dest))
                 else:
                     self._check_rechunk(source, dest, name)
 
@@ -101,7 +101,7 @@ class Request:
         assert written.dtype.newbyteorder("=") == native
         assert written.astype(native).tobytes() == stored.astype(native).tobytes()
 
-    def _check_reduction(self, selected: xr.DataArray, result: xr.Dataset):
+    def check_reduction(self, selected: xr.DataArray, result: xr.Dataset):
         is_wide_integer = selected.dtype.kind in "iu" and selected.dtype.itemsize == 8
         exact = selected.astype(selected.dtype if is_wide_integer else "f8").load()
         selected = selected.astype("f8").load()

@@ -22,7 +22,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct PlanCommand {
-    /// A Zarr store, or a synth:// URL
+    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or a synth:// URL
     source: Location,
     /// Plan for this many nodes. With this or a node option, spill and passes are worked out for
     /// those budgets, and budgets in which no plan fits are refused
@@ -116,7 +116,7 @@ fn costs(plan: &Estimate, statistics: Option<StatisticsUse>) -> String {
 
 #[derive(Args)]
 pub struct DescribeCommand {
-    /// A Zarr store, or a synth:// URL
+    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or a synth:// URL
     source: Location,
     /// Also read the coordinates, and show the first and the last date of each that holds dates
     #[arg(long)]
@@ -146,10 +146,13 @@ impl DescribeCommand {
         }
         let left_out = &catalog.schema().left_out;
         let reasons = left_out.iter().map(|(name, why)| format!("{name} cannot be used: {why}"));
+        let of_variable = |name: &String| catalog.array(name).warnings().to_vec();
+        let warnings: Vec<_> = catalog.dataset().variables.keys().flat_map(of_variable).collect();
+        let notes = reasons.chain(warnings.iter().map(|warning| format!("warning: {warning}")));
         let lines: Vec<_> =
-            [self.source.to_string(), table(rows)].into_iter().chain(reasons).collect();
+            [self.source.to_string(), table(rows)].into_iter().chain(notes).collect();
         output.answer(
-            &json!({ "variables": variables, "dates": dates, "left_out": left_out }),
+            &json!({ "variables": variables, "dates": dates, "left_out": left_out, "warnings": warnings }),
             lines.join("\n"),
         );
         Ok(ExitState::Done)

@@ -166,9 +166,15 @@ impl Policy {
     ) -> Result<Location, Error> {
         let Caller::User(user) = caller else { return Ok(source.clone()) };
         let real_source = self.resolve_outside_cluster(source, stores).await?;
+        // A glob may match anything under its folder, CLUSTER included.
+        let reach = match real_source.split_glob() {
+            Some((folder, _)) => self.resolve_outside_cluster(&folder, stores).await?,
+            None => real_source.clone(),
+        };
         let mut folders =
             self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
-        if source.as_synthetic().is_none() && !folders.any(|folder| is_within(&real_source, folder))
+        if source.as_synthetic().is_none()
+            && !folders.any(|folder| is_within(&reach, folder) && is_within(&real_source, folder))
         {
             return Err(Error::Forbidden {
                 user: user.clone(),

@@ -1,26 +1,26 @@
 //! The one reader for all formats whose chunks are byte ranges of objects.
 //!
 //! ```text
-//!   Input ── ChunkResolver ──► object, range ── ObjectReader ──► stored bytes ── CodecPipeline ──► elements
-//!            (the format)                       and their version
+//!   Input ── fetch ──► stored bytes and their version ── decode ──► elements
+//!              └──────────── the format's ChunkReader ─────┘
 //! ```
 //!
 //! It owns the memory accounting, the retries and the panic boundary, so a format does not repeat them.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{
-    Backoff, FetchLimits, ObjectBody, ObjectReader, Version, panics, requests_for, with_retries,
+    Backoff, FetchLimits, ObjectReader, Version, panics, requests_for, with_retries,
 };
 use gridshift_timing::{Activity, during};
 use tokio::runtime::Handle;
 
 use crate::{
     FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source, SourceError,
-    codec::{CodecPipeline, Decompressors, StoredChunk},
+    codec::Decompressors,
 };
 
 /// One fetch of input chunks has as many requests in flight as fit in this much heap, and at least
@@ -33,37 +33,84 @@ const READ_STATE_BYTES: u64 = 16 << 10;
 /// An upper bound on one connection's TLS state and smallest buffers.
 const CONNECTION_BYTES: u64 = 48 << 10;
 
-/// Finds the stored bytes of each chunk of one variable.
-pub(crate) trait ChunkResolver: Send + Sync {
-    /// How the stored bytes of a chunk are decoded.
-    fn codecs(&self) -> &CodecPipeline;
+/// Fetches and decodes single input chunks of one variable, without retries.
+pub(crate) trait ChunkReader: Send + Sync {
+    /// The size of a decoded element.
+    fn element_bytes(&self) -> usize;
 
-    /// The decoded size of the largest chunk.
-    fn max_chunk_bytes(&self) -> u64;
+    /// Whether stored bytes are fetched straight into the buffer for the elements.
+    fn is_in_place(&self) -> bool;
 
-    /// The key of the object that holds `input`. Several chunks may share an object.
-    fn key(&self, input: &Input) -> String;
+    /// The longest byte range that is read from an object.
+    fn max_range_bytes(&self) -> u64;
 
-    /// Whether several chunks can have the same [`key`](Self::key).
-    fn shares_objects(&self) -> bool;
+    /// The memory for decoding a chunk of up to `chunk_bytes`.
+    fn decode_memory(&self, chunk_bytes: u64) -> DecodeMemory;
 
-    /// Opens the stored bytes of `input` in the object `key`. Returns the object's version, and no
-    /// body if the chunk is absent. An index that led there must be of that same version.
-    fn open<'a>(
+    /// The most that one call of [`fetch`](Self::fetch) allocates.
+    fn fetch_heap_bytes(&self) -> u64;
+
+    /// The key of the object that holds `input`.
+    fn object_key(&self, input: &Input) -> String;
+
+    /// Whether several chunks can lie in one object.
+    fn has_shared_objects(&self) -> bool;
+
+    /// What error messages call `input`. It starts with the key of its object.
+    fn name(&self, input: &Input) -> String;
+
+    /// The version of `input`, given the version that a listing shows for its object.
+    fn listed_version(&self, _input: &Input, object: Version) -> Version {
+        object
+    }
+
+    /// Puts the stored bytes of `input` at the start of `into`.
+    fn fetch(
         &self,
-        objects: &'a ObjectReader,
-        key: &'a str,
+        objects: &ObjectReader,
         input: &Input,
-    ) -> impl Future<Output = Result<(Version, Option<ObjectBody<'a>>)>> + Send;
+        into: &mut [u8],
+    ) -> impl Future<Output = Result<FetchedChunk>> + Send;
 
-    /// The most that one call of [`open`](Self::open) allocates.
-    fn lookup_bytes(&self) -> u64;
+    /// The version that [`fetch`](Self::fetch) would return.
+    fn content_version(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+    ) -> impl Future<Output = Result<Version>> + Send;
 
-    /// The most that the resolver keeps between calls.
-    fn cache_bytes(&self) -> u64;
+    /// Decodes `chunk` into `into`. The error says what is wrong with the stored bytes.
+    fn decode(
+        &self,
+        input: &Input,
+        chunk: FetchedBytes,
+        into: &mut [u8],
+        scratch: &mut [u8],
+        decompressors: &mut Decompressors,
+    ) -> Result<(), String>;
 
-    /// Shrinks `chunk` towards `wanted`, as far as [`open`](Self::open) can still give it by itself.
-    fn narrow(&self, chunk: &mut Region, wanted: &Region);
+    /// Shrinks `chunk` towards `wanted`, as far as it can still be fetched by itself.
+    fn narrow_chunk(&self, _chunk: &mut Region, _wanted: &Region) {}
+}
+
+/// The memory in which a [`ChunkReader`] decodes one chunk.
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(clippy::struct_field_names, reason = "units end a name")]
+pub(crate) struct DecodeMemory {
+    /// The length of the buffer for the stored bytes. It is 0 if they are fetched in place.
+    pub buffered_bytes: u64,
+    pub scratch_bytes: u64,
+    /// The most that decoding allocates, and that the reader keeps between calls.
+    pub heap_bytes: u64,
+}
+
+/// What a [`ChunkReader`] has fetched of one input.
+pub(crate) struct FetchedBytes<'a> {
+    /// Starts with the `len` fetched bytes, unless those are in place. Decoding may overwrite it.
+    pub buffer: &'a mut [u8],
+    pub len: usize,
+    /// If given, elements outside this region of the array may be left as they were.
+    pub wanted: Option<&'a Region>,
 }
 
 /// A [`Source`] that reads the chunks which `R` finds.
@@ -76,7 +123,7 @@ pub(crate) struct ChunkSource<R> {
     pub runtime: Option<Handle>,
 }
 
-impl<R: ChunkResolver> ChunkSource<R> {
+impl<R: ChunkReader> ChunkSource<R> {
     pub fn new(objects: ObjectReader, resolver: R, fill: Option<Vec<u8>>) -> Self {
         Self { objects, resolver, fill, runtime: Handle::try_current().ok() }
     }
@@ -92,15 +139,15 @@ impl<R: ChunkResolver> ChunkSource<R> {
     }
 
     fn decoded_len(&self, input: &Input) -> usize {
-        input.region.elements() as usize * self.resolver.codecs().element_bytes()
+        input.region.elements() as usize * self.resolver.element_bytes()
     }
 
     /// How many of `inputs` chunks are fetched at once, in how many ranges each, and the heap that
     /// this takes.
     fn fetch_concurrency(&self, inputs: usize) -> (u64, u64, u64) {
-        let stored_bytes = self.resolver.codecs().max_stored_bytes(self.resolver.max_chunk_bytes());
+        let stored_bytes = self.resolver.max_range_bytes();
         let request_bytes = CONNECTION_BYTES + (2 * stored_bytes).min(MAX_RESPONSE_BYTES);
-        let chunk_bytes = READ_STATE_BYTES + self.resolver.lookup_bytes();
+        let chunk_bytes = READ_STATE_BYTES + self.resolver.fetch_heap_bytes();
         let affordable = (MAX_FETCH_HEAP_BYTES / (request_bytes + chunk_bytes)).max(1);
         let ranges = requests_for(stored_bytes).min(affordable);
         let chunks = (affordable / ranges).min(inputs as u64).max(1);
@@ -117,7 +164,10 @@ impl<R: ChunkResolver> ChunkSource<R> {
         let fetching = async {
             let mut backoff = Backoff::for_transfers();
             loop {
-                match self.try_fetch_chunk(objects, input, into).await {
+                match self.resolver.fetch(objects, input, into).await {
+                    Ok(FetchedChunk { len: None, .. }) if self.fill.is_none() => {
+                        return Err(SourceError::Absent(self.address(input)).into());
+                    }
                     Err(error) => backoff.wait_after(error).await?,
                     fetched => return fetched,
                 }
@@ -126,89 +176,51 @@ impl<R: ChunkResolver> ChunkSource<R> {
         panics::as_error(fetching, || self.activity(input)).await
     }
 
-    async fn try_fetch_chunk(
-        &self,
-        objects: &ObjectReader,
-        input: &Input,
-        into: &mut [u8],
-    ) -> Result<FetchedChunk> {
-        let key = self.resolver.key(input);
-        let (version, body) = self.resolver.open(objects, &key, input).await?;
-        let Some(body) = body else {
-            let absent = self.fill.as_ref().map(|_| FetchedChunk { version, len: None });
-            return absent.ok_or_else(|| SourceError::Absent(self.address(input)).into());
-        };
-        (self.resolver.codecs().check_stored_len(body.len, self.decoded_len(input) as u64))
-            .map_err(|problem| SourceError::corrupt(self.address(input), problem))?;
-        let len = body.len as usize;
-        let version = body.read_into(&mut into[..len]).await?;
-        Ok(FetchedChunk { version, len: Some(len) })
-    }
-
     /// Fills `into` from `chunk`, or with the fill value if the chunk is absent.
     fn decode(
         &self,
         input: &Input,
-        chunk: Option<StoredChunk>,
+        chunk: Option<FetchedBytes>,
         into: &mut [u8],
         scratch: &mut [u8],
         decompressors: &mut Decompressors,
     ) -> Result<()> {
-        let codecs = self.resolver.codecs();
         let outcome = panics::catch(|| {
-            match (chunk, &self.fill) {
-                (Some(_), _) if codecs.is_in_place() => codecs.to_native_order(into),
-                (Some(chunk), _) => codecs.decode(chunk, into, scratch, decompressors)?,
-                (None, fill) => {
-                    let fill = fill.as_ref().expect("the fetch would have failed");
-                    into.chunks_exact_mut(fill.len()).for_each(|it| it.copy_from_slice(fill));
-                }
+            if let Some(chunk) = chunk {
+                return self.resolver.decode(input, chunk, into, scratch, decompressors);
             }
+            let fill = self.fill.as_ref().expect("the fetch would have failed");
+            into.chunks_exact_mut(fill.len()).for_each(|element| element.copy_from_slice(fill));
             Ok(())
         });
         let outcome = outcome.map_err(|panic| panic.into_error(self.activity(input)))?;
-        outcome.map_err(|problem: String| SourceError::corrupt(self.address(input), problem))
-    }
-
-    /// The decoded bytes of `input`, from its first element in `wanted` to its last.
-    fn wanted_bytes(&self, input: &Input, wanted: &Region) -> Range<usize> {
-        let Some(shared) = input.region.intersect(wanted) else { return 0..0 };
-        let (mut first, mut last) = (0, 0);
-        for (chunk, shared) in input.region.0.iter().zip(&shared.0) {
-            first = first * (chunk.end - chunk.start) + (shared.start - chunk.start);
-            last = last * (chunk.end - chunk.start) + (shared.end - 1 - chunk.start);
-        }
-        let element_bytes = self.resolver.codecs().element_bytes();
-        first as usize * element_bytes..(last as usize + 1) * element_bytes
+        outcome.map_err(|problem| SourceError::corrupt(self.address(input), problem))
     }
 }
 
 #[async_trait]
-impl<R: ChunkResolver> Source for ChunkSource<R> {
+impl<R: ChunkReader> Source for ChunkSource<R> {
     fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory {
-        let codecs = self.resolver.codecs();
+        let decoding = self.resolver.decode_memory(chunk_bytes);
         let mut memory = ReadMemory {
             fetch: None,
-            scratch_bytes: codecs.scratch_bytes(chunk_bytes),
-            heap_bytes: codecs.heap_bytes(chunk_bytes)
-                + self.resolver.cache_bytes()
-                + (inputs * size_of::<Version>()) as u64,
+            scratch_bytes: decoding.scratch_bytes,
+            heap_bytes: decoding.heap_bytes + (inputs * size_of::<Version>()) as u64,
         };
         if self.objects.are_remote() {
             memory.fetch = self.fetch_memory(inputs, chunk_bytes);
         } else {
-            memory.scratch_bytes += codecs.buffered_bytes(chunk_bytes);
-            memory.heap_bytes += READ_STATE_BYTES + self.resolver.lookup_bytes();
+            memory.scratch_bytes += decoding.buffered_bytes;
+            memory.heap_bytes += READ_STATE_BYTES + self.resolver.fetch_heap_bytes();
         }
         memory
     }
 
     fn fetch_memory(&self, inputs: usize, chunk_bytes: u64) -> Option<FetchMemory> {
-        let codecs = self.resolver.codecs();
         let (chunks, ranges, heap_bytes) = self.fetch_concurrency(inputs);
         Some(FetchMemory {
-            stored_stride_bytes: (!codecs.is_in_place())
-                .then(|| codecs.buffered_bytes(chunk_bytes)),
+            stored_stride_bytes: (!self.resolver.is_in_place())
+                .then(|| self.resolver.decode_memory(chunk_bytes).buffered_bytes),
             heap_bytes: heap_bytes + (inputs * size_of::<FetchedChunk>()) as u64,
             requests: (chunks * ranges) as u32,
         })
@@ -242,7 +254,7 @@ impl<R: ChunkResolver> Source for ChunkSource<R> {
 
     fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
         let ReadBuffers { into, stride, wanted, fetched, stored, stored_stride, scratch } = buffers;
-        let (codecs, mut decompressors) = (self.resolver.codecs(), Decompressors::default());
+        let mut decompressors = Decompressors::default();
         let _inside = self.runtime.as_ref().map(Handle::enter);
         let is_fetched = self.objects.are_remote() || !fetched.is_empty();
         let mut versions = Vec::with_capacity(inputs.len());
@@ -252,15 +264,13 @@ impl<R: ChunkResolver> Source for ChunkSource<R> {
                 (fetched[at], &mut stored[at * stored_stride..][..stored_stride], &mut *scratch)
             } else {
                 // A file is read just before it is decoded, so its bytes are in the CPU's cache.
-                let (buffer, scratch) =
-                    scratch.split_at_mut(codecs.buffered_bytes(into.len() as u64) as usize);
-                let target = if codecs.is_in_place() { &mut *into } else { &mut *buffer };
+                let buffered_bytes = self.resolver.decode_memory(into.len() as u64).buffered_bytes;
+                let (buffer, scratch) = scratch.split_at_mut(buffered_bytes as usize);
+                let target = if self.resolver.is_in_place() { &mut *into } else { &mut *buffer };
                 let reading = self.fetch_chunk(&self.objects, input, target);
                 (during(Activity::Store, || futures::executor::block_on(reading))?, buffer, scratch)
             };
-            let wanted = wanted.map_or(0..into.len(), |it| self.wanted_bytes(input, it));
-            let shape = &input.region.shape();
-            let stored = chunk.len.map(|len| StoredChunk { buffer, len, shape, wanted });
+            let stored = chunk.len.map(|len| FetchedBytes { buffer, len, wanted });
             self.decode(input, stored, into, scratch, &mut decompressors)?;
             versions.push(chunk.version);
         }
@@ -268,29 +278,27 @@ impl<R: ChunkResolver> Source for ChunkSource<R> {
     }
 
     fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
-        self.resolver.narrow(&mut input.region, wanted);
+        self.resolver.narrow_chunk(&mut input.region, wanted);
         input
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
-        let keys: Vec<String> = inputs.iter().map(|input| self.resolver.key(input)).collect();
-        if !self.resolver.shares_objects() {
+        let keys: Vec<String> =
+            inputs.iter().map(|input| self.resolver.object_key(input)).collect();
+        if !self.resolver.has_shared_objects() {
             return Ok(self.objects.versions(keys).await?);
         }
         let mut by_key: BTreeMap<_, _> = keys.iter().map(|key| (key, Version::ABSENT)).collect();
         let versions = self.objects.versions(by_key.keys().copied().cloned().collect()).await?;
         by_key.values_mut().zip(versions).for_each(|(known, version)| *known = version);
-        Ok(keys.iter().map(|key| by_key[key]).collect())
+        let version = |(input, key)| self.resolver.listed_version(input, by_key[key]);
+        Ok(inputs.iter().zip(&keys).map(version).collect())
     }
 
     fn content_version(&self, input: &Input) -> Result<Version> {
-        let (_inside, key) = (self.runtime.as_ref().map(Handle::enter), self.resolver.key(input));
-        futures::executor::block_on(with_retries(|| async {
-            match self.resolver.open(&self.objects, &key, input).await? {
-                (_, Some(body)) => Ok(body.content_version().await?),
-                (version, None) => Ok(version),
-            }
-        }))
+        let _inside = self.runtime.as_ref().map(Handle::enter);
+        let hashing = with_retries(|| self.resolver.content_version(&self.objects, input));
+        futures::executor::block_on(hashing)
     }
 
     fn lists_versions(&self) -> bool {
@@ -298,11 +306,6 @@ impl<R: ChunkResolver> Source for ChunkSource<R> {
     }
 
     fn name(&self, input: &Input) -> String {
-        let key = self.resolver.key(input);
-        if self.resolver.shares_objects() {
-            format!("{key} (inner chunk {:?})", input.index)
-        } else {
-            key
-        }
+        self.resolver.name(input)
     }
 }

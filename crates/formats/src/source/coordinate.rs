@@ -1,6 +1,6 @@
 //! Coordinates, in the same terms for every format.
 
-use gridshift_grid::Encoding;
+use gridshift_grid::{Dtype, Encoding};
 use zarrs::array::{ArrayBytes, DataType, FillValue, data_type};
 
 use crate::Attributes;
@@ -36,6 +36,24 @@ impl CoordinateValues {
     pub fn integers(values: &[i64], fill_value: i64) -> Self {
         let bytes = bytemuck::cast_slice::<_, u8>(values).to_vec().into();
         Self { data_type: data_type::int64(), fill_value: fill_value.into(), bytes }
+    }
+
+    /// Numbers of any type, in an array whose unwritten elements read as NaN or 0.
+    pub(crate) fn numbers(dtype: Dtype, bytes: Vec<u8>) -> Self {
+        let (data_type, fill_value): (_, FillValue) = match dtype {
+            Dtype::I8 => (data_type::int8(), 0_i8.into()),
+            Dtype::I16 => (data_type::int16(), 0_i16.into()),
+            Dtype::I32 => (data_type::int32(), 0_i32.into()),
+            Dtype::I64 => (data_type::int64(), 0_i64.into()),
+            Dtype::U8 => (data_type::uint8(), 0_u8.into()),
+            Dtype::U16 => (data_type::uint16(), 0_u16.into()),
+            Dtype::U32 => (data_type::uint32(), 0_u32.into()),
+            Dtype::U64 => (data_type::uint64(), 0_u64.into()),
+            Dtype::F16 => (data_type::float16(), half::f16::NAN.into()),
+            Dtype::F32 => (data_type::float32(), f32::NAN.into()),
+            Dtype::F64 => (data_type::float64(), f64::NAN.into()),
+        };
+        Self { data_type, fill_value, bytes: bytes.into() }
     }
 
     /// 64-bit floats, in an array whose unwritten elements read as NaN.

@@ -80,6 +80,11 @@ pub trait ArrayDescriptor: Send + Sync {
     /// because the labels of another year have changed.
     fn restrict(&mut self, _region: &Region) {}
 
+    /// What the user should be told of how the variable is read, such as time steps that are skipped.
+    fn warnings(&self) -> &[String] {
+        &[]
+    }
+
     /// Whether the metadata and the labels still have the versions that they were planned with.
     /// Reads none of them. If not, they may still mean the same: ask [`Self::check_unchanged`].
     async fn is_untouched(&self, stores: &dyn StoreProvider) -> Result<bool>;

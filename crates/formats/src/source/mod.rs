@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A format whose chunks are byte ranges of objects need not implement [`Source`]. It implements
-//! [`ChunkResolver`], and [`ChunkSource`] does the fetching, retrying and decoding.
+//! [`ChunkResolver`], and [`ChunkSource`] does the fetching, retrying and decoding. A set of files
+//! with differing chunks and codecs is described in the terms of [`references`](crate::references).
 
 mod buffers;
 mod catalog;
@@ -17,13 +18,13 @@ mod coordinate;
 mod descriptor;
 mod opener;
 mod query;
+mod resolver;
 mod schema;
 
 use async_trait::async_trait;
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{FetchLimits, Version};
 
-pub(crate) use self::chunk_source::{ChunkResolver, ChunkSource};
 pub use self::{
     buffers::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, read_chunks},
     catalog::Catalog,
@@ -32,6 +33,10 @@ pub use self::{
     opener::SourceOpener,
     query::CatalogQuery,
     schema::{Attributes, SourceSchema},
+};
+pub(crate) use self::{
+    chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes},
+    resolver::ChunkResolver,
 };
 use crate::Result;
 

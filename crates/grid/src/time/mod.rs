@@ -165,6 +165,16 @@ impl Times {
                 .eq(others.clone().map(|index| other.instant(index)))
     }
 
+    /// Whether `other` has the same calendar, by whichever name.
+    pub fn has_calendar_of(&self, other: &Self) -> bool {
+        self.calendar == other.calendar
+    }
+
+    /// The time at `index`, in nanoseconds since 1970-01-01 of its calendar.
+    pub fn nanos_since_1970(&self, index: u64) -> i128 {
+        self.instant(index) - self.start_of(Period::Year, 1970)
+    }
+
     /// The times of this calendar at these `days`, which are in [`PERIOD_UNITS`].
     #[must_use]
     pub fn of_days(&self, days: &[i64]) -> Self {

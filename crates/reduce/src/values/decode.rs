@@ -40,6 +40,25 @@ impl ValueRange {
     }
 }
 
+/// Writes the value of each element in `stored` to `into`, as a float of type `to`. Masked elements
+/// become NaN. `to` is `float64`, or `float32` if that holds every value exactly.
+pub fn unpack(encoding: &Encoding, stored: &[u8], to: Dtype, into: &mut [u8]) {
+    const STEP: usize = 1024;
+    let (decoder, mut values) = (ValueDecoder::new(encoding, false), [0.0; STEP]);
+    let steps = stored.chunks(STEP * decoder.element_bytes());
+    for (stored, into) in steps.zip(into.chunks_mut(STEP * to.bytes())) {
+        let values = &mut values[..stored.len() / decoder.element_bytes()];
+        decoder.values(stored, values);
+        if to == Dtype::F32 {
+            for (element, value) in into.as_chunks_mut().0.iter_mut().zip(values) {
+                *element = (*value as f32).to_ne_bytes();
+            }
+        } else {
+            into.copy_from_slice(bytemuck::cast_slice(values));
+        }
+    }
+}
+
 /// Applies the CF mask, scale and offset of one variable.
 #[derive(Clone, Debug)]
 pub(crate) struct ValueDecoder {

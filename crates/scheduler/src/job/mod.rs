@@ -454,8 +454,9 @@ impl Job {
         let plan = &self.plan.physical;
         let nothing = CommitTally::default();
         let in_dest = if self.record.submission.sink { &nothing } else { &self.tally };
+        let of_source = self.plan.source_warnings().into_iter().cloned();
         let status = JobStatus {
-            warnings: self.tally.warnings(plan),
+            warnings: of_source.chain(self.tally.warnings(plan)).collect(),
             waiting_for: None,
             ..self.status(now, &BTreeMap::new())
         };

@@ -167,6 +167,11 @@ impl JobPlan {
         Some([0, last].map(|input| array.chunk(&sub_shuffle.input(input))))
     }
 
+    /// What the user should be told of how the source is read.
+    pub fn source_warnings(&self) -> BTreeSet<&String> {
+        self.arrays.iter().flatten().flatten().flat_map(|array| array.warnings()).collect()
+    }
+
     /// The mean decoded input of a sub-shuffle.
     pub(crate) fn mean_input_bytes(&self) -> f64 {
         self.physical.bytes_read() as f64 / self.physical.sub_shuffles().max(1) as f64

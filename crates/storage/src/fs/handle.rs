@@ -72,6 +72,13 @@ impl PathHandle {
 
     /// The files and folders directly in this folder, without links and temporary files.
     pub(super) fn children(&self) -> io::Result<Vec<(String, Metadata)>> {
+        let mut children = self.entries()?;
+        children.retain(|(_, child)| child.is_file() || child.is_dir());
+        Ok(children)
+    }
+
+    /// All that is directly in this folder, but for temporary files. Links are not followed.
+    pub(crate) fn entries(&self) -> io::Result<Vec<(String, Metadata)>> {
         let folder = self.open_as(OFlags::RDONLY | OFlags::DIRECTORY)?;
         let mut children = Vec::new();
         for name in names_in(&folder, |name| !is_unfinished(name))? {
@@ -82,7 +89,6 @@ impl PathHandle {
                 Err(error) => return Err(error.into()),
             }
         }
-        children.retain(|(_, child)| child.is_file() || child.is_dir());
         Ok(children)
     }
 

@@ -33,7 +33,7 @@ const VERIFY_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Args)]
 #[allow(clippy::struct_excessive_bools, reason = "they are flags")]
 pub struct RunCommand {
-    /// A Zarr store, or synthetic data: `synth://?years=1980..2024&grid=300x600&seed=7`
+    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or synthetic data: `synth://?years=1980..2024&grid=300x600&seed=7`
     source: Location,
     /// Where the result goes
     dest: Location,

@@ -89,7 +89,7 @@ pub(crate) async fn list(
             });
         }
     }
-    Err(SourceError::NotZarr(location.clone()).into())
+    Err(SourceError::UnknownFormat(location.clone()).into())
 }
 
 /// The variable name of a lone array, from its folder: `t2m` for both `era.zarr/t2m` and

@@ -18,7 +18,7 @@ use super::layout::ChunkLayout;
 use crate::{
     Attributes, Error, Source,
     codec::{Decompressors, StoredChunk, blosc::BloscChunk},
-    fuzz::{location, runtime, split_once},
+    fuzz::{background_runtime, location, split_once},
     read_chunks,
     source::ChunkResolver,
     zarr::{ZarrArray, read::codecs},
@@ -202,14 +202,6 @@ fn decode(ChunkLayout { codecs: decoder, .. }: &ChunkLayout, stored: &[u8]) -> b
     let Some(whole) = decode(0..CHUNK_BYTES) else { return false };
     assert_eq!(part.expect("a part of a valid chunk is valid")[wanted.clone()], whole[wanted]);
     true
-}
-
-/// A read blocks its thread, so another must run the timers of its retries.
-fn background_runtime() -> Handle {
-    let runtime = runtime();
-    let handle = runtime.handle().clone();
-    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-    handle
 }
 
 /// Reads the first few inputs of the array with `metadata`, whose every chunk or shard is `stored`.

@@ -1,0 +1,82 @@
+//! NetCDF attributes as JSON, and the masks and packing that they give a variable.
+
+use gridshift_grid::{Dtype, Encoding};
+use netcdf_reader::{NcAttrValue, NcAttribute, NcVariable};
+use serde_json::Value;
+
+use super::header::default_fill;
+use crate::{
+    Attributes,
+    cf::{decode, mask},
+    json,
+};
+
+/// The `attributes` as xarray would write them in Zarr. Those of compound types are left out.
+pub(super) fn to_json(attributes: &[NcAttribute]) -> Attributes {
+    fn all<T: Clone + Into<Value>>(values: &[T]) -> Vec<Value> {
+        values.iter().cloned().map(Into::into).collect()
+    }
+    let convert = |NcAttribute { name, value }: &NcAttribute| {
+        let float = |number: f64| match number {
+            _ if number.is_finite() => number.into(),
+            _ if name == "missing_value" && number.is_nan() => Value::Null,
+            _ if name == "missing_value" => json::mask(number),
+            _ => number.to_string().replace("inf", "Infinity").into(),
+        };
+        let values = match value {
+            NcAttrValue::Chars(text) => vec![text.trim_end_matches('\0').into()],
+            NcAttrValue::Strings(values) => all(values),
+            NcAttrValue::Bytes(values) => all(values),
+            NcAttrValue::Shorts(values) => all(values),
+            NcAttrValue::Ints(values) => all(values),
+            NcAttrValue::Int64s(values) => all(values),
+            NcAttrValue::UBytes(values) => all(values),
+            NcAttrValue::UShorts(values) => all(values),
+            NcAttrValue::UInts(values) => all(values),
+            NcAttrValue::UInt64s(values) => all(values),
+            NcAttrValue::Floats(values) => {
+                values.iter().map(|&value| float(value.into())).collect()
+            }
+            NcAttrValue::Doubles(values) => values.iter().copied().map(float).collect(),
+            NcAttrValue::UserDefined { .. } => return None,
+        };
+        Some((
+            name.clone(),
+            <[Value; 1]>::try_from(values).map_or_else(Value::Array, |[only]| only),
+        ))
+    };
+    attributes.iter().filter_map(convert).collect()
+}
+
+/// The encoding of a data variable whose unwritten elements have the bits `fill`. Rewrites its
+/// `attributes` for Zarr.
+pub(super) fn encoding(
+    variable: &NcVariable,
+    dtype: Dtype,
+    fill: u64,
+    attributes: &mut Attributes,
+) -> Result<Encoding, String> {
+    let mut encoding = decode::encoding(dtype, fill, false, attributes)?;
+    mask::add_valid_range(&mut encoding, attributes)?;
+    if [encoding.scale, encoding.offset].iter().flatten().any(|number| !number.is_finite()) {
+        return Err("its scale_factor or add_offset is not finite".into());
+    }
+    // The NetCDF conventions make the default fill value a missing value. For floats, where it is
+    // 9.97e36, it can be nothing else. Writers do use it as data in integers (journal 105).
+    if dtype.is_float() && !attributes.contains_key("_FillValue") {
+        encoding.missing.push(default_fill(dtype));
+        encoding.missing.sort_unstable();
+        encoding.missing.dedup();
+    }
+    // Values are unpacked in the type of the attributes (CF conventions, section 8.1). As in xarray,
+    // an offset without a scale, or a wide integer, is unpacked in double precision.
+    let is_single =
+        |name| variable.attribute(name).map(|found| matches!(found.value, NcAttrValue::Floats(_)));
+    if encoding.scale.or(encoding.offset).is_some() {
+        let are_single =
+            is_single("scale_factor") == Some(true) && is_single("add_offset") != Some(false);
+        let is_narrow = dtype.bytes() <= 2 || dtype == Dtype::F32;
+        encoding.decoded = if are_single && is_narrow { Dtype::F32 } else { Dtype::F64 };
+    }
+    Ok(encoding)
+}

@@ -1,0 +1,190 @@
+//! The schema and coordinates of a set of NetCDF files.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_grid::Region;
+use gridshift_storage::{Location, StoreProvider};
+use xxhash_rust::xxh3::xxh3_128;
+use zarrs::array::ArraySubset;
+
+use super::{
+    NetCdfArray,
+    file::{CoordinatePool, FileCoordinate, NetCdfFile, Unreadable},
+    join::{Joined, Part},
+    listing::{FileList, FileSource},
+};
+use crate::{
+    Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
+    cf::labels,
+};
+
+/// How many files' headers are read from an object store at once.
+const CONCURRENT_FILES: usize = 16;
+
+/// The [`Catalog`] of one or more NetCDF files.
+pub(crate) struct NetCdfCatalog {
+    schema: SourceSchema,
+    variables: BTreeMap<String, NetCdfArray>,
+    /// The coordinates of the queried variables.
+    coordinates: BTreeMap<String, KnownCoordinate>,
+}
+
+/// A coordinate, and the variable and the file that it was first found with.
+struct KnownCoordinate {
+    found: Arc<FileCoordinate>,
+    variable: String,
+    file: Location,
+}
+
+impl NetCdfCatalog {
+    /// Reads the header and the coordinates of every file.
+    pub async fn open(
+        stores: &dyn StoreProvider,
+        list: FileList,
+        query: &CatalogQuery,
+    ) -> Result<Self> {
+        let (objects, pool) = (&list.source.reader(stores)?, &CoordinatePool::default());
+        let read = |key: String| async move { NetCdfFile::read(objects, &key, pool).await };
+        let mut reads = stream::iter(list.keys).map(read).buffered(CONCURRENT_FILES);
+        let (mut files, mut attributes) = (Vec::new(), None);
+        while let Some(mut file) = reads.try_next().await? {
+            // As in xarray, the dataset has the attributes of its first file.
+            attributes.get_or_insert(std::mem::take(&mut file.attributes));
+            files.push(file);
+        }
+        let schema =
+            SourceSchema { attributes: attributes.unwrap_or_default(), ..SourceSchema::default() };
+        let mut catalog = Self { schema, variables: BTreeMap::new(), coordinates: BTreeMap::new() };
+        let mut holders = BTreeMap::<&str, Vec<&NetCdfFile>>::new();
+        for file in &files {
+            file.variables.keys().for_each(|name| holders.entry(name).or_default().push(file));
+        }
+        for (name, holders) in &holders {
+            let outcome = match unsuitable(name, holders) {
+                Some(problem) if query.names(name) => Err(holders[0].unsupported(name, problem)),
+                Some(problem) => {
+                    Ok(_ = catalog.schema.left_out.insert((*name).into(), problem.into()))
+                }
+                None => catalog.add_variable(&list.source, name, holders, query),
+            };
+            match outcome {
+                Err(fault) if !query.includes(name) => {
+                    _ = catalog.schema.left_out.insert((*name).into(), fault.to_string());
+                }
+                outcome => outcome?,
+            }
+        }
+        for (name, found) in files.iter().flat_map(|file| &file.coordinates) {
+            if let Some(found) = found
+                .as_ref()
+                .ok()
+                .filter(|_| query.names(name) && !holders.contains_key(name.as_str()))
+            {
+                catalog.schema.add_coordinate(name, found.coordinate.clone(), query)?;
+            }
+        }
+        catalog.decode_labels(query)?;
+        Ok(catalog)
+    }
+
+    fn add_variable(
+        &mut self,
+        source: &FileSource,
+        name: &str,
+        holders: &[&NetCdfFile],
+        query: &CatalogQuery,
+    ) -> Result<()> {
+        let mut parts = Vec::new();
+        for &file in holders {
+            match &file.variables[name] {
+                Ok(variable) => parts.push(Part { file, variable, skipped: 0 }),
+                Err(Unreadable::Unsupported(problem)) => {
+                    return Err(file.unsupported(name, problem));
+                }
+                Err(Unreadable::NotNumbers) => return Err(file.unsupported(name, NOT_NUMBERS)),
+            }
+        }
+        let mut joined = Joined::new(name, parts)?;
+        let (coordinates, (variable, attributes, array)) =
+            (joined.coordinates()?, joined.describe()?);
+        let file = &joined.parts[0].file.address;
+        for (coordinate, found) in coordinates.into_iter().filter(|_| query.includes(name)) {
+            let new = || KnownCoordinate {
+                found: Arc::clone(&found),
+                variable: name.into(),
+                file: file.clone(),
+            };
+            let known = self.coordinates.entry(coordinate.clone()).or_insert_with(new);
+            if !known.found.has_labels_of(&found) {
+                let KnownCoordinate { variable: other, file: other_file, .. } = known;
+                let problem = format!(
+                    "{other}, from {other_file} on, and {name}, from {file} on, differ in their coordinate {coordinate}"
+                );
+                return Err(SourceError::file_set(file, problem));
+            }
+            self.schema.add_coordinate(&coordinate, known.found.coordinate.clone(), query)?;
+        }
+        self.schema.add_variable(name, variable, attributes);
+        let array = NetCdfArray {
+            source: source.clone(),
+            variable: name.into(),
+            array,
+            warnings: joined.warnings,
+        };
+        self.variables.insert(name.into(), array);
+        Ok(())
+    }
+
+    fn decode_labels(&mut self, query: &CatalogQuery) -> Result<()> {
+        for (dim, KnownCoordinate { found, file, .. }) in &self.coordinates {
+            if found.coordinate.dims == [dim.as_str()] {
+                let labels = labels::decode(&found.coordinate, found.all_values(), file, query)?;
+                self.schema.dataset.labels.extend(labels.map(|labels| (dim.clone(), labels)));
+            }
+        }
+        Ok(())
+    }
+}
+
+const NOT_NUMBERS: &str = "it does not hold numbers";
+
+/// Why a request for all variables does not mean `name`, which lies in these `holders`.
+fn unsuitable(name: &str, holders: &[&NetCdfFile]) -> Option<&'static str> {
+    let mut found = holders.iter().map(|&file| (file, &file.variables[name]));
+    if found.clone().all(|(_, found)| matches!(found, Err(Unreadable::NotNumbers))) {
+        return Some(NOT_NUMBERS);
+    }
+    let is_timeless = found.all(|(file, found)| {
+        found
+            .as_ref()
+            .is_ok_and(|variable| Part { file, variable, skipped: 0 }.date_axes().is_empty())
+    });
+    (holders.len() > 1 && is_timeless)
+        .then_some("it lies in several files, and has no dimension of dates to join them along")
+}
+
+#[async_trait]
+impl Catalog for NetCdfCatalog {
+    fn schema(&self) -> &SourceSchema {
+        &self.schema
+    }
+
+    async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
+        let KnownCoordinate { found, file, .. } = &self.coordinates[name];
+        let (mut values, subset) = (found.all_values(), ArraySubset::new_with_ranges(&region.0));
+        let part =
+            values.bytes.extract_array_subset(&subset, &found.coordinate.shape, &values.data_type);
+        values.bytes = part.map_err(|error| SourceError::file(file.clone(), error))?.into_owned();
+        Ok(values)
+    }
+
+    fn array(&self, name: &str) -> SourceArray {
+        SourceArray::NetCdf(Box::new(self.variables[name].clone()))
+    }
+
+    fn storage_hash(&self, name: &str) -> u128 {
+        xxh3_128(self.variables[name].storage().to_string().as_bytes())
+    }
+}

@@ -1,0 +1,267 @@
+//! The variables of one file, and where their values lie. This is the only module that uses the
+//! NetCDF and HDF5 libraries' parsers, which are pure Rust.
+//!
+//! The formats are in the [NetCDF user's
+//! guide](https://docs.unidata.ucar.edu/nug/current/file_format_specifications.html).
+
+use std::fmt::Display;
+
+use gridshift_grid::Dtype;
+use hdf5_reader::{
+    ByteOrder, Dataset, Datatype, Hdf5File,
+    messages::{HdfMessage, filter_pipeline::FilterDescription, layout::DataLayout},
+    storage::DynStorage,
+};
+use netcdf_reader::{
+    NcAttribute, NcFormat, NcMetadataMode, NcType, NcVariable,
+    classic::{ClassicFile, data::compute_record_stride},
+    nc4::groups::build_root_group_metadata,
+};
+
+use crate::{
+    cf::decode::bits_of,
+    references::{ChunkIndex, Filter, StoredArray},
+};
+
+const HDF5_SIGNATURE: &[u8] = b"\x89HDF\r\n\x1a\n";
+/// HDF5's address of what has not been allocated.
+const UNDEFINED_ADDRESS: u64 = u64::MAX;
+/// A variable of strings with more elements is not read.
+const MAX_STRINGS: u64 = 1 << 20;
+
+/// The root group of a file.
+pub(super) struct Header {
+    pub attributes: Vec<NcAttribute>,
+    /// Each with its values, or with the reason why they cannot be read.
+    pub variables: Vec<(NcVariable, Result<Contents, String>)>,
+}
+
+/// The values of a variable, or where they lie.
+pub(super) enum Contents {
+    /// Numbers, or characters as `uint8`. A scalar has one axis of length 1.
+    Stored(StoredArray),
+    /// Numbers that lie in the header itself, in native byte order (HDF5's compact layout).
+    Inline(Vec<u8>),
+    Strings(Vec<String>),
+}
+
+/// Parses the header of a file of any NetCDF format.
+pub(super) fn parse(file: DynStorage) -> Result<Header, String> {
+    let signature = file.read_range(0, file.len().min(8) as usize).map_err(damaged)?;
+    match &*signature {
+        [b'C', b'D', b'F', 1, ..] => classic(file, NcFormat::Classic),
+        [b'C', b'D', b'F', 2, ..] => classic(file, NcFormat::Offset64),
+        [b'C', b'D', b'F', 5, ..] => classic(file, NcFormat::Cdf5),
+        HDF5_SIGNATURE => hdf5(file),
+        [b'G', b'R', b'I', b'B', ..] => {
+            Err("it is a GRIB file, and those are not supported".into())
+        }
+        _ => Err("it does not start as a NetCDF file does".into()),
+    }
+}
+
+fn damaged(error: impl Display) -> String {
+    format!("it is truncated, corrupt or not NetCDF ({error})")
+}
+
+/// The type of a variable's elements, if they are numbers or characters.
+pub(super) fn element_type(variable: &NcVariable) -> Option<Dtype> {
+    Some(match variable.dtype {
+        NcType::Byte => Dtype::I8,
+        NcType::Short => Dtype::I16,
+        NcType::Int => Dtype::I32,
+        NcType::Int64 => Dtype::I64,
+        NcType::UByte | NcType::Char => Dtype::U8,
+        NcType::UShort => Dtype::U16,
+        NcType::UInt => Dtype::U32,
+        NcType::UInt64 => Dtype::U64,
+        NcType::Float => Dtype::F32,
+        NcType::Double => Dtype::F64,
+        _ => return None,
+    })
+}
+
+/// The bits that the NetCDF library stores for an unwritten element, unless told otherwise.
+pub(super) fn default_fill(dtype: Dtype) -> u64 {
+    match dtype {
+        Dtype::F32 => 0x7cf0_0000,
+        Dtype::F64 => 0x479e_0000_0000_0000,
+        Dtype::I8 => 0x81,
+        Dtype::I16 => 0x8001,
+        Dtype::I32 => 0x8000_0001,
+        Dtype::I64 => 0x8000_0000_0000_0002,
+        Dtype::U64 => u64::MAX - 1,
+        _ => u64::MAX >> (64 - 8 * dtype.bytes()),
+    }
+}
+
+/// `variable` as an array whose bytes follow one another from `offset`, or from there in records.
+fn contiguous(
+    variable: &NcVariable,
+    dtype: Dtype,
+    offset: u64,
+    record_bytes: Option<u64>,
+    file_bytes: u64,
+) -> StoredArray {
+    let shape = if variable.ndim() == 0 { vec![1] } else { variable.shape() };
+    let step_bytes =
+        shape[1..].iter().fold(dtype.bytes() as u64, |bytes, &len| bytes.saturating_mul(len));
+    let record_bytes = record_bytes.unwrap_or(step_bytes);
+    StoredArray {
+        dtype,
+        is_big_endian: true,
+        chunk_shape: StoredArray::contiguous_chunks(&shape, dtype, record_bytes != step_bytes),
+        shape,
+        filters: Vec::new(),
+        index: ChunkIndex::Contiguous { offset, record_bytes },
+        fill: default_fill(dtype),
+        file_bytes,
+    }
+}
+
+fn classic(file: DynStorage, format: NcFormat) -> Result<Header, String> {
+    let file_bytes = file.len();
+    let group = ClassicFile::from_storage(file, format).map_err(damaged)?.root_group().clone();
+    let record_bytes = compute_record_stride(&group.variables).map_err(damaged)?;
+    let describe = |variable: NcVariable| {
+        let dtype = element_type(&variable).ok_or_else(|| damaged("an unknown type"))?;
+        let record_bytes = variable.is_record_var.then_some(record_bytes);
+        let stored = contiguous(&variable, dtype, variable.data_offset, record_bytes, file_bytes);
+        Ok((variable, Ok(Contents::Stored(stored))))
+    };
+    let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
+    checked(Header { attributes: group.attributes, variables })
+}
+
+fn hdf5(file: DynStorage) -> Result<Header, String> {
+    let file_bytes = file.len();
+    let file = Hdf5File::from_storage(file).map_err(damaged)?;
+    let superblock = file.superblock();
+    if superblock.eof_address > file_bytes {
+        return Err(format!("it is truncated to {file_bytes} of {} bytes", superblock.eof_address));
+    }
+    if superblock.offset_size != 8 || superblock.base_address != 0 {
+        return Err("its HDF5 addresses are not those that the NetCDF library writes".into());
+    }
+    let group = build_root_group_metadata(&file, NcMetadataMode::Strict).map_err(damaged)?;
+    let datasets = file.root_group().and_then(|root| root.datasets()).map_err(damaged)?;
+    let describe = |mut variable: NcVariable| {
+        let dataset = datasets.iter().find(|dataset| dataset.address() == variable.data_offset);
+        let dataset = dataset.ok_or_else(|| damaged("a variable has no dataset"))?;
+        let header = file.get_or_parse_header(dataset.address()).map_err(damaged)?;
+        // The library reports HDF5's strings of one byte, which are NetCDF's characters, as strings.
+        if variable.dtype == NcType::String
+            && dataset.raw_element_size().is_ok_and(|bytes| bytes == 1)
+        {
+            variable.dtype = NcType::Char;
+        }
+        let contents = contents_of(&variable, dataset, &header.messages, file_bytes);
+        Ok((variable, contents))
+    };
+    let variables = group.variables.into_iter().map(describe).collect::<Result<_, String>>()?;
+    checked(Header { attributes: group.attributes, variables })
+}
+
+/// Fails if the file is truncated, and marks the variables whose layout makes no sense.
+fn checked(mut header: Header) -> Result<Header, String> {
+    for (variable, contents) in &mut header.variables {
+        let Ok(Contents::Stored(stored)) = contents else { continue };
+        if stored.is_truncated() {
+            return Err(format!("it is truncated before the end of {}", variable.name));
+        }
+        if let Err(problem) = stored.check() {
+            *contents = Err(problem);
+        }
+    }
+    Ok(header)
+}
+
+fn contents_of(
+    variable: &NcVariable,
+    dataset: &Dataset,
+    messages: &[HdfMessage],
+    file_bytes: u64,
+) -> Result<Contents, String> {
+    let (mut layout, mut filters) = (None, &[][..]);
+    for message in messages {
+        match message {
+            HdfMessage::DataLayout(message) => layout = Some(&message.layout),
+            HdfMessage::FilterPipeline(message) => filters = &message.filters[..],
+            HdfMessage::ExternalFiles(_) => return Err("its values lie in other files".into()),
+            HdfMessage::Shared(_) => return Err("it has a shared HDF5 message".into()),
+            _ => {}
+        }
+    }
+    if dataset.shape() != variable.shape() {
+        return Err(format!(
+            "only {:?} of its {:?} elements were written",
+            dataset.shape(),
+            variable.shape()
+        ));
+    }
+    if variable.dtype == NcType::String
+        && variable.num_elements().is_ok_and(|count| count <= MAX_STRINGS)
+    {
+        return dataset.read_strings().map(Contents::Strings).map_err(damaged);
+    }
+    let dtype = element_type(variable)
+        .filter(|dtype| dataset.raw_element_size().is_ok_and(|bytes| bytes == dtype.bytes()));
+    let dtype = dtype.ok_or("its type is not a plain number")?;
+    let mut stored = contiguous(variable, dtype, 0, None, file_bytes);
+    stored.is_big_endian = matches!(
+        dataset.dtype(),
+        Datatype::FixedPoint { byte_order: ByteOrder::BigEndian, .. }
+            | Datatype::FloatingPoint { byte_order: ByteOrder::BigEndian, .. }
+    );
+    let fill = dataset.fill_value().and_then(|fill| fill.value.clone());
+    if let Some(mut fill) = fill.filter(|fill| fill.len() == dtype.bytes()) {
+        if stored.is_big_endian != cfg!(target_endian = "big") {
+            fill.reverse();
+        }
+        stored.fill = bits_of(&fill);
+    }
+    match (layout.ok_or("it has no HDF5 layout")?, &mut stored.index) {
+        (DataLayout::Compact { .. }, _) => {
+            return dataset.read_native_bytes().map(Contents::Inline).map_err(damaged);
+        }
+        (DataLayout::Contiguous { address: UNDEFINED_ADDRESS, .. }, index) => {
+            *index = ChunkIndex::Empty;
+        }
+        (DataLayout::Contiguous { address, .. }, ChunkIndex::Contiguous { offset, .. }) => {
+            *offset = *address;
+        }
+        (DataLayout::Chunked { address, dims, chunk_indexing: None, .. }, index) => {
+            *index = if *address == UNDEFINED_ADDRESS {
+                ChunkIndex::Empty
+            } else {
+                ChunkIndex::BTree { offset: *address }
+            };
+            stored.chunk_shape = dims.iter().map(|&len| len.into()).collect();
+            stored.filters = filters.iter().map(filter).collect::<Result<_, _>>()?;
+        }
+        _ => {
+            return Err(
+                "its chunk index is one of HDF5 1.10, which the NetCDF library does not write"
+                    .into(),
+            );
+        }
+    }
+    Ok(Contents::Stored(stored))
+}
+
+fn filter(filter: &FilterDescription) -> Result<Filter, String> {
+    let unsupported =
+        |name: &str| Err(format!("its HDF5 filter {name} (number {}) is not supported", filter.id));
+    match (filter.id, &filter.client_data[..]) {
+        (1, _) => Ok(Filter::Deflate),
+        (2, &[element_bytes]) => Ok(Filter::Shuffle { element_bytes }),
+        (3, _) => Ok(Filter::Fletcher32),
+        (307, _) => Ok(Filter::Bzip2),
+        (32001, _) => Ok(Filter::Blosc),
+        (32015, _) => Ok(Filter::Zstd),
+        (4, _) => unsupported("szip"),
+        (5, _) => unsupported("nbit"),
+        (6, _) => unsupported("scaleoffset"),
+        _ => unsupported(filter.name.as_deref().unwrap_or("of a plugin")),
+    }
+}

@@ -1,0 +1,250 @@
+//! Joining the files of one variable along time (journal 105).
+
+use gridshift_grid::{Dtype, Encoding, Times, Variable, index::bisect};
+
+use super::file::{FileVariable, NetCdfFile};
+use crate::{
+    Attributes, Error, Result, SourceError,
+    references::{ReferencedArray, Segment},
+};
+
+/// The most files that are each warned about.
+const MAX_REPEAT_WARNINGS: usize = 5;
+/// The attributes that no longer apply once a reader has unpacked the values.
+const PACKING_ATTRIBUTES: [&str; 8] = [
+    "_FillValue",
+    "missing_value",
+    "scale_factor",
+    "add_offset",
+    "_Unsigned",
+    "valid_range",
+    "valid_min",
+    "valid_max",
+];
+
+/// One file of a variable.
+#[derive(Clone, Copy)]
+pub(super) struct Part<'a> {
+    pub file: &'a NetCdfFile,
+    pub variable: &'a FileVariable,
+    /// How many of its first time steps an earlier file has too.
+    pub skipped: u64,
+}
+
+/// The files of one variable, in the order of their times.
+pub(super) struct Joined<'a> {
+    pub name: &'a str,
+    /// There is at least one.
+    pub parts: Vec<Part<'a>>,
+    /// The axis of time, if the variable has several files.
+    pub time_axis: Option<usize>,
+    pub warnings: Vec<String>,
+}
+
+impl Part<'_> {
+    /// The axes whose coordinates have the units of dates.
+    pub fn date_axes(&self) -> Vec<usize> {
+        let has_dates = |dim: &String| match self.file.coordinates.get(dim) {
+            Some(Ok(found)) => found.dates.is_some() && found.coordinate.dims == [dim.as_str()],
+            _ => false,
+        };
+        (0..self.variable.dims.len()).filter(|&axis| has_dates(&self.variable.dims[axis])).collect()
+    }
+}
+
+/// The refusal to join `name` in two files, because of this `difference`.
+pub(super) fn conflict(
+    name: &str,
+    first: &NetCdfFile,
+    second: &NetCdfFile,
+    difference: &str,
+) -> Error {
+    let problem = format!(
+        "{name} in {} cannot be joined with {name} in {}: {difference}",
+        first.address, second.address
+    );
+    SourceError::file_set(&second.address, problem)
+}
+
+impl<'a> Joined<'a> {
+    /// Orders `parts`, of which there is at least one, and skips the time steps that they repeat.
+    pub fn new(name: &'a str, parts: Vec<Part<'a>>) -> Result<Self> {
+        let mut joined = Self { name, parts, time_axis: None, warnings: Vec::new() };
+        let [first, second, ..] = joined.parts[..] else { return Ok(joined) };
+        let [axis] = first.date_axes()[..] else {
+            return Err(conflict(
+                name,
+                first.file,
+                second.file,
+                "it must have exactly one dimension of dates",
+            ));
+        };
+        let mut dated = Vec::new();
+        for &part in &joined.parts {
+            check_alike(name, axis, first, part)?;
+            let times = times_of(part, axis)?;
+            if !times.has_calendar_of(times_of(first, axis)?) {
+                return Err(conflict(name, first.file, part.file, "their calendars differ"));
+            }
+            dated.extend((times.count() > 0).then_some((part, times)));
+        }
+        // The sort is stable, so of two files that start together the first by name comes first.
+        dated.sort_by_key(|(_, times)| times.nanos_since_1970(0));
+        joined.time_axis = Some(axis);
+        joined.parts =
+            if dated.is_empty() { vec![first] } else { joined.without_repeats(&dated)? };
+        Ok(joined)
+    }
+
+    /// Keeps each time step of the `dated` files once, from the file that starts first.
+    fn without_repeats(&mut self, dated: &[(Part<'a>, &Times)]) -> Result<Vec<Part<'a>>> {
+        let (mut kept, mut instants, mut repeating) = (Vec::<Part>::new(), Vec::new(), 0);
+        for &(part, times) in dated {
+            let (all, instant) = (0..times.count(), |index| times.nanos_since_1970(index));
+            let skipped =
+                instants.last().map_or(0, |&last| bisect(&all, |index| instant(index) <= last));
+            if let Some(earlier) = kept.last().filter(|_| skipped > 0) {
+                if let Some(index) =
+                    (0..skipped).find(|&index| instants.binary_search(&instant(index)).is_err())
+                {
+                    let difference = format!(
+                        "their times overlap, but only the second has {}",
+                        times.label(index)
+                    );
+                    return Err(conflict(self.name, earlier.file, part.file, &difference));
+                }
+                repeating += 1;
+                if repeating <= MAX_REPEAT_WARNINGS {
+                    self.warnings.push(format!(
+                        "{} repeats {skipped} of the time steps of {}, from {}; those of {} are kept",
+                        part.file.key, self.name, times.label(0), earlier.file.key
+                    ));
+                }
+            }
+            instants.extend((skipped..all.end).map(instant));
+            kept.extend((skipped < all.end).then_some(Part { skipped, ..part }));
+        }
+        if repeating > MAX_REPEAT_WARNINGS {
+            self.warnings
+                .push(format!("{repeating} files in all repeat time steps of {}", self.name));
+        }
+        Ok(kept)
+    }
+
+    /// The variable, its attributes, and how it is read.
+    pub fn describe(&self) -> Result<(Variable, Attributes, ReferencedArray)> {
+        let Part { file, variable: first, .. } = self.parts[0];
+        let (unpacked, axis) = (self.unpacked_type()?, self.time_axis.unwrap_or(0));
+        let (mut encoding, mut attributes) = (first.encoding.clone(), first.attributes.clone());
+        if let Some(dtype) = unpacked {
+            encoding = Encoding { date_range: encoding.date_range, ..Encoding::plain(dtype) };
+            attributes.retain(|key, _| !PACKING_ATTRIBUTES.contains(&key.as_str()));
+        }
+        let (mut segments, mut start) = (Vec::new(), 0);
+        for &Part { file, variable, skipped } in &self.parts {
+            let segment = Segment {
+                key: file.key.clone(),
+                version: file.version,
+                digest: file.digest(variable),
+                start,
+                skipped,
+                stored: variable.stored.clone(),
+                packing: unpacked.map(|_| variable.encoding.clone().into()),
+            };
+            start = segment.indices(axis).end;
+            segments.push(segment);
+        }
+        let array = ReferencedArray::new(encoding.dtype, axis, segments)
+            .map_err(|problem| file.unsupported(self.name, &problem))?;
+        let mut chunks = array.input_chunks();
+        // A scalar is stored with one axis.
+        chunks.truncate(first.dims.len());
+        let shape = chunks.iter().map(gridshift_grid::AxisChunks::extent).collect();
+        Ok((Variable { dims: first.dims.clone(), shape, chunks, encoding }, attributes, array))
+    }
+
+    /// The type of floats to which readers must unpack the values, if they cannot pass on the stored bits.
+    ///
+    /// Quantiles are selected among stored bits, which is wrong once files are packed differently.
+    /// And packing in single precision cannot be described in a Zarr result, whose attributes are JSON.
+    fn unpacked_type(&self) -> Result<Option<Dtype>> {
+        let (first, encodings) =
+            (self.parts[0], || self.parts.iter().map(|part| &part.variable.encoding));
+        let encoding = &first.variable.encoding;
+        let is_packed_in_single =
+            encoding.decoded == Dtype::F32 && encoding.scale.or(encoding.offset).is_some();
+        let differing = self.parts.iter().find(|part| part.variable.encoding != *encoding);
+        if differing.is_none() && !is_packed_in_single {
+            return Ok(None);
+        }
+        if let Some(other) =
+            differing.filter(|_| encodings().any(|encoding| encoding.decoded.is_wide_integer()))
+        {
+            return Err(conflict(
+                self.name,
+                first.file,
+                other.file,
+                "their types or masks differ, and floats cannot hold 64-bit integers",
+            ));
+        }
+        let fits_single =
+            |encoding: &Encoding| encoding.decoded == Dtype::F32 || encoding.decoded.bytes() <= 2;
+        Ok(Some(if encodings().all(fits_single) { Dtype::F32 } else { Dtype::F64 }))
+    }
+}
+
+/// Fails unless both parts have the same dimensions, units, and lengths apart from `time_axis`.
+fn check_alike(name: &str, time_axis: usize, first: Part, other: Part) -> Result<()> {
+    let (ours, theirs) = (first.variable, other.variable);
+    let differ = |difference: String| Err(conflict(name, first.file, other.file, &difference));
+    if ours.dims != theirs.dims {
+        return differ(format!("their dimensions are {:?} and {:?}", ours.dims, theirs.dims));
+    }
+    let mut lengths = ours.stored.shape.iter().zip(&theirs.stored.shape).enumerate();
+    if let Some((axis, (ours, theirs))) =
+        lengths.find(|(axis, (ours, theirs))| *axis != time_axis && ours != theirs)
+    {
+        return differ(format!(
+            "their grids differ, with {ours} and {theirs} of {}",
+            first.variable.dims[axis]
+        ));
+    }
+    for key in ["units", "calendar"] {
+        if let Some((ours, theirs)) = ours
+            .attributes
+            .get(key)
+            .zip(theirs.attributes.get(key))
+            .filter(|(ours, theirs)| ours != theirs)
+        {
+            return differ(format!("its attribute {key} is {ours} and {theirs}"));
+        }
+    }
+    Ok(())
+}
+
+/// The dates of `part` along `axis`, which must ascend.
+fn times_of(part: Part<'_>, axis: usize) -> Result<&Times> {
+    let dim = &part.variable.dims[axis];
+    let unusable = |problem: &str| {
+        SourceError::file_set(
+            &part.file.address,
+            format!("{} cannot be joined along {dim}: {problem}", part.file.address),
+        )
+    };
+    let coordinate =
+        part.file.coordinates.get(dim).ok_or_else(|| unusable("it has no such coordinate"))?;
+    let coordinate = coordinate.as_ref().map_err(|problem| unusable(problem))?;
+    let dates = coordinate.dates.as_ref().ok_or_else(|| unusable("its labels are not dates"))?;
+    let times = dates.as_ref().map_err(|problem| unusable(problem))?;
+    if times.count() != part.variable.stored.shape[axis] {
+        return Err(unusable("it has another number of dates than of steps"));
+    }
+    match (1..times.count())
+        .find(|&index| times.nanos_since_1970(index - 1) >= times.nanos_since_1970(index))
+    {
+        Some(index) => {
+            Err(unusable(&format!("its dates stop ascending at {}", times.label(index))))
+        }
+        None => Ok(times),
+    }
+}

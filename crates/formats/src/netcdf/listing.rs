@@ -1,0 +1,184 @@
+//! Which files a source names: one file, those in a folder, or those that match a glob.
+//!
+//! Every key lies under one folder, which is the one that the access policy has checked.
+
+use std::path::Path;
+
+use glob::{MatchOptions, Pattern};
+use gridshift_storage::{EntryKind, Location, ObjectReader, StoreProvider, Version, key_in};
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, SourceError};
+
+/// The files of a folder that are read, and the objects that are taken for NetCDF files.
+const EXTENSIONS: [&str; 5] = ["nc", "nc4", "nc3", "cdf", "netcdf"];
+/// A glob whose braces expand to more patterns is refused.
+const MAX_ALTERNATIVES: usize = 100_000;
+
+/// A source of NetCDF files, as the user named it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FileSource {
+    pub location: Location,
+    naming: Naming,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Naming {
+    File,
+    Folder,
+    Glob,
+}
+
+/// A source, and the sorted keys of its files. There is at least one.
+pub(crate) struct FileList {
+    pub source: FileSource,
+    pub keys: Vec<String>,
+}
+
+impl FileSource {
+    /// A reader of the folder that the files' keys start from.
+    pub fn reader(&self, stores: &dyn StoreProvider) -> Result<ObjectReader> {
+        let split = match self.naming {
+            Naming::File => self.location.split_name(),
+            Naming::Folder => None,
+            Naming::Glob => self.location.split_glob(),
+        };
+        Ok(stores.reader(split.as_ref().map_or(&self.location, |(folder, _)| folder))?)
+    }
+}
+
+/// The files, if `location` is that of one file, or is a glob that matches some.
+pub(crate) async fn named_files(
+    stores: &dyn StoreProvider,
+    location: &Location,
+) -> Result<Option<FileList>> {
+    let source = |naming| FileSource { location: location.clone(), naming };
+    // A path that exists is taken as it is, whatever characters it has.
+    let path = location.as_path().filter(|path| path.exists());
+    if let Some((folder, glob)) = location.split_glob().filter(|_| path.is_none()) {
+        let keys = matches(&stores.reader(&folder)?, location, glob).await?;
+        return Ok((!keys.is_empty()).then(|| FileList { source: source(Naming::Glob), keys }));
+    }
+    let Some((folder, name)) = location.split_name() else { return Ok(None) };
+    let is_file = match path {
+        Some(path) => path.is_file(),
+        None => {
+            has_extension(name)
+                && stores.reader(&folder)?.versions(vec![name.into()]).await? != [Version::ABSENT]
+        }
+    };
+    Ok(is_file.then(|| FileList { source: source(Naming::File), keys: vec![name.into()] }))
+}
+
+/// The NetCDF files directly in the folder `location`, if it has any.
+pub(crate) async fn files_in_folder(
+    stores: &dyn StoreProvider,
+    location: &Location,
+) -> Result<Option<FileList>> {
+    let mut keys = stores.reader(location)?.list("", EntryKind::File).await?;
+    keys.retain(|name| has_extension(name) && !name.starts_with('.'));
+    let source = FileSource { location: location.clone(), naming: Naming::Folder };
+    Ok((!keys.is_empty()).then_some(FileList { source, keys }))
+}
+
+fn has_extension(name: &str) -> bool {
+    let extension = Path::new(name).extension().unwrap_or_default();
+    EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
+}
+
+/// The keys that match `glob`. If any do, each alternative in braces must match some, so that a
+/// list never loses a file unnoticed.
+async fn matches(objects: &ObjectReader, location: &Location, glob: &str) -> Result<Vec<String>> {
+    let invalid =
+        |problem| SourceError::file_set(location, format!("the glob {location} {problem}"));
+    let (mut keys, mut unmatched) = (Vec::new(), None);
+    for alternative in expand_braces(glob).map_err(invalid)? {
+        let parse = |part| match part {
+            "" | "." | ".." => Err(invalid("has an empty name, `.` or `..` in its braces")),
+            "**" => Err(invalid("has `**`, which is not supported: give a `*` for each folder")),
+            part => Pattern::new(part).map_err(|_| invalid("is not valid")),
+        };
+        let parts = alternative.split('/').map(parse).collect::<Result<Vec<_>>>()?;
+        let found = if alternative.contains(['*', '?', '[']) {
+            walk(objects, &parts).await?
+        } else {
+            // A file that is missing is reported when it is opened.
+            vec![alternative.clone()]
+        };
+        if found.is_empty() {
+            unmatched = Some(objects.address(&alternative));
+        }
+        keys.extend(found);
+    }
+    if let Some(unmatched) = unmatched.filter(|_| !keys.is_empty()) {
+        return Err(SourceError::file_set(location, format!("no file matches {unmatched}")));
+    }
+    keys.sort();
+    keys.dedup();
+    Ok(keys)
+}
+
+/// The keys whose folders and name match these `parts`. As in a shell, no wildcard matches the dot
+/// that starts a name.
+async fn walk(objects: &ObjectReader, parts: &[Pattern]) -> Result<Vec<String>> {
+    let options = MatchOptions { require_literal_leading_dot: true, ..MatchOptions::new() };
+    let mut keys = vec![String::new()];
+    for (depth, part) in (1..).zip(parts) {
+        let kind = if depth == parts.len() { EntryKind::File } else { EntryKind::Folder };
+        for folder in std::mem::take(&mut keys) {
+            let names = objects.list(&folder, kind).await?;
+            let matching = names.iter().filter(|name| part.matches_with(name, options));
+            keys.extend(matching.map(|name| key_in(&folder, name)));
+        }
+    }
+    Ok(keys)
+}
+
+/// Expands `{a,b}`, as a shell does. Braces do not nest, and inside `[...]` they are plain characters.
+fn expand_braces(glob: &str) -> Result<Vec<String>, &'static str> {
+    // Each group has its alternatives. Text outside braces is a group with one.
+    let (mut groups, mut is_open, mut rest) = (vec![vec![String::new()]], false, glob);
+    while let Some(first) = rest.chars().next() {
+        let set_len = || Some(rest.get(2..).filter(|_| first == '[')?.find(']')? + 3);
+        let (token, group);
+        (token, rest) = rest.split_at(set_len().unwrap_or(first.len_utf8()));
+        group = groups.last_mut().expect("there is a first group");
+        match (token, is_open) {
+            ("{", true) => return Err("has nested braces"),
+            ("{", false) | ("}", true) => {
+                is_open = !is_open;
+                groups.push(vec![String::new()]);
+            }
+            (",", true) => group.push(String::new()),
+            _ => group.last_mut().expect("a group has an alternative").push_str(token),
+        }
+    }
+    if is_open {
+        return Err("has a brace that is not closed");
+    }
+    groups.iter().try_fold(vec![String::new()], |starts, group| {
+        if starts.len() * group.len() > MAX_ALTERNATIVES {
+            return Err("has too many alternatives");
+        }
+        let each =
+            starts.iter().flat_map(|start| group.iter().map(move |end| format!("{start}{end}")));
+        Ok(each.collect())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn braces_expand_outside_sets() {
+        assert_eq!(
+            expand_braces("{a,b/c}_{1,}.nc").unwrap(),
+            ["a_1.nc", "a_.nc", "b/c_1.nc", "b/c_.nc"]
+        );
+        assert_eq!(expand_braces("{a[,]é,[{][]]}").unwrap(), ["a[,]é", "[{][]]"]);
+        assert!(expand_braces("{a,{b}}").is_err());
+        assert!(expand_braces("{a").is_err());
+        assert!(expand_braces(&"{a,b}".repeat(64)).is_err());
+    }
+}

@@ -1,0 +1,353 @@
+//! Fetching and decoding the input chunks of a [`ReferencedArray`].
+//!
+//! An input may hold several stored chunks. They are fetched one after another into one buffer, each
+//! followed by a trailer with its length. They are decoded from the last to the first, because
+//! decoding a chunk may overwrite what follows it.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_grid::{Dtype, Encoding, Input, Region, index::length};
+use gridshift_plan::AbsentChunks;
+use gridshift_reduce::{Stride, copy_strided, unpack};
+use gridshift_storage::{ByteSpan, Error as StorageError, ObjectBody, ObjectReader, Version};
+
+use super::{
+    ChunkIndex, ReferencedArray, StoredArray,
+    btree::{BTreeCache, IndexedFile},
+    stored::ChunkReference,
+};
+use crate::{
+    FetchedChunk, Result, SourceError,
+    codec::{Decompressors, StoredChunk},
+    source::{ChunkReader, DecodeMemory, FetchedBytes},
+};
+
+/// A stored chunk's length and its skipped filters, as two little-endian `u32`. A length of 0
+/// stands for a chunk that was never written.
+const TRAILER_BYTES: usize = 8;
+/// An upper bound on the codec pipeline, the regions and the masks of one stored chunk.
+const CHUNK_STATE_BYTES: u64 = 32 << 10;
+/// How many chunks of a coordinate are requested at once.
+const CONCURRENT_COORDINATE_CHUNKS: usize = 8;
+
+/// The [`ChunkReader`] of a [`ReferencedArray`].
+pub(crate) struct ReferenceReader {
+    array: ReferencedArray,
+    variable: String,
+    absent: AbsentChunks,
+    index: BTreeCache,
+    /// Enough for an input chunk of any file.
+    memory: DecodeMemory,
+    max_range_bytes: u64,
+}
+
+impl ReferenceReader {
+    /// Fails if a file's codecs cannot be read.
+    pub fn new(
+        array: ReferencedArray,
+        variable: &str,
+        absent: AbsentChunks,
+    ) -> Result<Self, String> {
+        let mut memory =
+            DecodeMemory { buffered_bytes: TRAILER_BYTES as u64, ..DecodeMemory::default() };
+        let mut max_range_bytes = 0;
+        for segment in &array.segments {
+            let (codecs, chunk_bytes) = (segment.stored.codecs(0)?, segment.stored.chunk_bytes());
+            let range_bytes = codecs.max_stored_bytes(chunk_bytes);
+            let buffered =
+                array.chunks_per_input(segment).saturating_mul(range_bytes + TRAILER_BYTES as u64);
+            let unpacked = segment.packing.as_ref().map_or(0, |packing| {
+                chunk_bytes / packing.dtype.bytes() as u64 * array.dtype.bytes() as u64
+            });
+            let scratch = chunk_bytes + unpacked + codecs.scratch_bytes(chunk_bytes);
+            max_range_bytes = max_range_bytes.max(range_bytes);
+            memory.buffered_bytes = memory.buffered_bytes.max(buffered);
+            memory.scratch_bytes = memory.scratch_bytes.max(scratch);
+            memory.heap_bytes = memory.heap_bytes.max(codecs.heap_bytes(chunk_bytes));
+        }
+        memory.heap_bytes += CHUNK_STATE_BYTES + BTreeCache::cache_bytes(array.steps.len());
+        let (variable, index) = (variable.to_owned(), BTreeCache::default());
+        Ok(Self { array, variable, absent, index, memory, max_range_bytes })
+    }
+
+    /// Reads the stored chunks of `input` into `into`, or without that only learns their version.
+    async fn read_stored(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+        mut into: Option<&mut [u8]>,
+    ) -> Result<FetchedChunk> {
+        let (number, region) = self.array.locate(&input.region);
+        let segment = &self.array.segments[number];
+        let file =
+            IndexedFile { objects, key: &segment.key, number, bytes: segment.stored.file_bytes };
+        let (mut listed, mut contents, mut filled) = (None, Version::ABSENT, 0);
+        for chunk in segment.stored.chunks_in(&region) {
+            let (version, body) = open(&self.index, file, &segment.stored, &chunk).await?;
+            if *listed.get_or_insert(version) != version {
+                return Err(StorageError::Changing(objects.address(&segment.key)).into());
+            }
+            let (len, skipped_filters) =
+                body.as_ref().map_or((0, 0), |(body, skipped)| (body.len as usize, *skipped));
+            let read = match (body, &mut into) {
+                (Some((body, _)), Some(into)) => body.read_into(&mut into[filled..][..len]).await?,
+                (Some((body, _)), None) => body.content_version().await?,
+                (None, Some(_)) if self.absent != AbsentChunks::Fill => {
+                    let name = objects.address(&self.name(input));
+                    return Err(SourceError::Absent(name.to_string()).into());
+                }
+                (None, _) => version,
+            };
+            contents = contents.with_content(read.0).with_content(skipped_filters.into());
+            if let Some(into) = &mut into {
+                let trailer = [len as u32, skipped_filters].map(u32::to_le_bytes);
+                into[filled + len..][..TRAILER_BYTES].copy_from_slice(trailer.as_flattened());
+                filled += len + TRAILER_BYTES;
+            }
+        }
+        let listed = listed.expect("an input chunk overlaps its file");
+        let version = segment.input_version(if listed.is_recent() { contents } else { listed });
+        Ok(FetchedChunk { version, len: Some(filled) })
+    }
+}
+
+impl ChunkReader for ReferenceReader {
+    fn element_bytes(&self) -> usize {
+        self.array.dtype.bytes()
+    }
+
+    fn is_in_place(&self) -> bool {
+        false
+    }
+
+    fn max_range_bytes(&self) -> u64 {
+        self.max_range_bytes
+    }
+
+    fn decode_memory(&self, _: u64) -> DecodeMemory {
+        self.memory
+    }
+
+    fn fetch_heap_bytes(&self) -> u64 {
+        BTreeCache::lookup_bytes(self.array.steps.len())
+    }
+
+    fn object_key(&self, input: &Input) -> String {
+        self.array.segments[self.array.locate(&input.region).0].key.clone()
+    }
+
+    fn has_shared_objects(&self) -> bool {
+        true
+    }
+
+    fn name(&self, input: &Input) -> String {
+        let (number, region) = self.array.locate(&input.region);
+        let first: Vec<_> = region.0.iter().map(|range| range.start).collect();
+        format!("{} ({} from {first:?})", self.array.segments[number].key, self.variable)
+    }
+
+    fn listed_version(&self, input: &Input, object: Version) -> Version {
+        self.array.segments[self.array.locate(&input.region).0].input_version(object)
+    }
+
+    async fn fetch(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+        into: &mut [u8],
+    ) -> Result<FetchedChunk> {
+        self.read_stored(objects, input, Some(into)).await
+    }
+
+    async fn content_version(&self, objects: &ObjectReader, input: &Input) -> Result<Version> {
+        Ok(self.read_stored(objects, input, None).await?.version)
+    }
+
+    fn decode(
+        &self,
+        input: &Input,
+        FetchedBytes { buffer, mut len, .. }: FetchedBytes,
+        into: &mut [u8],
+        scratch: &mut [u8],
+        decompressors: &mut Decompressors,
+    ) -> Result<(), String> {
+        // The bytes may come from the local cache, so the trailers are not trusted.
+        const DAMAGED: &str = "its fetched copy is damaged";
+        let (number, region) = self.array.locate(&input.region);
+        let segment = &self.array.segments[number];
+        let packing = segment.packing.as_deref().map(|packing| (packing, self.array.dtype));
+        let mut decoder = ChunkDecoder { stored: &segment.stored, packing, scratch, decompressors };
+        for chunk in segment.stored.chunks_in(&region).rev() {
+            let (before, trailer) = buffer[..len].split_last_chunk().ok_or(DAMAGED)?;
+            let trailer = u64::from_le_bytes(*trailer);
+            let (stored_len, skipped_filters) = (trailer as u32 as usize, (trailer >> 32) as u32);
+            len = before.len().checked_sub(stored_len).ok_or(DAMAGED)?;
+            let bytes = ChunkBytes { buffer: &mut buffer[len..], len: stored_len, skipped_filters };
+            decoder.decode_into(&chunk, bytes, &region, into)?;
+        }
+        if len == 0 { Ok(()) } else { Err(DAMAGED.into()) }
+    }
+}
+
+/// Opens the stored bytes of `chunk`, and tells which filters were skipped for it. Returns the
+/// version of the file, and no body if the chunk was never written.
+async fn open<'a>(
+    index: &BTreeCache,
+    file: IndexedFile<'a>,
+    stored: &StoredArray,
+    chunk: &Region,
+) -> Result<(Version, Option<(ObjectBody<'a>, u32)>)> {
+    let (indexed, reference) = match stored.index {
+        ChunkIndex::Contiguous { offset, record_bytes } => {
+            (None, Some(stored.range_of(chunk, offset, record_bytes)))
+        }
+        ChunkIndex::BTree { offset } => {
+            let first: Vec<_> = chunk.0.iter().map(|range| range.start).collect();
+            let (version, reference) = index.look_up(file, offset, &first).await?;
+            (Some(version), reference)
+        }
+        ChunkIndex::Empty => (None, None),
+    };
+    let check = |version| match version {
+        Version::ABSENT => Err(file.missing()),
+        _ if indexed.is_some_and(|indexed| indexed != version) => {
+            index.forget(file.number);
+            Err(StorageError::Changing(file.objects.address(file.key)).into())
+        }
+        _ => Ok(version),
+    };
+    let Some(ChunkReference { bytes, skipped_filters }) = reference else {
+        return Ok((check(file.objects.version(file.key).await?)?, None));
+    };
+    let (len, codecs) = (length(&bytes), stored.codecs(skipped_filters));
+    let fits =
+        codecs.and_then(|codecs| codecs.check_stored_len(len, stored.bytes_of(chunk.shape())));
+    if len == 0 || len > u32::MAX.into() || bytes.end > file.bytes || fits.is_err() {
+        return Err(file.corrupt("gives a chunk a place or a length that it cannot have"));
+    }
+    let body =
+        file.objects.get(file.key, ByteSpan::Range(bytes)).await?.ok_or_else(|| file.missing())?;
+    let version = check(body.version)?;
+    if body.len != len {
+        return Err(SourceError::file(file.objects.address(file.key), "it is truncated"));
+    }
+    Ok((version, Some((body, skipped_filters))))
+}
+
+/// One stored chunk, at the start of a buffer that decoding may overwrite.
+struct ChunkBytes<'a> {
+    buffer: &'a mut [u8],
+    /// It is 0 if the chunk was never written.
+    len: usize,
+    skipped_filters: u32,
+}
+
+/// Decodes the stored chunks of one file.
+struct ChunkDecoder<'a> {
+    stored: &'a StoredArray,
+    /// The masks and the packing to apply, and the type that this gives.
+    packing: Option<(&'a Encoding, Dtype)>,
+    /// Room for a chunk as it is stored and as it is unpacked, and for its codecs.
+    scratch: &'a mut [u8],
+    decompressors: &'a mut Decompressors,
+}
+
+impl ChunkDecoder<'_> {
+    /// Decodes `chunk`, and puts what it has of `region` in `into`, which holds that region.
+    fn decode_into(
+        &mut self,
+        chunk: &Region,
+        ChunkBytes { buffer, len, skipped_filters }: ChunkBytes,
+        region: &Region,
+        into: &mut [u8],
+    ) -> Result<(), String> {
+        let (stored, count) = (self.stored, chunk.elements() as usize);
+        let width = self.packing.map_or(stored.dtype, |(_, dtype)| dtype).bytes();
+        let (packed, scratch) =
+            self.scratch.split_at_mut(self.packing.map_or(0, |_| count * stored.dtype.bytes()));
+        let (spare, scratch) = scratch.split_at_mut(count * width);
+        let values = if chunk == region { &mut *into } else { &mut *spare };
+        let elements = if self.packing.is_some() { &mut *packed } else { &mut *values };
+        if len == 0 {
+            let fill = native_bytes(stored.fill, stored.dtype);
+            elements
+                .chunks_exact_mut(fill.len())
+                .for_each(|element| element.copy_from_slice(&fill));
+        } else {
+            let (shape, wanted) = (&chunk.shape(), 0..elements.len());
+            let chunk = StoredChunk { buffer, len, shape, wanted };
+            stored.codecs(skipped_filters)?.decode(chunk, elements, scratch, self.decompressors)?;
+        }
+        if let Some((packing, dtype)) = self.packing {
+            unpack(packing, packed, dtype, values);
+        }
+        if chunk != region {
+            copy_overlap((spare, chunk), (into, region), width);
+        }
+        Ok(())
+    }
+}
+
+/// The element with these `bits`, in native byte order.
+fn native_bytes(bits: u64, dtype: Dtype) -> Vec<u8> {
+    let mut bytes = bits.to_le_bytes()[..dtype.bytes()].to_vec();
+    if cfg!(target_endian = "big") {
+        bytes.reverse();
+    }
+    bytes
+}
+
+/// Copies the elements that two arrays share. Each comes with the region that it holds.
+fn copy_overlap(
+    (from, source): (&[u8], &Region),
+    (to, target): (&mut [u8], &Region),
+    width: usize,
+) {
+    let Some(shared) = source.intersect(target) else { return };
+    let mut strides = Vec::with_capacity(shared.0.len());
+    let (mut first_from, mut first_to, mut from_stride, mut to_stride) = (0, 0, 1, 1);
+    for ((shared, source), target) in shared.0.iter().zip(&source.0).zip(&target.0).rev() {
+        strides.push(Stride { len: length(shared) as usize, from: from_stride, to: to_stride });
+        first_from += (shared.start - source.start) as usize * from_stride;
+        first_to += (shared.start - target.start) as usize * to_stride;
+        from_stride *= length(source) as usize;
+        to_stride *= length(target) as usize;
+    }
+    strides.reverse();
+    copy_strided(&from[first_from * width..], &mut to[first_to * width..], width, &strides);
+}
+
+/// All elements of the array `name` in the file `key`, in native byte order. This allocates by what
+/// the file claims, so it is only for coordinates, which are read in a subprocess.
+pub(crate) async fn read_whole(
+    objects: &ObjectReader,
+    key: &str,
+    name: &str,
+    stored: &StoredArray,
+) -> Result<Vec<u8>> {
+    let all = Region(stored.shape.iter().map(|&len| 0..len).collect());
+    let corrupt =
+        |problem| SourceError::file(objects.address(key), format!("as to {name}, {problem}"));
+    let (codecs, chunk_bytes) = (stored.codecs(0).map_err(corrupt)?, stored.chunk_bytes());
+    let (index, file) =
+        (&BTreeCache::default(), IndexedFile { objects, key, number: 0, bytes: stored.file_bytes });
+    let fetch = |chunk| async move {
+        let fetched = match open(index, file, stored, &chunk).await?.1 {
+            Some((body, skipped_filters)) => (body.read().await?, skipped_filters),
+            None => (Vec::new(), 0),
+        };
+        Result::<_>::Ok((chunk, fetched))
+    };
+    let chunks: Vec<_> = stored.chunks_in(&all).collect();
+    let mut fetched = stream::iter(chunks).map(fetch).buffered(CONCURRENT_COORDINATE_CHUNKS);
+    let mut values = vec![0; stored.bytes_of(all.shape()) as usize];
+    let scratch = &mut vec![0; (chunk_bytes + codecs.scratch_bytes(chunk_bytes)) as usize];
+    while let Some((chunk, (mut buffer, skipped_filters))) = fetched.try_next().await? {
+        let len = buffer.len();
+        buffer.resize(codecs.max_stored_bytes(chunk_bytes) as usize, 0);
+        let decompressors = &mut Decompressors::default();
+        let mut decoder = ChunkDecoder { stored, packing: None, scratch, decompressors };
+        let bytes = ChunkBytes { buffer: &mut buffer, len, skipped_filters };
+        decoder.decode_into(&chunk, bytes, &all, &mut values).map_err(corrupt)?;
+    }
+    Ok(values)
+}

@@ -1,0 +1,78 @@
+//! Listing the folder of a source.
+//!
+//! A store's own listing leaves out the links that it cannot follow. In a set of files that would be
+//! a gap that nobody notices, so they are listed here, and fail when they are opened.
+
+use std::io::{self, ErrorKind};
+
+use object_store::path::Path as Key;
+
+use super::{FileReader, ObjectReader, ReadBackend, from_io};
+use crate::{Result, fs::PathHandle, with_retries};
+
+/// What [`ObjectReader::list`] lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryKind {
+    /// Files, or objects.
+    File,
+    /// Folders, or common prefixes.
+    Folder,
+}
+
+impl ObjectReader {
+    /// The sorted names of the entries of this `kind` directly in `folder`, which need not exist. A
+    /// link that cannot be followed is of both kinds. For files this blocks.
+    pub async fn list(&self, folder: &str, kind: EntryKind) -> Result<Vec<String>> {
+        let list = async || {
+            let names = match &self.backend {
+                ReadBackend::FileReader(files) => files.list(folder, kind).map_err(from_io),
+                ReadBackend::Store(remote) => list_objects(&*remote.store, folder, kind).await,
+            };
+            self.if_present(folder, names)
+        };
+        let mut names = with_retries(list).await?.unwrap_or_default();
+        names.sort();
+        Ok(names)
+    }
+}
+
+async fn list_objects(
+    store: &dyn object_store::ObjectStore,
+    folder: &str,
+    kind: EntryKind,
+) -> object_store::Result<Vec<String>> {
+    let listed = store.list_with_delimiter(Some(&Key::parse(folder)?)).await?;
+    let keys = match kind {
+        EntryKind::File => listed.objects.into_iter().map(|object| object.location).collect(),
+        EntryKind::Folder => listed.common_prefixes,
+    };
+    Ok(keys.iter().filter_map(Key::filename).map(String::from).collect())
+}
+
+impl FileReader {
+    fn list(&self, folder: &str, kind: EntryKind) -> io::Result<Vec<String>> {
+        let entries = if self.confined {
+            PathHandle::find(&self.root, folder)?.entries()?
+        } else {
+            let describe = |entry: io::Result<std::fs::DirEntry>| {
+                let entry = entry?;
+                let metadata = entry.path().metadata().or_else(|_| entry.metadata())?;
+                Ok((entry.file_name().to_string_lossy().into_owned(), metadata))
+            };
+            let vanished = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+            let entries = self.root.join(folder).read_dir()?.map(describe);
+            entries
+                .filter(|entry| !entry.as_ref().is_err_and(vanished))
+                .collect::<io::Result<_>>()?
+        };
+        let is_wanted = |entry: &std::fs::Metadata| {
+            entry.is_symlink()
+                || if kind == EntryKind::File { entry.is_file() } else { entry.is_dir() }
+        };
+        Ok(entries
+            .into_iter()
+            .filter(|(_, entry)| is_wanted(entry))
+            .map(|(name, _)| name)
+            .collect())
+    }
+}

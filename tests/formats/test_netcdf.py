@@ -1,0 +1,210 @@
+"""NetCDF files give the answers that xarray's `open_mfdataset` gives, or are refused by name."""
+
+import itertools
+import tempfile
+from pathlib import Path
+
+import iris_sample_data
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import gridshift as python_api
+from support import chunk_hashes, gridshift
+from support.data.archives import weather, write
+from support.data.netcdf import DEFLATE, P90, check, monthly, open_files, packed, write_file
+from support.data.oracle import Request, open_joined, open_zarr
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+COPY = Request(chunks={"time": "all", "lon": 4})
+CLASSIC = ["NETCDF3_CLASSIC", "NETCDF3_64BIT", "NETCDF3_64BIT_DATA"]
+COMPRESSORS = [None, "zlib", "zstd", "bzip2"]
+
+
+@st.composite
+def file_options(draw, part: xr.Dataset) -> dict:
+    """Arguments of `write_file`."""
+    format = draw(st.sampled_from(["NETCDF4"] * 5 + ["NETCDF4_CLASSIC", *CLASSIC]))
+    units = draw(st.sampled_from(["hours since 1900-01-01", "days since 2019-03-01 06:00:00"]))
+    options = {"format": format, "time": {"units": units, "dtype": "f8"}}
+    options["records"] = part["t2m"].dims[0] == "time" and draw(st.booleans())
+    storage = [{}, {"dtype": "f8"}, {"_FillValue": -999}, packed(part), packed(part, np.float32)]
+    options |= draw(st.sampled_from(storage))
+    if format not in CLASSIC and draw(st.integers(0, 3)):
+        options["chunksizes"] = [draw(st.integers(1, size)) for size in part["t2m"].shape]
+        options["compression"] = draw(st.sampled_from(COMPRESSORS))
+        options["shuffle"], options["fletcher32"] = draw(st.booleans()), draw(st.booleans())
+    return options
+
+
+@settings(max_examples=40)
+@given(st.data())
+def test_random_file_sets(cluster, draws):
+    draw = draws.draw
+    calendar = draw(st.sampled_from(["standard", "noleap", "360_day"]))
+    data = weather(90, (5, 7), "2019-12-15", "6h", calendar=calendar)
+    data = data.transpose(*draw(st.sampled_from([data["t2m"].dims] * 3 + [("lat", "time", "lon")])))
+    cuts = [0, *sorted(draw(st.sets(st.integers(1, 89), max_size=4))), 90]
+    with tempfile.TemporaryDirectory() as home:
+        paths, names = [], draw(st.permutations("abcde"))
+        for number, (start, end) in enumerate(itertools.pairwise(cuts)):
+            # A file may reach into the next, with other values, or leave a gap before it.
+            end = max(start + 1, end + draw(st.sampled_from([0, 0, 1, -3])))
+            part = data.isel(time=slice(start, end)) + number
+            path = Path(home, "in", f"{names[number]}.nc")
+            paths.append(write_file(part, path, **draw(file_options(part))))
+        cut = {"isel": {"lat": (1, 4)}, "sel": {"time": ("2019-12-15", "2020-01-03")}}
+        by_day = Request(reduce=("median", "max"), by="day", **cut)
+        for number, request in enumerate([P90, COPY, by_day]):
+            cluster.run(Path(home, "in"), Path(home, f"out{number}"), *request)
+            check(request, open_files(paths), Path(home, f"out{number}"))
+
+
+def test_the_main_job_has_the_bytes_that_it_has_from_zarr(tmp_path, cluster):
+    monthly(tmp_path / "in")
+    cluster.run(write(weather(731), tmp_path / "zarr", {"time": 1}), tmp_path / "expected", *P90)
+    gridshift("run", tmp_path / "in", tmp_path / "out", *P90, "--threads=2")
+    assert chunk_hashes(tmp_path / "out") == chunk_hashes(tmp_path / "expected") != {}
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT"])
+@pytest.mark.parametrize("shape", [(7, 500, 700), (2, 1100, 1001)])
+def test_a_large_contiguous_variable_is_read_in_ranges(tmp_path, cluster, format, shape):
+    data = weather(shape[0], shape[1:])
+    path = write_file(data, tmp_path / "in.data", format, records=False)
+    request = Request(chunks={"time": "all", "lat": 600})
+    assert cluster.run(path, tmp_path / "out", *request)["input_chunks"] > 2
+    check(request, data, tmp_path / "out")
+
+
+@pytest.mark.parametrize("dtype", [">i2", ">f4", ">f8", "u1", "<u8"])
+@pytest.mark.parametrize("compression", [None, "blosc_lz4"])
+def test_types_and_a_deep_chunk_index(tmp_path, cluster, dtype, compression):
+    values = (np.arange(4500 * 256).reshape(4500, 256) // 97 % 251).astype(dtype)
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        dims = [file.createDimension(*dim) for dim in zip("xy", values.shape, strict=True)]
+        endian = "big" if dtype[0] == ">" else "little"
+        options = {"chunksizes": (1, 256), "endian": endian, "compression": compression}
+        file.createVariable("v", dtype, dims, **options)[:] = values
+    cluster.run(tmp_path / "in.nc", tmp_path / "out", "--chunks=x=all")
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["v"], values)
+
+
+@pytest.mark.parametrize(
+    "path", sorted(Path(iris_sample_data.path).rglob("*.nc")), ids=lambda path: path.name
+)
+def test_real_files(tmp_path, cluster, path):
+    described = gridshift("describe", path)
+    expected = xr.load_dataset(path, decode_timedelta=False, decode_times=False)
+    names = [name for name, variable in described["variables"].items() if variable["dims"]]
+    assert names
+    assert not described["warnings"]
+    for name in names:
+        cluster.run(path, tmp_path / name, f"--var={name}")
+        found = open_joined(tmp_path / name, decode_timedelta=False, decode_times=False)
+        xr.testing.assert_equal(found[name], expected[name])
+
+
+def test_variables_in_separate_files_from_python_by_glob_and_by_list(tmp_path, cluster):
+    u, v = weather(731).rename(t2m="u"), weather(731).rename(t2m="v") * 2
+    u_files, v_files = monthly(tmp_path / "in/u[1]", u, True), monthly(tmp_path / "in/v,", v)
+    expected = xr.merge([open_files(u_files), open_files(v_files)])
+    expected = (expected["u"] + expected["v"]).resample(time="YS").max()
+
+    for number, files in enumerate([tmp_path / "in/*/20??-*.nc", v_files + u_files]):
+        source = python_api.source(files)
+        wind = (source["u"] + source["v"]).rename("sum").resample(time="YS").max()
+        wind.to_zarr(tmp_path / f"out{number}", cluster=cluster.location)
+        xr.testing.assert_equal(open_zarr(tmp_path / f"out{number}")["sum"], expected)
+    with pytest.raises(python_api.GridshiftError, match=r"1999\.nc: it is missing"):
+        python_api.source([*v_files, tmp_path / "in/1999.nc"])
+
+
+def test_bounds_and_strings_are_joined_whatever_the_units(tmp_path, cluster):
+    data = weather(40, freq="7h").assign_coords(height=2.0)
+    data.coords["time_bnds"] = data["time"] + xr.DataArray(np.array([0, 7], "m8[h]"), dims="bnds")
+    data.coords["expver"] = ("time", ["0001"] * 30 + ["0005"] * 10)
+    data["time"].encoding["bounds"] = "time_bnds"
+    for name, steps, units in [("a", slice(25), "hours"), ("b", slice(25, 40), "minutes")]:
+        part = data.isel(time=steps)
+        part["time"].encoding["units"] = f"{units} since 2019-01-05"
+        write_file(part, tmp_path / f"in/{name}.nc", "NETCDF4" if name == "a" else CLASSIC[0])
+    cluster.run(tmp_path / "in", tmp_path / "out", *COPY)
+    xr.testing.assert_equal(open_zarr(tmp_path / "out", decode_coords="all"), data)
+
+
+def test_repeated_steps_are_warned_about(tmp_path, cluster):
+    write_file(weather(10), tmp_path / "in/b.nc")
+    write_file(weather(10, start="2019-01-08") + 1, tmp_path / "in/a.nc")
+    warning = (
+        "a.nc repeats 3 of the time steps of t2m, from 2019-01-08 00:00; those of b.nc are kept"
+    )
+    assert warning in cluster.run(tmp_path / "in", tmp_path / "out", *COPY)["warnings"]
+    with pytest.warns(UserWarning, match=warning):
+        python_api.source(tmp_path / "in")
+
+
+LATER = weather(10, start="2019-02-01")
+MISFITS = {
+    "grids differ in lat": LATER.isel(lat=slice(None, None, -1)),
+    "with 14 and 13 of lon": LATER.isel(lon=slice(13)),
+    "their dimensions are": LATER.transpose("time", "lon", "lat"),
+    "calendars differ": weather(10, start="2019-02-01", calendar="noleap"),
+    "their times overlap": weather(10, start="2019-01-05 12:00"),
+    "its attribute units": LATER.assign(t2m=LATER["t2m"].assign_attrs(units="degC")),
+    "coordinate time": LATER.rename(t2m="d2m"),
+}
+
+
+@pytest.mark.parametrize("problem", MISFITS)
+def test_files_that_do_not_fit_are_refused_naming_both(tmp_path, cluster, problem):
+    write_file(weather(10), tmp_path / "in/a.nc")
+    write_file(MISFITS[problem], tmp_path / "in/b.nc")
+    error = cluster.run(tmp_path / "in", tmp_path / "out", "--reduce=mean", status=2)["error"]
+    assert all(word in error for word in (problem, "in/a.nc", "in/b.nc")), error
+
+
+def test_an_unsupported_filter_is_refused_by_name(tmp_path, cluster):
+    path = write_file(
+        weather(64, (16, 16)),
+        tmp_path / "in.nc",
+        compression="szip",
+        szip_coding="nn",
+        szip_pixels_per_block=8,
+    )
+    assert "szip" in cluster.run(path, tmp_path / "out", *COPY, status=2)["error"]
+    assert "szip" in gridshift("describe", path)["left_out"]["t2m"]
+
+
+def test_what_was_never_written_is_not_data(tmp_path, cluster):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        variable = file.createVariable("v", "f4", [file.createDimension("x", 12)], chunksizes=[4])
+        variable[:6] = range(6)
+    request = (tmp_path / "in.nc", tmp_path / "out", "--reduce=max", "--over=x")
+    assert "in.nc (v from [8]) is missing" in cluster.run(*request, status=1)["error"]
+    cluster.run(request[0], tmp_path / "filled", *request[2:], "--absent-chunks=fill")
+    assert open_zarr(tmp_path / "filled")["v"] == 5
+
+
+def test_on_s3(tmp_path, s3, new_cluster):
+    paths, bucket = monthly(tmp_path / "in", is_packed=True), s3.bucket()
+    write_file(xr.load_dataset(paths[3]).drop_encoding(), paths[3], CLASSIC[0])
+    s3.upload(tmp_path / "in", f"{bucket}/era/in")
+    remote = new_cluster(2, "--local-cache=64MiB", env=s3.env)
+    sources = {"in": paths, "*/{2019,2020}-*.nc": paths, "in/2019-02.nc": paths[1:2]}
+    for number, (name, files) in enumerate(sources.items()):
+        remote.run(f"{bucket}/era/{name}", tmp_path / f"out{number}", *P90)
+        check(P90, open_files(files), tmp_path / f"out{number}")
+
+    for size in (0, 5000):
+        (tmp_path / "bad").mkdir(exist_ok=True)
+        (tmp_path / "bad/2020-12.nc").write_bytes(
+            write_file(LATER, paths[-1], **DEFLATE).read_bytes()[:size]
+        )
+        s3.upload(tmp_path / "bad", f"{bucket}/era/in")
+        error = remote.run(f"{bucket}/era/in", tmp_path / "bad.zarr", *P90, status=1)["error"]
+        assert f"cannot read the file {bucket}/era/in/2020-12.nc" in error
