@@ -25,7 +25,7 @@ a quarter of the sources. Each cell is the median of 12 seeds and their range. W
 | deleted | yes | yes | 1.01 (1.00 to 1.22) | 1.0 | 1.55 (1.01 to 3.71) | 8.0 |
 
 The first four rows were run just before the deletion. The last four are from after [089](089-precomputed-statistics.md), so they include other changes. The undeclared ones among
-them read and wait about a tenth more than before, and we do not know why. No build had both shared scans and declarations. On a declared archive they would have had nothing
+them read and wait about a tenth more than before, and we do not know why. This model of a store ignores the request window, so it shows little of what scheduling the store gains. No build had both shared scans and declarations. On a declared archive they would have had nothing
 to merge, but for unusual statistics and months.
 
 ## The choice

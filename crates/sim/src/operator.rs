@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gridshift_cluster::{Client, Declaration, Error};
+use gridshift_cluster::{Client, ClusterStatus, Declaration, Error};
 use gridshift_storage::{DeclarationId, Location};
 use tokio::time::sleep;
 
@@ -50,4 +50,16 @@ async fn declare(
         client.submit(fill).await?;
     }
     Ok(())
+}
+
+/// Waits until no job is open, if the operator has started fills, as each user waits for their own job.
+pub(crate) async fn await_fills(sim: &SimCluster, client: &Client) {
+    let fills = sim.world.scenario.precomputing.as_ref().is_some_and(|declared| declared.fills);
+    let is_idle = |status: ClusterStatus| status.jobs.iter().all(|job| job.state.has_ended());
+    if !fills {
+        return;
+    }
+    while !client.status().await.is_ok_and(is_idle) {
+        sleep(Duration::from_secs(1)).await;
+    }
 }

@@ -25,7 +25,7 @@ use crate::{
         process::{SILENCE, SimCluster, SimProcess},
         source::InputData,
     },
-    operator::declare_sources,
+    operator::{await_fills, declare_sources},
     user::User,
     world::{condition::SIMULATOR, log},
 };
@@ -199,6 +199,7 @@ async fn drive(sim: Arc<SimCluster>) {
     let all_users = async {
         declare_sources(&sim).await;
         join_all(users.iter().map(User::run)).await;
+        await_fills(&sim, &users[0].client).await;
         done.cancel();
         faults_over.cancelled().await;
         sleep(3 * SILENCE).await;

@@ -283,3 +283,23 @@ fn a_fill_reads_each_month_once_through_the_loss_of_the_coordinator() {
         report.count(&finished()) == 12 && !has_failed && report.reads <= 24 * (365 + 6 * 31)
     });
 }
+
+#[test]
+fn a_fill_leaves_the_store_to_a_request_that_it_cannot_serve() {
+    let request =
+        Workload { grid: (12, 18), tile: (3, 3), reuse: false, ..Workload::yearly_p90(2) };
+    let wait_s = |fills| {
+        let precomputing =
+            Some(Precomputing { period: Period::Year, fills, ..Precomputing::monthly() });
+        let report =
+            run(&Scenario { precomputing, ..Scenario::of_jobs(0, vec![(4.0, request.clone())]) });
+        // The source has 45 years.
+        assert_eq!(
+            (&report.violation, report.count(&finished())),
+            (&None, 45 * usize::from(fills))
+        );
+        report.waits_s()[0]
+    };
+    let [beside_s, alone_s] = [true, false].map(wait_s);
+    assert!(beside_s <= 1.15 * alone_s, "{beside_s} s against {alone_s} s");
+}
