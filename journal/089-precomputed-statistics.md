@@ -66,7 +66,7 @@ It was not run on separate machines. In the simulation, with one node of six kil
 and took 31.9 s. Undeclared it read 1.12 times, and took 33.1 s.
 
 Beside a fill of 45 years, a two-year request that uses no statistics took 6.6 s against 6.2 alone, on the simulation's shared store. On its older `SaturatedObjects`
-the first job to end took 151 s, against 30 alone. That model queues whole batches and ignores the request window, which is probably why, but we did not confirm it.
+the first job to end took 151 s, against 30 alone. That model ignores the request window, which is probably why, but we did not confirm it.
 
 We guessed that sorting a column beats quickselect from 24 queries on. With AVX-512 it does not: 6, 12 and 23 selections took 0.96, 1.41 and 1.95 s of CPU time, and a sort for
 24 or 46 took 2.63 and 2.84. The lines cross near 40, so the default set's 46 queries gain about a tenth.
