@@ -57,7 +57,7 @@ def make_source(options) -> str:
 def run_p2p(source: str, dest: str):
     cloudpickle.register_pickle_by_value(dask_p2p)  # The workers do not have this folder.
     job = {"years": YEARS, "tile": TILE, "quantile": 0.9, "codec": "zstd:1"}
-    dask_p2p.run(argparse.Namespace(source=source, dest=dest, **job))
+    dask_p2p.run(argparse.Namespace(source=source, dest=dest, **job), sort={})
 
 
 def benchmark(options, clusters: dict[str, str]) -> dict[str, list[float]]:

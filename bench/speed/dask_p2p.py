@@ -1,7 +1,7 @@
 """The baseline: the same jobs on Dask's P2P rechunk, tuned to be as fast as we could make it.
 
-One single-threaded worker a core, 120 hours to a read task, and a kernel built on NumPy's sort,
-which beats both `np.nanquantile` and numbagg. `one_machine.py` times it from "ready" to "done".
+One single-threaded worker a core, 120 hours to a read task, and a kernel built on NumPy's fastest
+sort, which beats `np.nanquantile` and numbagg. `one_machine.py` times it from "ready" to "done".
 """
 
 import argparse
@@ -9,6 +9,7 @@ import calendar
 import logging
 import os
 import sys
+import timeit
 
 import dask
 import dask.array as da
@@ -20,12 +21,33 @@ from zarr.codecs import ZstdCodec
 HOURS_TO_A_TASK = 120
 
 
-def quantile(tile: np.ndarray, q: float, scale=1.0, offset=0.0) -> np.ndarray:
+def sorted_cells(tile: np.ndarray, sort_as=None, kind=None) -> np.ndarray:
+    """Each cell's values in a row of their own, sorted as `sort_as` by the algorithm `kind`."""
+    cells = np.array(tile.reshape(len(tile), -1).T, sort_as, order="C")
+    cells.sort(axis=1, kind=kind)
+    return cells
+
+
+def fastest_sort(source: zarr.Array) -> dict:
+    """The fastest options of `sorted_cells` on this machine. Without AVX-512, NumPy's default is
+    15 times slower on int16 than its radix sort (`stable`)."""
+    sample = source[:240, :20, :20].repeat(36, axis=0)
+    sample = np.random.default_rng(0).permutation(sample)
+    dtypes = [None, "i4"] if source.dtype.itemsize < 4 else [None]
+    options = [{"sort_as": dtype, "kind": kind} for dtype in dtypes for kind in (None, "stable")]
+
+    def seconds(sort: dict) -> float:
+        return min(timeit.repeat(lambda: sorted_cells(sample, **sort), number=1, repeat=3))
+
+    return min(options, key=seconds)
+
+
+def quantile(tile: np.ndarray, q: float, scale=1.0, offset=0.0, **sort) -> np.ndarray:
     """`np.nanquantile(tile.astype("f8"), q, axis=0)`, with its arithmetic. Packed integers are
     sorted as they are, and only the two that matter are unpacked."""
-    cells = np.ascontiguousarray(tile.reshape(len(tile), -1).T)
-    cells.sort(axis=1)
-    last = np.maximum(cells.shape[1] - np.isnan(cells).sum(axis=1) - 1, 0)
+    cells = sorted_cells(tile, **sort)
+    missing = np.isnan(cells).sum(axis=1) if cells.dtype.kind == "f" else np.zeros(len(cells), int)
+    last = np.maximum(cells.shape[1] - missing - 1, 0)
     below = np.floor(last * q).astype(int)
     weight, rows = last * q - below, np.arange(len(cells))
     low = cells[rows, below].astype("f8") * scale + offset
@@ -34,7 +56,7 @@ def quantile(tile: np.ndarray, q: float, scale=1.0, offset=0.0) -> np.ndarray:
     return answer.reshape(1, *tile.shape[1:])
 
 
-def run(options):
+def run(options, sort: dict):
     hours = tuple(24 * (365 + calendar.isleap(year)) for year in options.years)
     source = zarr.open_array(f"{options.source}/t2m", mode="r")
     maps = da.from_zarr(source, chunks=(HOURS_TO_A_TASK, -1, -1))
@@ -45,7 +67,7 @@ def run(options):
         chunks = ((1,) * len(hours), *tiles.chunks[1:])
         packing = source.attrs.get("scale_factor", 1.0), source.attrs.get("add_offset", 0.0)
         arguments = (options.quantile, *packing)
-        parts = {"t2m": tiles.map_blocks(quantile, *arguments, chunks=chunks, dtype="f8")}
+        parts = {"t2m": tiles.map_blocks(quantile, *arguments, chunks=chunks, dtype="f8", **sort)}
     group = zarr.create_group(options.dest)
     compressors = ZstdCodec(level=1) if options.codec == "zstd:1" else None
     targets = [
@@ -80,9 +102,10 @@ def main():
         silence_logs=logging.CRITICAL,
     ) as client:
         client.run(lambda: (zarr.__name__, da.__name__))  # Imports are start-up, and not timed.
+        sort = fastest_sort(zarr.open_array(f"{options.source}/t2m", mode="r"))
         print("ready", flush=True)
         sys.stdin.readline()
-        run(options)
+        run(options, sort)
         print("done", flush=True)
         sys.stdin.readline()
 

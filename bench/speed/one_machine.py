@@ -32,6 +32,8 @@ REDUCTIONS = {
     "mean": ("--by=year", "--reduce=mean"),
     "rechunk": (),
 }
+# A real archive is at rest. Files that are younger than this would be hashed as they are read.
+SETTLE_S = 12
 # The same values without compression, for each format that has some.
 UNCOMPRESSED = {"blosc": "none", "zstd": "none", "deflate": "none", "int16-deflate": "int16"}
 
@@ -216,6 +218,7 @@ def main():
     with tempfile.TemporaryDirectory(prefix="gridshift-bench-", dir=options.work) as work:
         data, grid = options.keep or Path(work), tuple(map(int, options.grid.split("x")))
         fields.write(data, ["none", *formats], options.seed, grid)
+        time.sleep(SETTLE_S)
         sizes = (f"{form} {folder_bytes(data / form) / 1e9:.1f} GB" for form in formats)
         print(f"seed {options.seed}, {options.cores} cores; stored: {', '.join(sizes)}")
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
