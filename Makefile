@@ -28,7 +28,7 @@ COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes probes tools slurm chromium clang clean
+.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -100,6 +100,11 @@ bench-scenarios: build
 
 bench-shapes: build .venv/.tested
 	.venv/bin/python -m bench.speed.shapes $(BENCH)
+
+# flox changes how xarray groups, so it is kept out of the tests' environment.
+bench-wind: build .venv/.tested
+	$(UV) pip install --quiet --python .venv --target .tools/flox flox numbagg
+	PYTHONPATH=.tools/flox .venv/bin/python -m bench.speed.wind_speed $(BENCH)
 
 probes:
 	cargo build --locked --release -p gridshift-probes

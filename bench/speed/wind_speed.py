@@ -147,7 +147,7 @@ def measure(source: Path, answer: np.ndarray, home: Path, options) -> dict:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="where the archives are kept")
+    parser.add_argument("--folder", type=Path, default="/dev/shm/wind", help="for the archives")
     parser.add_argument(
         "--formats", nargs="+", default=["blosc", "zstd"], choices=["blosc", "zstd", "deflate"]
     )

@@ -1,5 +1,8 @@
 //! A vectorised interpreter: each instruction is one loop over a strip that fits the L1 cache.
 
+// `&` and `|` on booleans keep the loops free of branches.
+#![allow(clippy::needless_bitwise_bool)]
+
 use bytemuck::Pod;
 use gridshift_grid::{Dtype, Encoding, InvalidRequest};
 
@@ -100,8 +103,10 @@ impl Evaluator {
                         kernel(self.isa, arguments.map(|register| &earlier[register][..]), out);
                     }
                     Instruction::CheckIntegers { register, range, allows_nan } => {
-                        let is_right = |value: f64| {
-                            (range.contains(&value) & value.trunc().eq(&value))
+                        let (least, greatest, allows_nan) =
+                            (*range.start(), *range.end(), *allows_nan);
+                        let is_right = move |value: f64| {
+                            ((value >= least) & (value <= greatest) & value.trunc().eq(&value))
                                 | (value.is_nan() & allows_nan)
                         };
                         self.copy_integers(&earlier[*register][..len], out, is_right)?;
@@ -121,11 +126,15 @@ impl Evaluator {
         out: &mut [f64],
         is_right: impl Fn(f64) -> bool,
     ) -> Result<(), Error> {
-        let mut are_right = true;
-        vectorised!(self.isa, |_simd| for (copy, &value) in out.iter_mut().zip(values) {
-            are_right &= is_right(value);
-            // An integer has no negative zero.
-            *copy = value + 0.0;
+        // The flag is the closure's own, or the loop would not be vectorised.
+        let are_right = vectorised!(self.isa, |_simd| {
+            let mut are_right = true;
+            for (copy, &value) in out.iter_mut().zip(values) {
+                are_right &= is_right(value);
+                // An integer has no negative zero.
+                *copy = value + 0.0;
+            }
+            are_right
         });
         if are_right { Ok(()) } else { Err(Error::IntegerRange) }
     }

@@ -176,16 +176,21 @@ pub(super) const ROUND_TO_F32: Kernel = kernel!(|a| a as f32);
 /// `hypot` in vector instructions, within one unit in the last place. Where a square could overflow
 /// or underflow, each result is `libm`'s.
 fn hypot(isa: InstructionSet, [a, b, _]: [&[f64]; 3], out: &mut [f64]) {
-    let is_safe = |length: f64| (length > 1e-140) & (length < 1e140);
-    let mut are_all_safe = true;
-    vectorised!(isa, |_simd| for ((length, a), b) in out.iter_mut().zip(a).zip(b) {
-        *length = (a * a + b * b).sqrt();
-        are_all_safe &= is_safe(*length);
+    let needs_scaling = |a: f64, b: f64| {
+        let (a, b) = (a.abs(), b.abs());
+        (a > 1e140) | (b > 1e140) | ((a + b < 1e-140) & (a + b > 0.0))
+    };
+    let any_needs_scaling = vectorised!(isa, |_simd| {
+        let mut any = false;
+        for ((length, &a), &b) in out.iter_mut().zip(a).zip(b) {
+            *length = (a * a + b * b).sqrt();
+            any |= needs_scaling(a, b);
+        }
+        any
     });
-    if !are_all_safe {
-        let unsafe_lengths =
-            out.iter_mut().zip(a).zip(b).filter(|((length, _), _)| !is_safe(**length));
-        unsafe_lengths.for_each(|((length, &a), &b)| *length = libm::hypot(a, b));
+    if any_needs_scaling {
+        let extreme = out.iter_mut().zip(a).zip(b).filter(|((_, a), b)| needs_scaling(**a, **b));
+        extreme.for_each(|((length, &a), &b)| *length = libm::hypot(a, b));
     }
 }
 
