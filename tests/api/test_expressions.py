@@ -37,6 +37,7 @@ def archive(tmp_path_factory):
         "p": (dims, quarters("f8"), {}, {"dtype": "i2", "scale_factor": 0.25, "_FillValue": -99}),
         "n": (dims, random.integers(1, 4, shape, "i4"), {}, {"chunks": (50, 1, 5)}),
         "z": (dims[1:], quarters("f8")[0], {}, {"chunks": (3, 3)}),
+        "land": (dims[1:], random.random(shape[1:]) < 0.5, {}, {"fill_value": None}),
         "kelvin": (dims, (273.15 + random.integers(0, 9, shape) / 10).astype("f4")),
         "x": (("row",), odd.astype("f4")),
         "y": (("column",), odd),
@@ -98,6 +99,7 @@ def test_every_ufunc_has_numpys_values_and_kind_of_type(compare, archive, operan
     "code",
     [
         "ds.x == 0.1",
+        "(~ds.land & (ds.a > 0)) + ds.land",
         "ds.x == np.float64(0.1)",
         "ds.kelvin > 273.35",
         "ds.kelvin - 273.15 >= 0.2",
@@ -131,6 +133,7 @@ def test_a_comparison_of_float32_has_xarrays_answer(compare, code):
         "ds.a.groupby('time.year').max().mean('year')",
         "ds.a.resample(time='D').mean().sel(time='2020-03').max('time')",
         "(ds.a > 4).max('time')",
+        "lib.DataTree.from_dict({f: ds[['a']].chunk(lat=1, lon=1).resample(time=f).max() for f in ('D', 'YS')})",
         "lib.corr(ds.a, ds.b, dim='time')",
         "lib.cov(ds.a, ds.z, dim=['lat', 'lon'], ddof=0)",
         "lib.cov(ds.a.isel(lat=0), ds.b, dim='time')",

@@ -46,7 +46,7 @@ pub enum Reader {
         fold: Option<Fold>,
     },
     /// Like `Mapped`, for inputs whose common boxes would be too large. The sub-shuffle's input chunks
-    /// are those of each input in turn, and the tiles' owners evaluate the expressions.
+    /// are boxes of each input in turn, and the tiles' owners evaluate the expressions.
     Joined {
         /// The inputs, each with its own encoding and chunks.
         inputs: Vec<PipelineInput>,

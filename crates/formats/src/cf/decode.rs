@@ -52,7 +52,8 @@ pub(crate) fn encoding(
     let is_time = holds_times(attributes);
     // xarray writes NaT as the least integer, and names no fill value for it.
     let missing = masks.bits((dtype == Dtype::I64 && is_time).then_some(i64::MIN as u64))?;
-    if !missing.is_empty() && attributes.get("dtype").is_some_and(|dtype| dtype == "bool") {
+    let is_boolean = attributes.get("dtype").is_some_and(|dtype| dtype == "bool");
+    if is_boolean && !missing.is_empty() {
         return Err("it holds booleans and has a mask, which xarray would read as True".into());
     }
 
@@ -95,6 +96,7 @@ pub(crate) fn encoding(
         decoded,
         unsigned,
         extreme_type,
+        is_boolean,
         date_range,
         ..plain
     })

@@ -88,7 +88,7 @@ impl Operand {
             chunk_bytes,
             max_chunks: held
                 .as_ref()
-                .map_or(boxes.max_chunks_of(input) as usize, |held| held.chunks.len()),
+                .map_or(boxes.max_chunks_of(input, number) as usize, |held| held.chunks.len()),
             step_bytes: boxes.max_step_elements * width as u64,
             memory: source.read_memory(1, chunk_bytes),
             held,

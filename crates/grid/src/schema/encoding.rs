@@ -78,7 +78,7 @@ pub struct Encoding {
     /// The type in which `min` and `max` are written: `float64`, or for values that it cannot
     /// hold, a 64-bit integer type (journal 042).
     pub extreme_type: Dtype,
-    /// Whether the values, which are 0 and 1, are booleans in xarray. Only computed arrays are.
+    /// Whether the values, which are 0 and 1, are booleans in xarray.
     #[serde(default)]
     pub is_boolean: bool,
     /// For dates, the least and the greatest value that NumPy's `datetime64[ns]` holds. Beside a

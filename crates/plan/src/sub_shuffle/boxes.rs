@@ -10,11 +10,17 @@ use gridshift_grid::{
 use super::{AxisSlice, SubShuffle};
 use crate::{Fold, InputAxis, Pipeline, PipelineInput};
 
+/// In a join, small chunks are put together into boxes of at least this many elements.
+const MIN_JOINED_BOX_ELEMENTS: u64 = 1 << 20;
+
+/// For each axis and each box along it, its steps.
+type GridSteps = Vec<Vec<Vec<Range<u64>>>>;
+
 /// The boxes of one sub-shuffle. Each is read in *steps*, of which it has one unless there is a fold.
 pub struct Boxes {
     /// The stage's fold, if it has one.
     pub fold: Option<Fold>,
-    /// Whether each box is a chunk of one input. [`SubShuffle::input`] says of which.
+    /// Whether each box holds only one input. [`SubShuffle::input`] says of which.
     pub is_joined: bool,
     /// The elements of the map that all boxes together are made from.
     pub source_region: Region,
@@ -23,8 +29,8 @@ pub struct Boxes {
     /// The most elements in a step.
     pub max_step_elements: u64,
     first: Region,
-    /// For each axis and each box along it, its steps.
-    steps: Vec<Vec<Vec<Range<u64>>>>,
+    /// The steps of each grid of boxes. In a join each input has its own.
+    grids: Vec<GridSteps>,
 }
 
 impl Boxes {
@@ -38,9 +44,11 @@ impl Boxes {
             };
             (0..slice.inputs.count()).map(|input| steps(slice.input(input))).collect()
         };
-        let steps: Vec<Vec<Vec<_>>> = sub_shuffle.slices.iter().enumerate().map(along).collect();
+        let grids =
+            sub_shuffle.grids().map(|(_, slices)| slices.iter().enumerate().map(along).collect());
+        let grids: Vec<GridSteps> = grids.collect();
         let longest =
-            steps.iter().map(|boxes| boxes.iter().flatten().map(length).max().unwrap_or(0));
+            grids[0].iter().map(|boxes| boxes.iter().flatten().map(length).max().unwrap_or(0));
         let max_elements = sub_shuffle.largest_input_elements();
         Self {
             fold: fold.cloned(),
@@ -49,7 +57,7 @@ impl Boxes {
             max_elements,
             max_step_elements: if is_joined { max_elements } else { product(longest) },
             first: sub_shuffle.input(0).region,
-            steps,
+            grids,
         }
     }
 
@@ -73,49 +81,66 @@ impl Boxes {
         }
     }
 
-    /// The most chunks of `input` that are read for one box.
-    pub fn max_chunks_of(&self, input: &PipelineInput) -> u64 {
-        if self.is_joined {
-            1
-        } else {
-            product(self.chunks_of(input).map(|counts| counts.into_iter().max().unwrap_or(0)))
-        }
+    /// The most chunks of `input`, which is the pipeline's number `operand`, that one box reads.
+    pub fn max_chunks_of(&self, input: &PipelineInput, operand: usize) -> u64 {
+        let grid = &self.grids[if self.is_joined { operand } else { 0 }];
+        product(chunks_of(grid, input).map(|counts| counts.into_iter().max().unwrap_or(0)))
     }
 
     /// How many chunks of `input` the sub-shuffle needs, if some are needed for several steps.
     pub fn shared_chunks_of(&self, input: &PipelineInput) -> Option<u64> {
         let along = |own: &InputAxis| length(&own.chunks_in(own.indices(&self.source_region)));
         let distinct = product(input.axes.iter().map(along));
-        Some(distinct)
-            .filter(|_| !self.is_joined && product(self.chunks_of(input).map(total)) > distinct)
-    }
-
-    /// For each axis, how many chunks of `input` each box along it reads.
-    fn chunks_of(&self, input: &PipelineInput) -> impl Iterator<Item = Vec<u64>> {
-        self.steps.iter().enumerate().map(|(axis, boxes)| {
-            let own = input.axes.iter().find(|own| own.along == Some(axis));
-            let count = |step| own.map_or(1, |own| length(&own.chunks_in(own.shifted(step))));
-            boxes.iter().map(|steps| total(steps.iter().map(count))).collect()
+        Some(distinct).filter(|_| {
+            !self.is_joined && product(chunks_of(&self.grids[0], input).map(total)) > distinct
         })
     }
 }
 
-/// For each of `inputs`, the `slices` with that input's own chunks, clipped, as their input chunks.
+/// For each axis of `grid`, how many chunks of `input` each box along it reads.
+fn chunks_of(grid: &GridSteps, input: &PipelineInput) -> impl Iterator<Item = Vec<u64>> {
+    grid.iter().enumerate().map(|(axis, boxes)| {
+        let own = input.axes.iter().find(|own| own.along == Some(axis));
+        let count = |step| own.map_or(1, |own| length(&own.chunks_in(own.shifted(step))));
+        boxes.iter().map(|steps| total(steps.iter().map(count))).collect()
+    })
+}
+
+/// For each of `inputs`, the `slices` with boxes of that input's own chunks as their input chunks.
 /// Along an axis that it lacks, an input is repeated in the chunks of the first that has the axis.
+///
+/// A batch has as many boxes as would fit if all were the largest. So all are made about that large,
+/// or a batch would be one map, and send each tile a few values.
 pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<AxisSlice>> {
-    let of_input = |input: &PipelineInput| {
-        let own_slice = |(axis, slice): (usize, &AxisSlice)| {
+    let chunks = |input: &PipelineInput| -> Vec<Vec<u64>> {
+        let along = |(axis, slice): (usize, &AxisSlice)| {
             let mut axes = input.axes.iter().chain(inputs.iter().flat_map(|other| &other.axes));
             let own = axes.find(|own| own.along == Some(axis)).expect("an input has the axis");
             let wanted = own.shifted(&slice.indices);
-            let clipped = own.chunks_in(wanted.clone()).map(|chunk| {
+            let clipped = |chunk| {
                 let stored = own.stored(&(chunk..chunk + 1));
                 stored.end.min(wanted.end) - stored.start.max(wanted.start)
-            });
-            let inputs = AxisChunks::from_lengths(clipped);
+            };
+            own.chunks_in(wanted.clone()).map(clipped).collect()
+        };
+        slices.iter().enumerate().map(along).collect()
+    };
+    let grids: Vec<_> = inputs.iter().map(chunks).collect();
+    let largest = |grid: &[Vec<u64>]| {
+        product(grid.iter().map(|lengths| lengths.iter().copied().max().unwrap_or(1)))
+    };
+    let box_elements =
+        grids.iter().map(|grid| largest(grid)).fold(MIN_JOINED_BOX_ELEMENTS, u64::max);
+    let boxes = |grid: &Vec<Vec<u64>>| {
+        let mut room = (box_elements / largest(grid)) as usize;
+        let along = |(slice, lengths): (&AxisSlice, &Vec<u64>)| {
+            let together = room.min(lengths.len());
+            room /= together;
+            let inputs =
+                AxisChunks::from_lengths(lengths.chunks(together).map(|some| some.iter().sum()));
             AxisSlice { inputs, input_origin: slice.indices.start, first_input: 0, ..slice.clone() }
         };
-        slices.iter().enumerate().map(own_slice).collect()
+        slices.iter().zip(grid).map(along).collect()
     };
-    inputs.iter().map(of_input).collect()
+    grids.iter().map(boxes).collect()
 }

@@ -1,8 +1,11 @@
 //! No call allocates more than it was given.
 
 use allocation_counter::measure;
-use gridshift_grid::{Dtype, Encoding};
-use gridshift_reduce::{Chunk, Reduction, output_arrays};
+use gridshift_grid::{Dtype, Encoding, Region, Tile};
+use gridshift_reduce::{
+    Aggregation, BlockInputs, BlockSet, Blocks, Chunk, ExchangeOptions, Expr, MinCount, Program,
+    Received, Reduction, TileOp, output_arrays,
+};
 use rand::prelude::*;
 
 use crate::support::{case::Case, run::Run};
@@ -56,5 +59,56 @@ fn a_partial_aggregate_stays_within_its_bound() {
         let chunk = Chunk { region, bytes: bytemuck::cast_slice(bits) };
         let peak = measure(|| exchange.sender(&case.tile).add(&[chunk])).bytes_max;
         assert!(peak <= run.costs().partial.unwrap().memory_bytes, "{op:?} of {dtype:?}: {peak}");
+    }
+}
+
+#[test]
+fn branches_tile_operations_and_a_join_stay_within_their_costs() {
+    let (hours, cells) = (24 * 60, 300);
+    let grouping = |len, groups: Vec<u64>| {
+        let chunk_shape = vec![groups.len() as u64, cells];
+        Tile::new(Region(vec![0..len, 0..cells]), vec![Some(groups), None], chunk_shape)
+    };
+    let further = vec![grouping(hours, vec![hours]), grouping(60, vec![30, 30])];
+    let tile = Tile { further, ..grouping(hours, vec![24; 60]) };
+    let aggregation = |grouping, reduction| Aggregation {
+        grouping,
+        reductions: vec![Reduction::of(reduction)],
+        min_count: MinCount::All,
+    };
+    let sum = Expr::call("add", &[Expr::input(0), Expr::input(1)]).unwrap();
+    let program = Program {
+        branches: vec![aggregation(0, "var"), aggregation(1, "median")],
+        tile_ops: vec![
+            TileOp::Map { inputs: vec![0, 1], expr: sum.clone() },
+            TileOp::Aggregate { inputs: vec![4], aggregation: aggregation(2, "quantile:0.9") },
+        ],
+        outputs: vec![2, 5],
+    };
+    let (encoding, rng) = (Encoding::plain(Dtype::F64), &mut StdRng::seed_from_u64(8));
+    let bits: Vec<u64> = (0..hours * cells).map(|_| rng.random()).collect();
+    let regions = [0, 1].map(|input| Region(vec![0..hours, 0..cells, input..input + 1]));
+    let chunks =
+        regions.each_ref().map(|region| Chunk { region, bytes: bytemuck::cast_slice(&bits) });
+    let joining = program.joining(&[encoding.clone(), encoding.clone()], &[sum]).unwrap();
+    let alone = program.exchange(&encoding, ExchangeOptions::default());
+    for (exchange, chunks) in [(alone, &chunks[..1]), (joining, &chunks[..])] {
+        let costs = exchange.costs(&tile);
+        let mut block = vec![0; costs.values.unwrap().bytes(hours * cells, 2) as usize];
+        let round = BlockInputs::whole_batch(0, chunks);
+        let len = exchange.clone().sender(&tile).write(&round, &mut [], &mut block).len;
+        let (mut median, mut p90) = (vec![0; 8 * cells as usize], vec![0; 16 * cells as usize]);
+        for work_bytes in [costs.resident_work_bytes.start, costs.resident_work_bytes.end] {
+            let peak = measure(|| {
+                let received = Received {
+                    blocks: Blocks::Resident(&[&block[..len]]),
+                    feedback: None,
+                    work_bytes,
+                };
+                let out: &mut [&mut [u8]] = &mut [&mut median, &mut p90];
+                exchange.receiver(&tile).finish(received, &BlockSet::from_iter([0]), out).unwrap();
+            });
+            assert!(peak.bytes_max <= work_bytes, "{}: {peak:?} > {work_bytes}", exchange.name());
+        }
     }
 }
