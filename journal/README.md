@@ -95,3 +95,6 @@ Entries up to 051 use words that have since been replaced: see the
 - [085](085-what-priority-needs.md) Each older mechanism off, and a request window that stuck
 - [092](092-a-plan-that-runs.md) A plan that runs: schemas, stages, and a hash of the pipeline
 - [093](093-dependent-stages.md) Stages that read other stages
+- [096](096-expressions.md) Expressions in float64, and comparisons in NumPy's precision
+- [097](097-programs.md) Branches and tile operations are one exchange
+- [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join

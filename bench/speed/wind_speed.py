@@ -152,7 +152,7 @@ def main():
         "--formats", nargs="+", default=["blosc", "zstd"], choices=["blosc", "zstd", "deflate"]
     )
     parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
-    parser.add_argument("--days", type=int, nargs="+", default=(1, 2, 4), help="in a Dask task")
+    parser.add_argument("--days", type=int, nargs="+", default=(4, 8, 12), help="in a Dask task")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--no-dask", action="store_true")
     options = parser.parse_args()
