@@ -133,7 +133,8 @@ def test_a_comparison_of_float32_has_xarrays_answer(compare, code):
         "ds.a.groupby('time.year').max().mean('year')",
         "ds.a.resample(time='D').mean().sel(time='2020-03').max('time')",
         "(ds.a > 4).max('time')",
-        "lib.DataTree.from_dict({f: ds[['a']].chunk(lat=1, lon=1).resample(time=f).max() for f in ('D', 'YS')})",
+        "lib.DataTree.from_dict({f: ds[['a']].chunk(lat=1, lon=1).resample(time=f).max() "
+        "for f in ('D', 'YS')})",
         "lib.corr(ds.a, ds.b, dim='time')",
         "lib.cov(ds.a, ds.z, dim=['lat', 'lon'], ddof=0)",
         "lib.cov(ds.a.isel(lat=0), ds.b, dim='time')",

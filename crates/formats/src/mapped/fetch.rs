@@ -9,47 +9,15 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridshift_grid::Input;
 use gridshift_storage::{FetchLimits, Version};
 
-use super::{MappedSource, combined, operand::Operand};
+use super::{
+    MappedSource,
+    operand::Operand,
+    stored::{ABSENT, StoredChunks, combined},
+};
 use crate::{FetchMemory, FetchedChunk, Result, Source, SourceError};
-
-/// The length that stands for an absent chunk.
-const ABSENT: u64 = u64::MAX;
-
-/// The fetched chunks of one operand that have not been decoded yet.
-pub(super) struct StoredChunks<'a> {
-    entries: &'a [[u8; 8]],
-    bytes: &'a [u8],
-}
 
 /// The fetched chunks of one box. `None` for an operand that is not fetched.
 pub(super) type PackedChunks<'a> = Vec<Option<StoredChunks<'a>>>;
-
-impl<'a> StoredChunks<'a> {
-    /// Takes the chunks of `operand` from the start of `packed`. `None` if they are damaged.
-    pub fn parse(packed: &mut &'a [u8], operand: &Operand) -> Option<Self> {
-        let count = u64::from_le_bytes(*packed.split_off(..8)?.first_chunk()?) as usize;
-        let entries = packed.split_off(..count.checked_mul(16)?)?.as_chunks().0;
-        let lengths = entries.iter().skip(1).step_by(2).map(|len| u64::from_le_bytes(*len));
-        let (max_len, mut total) = (operand.fetch_memory(1)?.0, 0);
-        for len in lengths.filter(|&len| len != ABSENT) {
-            total += Some(len as usize).filter(|&len| len <= max_len)?;
-        }
-        Some(Self { entries, bytes: packed.split_off(..total)? })
-    }
-}
-
-impl<'a> Iterator for StoredChunks<'a> {
-    type Item = (FetchedChunk, &'a [u8]);
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let [version, len] = self.entries.split_off(..2)?.first_chunk()?.map(u64::from_le_bytes);
-        let len = (len != ABSENT).then_some(len as usize);
-        Some((
-            FetchedChunk { version: Version(version), len },
-            self.bytes.split_off(..len.unwrap_or(0))?,
-        ))
-    }
-}
 
 impl Operand {
     /// The room in which [`fetch`](Self::fetch) works.
@@ -192,7 +160,7 @@ impl MappedSource {
                 return Some(None);
             };
             let expected = operand.chunks(&self.boxes, input).len();
-            StoredChunks::parse(packed, operand)
+            StoredChunks::parse(packed, operand.fetch_memory(1)?.0)
                 .filter(|own| own.entries.len() == 2 * expected)
                 .map(Some)
         };

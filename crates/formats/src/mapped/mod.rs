@@ -12,6 +12,7 @@
 
 mod fetch;
 mod operand;
+mod stored;
 
 use std::{slice, sync::Arc};
 
@@ -24,6 +25,7 @@ use gridshift_storage::{FetchLimits, Version};
 use self::{
     fetch::PackedChunks,
     operand::{Operand, Workspace},
+    stored::combined,
 };
 use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
 
@@ -142,13 +144,6 @@ impl MappedSource {
         }
         Ok(())
     }
-}
-
-/// One version that changes with each of `versions`, and is recent if any of them is.
-fn combined(versions: impl IntoIterator<Item = Version>) -> Version {
-    let versions: Vec<_> = versions.into_iter().collect();
-    let all = Version::of(&Version::digest(&versions).to_le_bytes());
-    if versions.iter().any(|version| version.is_recent()) { all.recent() } else { all }
 }
 
 #[async_trait]

@@ -9,7 +9,7 @@ use gridshift_reduce::{Stride, copy_strided};
 use gridshift_storage::Version;
 use tokio::{runtime::Handle, sync::OnceCell};
 
-use super::{combined, fetch::StoredChunks};
+use super::stored::{StoredChunks, combined};
 use crate::{FetchMemory, ReadBuffers, ReadMemory, Result, Source};
 
 /// The largest input that a reader keeps in memory, where several boxes need the same chunks of it.
@@ -232,7 +232,8 @@ impl Operand {
         let (region, mut versions) = (&held.region, Vec::new());
         let mut elements = vec![0; region.elements() as usize * self.width];
         let fetched = held.fetched.get().filter(|_| self.is_remote());
-        let mut stored = fetched.and_then(|(_, bytes)| StoredChunks::parse(&mut &bytes[..], self));
+        let mut stored = fetched
+            .and_then(|(_, bytes)| StoredChunks::parse(&mut &bytes[..], self.fetch_memory(1)?.0));
         let same_axes: Vec<_> = (0..region.0.len()).map(Some).collect();
         for chunk in &held.chunks {
             versions.push(self.decode(chunk, region, stored.as_mut(), workspace)?);

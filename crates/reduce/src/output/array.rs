@@ -33,9 +33,11 @@ impl OutputArray {
     /// The array that `reduction` writes for a variable of this `encoding`.
     pub fn of(reduction: &Reduction, encoding: &Encoding) -> Self {
         let is_sum = reduction.name() == "sum";
+        // The sum of a source's own booleans is `float64`, like that of its integers.
+        let is_stored_mask = encoding.dtype == Dtype::I8 && encoding.missing.is_empty();
         let dtype = match reduction.spec().result {
             ResultType::ValidCount => return Self::COUNT,
-            ResultType::Float if is_sum && encoding.is_boolean => Dtype::I64,
+            ResultType::Float if is_sum && encoding.is_boolean && !is_stored_mask => Dtype::I64,
             ResultType::Float | ResultType::SquaredFloat | ResultType::Dimensionless => Dtype::F64,
             ResultType::Integer => Dtype::I64,
             ResultType::InputValue => encoding.extreme_type,
