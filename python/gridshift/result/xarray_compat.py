@@ -80,13 +80,20 @@ class Form:
         result = result.assign(ordered)
         for dim, period in self.periods.items():
             result = _relabel(result, dim, period)
-        for dim in self.scalars:
-            if result.sizes.get(self.shown(dim)) == 1:  # A label may occur twice.
-                result = result.isel({self.shown(dim): 0}, drop=dim in self.dropped)
+        # The order decides whether a coordinate over two of these dimensions is dropped.
+        last_selection = {dim: place for place, (dim, _) in enumerate(self.selections)}
+        for dim in sorted({*self.scalars, *self.texts}, key=lambda d: last_selection.get(d, -1)):
+            result = self._select_label(result, dim, source)
+        return result
+
+    def _select_label(self, result: xr.Dataset, dim: str, source: str) -> xr.Dataset:
+        """`result` without `dim`, if xarray takes its selection for one label."""
+        drop, text = dim in self.dropped, self.texts.get(dim)
+        if dim in self.scalars and result.sizes.get(self.shown(dim)) == 1:  # Labels can repeat.
+            return result.isel({self.shown(dim): 0}, drop=drop)
         # Whether text is one label or a span of time is xarray's decision, so it is asked again.
-        for dim, text in self.texts.items():
-            if dim in result.dims and not self._is_span(result[dim], text, source):
-                result = result.sel({dim: text}, drop=dim in self.dropped)
+        if text is not None and dim in result.dims and not self._is_span(result[dim], text, source):
+            return result.sel({dim: text}, drop=drop)
         return result
 
     def _is_span(self, selected: xr.DataArray, text: str, source: str) -> bool:
