@@ -175,9 +175,13 @@ def masked_arrays(draw) -> tuple:
     row = np.concatenate(
         [np.array(SPECIAL).astype(dtype), np.array([limits.min, limits.max], dtype)]
     )
+    sign = draw(
+        st.fixed_dictionaries({}, optional={"_Unsigned": st.sampled_from(["true", "false"])})
+    )
     if dtype.kind in "iu" and dtype.itemsize == 8:
         # xarray rounds these to float64 if they have a mask, so only such are drawn as that holds.
-        row &= ~np.array(2047, dtype) | (np.abs(row.astype("f8")) < 2**53) * np.array(2047, dtype)
+        read = row.view("u8") if sign.get("_Unsigned") == "true" else row
+        row[np.abs(read.astype("f8")) >= 2**53] &= ~np.array(2047, dtype)
     values = np.stack([row, row, np.random.default_rng(draw(st.integers(0, 9))).permutation(row)])
     element = st.sampled_from(row.tolist())
     number = element | st.sampled_from([*SPECIAL, float(limits.max)])
@@ -185,7 +189,6 @@ def masked_arrays(draw) -> tuple:
         "missing_value": number | number.map(str) | st.lists(number, max_size=3),
         "scale_factor": st.sampled_from([0.1, -3.0, 1.0, 1e-3]),
         "add_offset": st.sampled_from([273.15, 0.0, -5]),
-        "_Unsigned": st.sampled_from(["true", "false"]),
     }
     if zarr_format == 3 and dtype.kind == "f":
         optional["_FillValue"] = number.map(
@@ -193,7 +196,7 @@ def masked_arrays(draw) -> tuple:
         )
     elif zarr_format == 3:
         optional["_FillValue"] = number.filter(lambda it: it % 1 == 0)
-    attributes = draw(st.fixed_dictionaries({}, optional=optional))
+    attributes = sign | draw(st.fixed_dictionaries({}, optional=optional))
     return values, attributes, zarr_format, draw(st.none() | element)
 
 
