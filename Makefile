@@ -11,8 +11,10 @@ PYTHON ?= python3
 UV := .tools/uv/bin/uv
 export UV_SYSTEM_CERTS := true
 
-# A test starts up to 17 nodes, so half of the cores are left for those.
-TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 2)))')
+# For each of two runs of pytest. A test starts up to 17 nodes, so cores are left for those.
+TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 3)))')
+# Makes several targets at once, and prints the output of each when it has ended.
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --output-sync=target
 
 # In CI a verdict depends only on the commit. Elsewhere property tests go on looking for new cases.
 ifeq ($(CI),true)
@@ -28,7 +30,7 @@ COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build demo test lint test-rust test-python simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
+.PHONY: build demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -36,7 +38,10 @@ build: .venv/.synced
 demo: build
 	.venv/bin/python examples/demo.py
 
-test: lint test-rust test-python
+# The release build runs beside the Rust tests, since it ends on few cores.
+test: tools slurm chromium lint
+	$(SIDE_BY_SIDE) test-rust build
+	$(MAKE) test-python
 
 lint: .venv/.tested .tools/bin/cargo-deny
 	cargo fmt --all --check
@@ -48,12 +53,18 @@ lint: .venv/.tested .tools/bin/cargo-deny
 	.tools/bin/cargo-deny --locked check licenses
 
 test-rust: .tools/bin/versitygw
-	cargo test --locked --workspace
+	cargo test --locked --workspace --no-fail-fast
 
 test-python: build .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
-	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
-	.venv/bin/pytest -m alone
 	$(call install-gridshift,$(RECENT))
+	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
+	.venv/bin/pytest -m alone
+
+# The two parts of test-python that may share the machine. Their tests wait more than they compute.
+pytest-oldest:
+	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
+
+pytest-recent:
 	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not alone' $(DIFFERENTIAL_TESTS)
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
