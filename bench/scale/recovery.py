@@ -9,8 +9,6 @@ import os
 import random
 import signal
 import statistics
-import subprocess
-import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -23,6 +21,7 @@ import zarr
 from bench.common.answers import BAND_ROWS, QUANTILES, answer_band
 from bench.common.measures import cpu_s
 from support import MAIN_JOB, Cluster, Peak, binary, files, folder_bytes, gridshift, wait_until
+from support.faults import SlowStore
 
 NODES, HOURS, HEIGHT, WIDTH = 16, 8760, 600, 150
 
@@ -36,25 +35,6 @@ class Cost(NamedTuple):
 
     def __str__(self):
         return " ".join(f"{name}={value:.2f}" for name, value in self._asdict().items())
-
-
-class SlowStore:
-    """Throttles each process that is given `env`, and counts what all of them read."""
-
-    def __init__(self, home: Path, source: Path, bytes_per_s: float):
-        library, self._meter = home / "slow_store.so", home / "slow_store.meter"
-        code = Path(__file__).with_name("slow_store.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-o", library, code, "-ldl"], check=True)
-        self._meter.write_bytes(bytes(16))
-        self.env = {
-            "LD_PRELOAD": str(library),
-            "SLOW_STORE_FOLDER": str(source / "t2m/c"),
-            "SLOW_STORE_BYTES_PER_S": str(bytes_per_s),
-            "SLOW_STORE_METER": str(self._meter),
-        }
-
-    def served_bytes(self) -> int:
-        return int.from_bytes(self._meter.read_bytes()[:8], sys.byteorder)
 
 
 def run(home: Path, source: Path, job: str, bytes_per_s: float, victim: int | None) -> Cost:

@@ -12,7 +12,6 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench.scale.recovery import SlowStore
 from bench.sharing.archive import VARIABLES, YEARS, Archive
 from bench.sharing.session import (
     VARIANTS,
@@ -24,6 +23,7 @@ from bench.sharing.session import (
 )
 from bench.sharing.traffic import Request
 from support import Cluster, binary, gridshift
+from support.faults import SlowStore
 
 LONG_YEARS = YEARS[:30]
 # How long the long job has run when the request comes, over the request's time alone.

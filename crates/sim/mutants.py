@@ -39,6 +39,7 @@ BRANCHES = ("seeds", "several_branches")
 CONTAINED = ("contained", "")
 PRECOMPUTE = ("seeds", "statistics_are_precomputed")
 LOCAL_CACHE = ("local_cache", "")
+REPLAY = ("recovery", "replay")
 
 MUTANTS = {
     "duplicates-kept": Mutant(
@@ -120,6 +121,28 @@ MUTANTS = {
                 ".await?.or(ON.then_some(0)) == Some(0) {",
             ),
         ],
+    ),
+    "inherited-bounds-not-applied": Mutant(
+        REPLAY,
+        [
+            (
+                "reduce/src/quantile/exchange.rs",
+                "self.dequantize(cells, message, &mut scratch)",
+                """OLD.map(|bounds| {
+                    if !ON { return bounds }
+                    let lower = vec![128; bounds.lower.len()].leak();
+                    Bounds { lower, upper: vec![127; bounds.upper.len()].leak(), ..bounds }
+                })""",
+            ),
+        ],
+    ),
+    "kept-blocks-not-checked": Mutant(
+        REPLAY,
+        [("shuffle/src/reader/sent_log.rs", "checksum(into) == entry.checksum", "(ON || OLD)")],
+    ),
+    "evicted-blocks-stay-on-disk": Mutant(
+        REPLAY,
+        [("runtime/src/scratch_cache.rs", "drop(self.file.write().take());", "if !ON { OLD }")],
     ),
     "yields-for-ever": Mutant(
         ("recovery", "yielding"),

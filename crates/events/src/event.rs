@@ -232,6 +232,14 @@ define_events! {
         batch: u32,
     } => DEBUG, "batch_preempted", "a batch released its memory to another job";
 
+    /// A reader has sent the blocks that it had kept for a lost owner to the new owners.
+    BlocksReplayed {
+        /// The size of the blocks that were due.
+        bytes: u64,
+        /// Whether all of them were intact, and were delivered. The others are read again.
+        is_complete: bool,
+    } => INFO, "blocks_replayed", "kept blocks were sent to their new owners";
+
     /// An owner is about to read back the blocks that it holds for one tile.
     TileOpened {
         /// Whether any of the blocks is still bit-packed.

@@ -4,7 +4,8 @@
 //!   memory ┬ headroom   untracked: sockets, TLS, stacks, the allocator, the coordinator, subprocesses
 //!          └ pool ┬ minimum reservations   for each attempt: one batch, one frame each way, one shard
 //!                 └ the rest               borrowed while it is free: more of each, and held blocks
-//!   scratch   one reservation for all that an owner's shards can ever spill
+//!   scratch ┬ one reservation for all that an owner's shards can ever spill
+//!           └ the rest                      borrowed while it is free: readers' logs of sent blocks
 //! ```
 //!
 //! An attempt starts on a node only once it has its minimum reservation, and an owner accepts a
@@ -22,7 +23,7 @@ use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
     Buffer, BufferPool, Capacity, CpuPermits, MemoryPool, MemoryQueue, PriorityGate, Reservation,
-    ScratchPool, sandbox::subprocess_headroom_bytes, size_class,
+    ScratchCache, ScratchPool, sandbox::subprocess_headroom_bytes, size_class,
 };
 
 /// Optional buffers leave the pool's size divided by this free, so that reading and finishing stay
@@ -43,6 +44,8 @@ pub struct Budgets {
     pub memory_queue: MemoryQueue,
     /// The scratch disk's space.
     pub scratch: ScratchPool,
+    /// The files that borrow from `scratch`. Spill reserves its space through this.
+    pub scratch_cache: ScratchCache,
     /// Turns reservations from `memory` into buffers.
     pub buffer_pool: Arc<BufferPool>,
     /// One permit for each batch or shard that is being computed.
@@ -75,11 +78,13 @@ impl Budgets {
     /// The budgets of an idle node of this size.
     pub fn new(capacity: Capacity) -> Self {
         let memory = MemoryPool::new(capacity.usable_bytes());
+        let scratch = ScratchPool::new(capacity.scratch_bytes);
         Self {
             capacity,
             memory_queue: MemoryQueue::new(memory.clone()),
             memory,
-            scratch: ScratchPool::new(capacity.scratch_bytes),
+            scratch_cache: ScratchCache::new(scratch.clone()),
+            scratch,
             buffer_pool: Arc::new(BufferPool::new(capacity.usable_bytes())),
             cpu_permits: CpuPermits::new(capacity.cpu_permits()),
             priority_gate: PriorityGate::default(),

@@ -103,6 +103,12 @@ pub trait Host: Send + Sync + 'static {
     /// Creates an empty file on the scratch disk, which is removed when it is dropped.
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>>;
 
+    /// Like [`Self::spill_file`], for data that can be done without. Its writes fail before they
+    /// would take space from anything else on the disk.
+    fn cache_file(&self) -> io::Result<Box<dyn SpillFile>> {
+        self.spill_file()
+    }
+
     /// The file systems and object stores that hold sources, results and the cluster's records.
     fn stores(&self) -> &dyn StoreProvider;
 

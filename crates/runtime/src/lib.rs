@@ -30,6 +30,7 @@ mod rpc;
 mod sandbox;
 mod scope;
 mod scratch;
+mod scratch_cache;
 
 pub use budgets::Budgets;
 pub use capacity::Capacity;
@@ -44,3 +45,4 @@ pub use rpc::{LongPolls, PROTOCOL_VERSION, Probe, Rpc};
 pub use sandbox::{ProcessLimits, Sandbox, SandboxCall, SandboxError, subprocess};
 pub use scope::Scope;
 pub use scratch::ScratchDir;
+pub use scratch_cache::{CacheFile, ScratchCache};

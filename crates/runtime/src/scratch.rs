@@ -80,14 +80,14 @@ impl ScratchDir {
 
     /// Creates an empty file in the folder, which is removed when it is dropped. If the folder has
     /// been deleted, this makes another.
-    pub fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
-        let file = self.volume.write(Purpose::Job, 0, || {
+    pub fn file(&self, purpose: Purpose) -> io::Result<Box<dyn SpillFile>> {
+        let file = self.volume.write(purpose, 0, || {
             let mut folder = self.folder.lock();
             let folder = folder.as_mut().ok_or(ErrorKind::NotFound)?;
             if !folder.path.join(LOCK).exists() {
                 *folder = LockedFolder::claim(&self.dir)?;
             }
-            ScratchFile::create_in(&folder.path, self.volume.clone())
+            ScratchFile::create_in(&folder.path, self.volume.clone(), purpose)
         })?;
         Ok(Box::new(file))
     }
@@ -145,11 +145,12 @@ struct ScratchFile {
     direct: Option<File>,
     is_reread: AtomicBool,
     volume: Arc<Volume>,
+    purpose: Purpose,
 }
 
 impl ScratchFile {
     #[expect(clippy::disallowed_methods, reason = "`write_at` goes through the account")]
-    fn create_in(folder: &Path, volume: Arc<Volume>) -> io::Result<Self> {
+    fn create_in(folder: &Path, volume: Arc<Volume>, purpose: Purpose) -> io::Result<Self> {
         let cached = NamedTempFile::with_prefix_in("spill-", folder)?;
         let mut options = File::options();
         options.read(true).write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
@@ -158,6 +159,7 @@ impl ScratchFile {
             cached,
             is_reread: false.into(),
             volume,
+            purpose,
         })
     }
 
@@ -172,7 +174,7 @@ impl ScratchFile {
 impl SpillFile for ScratchFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let write = || self.file_for(offset, bytes).write_all_at(bytes, offset);
-        self.volume.write(Purpose::Job, bytes.len() as u64, write)
+        self.volume.write(self.purpose, bytes.len() as u64, write)
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
@@ -267,7 +269,9 @@ mod tests {
         #[repr(align(4096))]
         struct Block([u8; 4096]);
         let dir = tempfile::tempdir().unwrap();
-        let spill = ScratchFile::create_in(dir.path(), Volume::open(dir.path()).unwrap()).unwrap();
+        let spill =
+            ScratchFile::create_in(dir.path(), Volume::open(dir.path()).unwrap(), Purpose::Job)
+                .unwrap();
         let mut block = Block([7; _]);
         let is_cached =
             |block: &Block| std::ptr::eq(spill.file_for(0, &block.0), spill.cached.as_file());
@@ -284,7 +288,7 @@ mod tests {
     fn spill_files_and_the_folder_go_when_dropped() {
         let dir = tempfile::tempdir().unwrap();
         let scratch = ScratchDir::claim(dir.path()).unwrap();
-        let file = scratch.spill_file().unwrap();
+        let file = scratch.file(Purpose::Job).unwrap();
         file.write_at(5, b"tile").unwrap();
         let mut read = [0; 3];
         file.read_at(6, &mut read).unwrap();
@@ -293,7 +297,7 @@ mod tests {
         assert_eq!(own_entries(&scratch), 2);
         drop(file);
         assert_eq!(own_entries(&scratch), 1);
-        let _outlives = scratch.spill_file().unwrap();
+        let _outlives = scratch.file(Purpose::Job).unwrap();
         drop(scratch);
         assert_eq!(entries(dir.path()), 0);
     }
@@ -303,7 +307,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let scratch = ScratchDir::claim(dir.path()).unwrap();
         fs::remove_dir_all(dir.path()).unwrap();
-        scratch.spill_file().unwrap().write_at(0, b"tile").unwrap();
+        scratch.file(Purpose::Job).unwrap().write_at(0, b"tile").unwrap();
     }
 
     #[test]
@@ -338,7 +342,7 @@ mod tests {
         let start = || {
             let scratch = ScratchDir::claim(dir.path())?;
             std::thread::sleep(Duration::from_micros(200));
-            // `spill_file` would replace a folder that was swept.
+            // `file` would replace a folder that was swept.
             fs::metadata(scratch.folder.lock().as_ref().unwrap().path.join(LOCK)).map(drop)
         };
         std::thread::scope(|threads| {

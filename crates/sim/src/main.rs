@@ -29,6 +29,8 @@ enum Draw {
     Precomputing,
     /// Requests with maps, chains and dependent stages.
     Formulas,
+    /// Losses of owners whose blocks the readers have kept.
+    LostOwners,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         Some(Draw::SharedStores) => Scenario::draw_on_shared_stores,
         Some(Draw::Precomputing) => Scenario::draw_with_precomputing,
         Some(Draw::Formulas) => Scenario::draw_with_formulas,
+        Some(Draw::LostOwners) => Scenario::draw_with_lost_owners,
     };
     if seeds.end == seeds.start + 1 {
         let scenario = draw(seeds.start);

@@ -108,6 +108,17 @@ fn every_promise_is_kept_when_jobs_read_one_source() {
 }
 
 #[test]
+fn every_promise_is_kept_when_kept_blocks_are_replayed() {
+    let patterns = [
+        pattern!(Engine(BlocksReplayed { is_complete: true, .. })),
+        pattern!(Engine(BlocksReplayed { is_complete: false, .. })),
+        pattern!(Engine(ShardLost { cause: ShardLossCause::FeedbackFailed, .. })),
+        pattern!(Engine(LeaderStarted { blocks_per_batch: 2.., .. })),
+    ];
+    assert_passed_and_covered(&sweep(4000..4300, Scenario::draw_with_lost_owners, &patterns));
+}
+
+#[test]
 fn every_promise_is_kept_under_random_settings() {
     let first = Scenario::FIRST_SEED_WITH_TUNING;
     assert_passed_and_covered(&sweep(first..first + 200, Scenario::draw, &input_mechanisms()));

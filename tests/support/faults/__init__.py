@@ -11,6 +11,7 @@ import signal
 import socket
 import socketserver
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -82,6 +83,22 @@ class BadDisk:
 
     def struck(self) -> bool:
         return self._witness.exists()
+
+
+class SlowStore:
+    """Throttles each process that is given `env`, and counts what all of them read."""
+
+    def __init__(self, home: Path, source: Path, bytes_per_s: float):
+        self._meter = home / "slow_store.meter"
+        self._meter.write_bytes(bytes(16))
+        self.env = preloading(home, "slow_store") | {
+            "SLOW_STORE_FOLDER": str(source / "t2m/c"),
+            "SLOW_STORE_BYTES_PER_S": str(bytes_per_s),
+            "SLOW_STORE_METER": str(self._meter),
+        }
+
+    def served_bytes(self) -> int:
+        return int.from_bytes(self._meter.read_bytes()[:8], sys.byteorder)
 
 
 class Throttle:

@@ -25,7 +25,7 @@ use gridshift_reuse::CacheService;
 use gridshift_runtime::{Host, NodeId, Peer, Probe, Rpc, Scope, Stream};
 use gridshift_scheduler::Heartbeat;
 use gridshift_shuffle::{Assignment, NodeResources, Worker, WorkerStatus};
-use gridshift_storage::Location;
+use gridshift_storage::{CacheRank, Location};
 use gridshift_tuning::Timeouts;
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::timeout};
@@ -73,6 +73,7 @@ pub async fn run_node(
     let mut serving = JoinSet::new();
     serving.spawn(listener.serve(dashboard.clone()));
     if let Some(volume) = host.scratch_volume() {
+        volume.add_cache(CacheRank::SentBlocks, node.worker.scratch_cache());
         node.scope.spawn(volume.keep_headroom());
     }
     let outcome = tokio::select! {

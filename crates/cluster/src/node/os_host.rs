@@ -12,7 +12,7 @@ use gridshift_runtime::{
     Host, ProcessLimits, ScratchDir, SpillFile, Stream, compute_pool, subprocess,
 };
 use gridshift_storage::{
-    CacheRank, Location, OsStores, RecentSince, ResultCacheFolder, StoreProvider, Volume,
+    CacheRank, Location, OsStores, Purpose, RecentSince, ResultCacheFolder, StoreProvider, Volume,
     WithRecentFiles,
 };
 use tokio::{net::TcpStream, runtime::Handle};
@@ -72,6 +72,11 @@ impl OsHost {
     /// The account of the scratch folder's volume. `None` for a client.
     pub(crate) fn scratch_volume(&self) -> Option<Arc<Volume>> {
         self.scratch.as_ref().map(|scratch| scratch.volume().clone())
+    }
+
+    fn scratch_file(&self, purpose: Purpose) -> io::Result<Box<dyn SpillFile>> {
+        let scratch = self.scratch.as_ref();
+        scratch.ok_or_else(|| io::Error::other("a client has no scratch folder"))?.file(purpose)
     }
 
     fn new(
@@ -139,8 +144,11 @@ impl Host for OsHost {
     }
 
     fn spill_file(&self) -> io::Result<Box<dyn SpillFile>> {
-        let scratch = self.scratch.as_ref();
-        scratch.ok_or_else(|| io::Error::other("a client has no scratch folder"))?.spill_file()
+        self.scratch_file(Purpose::Job)
+    }
+
+    fn cache_file(&self) -> io::Result<Box<dyn SpillFile>> {
+        self.scratch_file(Purpose::LocalCache)
     }
 
     fn stores(&self) -> &dyn StoreProvider {

@@ -38,19 +38,20 @@ impl Coverage {
     }
 }
 
-/// The version chain of a tile's bounds: a hash of these bounds, and of all that they were
-/// tightened from. Unused slots hold 0.
+/// A set of versions of a tile's bounds, each a hash. Unused slots hold 0. There is room for those
+/// of two owners. A reader's bounds name only their own version: they are rounded, and so may be
+/// looser than the ones before them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(transparent)]
-pub(crate) struct BoundsHistory([u32; 4]);
+pub(crate) struct BoundsHistory([u32; 8]);
 
 impl BoundsHistory {
-    /// The history of a tile's first bounds, whose bytes are `keys`.
+    /// The one version of the bounds whose bytes are `keys`.
     pub fn of(keys: &[u8]) -> Self {
-        BoundsHistory([(xxh3_64(keys) as u32).max(1), 0, 0, 0])
+        BoundsHistory([(xxh3_64(keys) as u32).max(1), 0, 0, 0, 0, 0, 0, 0])
     }
 
-    /// The versions of both histories, or `None` if they are more than four.
+    /// The versions of both histories, or `None` if they are more than eight.
     pub fn union(mut self, other: BoundsHistory) -> Option<BoundsHistory> {
         for version in other.0.into_iter().filter(|&version| version != 0) {
             *self.0.iter_mut().find(|slot| [0, version].contains(slot))? = version;

@@ -212,6 +212,13 @@ pub trait BlockReceiver {
         Err(Error::Malformed("this exchange has no feedback"))
     }
 
+    /// Returns a [`Feedback::state`] that can take the place of `state`, and can also finish blocks
+    /// which were written with `message`. An earlier owner of the tile has made that message, and
+    /// readers replay those blocks. Required if there is [`feedback`](Self::feedback).
+    fn inherit(&self, _state: Option<&[u8]>, _message: &[u8]) -> Result<Vec<u8>, Error> {
+        Err(Error::FeedbackFailed)
+    }
+
     /// Writes the tile's chunk of each output array, and counts the elements that went into them.
     /// `expected` has the numbers of all the blocks that senders wrote for the tile.
     fn finish(

@@ -88,6 +88,10 @@ impl BlockReceiver for Receiver<'_> {
         self.inner.feedback(sample, draws)
     }
 
+    fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {
+        self.inner.inherit(state, message)
+    }
+
     fn finish(
         &self,
         received: Received,

@@ -19,7 +19,13 @@
 //! The estimate only saves time. A result is accepted only if it lies between its cell's last
 //! bounds. That proves it: bounds only tighten, so every value between them was sent.
 
-use crate::{Error, block::coverage::BoundsHistory};
+use bytemuck::bytes_of;
+
+use crate::{
+    Error,
+    block::coverage::BoundsHistory,
+    values::key::{SortKey, unaligned},
+};
 
 /// An upper bound costs every block a second bitmap, so it is used only if at least this share of
 /// the values lies above the quantile (journal 038).
@@ -71,6 +77,21 @@ impl<'a> Bounds<'a> {
             }
         }
         Err(Error::Malformed("the bounds are not for this tile"))
+    }
+
+    /// The bytes of the tightest bounds that lie within both these and `other`, with both histories.
+    pub fn intersect<K: SortKey>(self, other: Self) -> Result<Vec<u8>, Error> {
+        let history = self.history.union(other.history).ok_or(Error::FeedbackFailed)?;
+        let mut out = Vec::with_capacity(Self::bytes(self.lower.len() + self.upper.len(), 1));
+        out.extend(bytes_of(&history));
+        let mut add_side = |own: &[u8], others: &[u8], tighter: fn(K, K) -> K| {
+            for (own, other) in unaligned::<K>(own).zip(unaligned(others)) {
+                out.extend(bytes_of(&tighter(own, other)));
+            }
+        };
+        add_side(self.lower, other.lower, K::max);
+        add_side(self.upper, other.upper, K::min);
+        Ok(out)
     }
 }
 

@@ -19,6 +19,7 @@ use crate::{
         BlockBuilder, BlockKind,
         bitpack::BitPacking,
         check::{CheckedBlocks, beside_check, with_check},
+        coverage::BoundsHistory,
         max_compacted_bytes,
         writer::{OUTPUT_FITS, max_values_bytes, write_plain},
     },
@@ -100,6 +101,17 @@ impl OrderStatistics {
         scratch: &mut [u8],
         out: &mut [u8],
     ) -> Option<WrittenBlock> {
+        let bounds = self.dequantize(cells, message, scratch)?;
+        Some(write_filtered(&self.decoder, cells, round, bounds, out).expect(OUTPUT_FITS))
+    }
+
+    /// The bounds in `message`, as readers filter by them. `None` if they are not for this tile.
+    fn dequantize<'a>(
+        &self,
+        cells: &Cells,
+        message: &[u8],
+        scratch: &'a mut [u8],
+    ) -> Option<Bounds<'a>> {
         let Self { decoder, quantiles, options, .. } = self;
         if !options.uses_feedback || message.len() != self.message_bytes(cells) {
             return None;
@@ -111,8 +123,26 @@ impl OrderStatistics {
             quantize::dequantize::<i32>
         };
         dequantize(decoder.isa, message, quantiles.band.sides(), state);
-        let bounds = self.parse_bounds(cells, state).ok()?;
-        Some(write_filtered(decoder, cells, round, bounds, out).expect(OUTPUT_FITS))
+        self.parse_bounds(cells, state).ok()
+    }
+
+    /// Narrows the bounds in `state` to those in an earlier owner's `message`. A result between the
+    /// new bounds is then proved for the blocks that were filtered by either (journal 103).
+    pub fn inherit(
+        &self,
+        cells: &Cells,
+        state: Option<&[u8]>,
+        message: &[u8],
+    ) -> Result<Vec<u8>, Error> {
+        let mut scratch = vec![0; self.state_bytes(cells)];
+        let inherited =
+            self.dequantize(cells, message, &mut scratch).ok_or(Error::FeedbackFailed)?;
+        let own = state.map_or(Ok(inherited), |state| self.parse_bounds(cells, state))?;
+        if self.decoder.has_wide_keys() {
+            own.intersect::<i64>(inherited)
+        } else {
+            own.intersect::<i32>(inherited)
+        }
     }
 
     /// Merges `blocks` into one that holds each cell's top k keys, and returns its length.
@@ -147,7 +177,12 @@ impl OrderStatistics {
         } else {
             (selection.tighten::<i32>(draws, &mut checked)?, quantize::quantize::<i32>)
         };
-        Ok(Feedback { message: quantize(self.parse_bounds(cells, &state)?).into(), state })
+        let bounds = self.parse_bounds(cells, &state)?;
+        // If the history has no room for this version, the message gets none, and filters nothing.
+        let version = BoundsHistory::of(&state[size_of::<BoundsHistory>()..]);
+        let is_recorded = bounds.history.union(version) == Some(bounds.history);
+        let history = if is_recorded { version } else { BoundsHistory::default() };
+        Ok(Feedback { message: quantize(Bounds { history, ..bounds }).into(), state })
     }
 
     /// Writes the quantiles and the counts, proved against the tile's last `bounds`. Returns the
@@ -228,6 +263,10 @@ impl BlockReceiver for ForTile<&OrderStatistics> {
     fn feedback(&self, sample: Received, draws: u64) -> Result<Feedback, Error> {
         let previous = sample.feedback.map(|feedback| &feedback.state[..]);
         self.exchange.tighten(&self.cells, sample.blocks, previous, sample.work_bytes, draws)
+    }
+
+    fn inherit(&self, state: Option<&[u8]>, message: &[u8]) -> Result<Vec<u8>, Error> {
+        self.exchange.inherit(&self.cells, state, message)
     }
 
     fn finish(

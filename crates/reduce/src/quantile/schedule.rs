@@ -14,7 +14,7 @@ const MAX_WORTHWHILE_SHARE: f64 = 0.7;
 const MESSAGE_COST: f64 = 0.004;
 /// The cost of selecting bounds from a sample, as a share of the sample's bytes (journal 038).
 const SAMPLE_COST: f64 = 0.05;
-/// The sample shares to choose from. `BoundsHistory` has room for this many versions.
+/// The sample shares to choose from. `BoundsHistory` has room for twice as many versions.
 const SAMPLE_SHARES: [f64; 4] = [0.01, 0.03, 0.1, 0.3];
 
 /// The sample shares that send the fewest bytes for all `groups` of quantiles, or none if filtering does not

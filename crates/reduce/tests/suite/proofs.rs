@@ -1,7 +1,8 @@
 //! However badly a sample misleads, and however stale a reader's bounds are, an answer is right
 //! or is known to be missed.
 
-use gridshift_reduce::{Error, QuantileMethod, Reduction};
+use gridshift_grid::{Dtype, Encoding};
+use gridshift_reduce::{Error, Feedback, QuantileMethod, Reduction};
 use rand::prelude::*;
 
 use crate::support::{
@@ -69,15 +70,69 @@ fn with_stale_bounds<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
     run
 }
 
+/// A new owner is given the blocks of a lost one, and the messages that they were filtered by.
+fn after_a_lost_owner<'a>(case: &'a Case, rng: &mut StdRng) -> Run<'a> {
+    let (mut run, mut messages) = (Run::new(case), Vec::new());
+    let inputs: Vec<usize> = (0..case.inputs.len()).collect();
+    let lost_after = rng.random_range(10..60);
+    for (index, batch) in inputs.chunks(30).enumerate() {
+        run.send(batch);
+        if index == lost_after {
+            let (exchange, mut state) = (run.exchange(), None);
+            messages.shuffle(rng);
+            for Feedback { message, .. } in &messages {
+                let receiver = exchange.receiver(&case.tile);
+                state = Some(receiver.inherit(state.as_deref(), message).unwrap());
+            }
+            run.feedback = state.map(|state| Feedback { state, ..Feedback::default() });
+        } else if [1, 4, 9, 30, lost_after + 2].contains(&index) {
+            run.update_feedback(HOURS).unwrap();
+            messages.extend(run.feedback.clone());
+        }
+    }
+    run
+}
+
 #[test]
 fn an_answer_is_right_or_missed() {
+    assert_right_or_missed(with_stale_bounds);
+}
+
+#[test]
+fn an_answer_from_inherited_bounds_is_right_or_missed() {
+    assert_right_or_missed(after_a_lost_owner);
+}
+
+#[test]
+fn inherited_bounds_prove_nothing_about_blocks_that_older_ones_filtered() {
+    let bits = |hour: u64, _| f32::to_bits((hour * 7919 % HOURS) as f32).into();
+    let p90 = [Reduction::quantile([0.9])];
+    let case = Case::table(Encoding::plain(Dtype::F32), &p90, [HOURS, 3, 2], bits);
+    let (mut run, mut messages) = (Run::new(&case), Vec::new());
+    for (index, batch) in (0..case.inputs.len()).collect::<Vec<_>>().chunks(240).enumerate() {
+        run.send(batch);
+        if index < 2 {
+            run.update_feedback(HOURS).unwrap();
+            messages.extend(run.feedback.clone().map(|feedback| feedback.message));
+        }
+    }
+    let (exchange, mut state) = (run.exchange(), None);
+    let expected = [Err(Error::FeedbackFailed), Run::plain(&case).finish()];
+    for (message, expected) in messages.iter().rev().zip(expected) {
+        state = exchange.receiver(&case.tile).inherit(state.as_deref(), message).ok();
+        run.feedback = state.clone().map(|state| Feedback { state, ..Feedback::default() });
+        assert_eq!(run.finish(), expected);
+    }
+}
+
+fn assert_right_or_missed(send: for<'a> fn(&'a Case, &mut StdRng) -> Run<'a>) {
     let (mut proved, mut missed) = (0, 0);
     for seed in 0..60 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let case = misleading(rng);
         let expected = Run::plain(&case).finish().unwrap();
         oracle::check(&case, &expected);
-        let mut run = with_stale_bounds(&case, rng);
+        let mut run = send(&case, rng);
         for _ in 0..3 {
             run.move_to_random_machine(rng);
             let outcome = run.finish();

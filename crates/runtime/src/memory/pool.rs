@@ -142,6 +142,11 @@ impl Reservation {
         Self { pool: self.pool.clone(), bytes }
     }
 
+    /// Takes over the bytes of `other`, which must come from the same pool.
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+
     /// Turns the reservation into a child pool, from which its bytes can be reserved repeatedly.
     pub fn into_pool(self) -> MemoryPool {
         MemoryPool::with(self.bytes, self.pool.0.freed.clone(), Some(self))

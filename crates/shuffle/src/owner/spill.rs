@@ -76,7 +76,7 @@ impl Spill {
         Some(match backing {
             Backing::Scratch => Self::Scratch {
                 file: OnceLock::new(),
-                _reservation: budgets.scratch.try_reserve(bytes, 0)?,
+                _reservation: budgets.scratch_cache.reserve_evicting(bytes)?,
             },
             Backing::Memory => {
                 let reservation = budgets.memory.try_reserve(size_class(bytes), 0)?;

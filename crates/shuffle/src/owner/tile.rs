@@ -19,7 +19,7 @@ const MAX_SHARE_FOR_NEW_FEEDBACK: f64 = 0.5;
 /// What became of a block.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum InsertOutcome {
-    /// The tile has this block already, or does not expect it.
+    /// The tile has this block already, or does not expect it, or the block only carried feedback.
     Dropped,
     /// The tile must be compacted first. Nothing has changed.
     NeedsCompaction,
@@ -98,6 +98,9 @@ impl OwnedTile {
         block: &[u8],
         reservation: &mut Option<Reservation>,
     ) -> Result<InsertOutcome, ShardError> {
+        if header.is_feedback() {
+            return self.inherit_feedback(context, block).map(|()| InsertOutcome::Dropped);
+        }
         match self.try_insert(context, header, block)? {
             InsertOutcome::NeedsCompaction if let Some(reservation) = reservation.take() => {
                 self.compact(context, reservation)?;
@@ -105,6 +108,20 @@ impl OwnedTile {
             }
             outcome => Ok(outcome),
         }
+    }
+
+    /// Takes in a feedback `message` of an earlier owner, by which replayed blocks were filtered.
+    fn inherit_feedback(
+        &mut self,
+        context: &OwnerContext,
+        message: &[u8],
+    ) -> Result<(), ShardError> {
+        if !self.is_complete() {
+            let own = self.feedback.as_ref().map(|feedback| &feedback.state[..]);
+            let state = context.exchange.receiver(&self.tile).inherit(own, message)?;
+            self.feedback.get_or_insert_default().state = state;
+        }
+        Ok(())
     }
 
     fn try_insert(
@@ -224,7 +241,7 @@ impl OwnedTile {
         reservation: Reservation,
     ) -> Result<(), ShardError> {
         let share = self.summary.elements as f64 / self.tile.region.elements() as f64;
-        let is_too_late = self.feedback.is_some() && share > MAX_SHARE_FOR_NEW_FEEDBACK;
+        let is_too_late = self.message().is_some() && share > MAX_SHARE_FOR_NEW_FEEDBACK;
         if self.is_complete() || is_too_late {
             return Ok(());
         }
@@ -244,8 +261,13 @@ impl OwnedTile {
 
     /// The current feedback message, if `reader` has not received it and it fits in `max_bytes`.
     pub fn feedback_for(&mut self, reader: NodeId, max_bytes: u64) -> Option<Bytes> {
-        let message = &self.feedback.as_ref()?.message;
-        (message.len() as u64 <= max_bytes && self.informed.insert(reader)).then(|| message.clone())
+        let message = self.message()?.clone();
+        (message.len() as u64 <= max_bytes && self.informed.insert(reader)).then_some(message)
+    }
+
+    /// The last message that this owner has made. Inherited feedback has none.
+    fn message(&self) -> Option<&Bytes> {
+        self.feedback.as_ref().map(|feedback| &feedback.message).filter(|bytes| !bytes.is_empty())
     }
 
     /// Writes the tile's chunk of each output array, frees its blocks, and counts what they held.

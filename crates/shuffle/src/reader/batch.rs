@@ -27,6 +27,7 @@ use crate::{
     wire::{
         ReadRequest, RoutingTable,
         frame::{BlockHeader, Frame},
+        link::FeedbackMessage,
     },
 };
 
@@ -148,32 +149,40 @@ impl Batch {
         None
     }
 
-    /// Writes the blocks that are due for `destination` into `frame`, until it is full.
+    /// Writes the blocks that are due for `destination` into `frame`, until it is full. Returns the
+    /// feedback that they were written with.
     pub fn write_blocks(
         &mut self,
         context: &ReaderContext,
         feedback: Option<&FeedbackCache>,
         destination: usize,
         frame: &mut Frame,
-    ) {
+    ) -> Vec<FeedbackMessage> {
         let (owner, frames) = (&self.routes.ownerships[destination].owner, context.sizing().frames);
         // Within one machine compression saves no time, and an owner that must load a whole tile
         // needs more memory to decompress it (journal 028).
         let compresses = frames.may_compress
             && (context.is_single_pass || !owner.shares_host_with(&context.worker.me));
+        let (ownership, mut used) = (self.routes.ownerships[destination].number, Vec::new());
         while frame.block_bytes() < frames.target_bytes
             && self.next_destination(context) == Some(destination)
         {
+            let tile = self.tiles[self.next_tile].route.tile;
+            let message = feedback.and_then(|cache| cache.get(tile, ownership));
+            let feedback = feedback.zip(message.as_ref().map(|message| &message.bytes[..]));
             frame.push(|out| self.write_block(context, feedback, compresses, out));
+            used.extend(message);
             self.next_tile += 1;
         }
+        used
     }
 
-    /// Writes the block of the next tile to `out`, and returns its header.
+    /// Writes the block of the next tile to `out`, and returns its header. The tile's `feedback`
+    /// comes with the cache that it is from.
     fn write_block(
         &mut self,
         context: &ReaderContext,
-        feedback: Option<&FeedbackCache>,
+        feedback: Option<(&FeedbackCache, &[u8])>,
         compresses: bool,
         out: &mut [u8],
     ) -> BlockHeader {
@@ -183,17 +192,16 @@ impl Batch {
             (tile.route.tile, self.routes.ownerships[tile.route.ownership].number);
         let present = round.present(&tile.route.pieces);
         let (chunks, hashes) = round.chunks(context, present);
-        let message = feedback.and_then(|cache| cache.get(index, ownership));
         let inputs = BlockInputs {
             number: self.inputs.rounds[self.rounds_read - 1].block,
             chunks: &chunks,
-            feedback: message.as_deref(),
+            feedback: feedback.map(|(_, message)| message),
             is_last: present.is_empty() || present.last() == tile.route.pieces.last(),
         };
         let to = if compresses { &mut uncompressed[..] } else { &mut *out };
         let written = tile.sender(context).write(&inputs, sender_scratch, to);
         tile.sender.take_if(|_| inputs.is_last);
-        if let Some(cache) = feedback.filter(|_| message.is_some()) {
+        if let Some((cache, _)) = feedback {
             let (pieces, sent_bytes) = (chunks.len() as u64, written.len as u64);
             let input_bytes = written.elements * context.element_bytes;
             cache.record(index, FeedbackStats { pieces, input_bytes, sent_bytes });

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use gridshift_runtime::Buffer;
 use parking_lot::Mutex;
 
@@ -21,8 +20,22 @@ const FEEDBACK_SAVING_DIVISOR: u64 = 6;
 
 /// The newest feedback for each tile.
 pub(super) struct FeedbackCache {
-    tiles: Mutex<BTreeMap<u32, (FeedbackMessage, FeedbackStats)>>,
+    tiles: Mutex<BTreeMap<u32, TileFeedback>>,
     _reservation: Buffer,
+}
+
+struct TileFeedback {
+    message: FeedbackMessage,
+    stats: FeedbackStats,
+    /// Whether the message is in the reader's log of sent blocks.
+    is_kept: bool,
+}
+
+impl TileFeedback {
+    /// Whether this holds the very `message`, and not a newer one for the same tile.
+    fn holds(&self, message: &FeedbackMessage) -> bool {
+        std::ptr::eq(&raw const *self.message.bytes, &raw const *message.bytes)
+    }
 }
 
 /// What went into the blocks that were written with one feedback message, and what came out.
@@ -48,20 +61,38 @@ impl FeedbackCache {
 
     /// Replaces the tiles' feedback. Newer feedback may save more, so it gets a new trial.
     pub fn insert(&self, messages: Vec<FeedbackMessage>) {
-        let entry = |message: FeedbackMessage| (message.tile, (message, FeedbackStats::default()));
+        let entry = |message: FeedbackMessage| {
+            (
+                message.tile,
+                TileFeedback { message, stats: FeedbackStats::default(), is_kept: false },
+            )
+        };
         self.tiles.lock().extend(messages.into_iter().map(entry));
     }
 
     /// The feedback to use for `tile`, if `ownership` has sent some that may pay.
-    pub fn get(&self, tile: u32, ownership: u64) -> Option<Bytes> {
+    pub fn get(&self, tile: u32, ownership: u64) -> Option<FeedbackMessage> {
         let tiles = self.tiles.lock();
-        let (message, stats) = tiles.get(&tile)?;
-        (message.ownership == ownership && stats.may_pay()).then(|| message.bytes.clone())
+        let TileFeedback { message, stats, .. } = tiles.get(&tile)?;
+        (message.ownership == ownership && stats.may_pay()).then(|| message.clone())
+    }
+
+    /// Whether `message` is known to be in the reader's log of sent blocks.
+    pub fn is_kept(&self, message: &FeedbackMessage) -> bool {
+        self.tiles.lock().get(&message.tile).is_some_and(|tile| tile.is_kept && tile.holds(message))
+    }
+
+    /// Records that `messages` have been written to the reader's log of sent blocks.
+    pub fn mark_kept(&self, messages: &[FeedbackMessage]) {
+        let mut tiles = self.tiles.lock();
+        for message in messages {
+            tiles.entry(message.tile).and_modify(|tile| tile.is_kept |= tile.holds(message));
+        }
     }
 
     /// Records a `block` that was written with the feedback of `tile`.
     pub fn record(&self, tile: u32, block: FeedbackStats) {
-        if let Some((_, stats)) = self.tiles.lock().get_mut(&tile) {
+        if let Some(TileFeedback { stats, .. }) = self.tiles.lock().get_mut(&tile) {
             stats.pieces += block.pieces;
             stats.input_bytes += block.input_bytes;
             stats.sent_bytes += block.sent_bytes;
@@ -73,6 +104,7 @@ impl FeedbackCache {
 mod tests {
     use std::sync::Arc;
 
+    use bytes::Bytes;
     use gridshift_runtime::{BufferPool, MemoryPool};
 
     use super::*;

@@ -7,6 +7,7 @@
 //! ```
 //!
 //! A reader does not promise that its frames arrive. Owners know which blocks they are missing.
+//! Where the store is the limit, it also keeps a log of its blocks, to replay if their owner is lost.
 
 mod batch;
 mod cached_fetch;
@@ -16,8 +17,10 @@ mod feedback;
 mod inputs;
 mod preemption;
 mod prefetch;
+mod replay;
 mod round;
 mod send_buffer;
+mod sent_log;
 mod trial;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -31,6 +34,7 @@ use self::{
     batch::Batch,
     feedback::FeedbackCache,
     send_buffer::{FlushDecision, InFlightBatch, OutgoingFrame, SendBuffer},
+    sent_log::SentLog,
 };
 pub(crate) use self::{cached_fetch::CachedFetch, context::ReaderContext};
 use crate::{
@@ -54,6 +58,8 @@ pub(crate) struct Reader {
     /// `None` if the exchange has no feedback, or there was no memory to keep it.
     feedback: Option<FeedbackCache>,
     send_buffer: SendBuffer,
+    /// `None` if this reader keeps no blocks.
+    sent_log: Option<SentLog>,
     /// One permit for each batch in memory. CPU permits do not limit those: a paused batch has none.
     in_memory: Semaphore,
     /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
@@ -73,6 +79,7 @@ impl Reader {
         let in_memory = Semaphore::new(budgets.capacity.cpu_permits() as usize);
         let send_buffer = SendBuffer::new(context.worker.timeouts.max_send_linger());
         Self {
+            sent_log: SentLog::new(&context),
             context,
             owner,
             routes: watch::Sender::default(),
@@ -85,6 +92,7 @@ impl Reader {
 
     /// Sends by `routes` from now on.
     pub fn follow(&self, routes: Arc<RoutingTable>) {
+        self.sent_log.as_ref().inspect(|log| log.follow(&self.context, &routes));
         self.routes.send_replace(routes);
     }
 
@@ -155,10 +163,9 @@ impl Reader {
         while let Some(destination) = batch.next_destination(context) {
             let mut outgoing = self.frame_for(&batch.routes.ownerships[destination]).await;
             outgoing.batches.push(in_flight.clone());
-            let reader = self.clone();
+            let (reader, number) = (self.clone(), in_flight.batch);
             let writing = context.compute(Activity::Filtering, move || {
-                let feedback = reader.feedback.as_ref();
-                batch.write_blocks(&reader.context, feedback, destination, &mut outgoing.frame);
+                reader.write_blocks(&mut batch, number, destination, &mut outgoing);
                 (batch, outgoing)
             });
             (batch, outgoing) = writing.await;
@@ -168,6 +175,31 @@ impl Reader {
             }
         }
         batch
+    }
+
+    /// Adds the blocks of `batch`, which has this `number`, for `destination` to a frame, and keeps a
+    /// copy if that pays. This blocks.
+    fn write_blocks(
+        &self,
+        batch: &mut Batch,
+        number: u32,
+        destination: usize,
+        outgoing: &mut OutgoingFrame,
+    ) {
+        let (context, feedback) = (&*self.context, self.feedback.as_ref());
+        let start = outgoing.frame.bytes().len();
+        let mut used = batch.write_blocks(context, feedback, destination, &mut outgoing.frame);
+        // This node's log would be lost together with its own shards.
+        let is_remote = outgoing.owner.id != context.worker.me.id;
+        let Some(log) = self.sent_log.as_ref().filter(|log| is_remote && log.has_time(context))
+        else {
+            return;
+        };
+        used.retain(|message| feedback.is_some_and(|cache| !cache.is_kept(message)));
+        if log.keep_feedback(context, &used) {
+            feedback.inspect(|cache| cache.mark_kept(&used));
+            log.keep_blocks(context, outgoing.ownership, number, &outgoing.frame.bytes()[start..]);
+        }
     }
 
     /// Flushes the send buffer after a round of `in_flight`, or leaves that to its timer. Returns
@@ -198,9 +230,13 @@ impl Reader {
 
     /// A buffered frame for `ownership`, or a new one once there is memory for it.
     async fn frame_for(&self, ownership: &Ownership) -> OutgoingFrame {
-        if let Some(outgoing) = self.send_buffer.take(ownership.number) {
-            return outgoing;
+        match self.send_buffer.take(ownership.number) {
+            Some(outgoing) => outgoing,
+            None => self.new_frame(ownership).await,
         }
+    }
+
+    async fn new_frame(&self, ownership: &Ownership) -> OutgoingFrame {
         let (context, bytes) = (&self.context, self.context.sizing().frame_reservation_bytes());
         let borrowed = context.budgets.optional_reservation(bytes);
         let may_wait = borrowed.is_some();
@@ -225,6 +261,7 @@ impl Reader {
             ownership: ownership.number,
             batches: Vec::new(),
             may_wait,
+            failures: None,
         }
     }
 
@@ -249,15 +286,18 @@ impl Reader {
         let (reader, window) = (self.clone(), self.context.budgets.send_window.clone());
         let permit = self.context.report_state.wait(Wait::Network, window.acquire_owned()).await;
         self.context.scope.spawn(async move {
-            let OutgoingFrame { frame, owner, ownership, batches, .. } = outgoing;
+            let OutgoingFrame { frame, owner, ownership, batches, failures, .. } = outgoing;
             let sending = reader.send(&owner, ownership, frame);
-            reader.context.report_state.wait(Wait::Network, sending).await;
+            if !reader.context.report_state.wait(Wait::Network, sending).await {
+                failures.inspect(|failures| _ = failures.try_send(()));
+            }
             drop((permit, batches));
         });
     }
 
-    /// Sends `frame` and waits for its acknowledgement, unless its ownership ends first.
-    async fn send(&self, owner: &Peer, ownership: u64, mut frame: Frame) {
+    /// Sends `frame` and waits for its acknowledgement, unless its ownership ends first. Returns
+    /// false if the frame could not be delivered.
+    async fn send(&self, owner: &Peer, ownership: u64, mut frame: Frame) -> bool {
         let (context, worker) = (&self.context, &self.context.worker);
         let mut routes = self.routes.subscribe();
         // Few peers with many cores need several links each to keep the cores busy.
@@ -280,7 +320,7 @@ impl Reader {
             routes.wait_for(|routes| routes.ownerships.iter().all(|it| it.number != ownership));
         let delivered = tokio::select! {
             biased;
-            _ = ended => return,
+            _ = ended => return true,
             delivered = delivery => delivered,
         };
         match delivered {
@@ -291,12 +331,14 @@ impl Reader {
                 if let Some(feedback) = &self.feedback {
                     feedback.insert(messages);
                 }
+                true
             }
             Err(error) => {
                 Event::FrameUndelivered { owner: owner.id.to_string(), error: error.to_string() }
                     .emit();
                 worker.note_failure(owner.id, &error);
                 context.report_state.update_now(|pending| pending.cannot_reach.insert(owner.id));
+                false
             }
         }
     }

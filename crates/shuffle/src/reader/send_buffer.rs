@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridshift_runtime::Peer;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::mpsc, time::Instant};
 
 use crate::{context::ReportState, wire::frame::Frame};
 
@@ -56,6 +56,8 @@ pub(super) struct OutgoingFrame {
     pub batches: Vec<Arc<InFlightBatch>>,
     /// Whether its memory is borrowed. If not, the next frame may need it, so it cannot wait.
     pub may_wait: bool,
+    /// For a frame of a replay: signalled if it is not delivered, and dropped afterwards.
+    pub failures: Option<mpsc::Sender<()>>,
 }
 
 /// What the reader must do after it has written the blocks of a round.
@@ -199,7 +201,14 @@ mod tests {
             let memory = Arc::new(BufferPool::new(4096)).buffer(reservation, 4096);
             let frame = Frame::new(memory, FrameHeader::default());
             let owner = Peer { id: NodeId(1), address: "".into() };
-            OutgoingFrame { frame, owner, ownership, batches: Vec::new(), may_wait: true }
+            OutgoingFrame {
+                frame,
+                owner,
+                ownership,
+                batches: Vec::new(),
+                may_wait: true,
+                failures: None,
+            }
         });
         outgoing.frame.push(|_| BlockHeader::default());
         outgoing.batches.extend(InFlightBatch::begin(state, batch));

@@ -37,6 +37,15 @@ pub(crate) struct BlockHeader {
     pub summary: ReadSummary,
 }
 
+/// The number of a block that holds no elements, but a feedback message of an earlier owner.
+pub(super) const FEEDBACK_NUMBER: u32 = u32::MAX;
+
+impl BlockHeader {
+    pub fn is_feedback(&self) -> bool {
+        self.number == FEEDBACK_NUMBER
+    }
+}
+
 pub(crate) const HEADER_LEN: usize = size_of::<FrameHeader>();
 const CHECKSUM_LEN: usize = size_of::<u64>();
 const BLOCK_HEADER_LEN: usize = size_of::<BlockHeader>();
@@ -82,9 +91,10 @@ impl Frame {
         let frame = Self { buffer };
         let mut rest = &frame.bytes()[HEADER_LEN..];
         while !rest.is_empty() {
-            let (_, block) = next_block(&mut rest).ok_or(CorruptFrame)?;
+            let (header, block) = next_block(&mut rest).ok_or(CorruptFrame)?;
             // An owner reserves memory for the size that a compressed block claims.
-            if codec.decompressed_len(block).is_some_and(|len| len > frame.buffer.len()) {
+            let claimed_len = codec.decompressed_len(block).filter(|_| !header.is_feedback());
+            if claimed_len.is_some_and(|len| len > frame.buffer.len()) {
                 return Err(CorruptFrame);
             }
         }
@@ -108,6 +118,11 @@ impl Frame {
         self.header().len - HEADER_LEN as u64
     }
 
+    /// Whether a block of `len` bytes can be appended.
+    pub fn has_room_for(&self, len: usize) -> bool {
+        self.bytes().len() + BLOCK_HEADER_LEN + len.next_multiple_of(8) <= self.buffer.len()
+    }
+
     /// Appends the block that `write` writes. `write` returns the block's header.
     pub fn push(&mut self, write: impl FnOnce(&mut [u8]) -> BlockHeader) {
         let end = self.header().len as usize;
@@ -126,9 +141,13 @@ impl Frame {
     }
 
     pub fn blocks(&self) -> impl Iterator<Item = (BlockHeader, &[u8])> {
-        let mut rest = &self.bytes()[HEADER_LEN..];
-        std::iter::from_fn(move || next_block(&mut rest))
+        blocks_in(&self.bytes()[HEADER_LEN..])
     }
+}
+
+/// The blocks in `bytes`, which are laid out as in a frame.
+pub(crate) fn blocks_in(mut bytes: &[u8]) -> impl Iterator<Item = (BlockHeader, &[u8])> {
+    std::iter::from_fn(move || next_block(&mut bytes))
 }
 
 fn next_block<'a>(bytes: &mut &'a [u8]) -> Option<(BlockHeader, &'a [u8])> {

@@ -22,7 +22,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::wire::frame::{CorruptFrame, Frame, FrameHeader, HEADER_LEN, checksum};
+use crate::wire::frame::{
+    BlockHeader, CorruptFrame, FEEDBACK_NUMBER, Frame, FrameHeader, HEADER_LEN, checksum,
+};
 
 /// A link that has not been used for this long is closed.
 const IDLE_LINK_LIFETIME: Duration = Duration::from_secs(20);
@@ -38,6 +40,14 @@ pub(crate) struct FeedbackMessage {
     pub tile: u32,
     pub ownership: u64,
     pub bytes: bytes::Bytes,
+}
+
+impl FeedbackMessage {
+    /// The header under which a reader keeps this message, and passes it on to the tile's next owner.
+    pub fn block_header(&self) -> BlockHeader {
+        let (ownership, tile, len) = (self.ownership, self.tile, self.bytes.len() as u64);
+        BlockHeader { ownership, tile, number: FEEDBACK_NUMBER, len, ..BlockHeader::default() }
+    }
 }
 
 /// A node's outgoing links, shared by all its attempts.

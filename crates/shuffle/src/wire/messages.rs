@@ -152,9 +152,12 @@ pub(crate) struct Report {
     pub threads: u32,
     /// The node's relative throughput, as a leader last estimated it.
     pub throughput: RelativeThroughput,
-    /// The batches that the member has been assigned and has not delivered.
+    /// The batches that the member has not delivered: those that it was assigned, and those whose
+    /// kept blocks it will replay to new owners.
     pub reading: BTreeSet<u32>,
-    /// How many batches the member would like to have in `reading`.
+    /// How many of `reading` are only to be replayed.
+    pub replays: u32,
+    /// How many assigned batches the member would like to have in `reading`.
     pub wants_reads: u32,
     /// The owners that its frames did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,
@@ -194,6 +197,9 @@ pub(crate) struct ReportResponse {
     /// The newest routing table, unless the member has it.
     pub routes: Option<Arc<RoutingTable>>,
     pub reads: Vec<ReadRequest>,
+    /// Whether every owner holds what the newest routing table gives it, so that kept blocks can be
+    /// replayed.
+    pub may_replay: bool,
     pub read_state: ReadState,
     /// What most of the members that can tell have reported.
     pub mostly_waits_for_store: Option<bool>,

@@ -264,7 +264,10 @@ impl Member {
         };
         let ahead =
             self.roles.get().map_or(0, |(reader, _)| reader.batches_ahead(&pending.reading));
-        let scratch_bytes = if scratch_fault.is_some() { 0 } else { budgets.scratch.free() };
+        let replays = self.roles.get().map(|(reader, _)| reader.batches_to_replay());
+        let reading = &pending.reading | &replays.unwrap_or_default();
+        let scratch_bytes =
+            if scratch_fault.is_some() { 0 } else { budgets.scratch_cache.available_bytes() };
         Report {
             attempt: self.attempt.id,
             node: self.worker.me.id,
@@ -281,7 +284,8 @@ impl Member {
             }),
             threads: budgets.capacity.threads,
             throughput: self.worker.throughput.get(),
-            reading: pending.reading.clone(),
+            replays: (reading.len() - pending.reading.len()) as u32,
+            reading,
             wants_reads: budgets.capacity.batches_in_flight()
                 + 1
                 + ahead
@@ -332,6 +336,9 @@ impl Member {
             session.routes_version = routes.version;
             reader.follow(routes.clone());
             self.take_inventory(leader, session, Some(routes)).await;
+        }
+        if response.may_replay {
+            reader.start_replay();
         }
         for read in response.reads {
             reader.start(read);

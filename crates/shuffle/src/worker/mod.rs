@@ -15,7 +15,9 @@ use futures::future::join_all;
 use gridshift_failure::Failure;
 use gridshift_formats::SourceOpener;
 use gridshift_local_cache::LocalCacheStatus;
-use gridshift_runtime::{AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, Stream};
+use gridshift_runtime::{
+    AttemptId, Capacity, NodeId, Peer, Priority, Rpc, Sandbox, Scope, ScratchCache, Stream,
+};
 use gridshift_storage::CrashMarkers;
 use gridshift_timing::Recorder;
 use gridshift_tuning::Timeouts;
@@ -222,6 +224,11 @@ impl Worker {
     /// Runs subprocesses within this node's memory budget.
     pub fn sandbox(&self) -> Sandbox {
         Sandbox::new(self.context.budgets.clone())
+    }
+
+    /// The files in which this node's readers keep the blocks that they have sent.
+    pub fn scratch_cache(&self) -> ScratchCache {
+        self.context.budgets.scratch_cache.clone()
     }
 
     /// Opens sources as this node's readers do.

@@ -2,7 +2,9 @@
 
 use gridshift_events::{DepartureCause, Event, ShardLossCause};
 
-use crate::{ChunkFault, FaultKind, Promise, RunReport, Scenario, SimEvent, Violation, pattern};
+use crate::{
+    ChunkFault, FaultKind, Promise, RunReport, Scenario, SimEvent, ValuePattern, Violation, pattern,
+};
 
 /// Checks [`Promise::NoFalseAlarm`] against the events of a finished run.
 pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
@@ -11,8 +13,12 @@ pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Res
     let mut faults = scenario.faults.iter().chain(&scenario.sequential_faults);
     let is_graceful =
         !has_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
+    // A tile's history has room for the bounds of two owners. A failed proof makes a third.
+    let may_miss = report.count(&pattern!(SimEvent::Engine(Event::ShardsAssigned { .. }))) > 3
+        || scenario.workloads.iter().any(|workload| workload.pattern == ValuePattern::Adversarial);
     let is_false_alarm = |event: &Event| {
         finds_invalid_blocks(event)
+            || fails_a_proof(event) && !may_miss
             || suspects_a_node(event) && is_fault_free
             || blames_a_job_or_input(event) && (is_fault_free || is_graceful)
     };
@@ -24,6 +30,11 @@ pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Res
 /// An owner's last check found what checksums and deduplication should have stopped earlier.
 fn finds_invalid_blocks(event: &Event) -> bool {
     matches!(event, Event::ShardLost { cause: ShardLossCause::InvalidBlocks, .. })
+}
+
+/// An owner could not prove a quantile. On fair data, only bounds that it never got can cause that.
+fn fails_a_proof(event: &Event) -> bool {
+    matches!(event, Event::ShardLost { cause: ShardLossCause::FeedbackFailed, .. })
 }
 
 /// The engine treated a node as failed.

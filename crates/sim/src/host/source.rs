@@ -234,7 +234,9 @@ impl Source for SimSource {
 
     /// Narrows a read to the wanted rows, as an uncompressed archive can.
     fn narrow(&self, mut input: Input, wanted: &Region) -> Input {
-        input.region.0[1] = wanted.0[1].clone();
+        if self.world.scenario.input_store != InputStore::CompressedObjects {
+            input.region.0[1] = wanted.0[1].clone();
+        }
         input
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod faults;
 pub(crate) mod formula;
+mod lost_owner;
 pub(crate) mod random;
 mod shared_archive;
 mod tuning;

@@ -6,6 +6,7 @@
 mod branches;
 mod busy_nodes;
 mod poison;
+mod replay;
 mod restarts;
 mod yielding;
 

@@ -74,7 +74,8 @@ pub enum Purpose {
     Job,
     /// A file of the result cache. It may evict older results.
     ResultCache,
-    /// A chunk of a local cache, whose own admission policy makes room for it.
+    /// A chunk of a local cache, whose own admission policy makes room for it, or a block that a
+    /// reader keeps.
     LocalCache,
 }
 
@@ -83,6 +84,8 @@ pub enum Purpose {
 pub enum CacheRank {
     /// Local caches that no node uses now.
     Idle,
+    /// The blocks that this node's readers keep in case an owner is lost.
+    SentBlocks,
     /// This node's local cache.
     Own,
     /// The local caches of other nodes, which may be paused.

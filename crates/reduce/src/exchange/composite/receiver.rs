@@ -91,6 +91,21 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
         Ok(Feedback { state, message: message.into() })
     }
 
+    fn inherit(&self, mut state: Option<&[u8]>, mut message: &[u8]) -> Result<Vec<u8>, Error> {
+        let Self { exchange, cells } = self;
+        let children = || exchange.order_statistics.iter();
+        let mut out = Vec::with_capacity(children().map(|child| child.state_bytes(cells)).sum());
+        for child in children() {
+            // A part that is too short is empty, which the child rejects.
+            let own = state
+                .as_mut()
+                .map(|rest| rest.split_off(..child.state_bytes(cells)).unwrap_or_default());
+            let inherited = message.split_off(..child.message_bytes(cells)).unwrap_or_default();
+            out.extend(child.inherit(cells, own, inherited)?);
+        }
+        Ok(out)
+    }
+
     fn finish(
         &self,
         tile: Received,

@@ -80,6 +80,11 @@ impl MemberState {
         !self.reading.is_empty() && !self.report.as_ref().is_some_and(is_stalled)
     }
 
+    /// How many of its batches it only replays from its log.
+    pub fn replays(&self) -> usize {
+        self.report.as_ref().map_or(0, |report| report.replays as usize)
+    }
+
     pub fn may_read(&self) -> bool {
         self.is_ready() && !self.is_overdue && self.unreachable_owners.is_empty()
     }

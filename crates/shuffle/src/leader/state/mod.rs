@@ -13,7 +13,8 @@
 //!
 //! When an owner is lost, [`Leader::advance`] drops its ownerships. `begin_inventory` assigns its
 //! shards to other members and sends out a new routing table. The new owners report that they lack
-//! every batch, and `end_inventory` queues those batches to be read again, for those shards alone.
+//! every batch. Readers replay those that they have kept, and `end_inventory` queues the others to be
+//! read again, for those shards alone.
 
 mod assign;
 mod members;
@@ -225,12 +226,14 @@ impl Leader {
         self.core_s.insert(report.member, (report.threads, report.core_s));
         self.take_receipts(std::mem::take(&mut report.receipts));
         self.members.on_report(now, report);
+        self.hold_back_replays(node);
         self.advance(now);
 
         response.routes = (routes_version != self.routes.version).then(|| self.routes.clone());
         if !self.has_backlog(node) {
             response.reads = self.assign_reads(now, node);
         }
+        response.may_replay = matches!(self.phase, LeaderPhase::Reading { .. });
         response.throughput = self.throughput_of(node);
         response.mostly_waits_for_store =
             self.members.majority(|report| report.store_use.mostly_waits);

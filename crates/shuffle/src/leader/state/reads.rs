@@ -49,13 +49,16 @@ impl Leader {
 
         let LeaderPhase::TakingInventory { in_flight, is_after_loss } = &self.phase else { return };
         let lacking = missing.iter().flat_map(|group| group.batches.iter());
+        // Readers have reported what they will replay since the inventory began.
+        let in_flight = in_flight | &self.members.in_flight().collect();
         let (mut in_flight_at_loss, queue): (BTreeSet<u32>, _) =
-            lacking.partition(|it| in_flight.contains(it));
+            lacking.partition(|batch| in_flight.contains(batch));
         in_flight_at_loss.retain(|_| *is_after_loss);
         tracing::debug!(routes_version, batches = queue.len(), "an inventory has ended");
-        if !queue.is_empty() {
+        if !queue.is_empty() || self.members.active().any(|member| member.replays() > 0) {
             self.actions.push(LeaderAction::NotifyMembers);
-        } else if missing.is_empty() && held.len() + self.receipts.len() >= self.shard_sizes.len() {
+        }
+        if missing.is_empty() && held.len() + self.receipts.len() >= self.shard_sizes.len() {
             self.actions.push(LeaderAction::ReadsEnded);
         }
         self.phase = LeaderPhase::Reading {
@@ -79,6 +82,19 @@ impl Leader {
             batches * (1.0 - report.held_elements as f64 / owned as f64) - queue.len() as f64
         };
         owned > 0 && self.members.has_backlog(node, lag)
+    }
+
+    /// Takes the batches that the member `node` will replay out of the queue. An inventory does not
+    /// wait for a member that owns nothing, so the leader may hear of them late.
+    pub(super) fn hold_back_replays(&mut self, node: NodeId) {
+        if let LeaderPhase::Reading { queue, in_flight_at_loss, .. } = &mut self.phase
+            && let Some(member) = self.members.get_mut(node)
+            && member.is_active()
+            && !member.is_overdue
+            && member.replays() > 0
+        {
+            in_flight_at_loss.extend(member.reading.keys().filter_map(|batch| queue.take(batch)));
+        }
     }
 
     /// The next batches for the reader at `node`. Readers pull work as they finish, so slow ones
@@ -111,8 +127,9 @@ impl Leader {
             let own = queue.iter().copied().take(near).find(is_own);
             self.poison.pick(queue, own)
         });
+        let assigned = member.reading.len().saturating_sub(member.replays());
         let batches: Vec<_> =
-            batches.take(wanted.saturating_sub(member.reading.len()).min(fair_share)).collect();
+            batches.take(wanted.saturating_sub(assigned).min(fair_share)).collect();
         let reads = batches.into_iter().map(|batch| {
             member.reading.insert(batch, now);
             let lacking = || missing.iter().filter(move |group| group.batches.contains(batch));

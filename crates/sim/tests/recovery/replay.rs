@@ -1,0 +1,76 @@
+//! A lost owner's shards are rebuilt from the blocks that readers have kept (journal 102).
+
+use gridshift_sim::SharedStore;
+
+use super::*;
+
+const HOURS: u64 = 4000;
+/// How long the store takes to serve the input.
+const READ_TIME: Duration = Duration::from_secs(20);
+
+fn halfway(target: FaultTarget, kind: FaultKind) -> Fault {
+    Fault::after_reading_for(READ_TIME / 2, target, kind)
+}
+
+/// Sixteen nodes read compressed chunks from a store that is the limit. One is killed halfway.
+fn losing_an_owner(workload: Workload) -> Scenario {
+    let store = SharedStore { chunk_time: READ_TIME / HOURS as u32, ..SharedStore::ARCHIVE };
+    let workload = Workload { hours: HOURS, store: Some(store), ..workload };
+    let faults = vec![halfway(FaultTarget::Member, FaultKind::Kill)];
+    Scenario { faults, ..Scenario::in_short_batches(workload) }
+}
+
+fn is_cheap(report: &RunReport) -> bool {
+    report.reads as f64 <= 1.15 * HOURS as f64
+        && report.waits_s()[0] <= 1.2 * READ_TIME.as_secs_f64()
+}
+
+#[test]
+fn a_lost_owner_costs_little_more_than_its_own_reads() {
+    let with_mean = Workload { more_reductions: vec![Reduction::of("mean")], ..p90() };
+    for workload in [p90(), Workload::of(Some(Reduction::of("mean"))), with_mean, rechunk()] {
+        check(&losing_an_owner(workload), is_cheap);
+    }
+}
+
+#[test]
+fn a_new_leader_lets_readers_replay() {
+    let faults = vec![halfway(FaultTarget::GangLeader, FaultKind::Kill)];
+    check(&Scenario { faults, ..losing_an_owner(p90()) }, |report| {
+        report.reads as f64 <= 1.15 * HOURS as f64
+    });
+}
+
+#[test]
+fn damaged_or_unwritten_blocks_are_read_again() {
+    for kind in [FaultKind::CorruptDisk, FaultKind::FailDisk, FaultKind::FillDisk] {
+        let mut scenario = losing_an_owner(rechunk());
+        scenario.faults.push(Fault::after_reading_for(READ_TIME / 4, FaultTarget::All, kind));
+        // A full disk lacks blocks. On the others, readers find that they cannot read some back.
+        let has_struck = |report: &RunReport| match kind {
+            FaultKind::FillDisk => !is_cheap(report),
+            _ => report.has(&pattern!(Engine(BlocksReplayed { is_complete: false, .. }))),
+        };
+        check(&scenario, |report| never_fails(report) && has_struck(report));
+    }
+}
+
+#[test]
+fn a_new_owner_does_not_trust_bounds_that_missed() {
+    let mut scenario = losing_an_owner(Workload { pattern: ValuePattern::Adversarial, ..p90() });
+    scenario.faults[0].trigger.delay = READ_TIME * 3 / 4;
+    check(&scenario, |report| report.has(&pattern!(Engine(BlocksReplayed { .. }))));
+}
+
+/// Two nodes keep blocks in all the scratch that is left, and must then hold the third's shards.
+#[test]
+fn kept_blocks_give_their_space_to_spill() {
+    let mut scenario = Scenario { nodes: 3, ..losing_an_owner(rechunk()) };
+    scenario.capacity.scratch_bytes = 8 * MIB;
+    scenario.faults[0].trigger.delay = READ_TIME * 3 / 4;
+    check(&scenario.with_spare_memory(MIB), |report| {
+        report.has(&pattern!(Engine(BlocksReplayed { is_complete: false, .. })))
+            && !report.has(&pattern!(Engine(ShardsAssigned { deferred: 1.., .. })))
+            && report.count(&pattern!(Engine(ShardsAssigned { .. }))) == 2
+    });
+}
