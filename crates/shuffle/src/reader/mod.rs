@@ -117,7 +117,6 @@ impl Reader {
 
     /// Flushes the send buffer, whose memory is borrowed.
     pub fn reclaim_memory(self: &Arc<Self>) {
-        self.sent_log.as_ref().inspect(|log| log.reclaim_memory());
         for outgoing in self.send_buffer.flush() {
             let reader = self.clone();
             self.context.scope.spawn(async move { reader.dispatch(outgoing).await });

@@ -12,11 +12,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use gridshift_runtime::Reservation;
-use gridshift_timing::{Activity, Breakdown};
+use gridshift_runtime::{CacheFile, Reservation};
+use gridshift_timing::{Activity, Breakdown, during};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -41,8 +42,8 @@ const INDEX_STEP: usize = 256;
 const INDEX_MEMORY_DIVISOR: u64 = 64;
 
 pub(super) struct SentLog {
-    /// The bytes of each entry, in borrowed memory. An entry's offset is its index here.
-    runs: Mutex<Vec<Option<(Vec<u8>, Reservation)>>>,
+    /// Created with the first entry. `None` if that has failed.
+    file: OnceLock<Option<Arc<CacheFile>>>,
     index: Mutex<Index>,
     /// The job's core seconds on this node before this attempt.
     start_core_s: Breakdown,
@@ -111,7 +112,7 @@ impl SentLog {
         pays.then(|| {
             let last_ownership = vec![None; sub_shuffle.shards() as usize];
             let index = Mutex::new(Index { last_ownership, ..Index::default() });
-            Self { runs: Mutex::default(), index, start_core_s: job_core_s(context) }
+            Self { file: OnceLock::new(), index, start_core_s: job_core_s(context) }
         })
     }
 
@@ -153,16 +154,17 @@ impl SentLog {
         batch: Option<u32>,
         parts: &[&[u8]],
     ) -> bool {
-        let (began, mut digest) = (Instant::now(), crc_fast::Digest::new(CHECKSUM));
-        let len = parts.iter().map(|part| part.len()).sum::<usize>();
-        let Some(reservation) = context.budgets.optional_reservation(len as u64) else {
+        let budgets = &context.budgets;
+        if budgets.scratch_fault().is_some() || !self.index.lock().make_room(context) {
             return false;
-        };
-        let offset = {
-            let mut runs = self.runs.lock();
-            runs.push(Some((parts.concat(), reservation)));
-            runs.len() as u64 - 1
-        };
+        }
+        let (began, mut digest) = (Instant::now(), crc_fast::Digest::new(CHECKSUM));
+        let offset = during(Activity::Spill, || {
+            let create =
+                || Some(budgets.scratch_cache.add(context.scope.host().cache_file().ok()?));
+            self.file.get_or_init(create).as_ref()?.append(parts).ok()
+        });
+        let Some(offset) = offset else { return false };
         for part in parts {
             digest.update(part);
         }
@@ -238,14 +240,10 @@ impl SentLog {
 
     /// Reads `entry` into the start of `into`, and returns whether it is intact. This blocks.
     pub fn read(&self, entry: &LogEntry, into: &mut [u8]) -> bool {
-        let Some((run, _)) = &self.runs.lock()[entry.offset as usize] else { return false };
-        into[..entry.len].copy_from_slice(run);
-        checksum(run) == entry.checksum
-    }
-
-    /// Frees all kept blocks, because other work needs their memory.
-    pub fn reclaim_memory(&self) {
-        self.runs.lock().fill_with(|| None);
+        let (Some(Some(file)), into) = (self.file.get(), &mut into[..entry.len]) else {
+            return false;
+        };
+        file.read_at(entry.offset, into).is_ok() && checksum(into) == entry.checksum
     }
 }
 
