@@ -98,3 +98,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [096](096-expressions.md) Expressions in float64, and comparisons in NumPy's precision
 - [097](097-programs.md) Branches and tile operations are one exchange
 - [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join
+- [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
+- [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
