@@ -10,9 +10,9 @@ that up because it took the archive to be uncompressed. Real archives are compre
 
 | | Commit | |
 |---|---|---|
-| **Read again** | the one before the next | Nothing is kept. |
-| **A log on scratch** | *Replay the blocks...* | A reader appends its blocks to a file, and sends them again to their new owners. |
-| **A log in spare memory** | *Try keeping...*, removed by the next | The same in borrowed memory, which is given back under pressure. It needs no disk. |
+| **Read again** | `52a8177` | Nothing is kept. |
+| **A log on scratch** | `3800a17` | A reader appends its blocks to a file, and sends them again to their new owners. |
+| **A log in spare memory** | `ed889a6`, removed in `5abaee0` | The same in borrowed memory, which is given back under pressure. It needs no disk. |
 | A replica at a second node | not built | It doubles what is sent, in every run. |
 | Parity | see 017 | It was slower than replay in every run there, and forbids compaction. |
 
@@ -79,7 +79,7 @@ The median was about 1% slower with the log in each of its three pairs. No real 
 
 - *That the newest bounds would do for the new owner,* as 017 says. They are now rounded, and [that would be unsound](103-inherited-bounds.md).
 - *That a cost of 1.2 in some early simulated runs was a fault of the replay.* The input made only 29 batches, and the lost node had read six of them.
-- Our first random scenarios timed the store for their first request. In two of about 2,000 seeds a later one could then not be read within the limit, with or without a log. They now time it for the longest.
+- Our first random scenarios timed the store for their first request. In two seeds a later one could then not be read within the limit, with or without a log. They now time it for the longest.
 
 ## What it does not do
 
