@@ -132,16 +132,18 @@ impl JobTable {
             // A fill comes after every other job, however long it has waited.
             let remaining_bytes = if job.is_fill() { f64::INFINITY } else { remaining_bytes };
             let sub_shuffle_bytes = job.estimate().work_bytes;
+            self.queue.on_progress(job.id(), job.computed() as f64 + read, sub_shuffle_bytes);
             QueuedJob { id: job.id(), user: &job.record().user, remaining_bytes, sub_shuffle_bytes }
         });
-        self.order = self.queue.order(queued.collect());
+        let queued = queued.collect();
+        self.order = self.queue.order(queued);
     }
 
     /// Counts one sub-shuffle of the job `id` as served, which ages the other jobs.
     pub(crate) fn on_served(&mut self, id: JobId) {
         if let Some(job) = self.jobs.get_mut(&id) {
             job.on_computed();
-            self.queue.on_served(id, job.estimate().work_bytes);
+            self.queue.on_progress(id, job.computed() as f64, job.estimate().work_bytes);
         }
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct QueuedJob<'a> {
 struct QueueEntry {
     /// The queue's sequence number when the job was added.
     arrival: u64,
+    /// How many sub-shuffles' worth of work the job has been served.
+    served_sub_shuffles: u64,
     /// Set once it is among its user's oldest jobs.
     ageing: Option<Ageing>,
 }
@@ -68,17 +70,26 @@ impl FairQueue {
 
     pub fn add(&mut self, job: JobId) {
         self.last_sequence += 1;
-        self.entries.insert(job, QueueEntry { arrival: self.last_sequence, ageing: None });
+        let entry =
+            QueueEntry { arrival: self.last_sequence, served_sub_shuffles: 0, ageing: None };
+        self.entries.insert(job, entry);
     }
 
     pub fn remove(&mut self, job: JobId) {
         self.entries.remove(&job);
     }
 
-    /// A sub-shuffle of `job` was computed. That resets the job's age, and ages all others.
-    pub fn on_served(&mut self, job: JobId, bytes: f64) {
-        self.served_bytes += bytes;
-        if let Some(QueueEntry { ageing: Some(ageing), .. }) = self.entries.get_mut(&job) {
+    /// `job` has by now done the work of so many `sub_shuffles`, each of `bytes`. Each whole one resets
+    /// the job's age, and ages all others.
+    ///
+    /// Parts of running sub-shuffles add up. Otherwise a long job that runs twenty years side by side
+    /// would keep its turn until all twenty had ended (journal 101).
+    pub fn on_progress(&mut self, job: JobId, sub_shuffles: f64, bytes: f64) {
+        let Some(entry) = self.entries.get_mut(&job) else { return };
+        let served = (sub_shuffles as u64).saturating_sub(entry.served_sub_shuffles);
+        entry.served_sub_shuffles += served;
+        self.served_bytes += served as f64 * bytes;
+        if let Some(ageing) = entry.ageing.as_mut().filter(|_| served > 0) {
             ageing.since_bytes = self.served_bytes;
         }
     }
@@ -154,7 +165,7 @@ mod tests {
         let mut jobs: Vec<_> = (0..200).map(|id| (id, "flood", 2.0)).collect();
         let mut serve_first = |jobs: &mut Vec<(u64, &str, f64)>| {
             let first = order(&mut queue, jobs)[0];
-            queue.on_served(JobId(first), 2.0 * YEAR);
+            queue.on_progress(JobId(first), 2.0, YEAR);
             jobs.retain(|job| job.0 != first);
             first
         };
@@ -176,10 +187,22 @@ mod tests {
             let mut queue = FairQueue::new(Queueing::Fair);
             let turn = (1..100).find(|&id| {
                 let first = order(&mut queue, &[(0, "long", 45.0), (id, user, 2.0)])[0];
-                queue.on_served(JobId(id), 2.0 * YEAR);
+                queue.on_progress(JobId(id), 2.0, YEAR);
                 first == 0
             });
             assert!(matches!(turn, Some(5..20)), "{turn:?}");
         }
+    }
+
+    #[test]
+    fn the_turn_of_an_aged_job_ends_after_one_sub_shuffle_s_work_however_that_is_spread() {
+        let mut queue = FairQueue::new(Queueing::Fair);
+        let jobs = [(0, "aged", 20.0), (1, "served", 100.0), (2, "short", 2.0)];
+        order(&mut queue, &jobs[..2]);
+        queue.on_progress(JobId(1), 30.0, YEAR);
+        queue.on_progress(JobId(0), 20.0 * 0.04, YEAR);
+        assert_eq!(order(&mut queue, &jobs), [0, 2, 1]);
+        queue.on_progress(JobId(0), 20.0 * 0.06, YEAR);
+        assert_eq!(order(&mut queue, &jobs), [2, 0, 1]);
     }
 }

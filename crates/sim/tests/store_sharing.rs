@@ -92,6 +92,18 @@ fn a_job_on_cached_input_and_cold_ones_do_not_hold_each_other_back() {
 }
 
 #[test]
+fn a_job_whose_input_is_mostly_cached_gets_its_misses_before_a_long_job() {
+    let cached = Workload { input_of: Some(0), reduce: Some(Reduction::of("median")), ..years(2) };
+    let jobs = vec![(3.0, years(2)), (12.0, years(30)), (16.0, cached)];
+    let local_cache = Some(CacheSetup { bytes: 16 << 20, decays: true });
+    let scenario = Scenario { local_cache, ..Scenario::of_jobs(0, jobs) };
+    let report = checked(&scenario.cancelling(1, Duration::from_secs(30)));
+    // A quarter of the cached files are lost.
+    let [cold_s, cached_s] = [0, 2].map(|workload| wait_s(&report, workload));
+    assert!(cached_s <= 0.5 * cold_s, "{cached_s} s, and {cold_s} s cold");
+}
+
+#[test]
 fn a_long_job_gets_the_store_at_times_although_short_ones_keep_it_busy() {
     let one_month = Workload { hours: 744, ..years(1) };
     let shorts = (0..80).map(|number| (2.9 + 0.2 * f64::from(number), one_month.clone()));

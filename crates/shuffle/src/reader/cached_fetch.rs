@@ -35,6 +35,9 @@ pub(crate) struct CachedFetch {
     array: ArrayKey,
     /// Where the misses are read from.
     store: Option<StoreId>,
+    /// Each round holds a clone of this while it reads misses, so the count of clones says whether
+    /// any round needs the store.
+    reading_misses: Arc<()>,
     /// The attempt's present leader, and its epoch.
     leader: watch::Receiver<(Peer, u32)>,
     /// Whether the source is files, whose fetch blocks.
@@ -69,8 +72,21 @@ impl CachedFetch {
             fetching = Some(budgets.memory.try_reserve(reader.fetching_bytes, free_bytes)?);
             Arc::make_mut(attempt).sizing.reader = reader;
         }
-        let (source, distrusted) = (source.clone(), Mutex::default());
-        Some((Self { placement, source, array, store, leader, is_blocking, distrusted }, fetching))
+        let (source, distrusted, reading_misses) =
+            (source.clone(), Mutex::default(), Arc::default());
+        Some((
+            Self {
+                placement,
+                source,
+                array,
+                store,
+                reading_misses,
+                leader,
+                is_blocking,
+                distrusted,
+            },
+            fetching,
+        ))
     }
 
     /// Puts the stored bytes of `inputs`, which have these `numbers`, at `buffer[i * stride..]`.
@@ -98,15 +114,20 @@ impl CachedFetch {
         let hits = self.current_hits(context, numbers, &mut lookups).await;
         let has_misses = hits.iter().any(Option::is_none);
         let hit_bytes = stored_bytes(hits.iter().flatten());
-        context.gate.set_store(self.store.filter(|_| has_misses));
+        // A round of hits must not give the store away while another round waits for its misses.
+        let reading_misses = has_misses.then(|| self.reading_misses.clone());
+        context.gate.set_store(self.store.filter(|_| Arc::strong_count(&self.reading_misses) > 1));
         let round = if self.is_blocking {
-            context.gate.wait_for_store().await;
+            if has_misses {
+                context.gate.wait_for_store().await;
+            }
             let source = self.source.clone();
             let read = move || read_misses(&*source, &inputs, hits, buffer, stride);
             context.scope.blocking(read).await?
         } else {
             fetch_misses(context, &*self.source, &inputs, hits, buffer, stride).await?
         };
+        drop(reading_misses);
         context.report_state.pending().cache_hits.missed_bytes +=
             stored_bytes(&round.chunks) - hit_bytes;
 
