@@ -1,14 +1,17 @@
 //! The caches under a scratch folder, as a node sees them that does not hold their indexes.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
 };
 
-use gridshift_storage::{CacheRank, Evict, Volume, disk_bytes};
+use gridshift_storage::{CacheRank, Evict, Volume, disk_bytes, sum_until};
 use rustix::fs::OFlags;
 
-use crate::disk::{ID_FILE, folder_prefix, list_chunks, open_in, open_private, remove_chunk};
+use crate::{
+    ChunkKey,
+    disk::{ID_FILE, folder_prefix, list_chunks, open_in, open_private, remove_chunk},
+};
 
 /// Lets `volume` evict from every cache under `dir`, also if this node has no cache of its own.
 pub fn add_caches_under(dir: &Path, volume: &Volume) {
@@ -23,28 +26,41 @@ struct CachesUnder {
     rank: CacheRank,
 }
 
-impl Evict for CachesUnder {
-    fn evict(&self, bytes: u64) -> u64 {
-        let (prefix, mut freed_bytes) = (folder_prefix(), 0);
+impl CachesUnder {
+    fn folders(&self) -> impl Iterator<Item = File> {
+        let prefix = folder_prefix();
         let entries = fs::read_dir(&self.dir).into_iter().flatten().flatten();
         let slots =
-            entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
-        for folder in slots.filter_map(|slot| open_private(&slot.path())) {
+            entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(&prefix));
+        slots.filter_map(|slot| open_private(&slot.path())).filter(|folder| {
             let is_in_use = || {
-                open_in(&folder, ID_FILE, OFlags::RDWR).is_ok_and(|lock| lock.try_lock().is_err())
+                open_in(folder, ID_FILE, OFlags::RDWR).is_ok_and(|lock| lock.try_lock().is_err())
             };
-            if self.rank == CacheRank::Idle && is_in_use() {
-                continue;
-            }
-            for (key, len) in list_chunks(&folder).into_iter().flatten().map_while(Result::ok) {
-                if remove_chunk(&folder, key).is_ok() {
-                    freed_bytes += disk_bytes(len);
-                }
-                if freed_bytes >= bytes {
-                    return freed_bytes;
-                }
+            self.rank != CacheRank::Idle || !is_in_use()
+        })
+    }
+
+    /// Offers chunks to `take` until it has taken `bytes`, and returns the space of those it took.
+    fn take_chunks(&self, bytes: u64, take: impl Fn(&File, ChunkKey) -> bool) -> u64 {
+        let mut taken_bytes = 0;
+        for folder in self.folders() {
+            let chunks = list_chunks(&folder).into_iter().flatten().map_while(Result::ok);
+            let taken = chunks.filter(|&(key, _)| take(&folder, key));
+            taken_bytes += sum_until(bytes - taken_bytes, taken.map(|(_, len)| disk_bytes(len)));
+            if taken_bytes >= bytes {
+                break;
             }
         }
-        freed_bytes
+        taken_bytes
+    }
+}
+
+impl Evict for CachesUnder {
+    fn evictable_bytes(&self, enough_bytes: u64) -> u64 {
+        self.take_chunks(enough_bytes, |_, _| true)
+    }
+
+    fn evict(&self, bytes: u64) -> u64 {
+        self.take_chunks(bytes, |folder, key| remove_chunk(folder, key).is_ok())
     }
 }

@@ -79,6 +79,10 @@ impl ScratchCache {
 }
 
 impl Evict for ScratchCache {
+    fn evictable_bytes(&self, _: u64) -> u64 {
+        self.0.held.lock().bytes()
+    }
+
     fn evict(&self, bytes: u64) -> u64 {
         let mut freed_bytes = 0;
         while freed_bytes < bytes

@@ -20,6 +20,7 @@
 use std::{
     collections::BTreeMap,
     fmt,
+    future::ready,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -75,6 +76,11 @@ impl CacheKey {
             None if hash >= Self::STATISTICS_TAG => Self(hash >> 1),
             None => Self(hash),
         }
+    }
+
+    /// The key whose folder has exactly this `name`.
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        u128::from_str_radix(name, 16).ok().map(Self).filter(|key| key.to_string() == name)
     }
 
     /// The declaration that it belongs to, if it is the key of precomputed statistics.
@@ -258,10 +264,13 @@ impl Cache {
         Some(size)
     }
 
-    /// Deletes everything under `key`. A failure is ignored.
+    /// Deletes what the cache has written under `key`. A failure is ignored.
     pub async fn evict(&self, key: CacheKey) {
         let folder = Path::from(key.to_string());
         let files = self.store.list(Some(&folder)).map_ok(|object| object.location);
+        let files = files.try_filter(|file| {
+            ready(file.parts().count() == 2 && file.filename().is_some_and(is_result_file))
+        });
         self.store.delete_stream(files.boxed()).count().await;
         ok_or_log(self.store.delete(&folder).await);
     }
@@ -331,7 +340,15 @@ impl ListedSize {
 }
 
 fn key_of(path: &Path) -> Option<CacheKey> {
-    u128::from_str_radix(path.parts().next()?.as_ref(), 16).ok().map(CacheKey)
+    CacheKey::parse(path.parts().next()?.as_ref())
+}
+
+/// Whether the cache gives this `name` to a file of a result, or to the temporary file for one.
+pub(crate) fn is_result_file(name: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
+    let (name, attempt) = name.split_once('#').unwrap_or((name, "0"));
+    is_number(attempt)
+        && (is_number(name) || ["entry", "description", "size", "versions"].contains(&name))
 }
 
 fn path(key: CacheKey, name: impl fmt::Display) -> Path {

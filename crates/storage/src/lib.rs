@@ -55,5 +55,5 @@ pub use retry::{Backoff, Retryable, with_retries};
 pub use store_id::StoreId;
 pub use volume::{
     BLOCK_BYTES, CacheRank, Evict, Purpose, ResultCacheFolder, VOLUME_POLL_INTERVAL, Volume,
-    disk_bytes,
+    disk_bytes, sum_until,
 };

@@ -94,6 +94,10 @@ pub(crate) struct Holder {
 struct LeastPopular(Weak<Holder>);
 
 impl Evict for LeastPopular {
+    fn evictable_bytes(&self, _: u64) -> u64 {
+        self.0.upgrade().map_or(0, |holder| holder.used_bytes())
+    }
+
     fn evict(&self, bytes: u64) -> u64 {
         let Some(holder) = self.0.upgrade() else { return 0 };
         let mut evicted = holder.evicted.lock();

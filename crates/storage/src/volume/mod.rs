@@ -10,8 +10,8 @@
 //!     0 ┴──────  Record: leases, job records, manifests
 //! ```
 //!
-//! **Invariant.** No write is refused while a cache that matters less holds space on its volume, and
-//! only a record takes the last of a volume.
+//! **Invariant.** No write is refused if evicting the caches that matter less would make room for it,
+//! nothing is evicted if that would not, and only a record takes the last of a volume.
 //!
 //! The balance is the file system's own count of free blocks and inodes, read before each write. So
 //! it includes other nodes and other programs, and a restart changes nothing. A quota cannot be read
@@ -63,6 +63,17 @@ pub fn disk_bytes(len: u64) -> u64 {
     len.max(1).next_multiple_of(BLOCK_BYTES)
 }
 
+/// The sum of `sizes`, of which none is taken once it has reached `enough_bytes`.
+pub fn sum_until(enough_bytes: u64, mut sizes: impl Iterator<Item = u64>) -> u64 {
+    let mut bytes = 0;
+    while bytes < enough_bytes
+        && let Some(size) = sizes.next()
+    {
+        bytes += size;
+    }
+    bytes
+}
+
 /// What a write is for. That decides how much space the write must leave, and what it may evict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -88,7 +99,7 @@ pub enum CacheRank {
     SentBlocks,
     /// This node's local cache.
     Own,
-    /// The local caches of other nodes, which may be paused.
+    /// The local caches of other nodes, which may be paused. It includes `Idle` and `Own`.
     Neighbour,
     /// The cluster's results, each of which stands for many times its size in input.
     Results,
@@ -96,6 +107,9 @@ pub enum CacheRank {
 
 /// A cache that gives up its space on demand.
 pub trait Evict: Send + Sync {
+    /// The space that evicting everything would free. Counting may stop at `enough_bytes`.
+    fn evictable_bytes(&self, enough_bytes: u64) -> u64;
+
     /// Deletes files until `bytes` are freed or none is left, and returns the space that they took.
     /// It blocks, and must need no free space.
     fn evict(&self, bytes: u64) -> u64;
@@ -261,6 +275,18 @@ impl Volume {
         len: u64,
     ) -> io::Result<SpaceReservation> {
         let (bytes, floor, start) = (disk_bytes(len), purpose.floor(), Instant::now());
+        let pause_or_fail = |has_evicted: bool| {
+            if !has_evicted && (purpose != Purpose::Job || start.elapsed() > NEIGHBOUR_WAIT) {
+                let why = "the volume is full, but for what is kept for the cluster's records";
+                return Err(io::Error::new(ErrorKind::StorageFull, why));
+            }
+            std::thread::sleep(RETRY_PAUSE);
+            Ok(())
+        };
+        // This comes before the reservation, for which other threads would evict too.
+        while purpose != Purpose::Record && purpose.evicts() && !self.could_fit(floor, bytes) {
+            pause_or_fail(false)?;
+        }
         self.pending_bytes.fetch_add(bytes, SeqCst);
         let space = SpaceReservation { volume: self.clone(), bytes };
         while purpose != Purpose::Record && self.room_bytes(floor) < 0 {
@@ -268,13 +294,23 @@ impl Volume {
             if self.room_bytes(floor) >= 0 {
                 break;
             }
-            if !has_evicted && (purpose != Purpose::Job || start.elapsed() > NEIGHBOUR_WAIT) {
-                let why = "the volume is full, but for what is kept for the cluster's records";
-                return Err(io::Error::new(ErrorKind::StorageFull, why));
-            }
-            std::thread::sleep(RETRY_PAUSE);
+            pause_or_fail(has_evicted)?;
         }
         Ok(space)
+    }
+
+    /// Whether `bytes` would fit above `floor` if every cache were empty.
+    fn could_fit(&self, floor: Floor, bytes: u64) -> bool {
+        let missing_bytes = || bytes.saturating_add_signed(-self.room_bytes(floor));
+        if missing_bytes() == 0 {
+            return true;
+        }
+        let (caches, missing_bytes) = (self.caches.lock(), missing_bytes());
+        let has_neighbour = caches.iter().any(|(rank, _)| *rank == CacheRank::Neighbour);
+        let is_included = |rank| has_neighbour && matches!(rank, CacheRank::Idle | CacheRank::Own);
+        let distinct = caches.iter().filter(|(rank, _)| !is_included(*rank));
+        let sizes = distinct.map(|(_, cache)| cache.evictable_bytes(missing_bytes));
+        sum_until(missing_bytes, sizes) >= missing_bytes
     }
 
     /// Evicts what is missing below `floor`, from the caches up to `last`, and a little more so that

@@ -1,4 +1,7 @@
+use std::fs;
+
 use super::*;
+use crate::{CacheKey, DeclarationId};
 
 const MIB: u64 = 1 << 20;
 
@@ -14,6 +17,10 @@ struct FakeCache {
 }
 
 impl Evict for FakeCache {
+    fn evictable_bytes(&self, _: u64) -> u64 {
+        self.held_bytes.load(SeqCst)
+    }
+
     fn evict(&self, bytes: u64) -> u64 {
         let bytes = bytes.min(self.held_bytes.load(SeqCst));
         self.held_bytes.fetch_sub(bytes, SeqCst);
@@ -106,4 +113,40 @@ fn inodes_have_a_headroom_too_and_an_unknown_size_has_none() {
     assert!(usage.room_bytes(Purpose::LocalCache.floor()) < 0);
     assert!(usage.room_bytes(Purpose::Job.floor()) > 0);
     assert!(Usage::default().room_bytes(LOCAL_CACHE_TARGET) > 0);
+}
+
+#[test]
+fn a_write_that_cannot_fit_evicts_nothing() {
+    let disk = FakeDisk::with_free_mib(10);
+    let caches = [CacheRank::Own, CacheRank::Results].map(|rank| disk.add_cache(rank, 10));
+    assert!(disk.volume.reserve(Purpose::ResultCache, MIB).is_err());
+    assert!(disk.volume.reserve(Purpose::Job, 29 * MIB).is_err());
+    assert_eq!(caches.map(|held_bytes| held_bytes.load(SeqCst) / MIB), [10, 10]);
+    assert!(disk.volume.reserve(Purpose::Job, 28 * MIB).is_ok());
+}
+
+#[test]
+fn only_what_the_result_cache_has_written_is_evicted() {
+    let cache = tempfile::tempdir().unwrap();
+    let [result, statistics] = [None, Some(DeclarationId(3))].map(|id| CacheKey::new(0xabc, id));
+    // A user's folder may be named by an MD5 hash, which looks like a key.
+    let md5 = "d41d8cd98f00b204e9800998ecf8427e";
+    let foreign = ["pip/0", "2024/entry", "abc/1"].map(String::from).into_iter().chain([
+        format!("{}/0", md5.to_uppercase()),
+        format!("{md5}/notes.txt"),
+        format!("{md5}/007"),
+        format!("{md5}/1/2"),
+    ]);
+    let own = ["0", "17", "3#1", "entry", "description", "size", "versions"];
+    let own = own.iter().flat_map(|name| [result, statistics].map(|key| format!("{key}/{name}")));
+    for file in foreign.clone().chain(own).map(|name| cache.path().join(name)) {
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(file, "data").unwrap();
+    }
+
+    assert!(ResultCacheFolder(cache.path().into()).evict(u64::MAX) >= 14 * BLOCK_BYTES);
+    for name in foreign {
+        assert!(cache.path().join(&name).exists(), "{name}");
+    }
+    assert!([result, statistics].iter().all(|key| !cache.path().join(key.to_string()).exists()));
 }
