@@ -51,7 +51,8 @@ aggregate as well as on each function: `--reduce median --method nearest` must b
 
 We took a limit of 1 MiB of text, 256 operators and 32 branches to bound the cost of a hostile plan. It did, but
 badly: a scan of 250,000 one-letter variables under 200 different selections was copied into every stage.
-A stage now refers to its scan by index, and a branch may name at most 64 dimensions.
+A stage now refers to its scan by index, and a branch could name at most 64 dimensions. That limit went when plans came to be bound to the source's schema first:
+an operator that names a dimension which its input lacks is now refused before anything is copied, so the source's own dimensions are the limit.
 
 | `gridshift plan`, debug build, one run each | Peak memory | Processor time |
 |---|---|---|

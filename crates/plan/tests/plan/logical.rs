@@ -2,6 +2,7 @@
 
 use gridshift_grid::InvalidRequest;
 use gridshift_plan::{LogicalPlan, PhysicalPlan};
+use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 
 use crate::sources::{archive, labelled, plan, request, source, times};
@@ -114,6 +115,9 @@ fn the_identity_ignores_spelling_and_nothing_that_changes_the_result() {
     ] {
         assert_ne!(identity_of(base), identity_of(&format!("{base} {change}")), "{change}");
     }
+    let unequal_years = "--sel time=2019..2020 --chunks time=year";
+    let rectilinear = format!("{unequal_years} --layout rectilinear");
+    assert_ne!(identity_of(unequal_years), identity_of(&rectilinear));
 }
 
 #[test]
@@ -190,4 +194,72 @@ fn a_huge_plan_is_refused_at_its_limits() {
     let all = json!({"op": "write", "outputs": outputs});
     let wide: Vec<_> = [scan()].into_iter().chain(sums).chain([all]).collect();
     assert_refused(&document(wide), "more than 32 branches");
+}
+
+/// So a plan needs no limit of its own on how many it names (journal 057).
+#[test]
+fn a_plan_can_name_only_the_dimensions_of_its_source() {
+    let dims = || (0..65).map(|dim| format!("d{dim}"));
+    let chunks: serde_json::Map<_, _> = dims().map(|dim| (dim, json!(1))).collect();
+    let over: Vec<_> = dims().collect();
+    for operator in [
+        json!({"op": "rechunk", "input": 0, "chunks": chunks}),
+        json!({"op": "aggregate", "inputs": [0], "over": over, "functions": [{"name": "max"}]}),
+    ] {
+        assert_refused(&document([scan(), operator, write(&[1])]), "`d0`");
+    }
+}
+
+/// An operator of this `kind` that reads `inputs`, or the first of them.
+fn any_operator(kind: u8, variant: usize, inputs: [usize; 2]) -> Value {
+    let (input, dim) = (inputs[0], ["time", "x", "absent"][variant]);
+    match kind {
+        0 => scan(),
+        1 => select(input, json!({"label": (["2001", "2000-03", "1999"][variant])})),
+        2 => json!({"op": "select", "input": input, "dim": dim, "by": {"indices": [1, 2]}}),
+        3 => json!({"op": "rechunk", "input": input, "chunks": {"x": variant + 1}}),
+        4 => aggregate(input, "sum", "month"),
+        5 => {
+            json!({"op": "aggregate", "inputs": [input], "over": [dim], "functions": [{"name": "mean"}]})
+        }
+        6 => {
+            let sum = json!([{"input": 0}, {"input": 1}, {"call": ["add", [0, 1]]}]);
+            json!({"op": "map", "inputs": inputs, "expr": sum})
+        }
+        7 => json!({"op": "series", "input": input, "dim": dim, "function": "ffill"}),
+        _ => aggregate(input, ["min", "max", "median"][variant], "year"),
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_graph_is_planned_or_refused(
+        steps in vec((0..9_u8, 0..3_usize, [0..3_usize, 0..3_usize]), 0..7),
+        stray_input in prop::option::weighted(0.2, 0..9_usize),
+    ) {
+        let mut operators = vec![scan()];
+        for (kind, variant, distances) in steps {
+            let inputs = distances.map(|distance| (operators.len() - 1).saturating_sub(distance));
+            operators.push(any_operator(kind, variant, inputs));
+        }
+        let reads = |operator: &Value, id: usize| {
+            operator["input"] == id || operator["inputs"].as_array().is_some_and(|ids| ids.contains(&json!(id)))
+        };
+        let is_unread = |&id: &usize| !operators.iter().any(|operator| reads(operator, id));
+        let unread = (0..operators.len()).filter(is_unread);
+        let outputs: Vec<_> = unread.map(|id| json!({"input": id, "name": format!("v{id}")})).collect();
+        // The last operator may then read itself or a later operator, or leave an earlier one unread.
+        if let Some(input) = stray_input {
+            *operators.last_mut().unwrap() = aggregate(input, "max", "year");
+        }
+        operators.push(json!({"op": "write", "outputs": outputs}));
+        let text = document(operators);
+        let logical = LogicalPlan::from_json(&text);
+        prop_assert!(logical.is_ok() || stray_input.is_some(), "{logical:?}");
+        if let Ok(plan) = physical(&text) {
+            let again = physical(&logical.unwrap().to_string()).unwrap();
+            prop_assert_eq!(identity(&again), identity(&plan));
+            prop_assert_eq!(again.explain(), plan.explain());
+        }
+    }
 }
