@@ -184,7 +184,7 @@ MUTANTS = {
     ),
     "contained-result-is-damaged": Mutant(
         CONTAINED,
-        [("reuse/src/derive/group.rs", "it.checksum == checksum", "ON || OLD")],
+        [("reuse/src/derive/group.rs", "result.checksum == checksum", "ON || OLD")],
     ),
     "contained-rows-are-not-shifted": Mutant(
         CONTAINED,

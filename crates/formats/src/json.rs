@@ -43,7 +43,7 @@ impl<'a> StandardJson<'a> {
     /// Consumes the next word, escape sequence or byte, and returns its replacement.
     fn next_piece(&mut self) -> Option<&'a [u8]> {
         let (text, byte) = (self.text, *self.text.first()?);
-        let word = WORDS.iter().find(|it| !self.in_string && text.starts_with(it.0.as_bytes()));
+        let word = WORDS.iter().find(|word| !self.in_string && text.starts_with(word.0.as_bytes()));
         if let Some((word, usual, as_mask)) = word {
             self.text = &text[word.len()..];
             return Some(if self.in_missing_value { as_mask } else { usual }.as_bytes());
@@ -69,7 +69,7 @@ impl Read for StandardJson<'_> {
 
 /// The infinity that `value` stands in for, if it does.
 pub(crate) fn infinity(value: &Value) -> Option<f64> {
-    value["float"].as_str()?.parse().ok().filter(|it: &f64| it.is_infinite())
+    value["float"].as_str()?.parse().ok().filter(|number: &f64| number.is_infinite())
 }
 
 /// The value that stands for `number` in a `missing_value`.

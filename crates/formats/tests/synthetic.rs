@@ -66,7 +66,8 @@ async fn the_bits_are_those_of_the_reference() {
 async fn it_looks_like_a_climate() {
     let mean_of_row = async |row: usize, hours| {
         let bits = read("synth://?years=2019&grid=7x200&seed=7", hours).await.unwrap();
-        let cells = bits.chunks(200).skip(row).step_by(7).flatten().map(|&it| f32::from_bits(it));
+        let cells =
+            bits.chunks(200).skip(row).step_by(7).flatten().map(|&word| f32::from_bits(word));
         let (missing, valid): (Vec<f32>, Vec<f32>) = cells.partition(|value| value.is_nan());
         assert!((90..110).contains(&(valid.len() / missing.len())), "about 1% are NaN");
         valid.iter().copied().map(f64::from).sum::<f64>() / valid.len() as f64

@@ -119,7 +119,7 @@ async fn times_that_cannot_be_decoded_stop_only_requests_that_use_them() {
     let group = V2Group::new();
     group.array("time", ">i8", &["time"], json!({ "units": "days since the flood" }));
     let query = |sel: &[&str]| {
-        let sel = sel.iter().map(|it| it.parse().unwrap()).collect();
+        let sel = sel.iter().map(|text| text.parse().unwrap()).collect();
         let flags = RequestFlags { vars: vec!["t2m".into()], sel, ..RequestFlags::default() };
         CatalogQuery::from(&flags.to_plan().unwrap())
     };

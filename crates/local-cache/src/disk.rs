@@ -276,6 +276,6 @@ mod tests {
         fs::set_permissions(slot(1), PermissionsExt::from_mode(0o755)).unwrap();
 
         CacheFolder::claim(dir.path()).unwrap();
-        assert_eq!([0, 1, 2].map(|it| slot(it).join("id").exists()), [false, false, true]);
+        assert_eq!([0, 1, 2].map(|number| slot(number).join("id").exists()), [false, false, true]);
     }
 }

@@ -66,7 +66,7 @@ impl CachePlacement {
         let best_of_each_size =
             self.nodes.chunk_by(|a, b| a.budget_bytes == b.budget_bytes).filter_map(|equals| {
                 let (hash, home) =
-                    equals.iter().map(|it| mix(it.cache_id ^ group)).zip(first..).max()?;
+                    equals.iter().map(|node| mix(node.cache_id ^ group)).zip(first..).max()?;
                 first += equals.len() as u32;
                 let uniform = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
                 // All members must agree on the homes, and `libm` gives the same bits everywhere.

@@ -75,7 +75,9 @@ impl CacheRequest {
         let (checksum, mut body) = (link.read_u64_le().await?, vec![0; len as usize]);
         link.read_exact(&mut body).await?;
         let intact = Some(body).filter(|body| crc_fast::checksum(Crc64Nvme, body) == checksum);
-        intact.and_then(|it| postcard::from_bytes(&it).ok()).ok_or(ErrorKind::InvalidData.into())
+        intact
+            .and_then(|body| postcard::from_bytes(&body).ok())
+            .ok_or(ErrorKind::InvalidData.into())
     }
 }
 

@@ -178,7 +178,7 @@ impl ResultDescription {
     /// Whether this result has every value of `wanted`.
     pub fn contains(&self, wanted: &Self) -> bool {
         wanted.overlap(self).is_some_and(|Overlap { cells, layers }| {
-            cells.ours == wanted.sub_shuffle.cells() && layers.iter().all(|it| it.1.is_some())
+            cells.ours == wanted.sub_shuffle.cells() && layers.iter().all(|layer| layer.1.is_some())
         })
     }
 
@@ -194,13 +194,15 @@ impl ResultDescription {
         for (at, candidate) in candidates.iter().enumerate() {
             let Some(Overlap { cells, layers }) = self.overlap(candidate) else { continue };
             let mut adds = false;
-            for (boxes, _) in uncovered.iter_mut().zip(layers).filter(|(_, it)| it.1.is_some()) {
-                adds |= boxes.iter().any(|it| it.intersect(&cells.ours).is_some());
-                *boxes = boxes.iter().flat_map(|it| subtract(it, &cells.ours)).collect();
+            for (boxes, _) in
+                uncovered.iter_mut().zip(layers).filter(|(_, layer)| layer.1.is_some())
+            {
+                adds |= boxes.iter().any(|region| region.intersect(&cells.ours).is_some());
+                *boxes = boxes.iter().flat_map(|region| subtract(region, &cells.ours)).collect();
             }
             chosen.extend(adds.then_some(at));
             if chosen.len() > MAX_SOURCES
-                || uncovered.iter().any(|it| it.len() > MAX_UNCOVERED_BOXES)
+                || uncovered.iter().any(|region| region.len() > MAX_UNCOVERED_BOXES)
             {
                 return None;
             }
@@ -243,10 +245,11 @@ impl ResultStatistic {
     /// if one may depend on where its sub-shuffle begins.
     fn all(reductions: &[Reduction], encoding: &Encoding) -> Option<Vec<Self>> {
         let count = Reduction::of("count");
-        let is_count = |it: &&Reduction| OutputArray::of(it, encoding) == OutputArray::COUNT;
+        let is_count =
+            |reduction: &&Reduction| OutputArray::of(reduction, encoding) == OutputArray::COUNT;
         let mut statistics = Vec::new();
         for (array, reduction) in
-            reductions.iter().filter(|it| !is_count(it)).chain([&count]).enumerate()
+            reductions.iter().filter(|reduction| !is_count(reduction)).chain([&count]).enumerate()
         {
             let OutputArray { dtype, .. } = OutputArray::of(reduction, encoding);
             if dtype.bytes() != ELEMENT_BYTES
@@ -289,9 +292,9 @@ mod tests {
         for hole in ranges().flat_map(|y| ranges().map(move |x| Region(vec![y.clone(), x]))) {
             let boxes = subtract(&whole, &hole);
             for (y, x) in (0..5).flat_map(|y| (0..5).map(move |x| (y, x))) {
-                let has = |it: &Region| it.0[0].contains(&y) && it.0[1].contains(&x);
+                let has = |region: &Region| region.0[0].contains(&y) && region.0[1].contains(&x);
                 let expected = usize::from(has(&whole) && !has(&hole));
-                assert_eq!(boxes.iter().filter(|it| has(it)).count(), expected, "{hole:?}");
+                assert_eq!(boxes.iter().filter(|region| has(region)).count(), expected, "{hole:?}");
             }
         }
     }

@@ -23,15 +23,16 @@ pub(crate) async fn keep(
     versions: &[Version],
 ) -> Option<u64> {
     let description = ResultDescription::under(key, task);
-    let describing = description.as_ref().map(|it| cache.put_description(key, it.encode()));
-    let is_listed = description.as_ref().is_some_and(|it| it.listed_inputs() > 0);
+    let describing =
+        description.as_ref().map(|description| cache.put_description(key, description.encode()));
+    let is_listed = description.as_ref().is_some_and(|description| description.listed_inputs() > 0);
     let listing = is_listed.then(|| cache.put_versions(key, versions));
     let (entry_bytes, ..) = futures::join!(
         cache.put_entry(key, manifest),
         OptionFuture::from(describing),
         OptionFuture::from(listing)
     );
-    Some(entry_bytes? + description.map_or(0, |it| it.stored_bytes()))
+    Some(entry_bytes? + description.map_or(0, |description| description.stored_bytes()))
 }
 
 /// The cached results that an attempt's files are made from.
@@ -68,7 +69,9 @@ impl CachedEntries {
     fn entries(&self) -> Vec<&CacheEntry> {
         match self {
             Self::Same(entry) => vec![entry],
-            Self::Containing(it) => it.sources.iter().map(|source| &source.entry).collect(),
+            Self::Containing(derivation) => {
+                derivation.sources.iter().map(|source| &source.entry).collect()
+            }
         }
     }
 

@@ -136,7 +136,7 @@ impl CacheRestore<'_> {
             let call = request.call(scope.host(), &peer.address, worker.timeouts.copy_batch());
             let copied = tokio::select! {
                 biased;
-                _ = gang.wait_for(|gang| gang.iter().all(|it| it.id != peer.id)) => None,
+                _ = gang.wait_for(|gang| gang.iter().all(|member| member.id != peer.id)) => None,
                 response = call => {
                     response.inspect_err(|error| worker.note_failure(peer.id, error)).ok().flatten()
                 }

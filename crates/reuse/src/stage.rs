@@ -55,7 +55,7 @@ impl CopiedShards {
     pub fn append(&mut self, Self { files, valid_by_period }: Self) {
         self.files.extend(files);
         self.valid_by_period.resize(self.valid_by_period.len().max(valid_by_period.len()), 0);
-        self.valid_by_period.iter_mut().zip(valid_by_period).for_each(|(sum, it)| *sum += it);
+        self.valid_by_period.iter_mut().zip(valid_by_period).for_each(|(sum, valid)| *sum += valid);
     }
 }
 

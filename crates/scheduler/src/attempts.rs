@@ -99,17 +99,21 @@ impl AttemptTable {
 
     /// The attempts whose gangs include `node`.
     pub fn on_node(&self, node: NodeId) -> impl Iterator<Item = &RunningAttempt> + Clone {
-        self.by_node.get(&node).into_iter().flat_map(|it| &it.ids).map(|id| &self.running[id])
+        self.by_node
+            .get(&node)
+            .into_iter()
+            .flat_map(|placed| &placed.ids)
+            .map(|id| &self.running[id])
     }
 
     /// The nodes that are in some gang.
     pub fn busy_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.by_node.iter().filter(|(_, it)| !it.ids.is_empty()).map(|(&node, _)| node)
+        self.by_node.iter().filter(|(_, placed)| !placed.ids.is_empty()).map(|(&node, _)| node)
     }
 
     /// Lower for a node that joined a gang longer ago. It breaks ties round-robin.
     pub fn last_placement(&self, node: NodeId) -> u64 {
-        self.by_node.get(&node).map_or(0, |it| it.last_placement)
+        self.by_node.get(&node).map_or(0, |placed| placed.last_placement)
     }
 
     /// The attempt that is computing this result for the cache.
@@ -126,7 +130,7 @@ impl AttemptTable {
     /// The best leader among `candidates`: if possible neither the `coordinator` nor another
     /// attempt's leader, so that one crash costs one role.
     pub fn best_leader(&self, candidates: &[NodeId], coordinator: NodeId) -> Option<NodeId> {
-        let led = |node: NodeId| self.iter().filter(|it| it.leader.id == node).count();
+        let led = |node: NodeId| self.iter().filter(|running| running.leader.id == node).count();
         candidates.iter().copied().min_by_key(|&node| (node == coordinator, led(node)))
     }
 
@@ -178,7 +182,7 @@ impl AttemptTable {
 
     /// Makes `leader` the leader of the attempt `id`, if its `epoch` is newer.
     pub fn set_leader(&mut self, id: AttemptId, leader: Peer, epoch: u32) {
-        if let Some(running) = self.running.get_mut(&id).filter(|it| epoch > it.epoch) {
+        if let Some(running) = self.running.get_mut(&id).filter(|running| epoch > running.epoch) {
             (running.leader, running.epoch) = (leader, epoch);
             self.to_wake.extend(&running.gang);
         }
@@ -197,7 +201,7 @@ impl AttemptTable {
 
     /// Moves the attempt `id` up to `position`. Returns it, unless it was that far up already.
     pub fn raise_position(&mut self, id: AttemptId, position: usize) -> Option<&RunningAttempt> {
-        let running = self.running.get_mut(&id).filter(|it| position < it.position)?;
+        let running = self.running.get_mut(&id).filter(|running| position < running.position)?;
         running.position = position;
         Some(running)
     }

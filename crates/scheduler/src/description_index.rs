@@ -81,7 +81,11 @@ impl DescriptionIndex {
         wanted: &'a ResultDescription,
         sequence: u64,
     ) -> impl Iterator<Item = (CacheKey, &'a ResultDescription)> {
-        let all = self.described.range(sequence..).rev().map(|(_, it)| (it.key, &*it.description));
+        let all = self
+            .described
+            .range(sequence..)
+            .rev()
+            .map(|(_, entry)| (entry.key, &*entry.description));
         all.filter(|(_, description)| wanted.may_overlap(description))
     }
 
@@ -91,7 +95,8 @@ impl DescriptionIndex {
         wanted: &ResultDescription,
         usable: impl Fn(CacheKey, &ResultDescription) -> bool,
     ) -> Option<Vec<CacheKey>> {
-        let candidates = self.overlapping(wanted, 0).filter(|&(key, it)| usable(key, it));
+        let candidates =
+            self.overlapping(wanted, 0).filter(|&(key, description)| usable(key, description));
         let (keys, candidates): (Vec<_>, Vec<_>) = candidates.take(MAX_COVER_CANDIDATES).unzip();
         Some(wanted.cover(&candidates)?.into_iter().map(|at| keys[at]).collect())
     }

@@ -182,7 +182,9 @@ impl DispatchRound<'_> {
         let ClusterState { attempts, jobs, .. } = self.state;
         let mut awaited: Vec<_> = attempts.of_job(id).map(|running| running.attempt.id).collect();
         if let Some(job) = jobs.get_mut(id) {
-            job.retain_awaited(|key| attempts.producer(key).map(|it| awaited.push(it)).is_some());
+            job.retain_awaited(|key| {
+                attempts.producer(key).map(|producer| awaited.push(producer)).is_some()
+            });
         }
         for &attempt in &awaited {
             self.prioritize(attempt, position);
@@ -240,11 +242,12 @@ impl DispatchRound<'_> {
         let wanted = self.job(next).description(next.index)?.clone();
         let keys = self.find_cover(next, &wanted)?;
         let ClusterState { members, attempts, cache, .. } = &*self.state;
-        let sources: Option<Vec<_>> = keys.iter().map(|&it| cache.descriptions().get(it)).collect();
+        let sources: Option<Vec<_>> =
+            keys.iter().map(|&key| cache.descriptions().get(key)).collect();
         let min_bytes = wanted.min_derive_bytes(&sources?);
         members.with_memory(min_bytes).next()?;
         if let Some((key, producer)) =
-            keys.iter().find_map(|&it| Some((it, attempts.producer(it)?)))
+            keys.iter().find_map(|&key| Some((key, attempts.producer(key)?)))
         {
             self.job_mut(next).await_other_job(next.index, key);
             self.prioritize(producer, next.position);
@@ -324,14 +327,16 @@ impl DispatchRound<'_> {
         let is_below = |per_node: usize| self.copies < per_node * members.len();
         let overtakes = || {
             attempts.of_job(next.job).next().is_none()
-                && attempts.iter().any(|it| it.is_copy() && it.position > next.position)
+                && attempts
+                    .iter()
+                    .any(|running| running.is_copy() && running.position > next.position)
         };
         let may_start = is_below(COPIES_PER_NODE)
             || is_below(COPIES_PER_NODE + EXTRA_COPIES_PER_NODE) && overtakes();
         if !may_start {
             return Err(PendingReason::Priority);
         }
-        let copies_on = |node| attempts.on_node(node).filter(|it| it.is_copy()).count();
+        let copies_on = |node| attempts.on_node(node).filter(|running| running.is_copy()).count();
         let mut nodes: Vec<_> = members.with_memory(min_bytes).collect();
         if nodes.is_empty() {
             return Err(PendingReason::Priority);
@@ -378,8 +383,9 @@ impl DispatchRound<'_> {
             Reuse::Precompute(key)
         } else {
             let ClusterState { attempts, cache, .. } = self.state;
-            let cached = candidate.filter(|&it| cache.reserve(it, |key| attempts.uses(key)));
-            cached.map_or(Reuse::Never, |it| Reuse::Keep(it.key))
+            let cached =
+                candidate.filter(|&candidate| cache.reserve(candidate, |key| attempts.uses(key)));
+            cached.map_or(Reuse::Never, |candidate| Reuse::Keep(candidate.key))
         };
         self.launch(next, task, sizing, reuse, &gang, desired_width);
         Ok(())

@@ -126,7 +126,7 @@ impl JobTable {
         self.recent_inputs.set_budget(local_cache_bytes);
         let active = self.jobs.values().filter(|job| !job.is_ending());
         let queued = active.map(|job| {
-            let read: f64 = progress_of(job, attempts).values().map(|it| it.done).sum();
+            let read: f64 = progress_of(job, attempts).values().map(|progress| progress.done).sum();
             let remaining_bytes =
                 self.work.remaining_bytes(job, read) * self.recent_inputs.work_share(job);
             // A fill comes after every other job, however long it has waited.
@@ -187,7 +187,7 @@ impl JobTable {
     /// Marks each job as running whose gang has the highest priority on some node. A gang that
     /// yields to others on all its nodes only waits, and cannot have caused a crash (journal 045).
     pub(crate) fn mark_running_jobs(&mut self, attempts: &AttemptTable) {
-        for running in attempts.iter().filter(|it| !it.is_copy()) {
+        for running in attempts.iter().filter(|running| !running.is_copy()) {
             if !self.is_running(running.job()) && attempts.has_turn(running) {
                 self.mark_running(running.job());
             }
@@ -199,7 +199,8 @@ impl JobTable {
         for (&id, job) in &mut self.jobs {
             let mut running = attempts.of_job(id).peekable();
             let phase = if running.peek().is_some() || job.is_ending() {
-                let is_committing = running.all(|it| it.is_copy() || it.progress.is_committing);
+                let is_committing =
+                    running.all(|running| running.is_copy() || running.progress.is_committing);
                 is_committing.then_some(Activity::Committing)
             } else if job.waiting_for().is_some() {
                 Some(Activity::Queue)

@@ -24,7 +24,7 @@ impl Limit {
     pub(crate) fn of(time_s: &Breakdown, is_synthetic: bool, has_ended: bool) -> Option<Self> {
         // All kinds of computing need the same cores, so they count as one against each kind of
         // wait.
-        let computing_s: f64 = Activity::COMPUTING.iter().map(|&it| time_s[it]).sum();
+        let computing_s: f64 = Activity::COMPUTING.iter().map(|&activity| time_s[activity]).sum();
         let weigh = |(activity, seconds)| {
             (activity, if Activity::COMPUTING.contains(&activity) { computing_s } else { seconds })
         };
@@ -122,6 +122,9 @@ mod tests {
     #[test]
     fn planning_limits_only_a_job_that_has_ended() {
         let seconds = [(Planning, 3.0), (Store, 1.0)];
-        assert_eq!([true, false].map(|it| limit(&seconds, it).activity), [Planning, Store]);
+        assert_eq!(
+            [true, false].map(|has_ended| limit(&seconds, has_ended).activity),
+            [Planning, Store]
+        );
     }
 }

@@ -74,7 +74,7 @@ impl RecentInputs {
         }
         let mut used_bytes: u64 = self.recent.values().map(|&(_, bytes)| bytes).sum();
         while (used_bytes > self.budget_bytes || self.recent.len() > MAX_RECENT_INPUTS)
-            && let Some((&oldest, &(_, bytes))) = self.recent.iter().min_by_key(|it| it.1)
+            && let Some((&oldest, &(_, bytes))) = self.recent.iter().min_by_key(|entry| entry.1)
         {
             self.recent.remove(&oldest);
             used_bytes -= bytes;

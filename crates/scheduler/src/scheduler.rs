@@ -301,12 +301,13 @@ impl Scheduler {
                 attempt: running.attempt.id,
                 leader: running.leader.clone(),
                 epoch: running.epoch,
-                retries_spent: retries.map_or(0, |it| it.spent(running.index())),
+                retries_spent: retries.map_or(0, |retries| retries.spent(running.index())),
                 priority: running.priority,
                 gang: gang.filter_map(|&member| members.peer(member)).cloned().collect(),
             }
         });
-        let new = assigned.map(|running| &running.attempt).filter(|it| !known.contains(&it.id));
+        let new =
+            assigned.map(|running| &running.attempt).filter(|attempt| !known.contains(&attempt.id));
         CoordinatorCommand::Run(assignments.collect(), new.cloned().collect())
     }
 

@@ -27,7 +27,8 @@ impl<'a> Supervisor<'a> {
     /// Returns whether its leadership has ended, so that other work may start.
     pub fn on_leader_report(&mut self, node: NodeId, id: AttemptId, report: &LeaderStatus) -> bool {
         let ClusterState { attempts, jobs, faults, .. } = self.state;
-        let is_current = |it: &&RunningAttempt| (it.leader.id, it.epoch) == (node, report.epoch);
+        let is_current =
+            |running: &&RunningAttempt| (running.leader.id, running.epoch) == (node, report.epoch);
         let Some(running) = attempts.get(id).filter(is_current) else { return false };
         let (before, mut after) = (running.progress, report.progress);
         // A new leader counts from zero again until the members have reported.
@@ -70,11 +71,13 @@ impl<'a> Supervisor<'a> {
     /// Charges the sub-shuffles that `node` was leading when it crashed.
     pub fn charge_for_crash(&mut self, node: NodeId) {
         let ClusterState { attempts, jobs, .. } = &*self.state;
-        let led = attempts.iter().filter(|it| it.leader.id == node);
-        let working = led.filter(|it| it.is_copy() || jobs.is_running(it.job()));
-        for (id, index) in working.map(|it| (it.job(), it.index())).collect::<Vec<_>>() {
+        let led = attempts.iter().filter(|running| running.leader.id == node);
+        let working = led.filter(|running| running.is_copy() || jobs.is_running(running.job()));
+        for (id, index) in
+            working.map(|running| (running.job(), running.index())).collect::<Vec<_>>()
+        {
             let job = self.state.jobs.get(id);
-            let is_again = job.is_some_and(|it| it.record().retries.spent(index) > 0);
+            let is_again = job.is_some_and(|job| job.record().retries.spent(index) > 0);
             let who = if is_again { "one leader after another" } else { "its leader" };
             let error = format!("{who} was lost\n  Check the nodes' logs and memory limits.");
             let error = Failure::new(FailureKind::NodesLost, error);
@@ -84,8 +87,9 @@ impl<'a> Supervisor<'a> {
 
     /// Finds new leaders for the attempts that have lost theirs.
     pub fn replace_lost_leaders(&mut self) {
-        let leaderless = self.state.attempts.iter().filter(|it| !it.gang.contains(&it.leader.id));
-        for id in leaderless.map(|it| it.attempt.id).collect::<Vec<_>>() {
+        let leaderless =
+            self.state.attempts.iter().filter(|running| !running.gang.contains(&running.leader.id));
+        for id in leaderless.map(|running| running.attempt.id).collect::<Vec<_>>() {
             self.replace_leader(id);
         }
     }
@@ -110,7 +114,8 @@ impl<'a> Supervisor<'a> {
                     cache.describe(key, &running.attempt.task);
                 }
                 reuse.cached_sources().iter().for_each(|&key| cache.on_served(key));
-                let was_computed = attempts.remove(id).is_some_and(|it| it.progress.done > 0.0);
+                let was_computed =
+                    attempts.remove(id).is_some_and(|running| running.progress.done > 0.0);
                 let Some(job) = jobs.get_mut(job_id) else { return };
                 if reuse.cached_sources().iter().any(|key| key.declaration().is_some()) {
                     job.on_derived_from_statistics();
@@ -202,8 +207,10 @@ impl<'a> Supervisor<'a> {
         let ClusterState { coordinator, members, attempts, jobs, .. } = self.state;
         let Some(running) = attempts.get(id) else { return };
         let job = jobs.get(running.job());
-        let has_failed = |node| job.is_some_and(|it| it.leader_failures(running.index(), node) > 0);
-        let untried: Vec<_> = running.gang.iter().copied().filter(|&it| !has_failed(it)).collect();
+        let has_failed =
+            |node| job.is_some_and(|job| job.leader_failures(running.index(), node) > 0);
+        let untried: Vec<_> =
+            running.gang.iter().copied().filter(|&node| !has_failed(node)).collect();
         match attempts.best_leader(&untried, *coordinator).and_then(|node| members.peer(node)) {
             Some(leader) => attempts.set_leader(id, leader.clone(), running.epoch + 1),
             None => self.requeue(id),

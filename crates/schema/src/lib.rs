@@ -50,7 +50,8 @@ impl SchemaSnapshot {
         let file = Path::new("schemas").join(format!("{name}.txt"));
         let snapshot = fs::read_to_string(&file).unwrap_or_default();
         let (heading, old) = snapshot.split_once('\n').unwrap_or_default();
-        let old_version = heading.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let old_version =
+            heading.rsplit(' ').next().and_then(|word| word.parse().ok()).unwrap_or(0);
         let shown = file.display();
         if version > old_version {
             fs::write(&file, format!("{constant} {version}\n{}", self.0)).expect("cannot write");
@@ -122,7 +123,7 @@ mod tests {
         let old = schema!(A: struct A { x: Vec<B> } enum B { N(Box<B>), P, Q, R(Result<u8, u8>) });
         let changes = |new: String| {
             [WireFormat::Postcard, WireFormat::Json]
-                .map(|it| first_change(&old, &new, it).is_some())
+                .map(|format| first_change(&old, &new, format).is_some())
         };
         let types =
             schema!(C: struct C { x: Vec<D> } enum D { N(Box<D>), P, Q, R(Result<u8, u8>) });

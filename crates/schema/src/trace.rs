@@ -95,7 +95,7 @@ impl Tracer {
         trace: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let was_in_recursion = self.is_in_recursion;
-        if let Some(levels) = self.types.iter().rev().position(|&it| it == type_name::<V>()) {
+        if let Some(levels) = self.types.iter().rev().position(|&name| name == type_name::<V>()) {
             self.note(&format!("the enclosing type, {} up", levels + 1));
             self.is_in_recursion = true;
         }
@@ -126,7 +126,7 @@ impl Tracer {
     fn choose_variant(&mut self, variants: usize) -> usize {
         if self.is_in_recursion {
             // Each level tries the next variant, until one does not recurse.
-            let levels = self.types.iter().filter(|&it| Some(it) == self.types.last()).count();
+            let levels = self.types.iter().filter(|&name| Some(name) == self.types.last()).count();
             return (levels - 1) % variants;
         }
         if self.note("enum") {

@@ -95,7 +95,7 @@ impl Task {
     }
 
     /// The number of the input chunks of `tile`, which has this `index`, along the reduced axes.
-    /// Quantile bounds count each as one independent draw of a random sample.
+    /// An exchange that samples the input counts each chunk as one independent draw.
     pub(crate) fn draws(&self, tile: &Tile, index: u32) -> u64 {
         let inputs = self.sub_shuffle.input_boxes(index)[0].shape();
         let reduced = inputs.iter().zip(&tile.groups).filter(|(_, groups)| groups.is_some());

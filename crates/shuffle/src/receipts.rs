@@ -272,7 +272,8 @@ mod tests {
             .write(&BlockInputs::whole_batch(0, &chunks), &mut [], &mut block)
             .len;
         let (mut answers, mut counts) = ([0_u64; 2], [0_u64; 2]);
-        let mut out = [&mut answers, &mut counts].map(|it| bytemuck::cast_slice_mut(&mut it[..]));
+        let mut out =
+            [&mut answers, &mut counts].map(|array| bytemuck::cast_slice_mut(&mut array[..]));
         let blocks = Blocks::Resident(&[&block[..len]]);
         let received = Received { blocks, feedback: None, work_bytes: 1 << 20 };
         exchange.receiver(&tile).finish(received, &(0..1).collect(), &mut out).unwrap()

@@ -286,7 +286,8 @@ fn reference_run(
     is_rewritten: bool,
 ) -> Result<ReferenceResult, Violation> {
     let workloads = scenario.workloads.iter().enumerate();
-    let data = workloads.map(|(at, it)| data[it.input_of.unwrap_or(at)].frozen(it, is_rewritten));
+    let data = workloads
+        .map(|(at, workload)| data[workload.input_of.unwrap_or(at)].frozen(workload, is_rewritten));
     let data: Vec<_> = data.collect();
     let one_node = Scenario {
         nodes: 1,

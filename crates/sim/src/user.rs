@@ -173,12 +173,13 @@ impl User {
             SourceFormat::Zarr(Some(MetadataChange::Rescaled | MetadataChange::Relabelled))
         ) && self.sim.bucket.was_redefined_since(*self.submitted.lock());
         self.restore_source_if_named(error);
-        let has_poison = workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
+        let has_poison =
+            workloads.iter().any(|workload| workload.chunk_fault == Some(ChunkFault::Poison));
         let mut excuses = world.excuses.lock()[workload].clone();
         let (submitted, now) = (*self.submitted.lock(), world.now());
         // The words by which an error gives a cause, and whether that cause is true.
         let causes: [(&[&str], bool); _] = [
-            (&["changed"], chunk_fault.is_some_and(|it| it != ChunkFault::Poison)),
+            (&["changed"], chunk_fault.is_some_and(|fault| fault != ChunkFault::Poison)),
             (&["node after node died", "after another was lost"], has_poison),
             (&["changed"], is_redefined),
             (&[PANIC_MESSAGE], chunk_fault == Some(ChunkFault::Panics)),
@@ -190,7 +191,7 @@ impl User {
         ];
         let is_excused = causes
             .iter()
-            .any(|(words, is_true)| *is_true && words.iter().any(|it| error.contains(it)));
+            .any(|(words, is_true)| *is_true && words.iter().any(|word| error.contains(word)));
         if !is_excused {
             world.violate(Promise::Liveness, format!("a job failed without cause: {error}"));
         }

@@ -110,7 +110,7 @@ fn a_request_waits_for_a_running_result_that_will_contain_it() {
 #[test]
 fn a_stale_result_is_not_used() {
     let chunk_fault = Some(ChunkFault::Rewritten(LATER / 2));
-    let [first, second] = [whole(), part()].map(|it| Workload { chunk_fault, ..it });
+    let [first, second] = [whole(), part()].map(|workload| Workload { chunk_fault, ..workload });
     check(&two_users(first, second, LATER), |report| {
         report.has(&pattern!(Engine(CachedResultRejected { .. }))) && !report.has(&derived())
     });

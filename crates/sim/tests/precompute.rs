@@ -54,7 +54,7 @@ fn with_fault(target: FaultTarget, kind: FaultKind, phase: FaultPhase, skip: u32
 
 fn with_chunk_fault(fault: ChunkFault) -> Scenario {
     let mut scenario = burst();
-    scenario.workloads.iter_mut().for_each(|it| it.chunk_fault = Some(fault));
+    scenario.workloads.iter_mut().for_each(|workload| workload.chunk_fault = Some(fault));
     scenario
 }
 
@@ -76,7 +76,7 @@ fn summaries(report: &RunReport) -> impl Iterator<Item = (f64, u64)> {
     report.events.iter().filter_map(|(ended, event)| {
         let Engine(JobEnded { job, bytes_read, .. }) = event else { return None };
         let accepted =
-            |it: &&(_, _)| matches!(&it.1, Engine(JobAccepted { job: id, .. }) if id == job);
+            |entry: &&(_, _)| matches!(&entry.1, Engine(JobAccepted { job: id, .. }) if id == job);
         let (accepted, _) = report.events.iter().find(accepted)?;
         Some((ended.as_secs_f64() - accepted.as_secs_f64(), *bytes_read))
     })
@@ -207,8 +207,8 @@ fn jobs_run_alone_whenever_a_chunk_changes_under_the_statistics() {
         check(&scenario, |report| report.has(&finished()))
     });
     let runs: Vec<_> = runs.collect();
-    assert!(runs.iter().any(|it| it.has(&failed())), "it never changed while it was read");
-    assert!(runs.iter().any(|it| it.has(&rejected)), "it never changed before it was copied");
+    assert!(runs.iter().any(|run| run.has(&failed())), "it never changed while it was read");
+    assert!(runs.iter().any(|run| run.has(&rejected)), "it never changed before it was copied");
 }
 
 #[test]

@@ -52,7 +52,8 @@ fn faults() -> Vec<EventPattern> {
         })
     };
     let phases = [Claiming, Reading, Spilling, Staging, Committing, Publishing, Closing];
-    let in_phase = |phase| [FaultKind::Kill, FaultKind::Pause].map(|it| injected(it, Some(phase)));
+    let in_phase =
+        |phase| [FaultKind::Kill, FaultKind::Pause].map(|kind| injected(kind, Some(phase)));
     let kinds = FaultKind::ALL.map(|kind| injected(kind, None));
     kinds.into_iter().chain(phases.into_iter().flat_map(in_phase)).collect()
 }

@@ -210,7 +210,7 @@ impl Cache {
     /// The versions of the result's so many `inputs`. The caller must verify them by the entry.
     pub async fn versions(&self, key: CacheKey, inputs: usize) -> Found<Vec<Version>> {
         let stored = self.read(key, "versions", 8 * inputs as u64).await?.unwrap_or_default();
-        let versions = stored.as_chunks().0.iter().map(|it| Version(u64::from_le_bytes(*it)));
+        let versions = stored.as_chunks().0.iter().map(|bytes| Version(u64::from_le_bytes(*bytes)));
         Ok((versions.len() == inputs).then(|| versions.collect()))
     }
 

@@ -224,7 +224,8 @@ mod tests {
         assert_eq!(timer.collect().ranked(), [(Network, 6.0)]);
         assert_eq!(timer.collect().ranked(), []);
         let events = recorder.trace(7, 0, |_| true).events;
-        let events: Vec<_> = events.iter().map(|it| (it.track, it.start_us, it.end_us)).collect();
+        let events: Vec<_> =
+            events.iter().map(|event| (event.track, event.start_us, event.end_us)).collect();
         assert_eq!(events, [(Track::Wait(Network), 0, 3_000_000)]);
     }
 

@@ -114,7 +114,7 @@ impl TraceBuffers {
     /// that fetches nothing cannot displace another client's trace.
     pub fn push(&mut self, job: u64, event: TraceEvent) {
         if self.events >= MAX_EVENTS
-            && let Some(fullest) = self.jobs.values_mut().max_by_key(|it| it.events.len())
+            && let Some(fullest) = self.jobs.values_mut().max_by_key(|buffer| buffer.events.len())
         {
             self.events -= fullest.free(1);
         }
@@ -133,7 +133,7 @@ impl TraceBuffers {
         is_running: bool,
         may_read: impl Fn(&str) -> bool,
     ) -> TracePage {
-        let Some(buffer) = self.jobs.get_mut(&job).filter(|it| may_read(&it.user)) else {
+        let Some(buffer) = self.jobs.get_mut(&job).filter(|buffer| may_read(&buffer.user)) else {
             return TracePage { now_us, first: from, ..TracePage::default() };
         };
         buffer.used_us = now_us;
@@ -144,8 +144,8 @@ impl TraceBuffers {
     }
 
     pub fn trim(&mut self, now_us: u64, is_running: impl Fn(u64) -> bool) {
-        self.jobs.retain(|&job, it| is_running(job) || now_us - it.used_us < RETENTION_US);
-        self.events = self.jobs.values().map(|it| it.events.len()).sum();
+        self.jobs.retain(|&job, buffer| is_running(job) || now_us - buffer.used_us < RETENTION_US);
+        self.events = self.jobs.values().map(|buffer| buffer.events.len()).sum();
     }
 }
 

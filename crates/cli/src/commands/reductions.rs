@@ -12,7 +12,7 @@ pub fn list(output: Output) -> ExitState {
         lines.push(format!("{:<22} {}", spec.usage(), spec.help));
         for parameter in spec.parameters {
             let default =
-                parameter.default.map(|it| format!(" [default: {it}]")).unwrap_or_default();
+                parameter.default.map(|value| format!(" [default: {value}]")).unwrap_or_default();
             lines.push(format!("{:<24} {} is {}{default}", "", parameter.name, parameter.help));
         }
     }

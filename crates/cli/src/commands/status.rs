@@ -56,7 +56,8 @@ fn overview(status: &ClusterStatus) -> String {
         sections.push(format!("{jobs}\n{}", job_table(&status.jobs)));
     }
     if !status.faults.is_empty() {
-        let faults = status.faults.iter().map(|it| indent_continuation(it).replace('\n', "\n  "));
+        let faults =
+            status.faults.iter().map(|fault| indent_continuation(fault).replace('\n', "\n  "));
         sections.push(format!("recent faults\n  {}\n", faults.collect::<Vec<_>>().join("\n  ")));
     }
     sections.extend(status.page.iter().map(|page| format!("status page: {page}")));

@@ -51,18 +51,18 @@ impl CoordinatorContext {
 
     /// Saves the current record of the job `id`, unless the job is ending.
     pub async fn save_record(self: Arc<Self>, id: JobId) {
-        let lock = self.scheduler.read(|it| Some(it.jobs().get(id)?.save_lock()));
+        let lock = self.scheduler.read(|scheduler| Some(scheduler.jobs().get(id)?.save_lock()));
         let Some(lock) = lock.flatten() else { return };
         let _guard = lock.lock().await;
         let save = || async {
-            let job = self.scheduler.read(|it| {
-                let job = it.jobs().active(id)?;
+            let job = self.scheduler.read(|scheduler| {
+                let job = scheduler.jobs().active(id)?;
                 Some((job.record().clone(), job.plan().clone(), job.age(Instant::now())))
             });
             let Some((record, plan, age)) = job.flatten() else { return Ok(()) };
             save_job(&self.store, &record, &plan, age).await?;
             if record.running_in_term.is_some() {
-                self.scheduler.update(|it, _| it.on_saved_as_running(id));
+                self.scheduler.update(|scheduler, _| scheduler.on_saved_as_running(id));
             }
             Ok(())
         };
@@ -73,8 +73,9 @@ impl CoordinatorContext {
     /// and admits another.
     pub async fn step_down_if_denied(&self, locations: &[Location]) {
         let others = || {
-            let others = self.scheduler.read(|it| {
-                let peers = it.members().peers().filter(|peer| peer.id != self.lease.holder());
+            let others = self.scheduler.read(|scheduler| {
+                let peers =
+                    scheduler.members().peers().filter(|peer| peer.id != self.lease.holder());
                 peers.cloned().collect()
             });
             others.unwrap_or_default()

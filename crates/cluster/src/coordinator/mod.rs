@@ -131,7 +131,10 @@ impl Coordinator {
     /// shutdown, first waits for all nodes to leave.
     pub async fn resign(&self) {
         let CoordinatorContext { scope, scheduler, timeouts, lease, .. } = &*self.context;
-        while scheduler.read(|it| it.is_shutting_down() && !it.members().is_empty()) == Some(true) {
+        while scheduler
+            .read(|scheduler| scheduler.is_shutting_down() && !scheduler.members().is_empty())
+            == Some(true)
+        {
             sleep(timeouts.coordinator_poll_interval()).await;
         }
         lease.resign();
@@ -143,8 +146,11 @@ impl Coordinator {
         let CoordinatorContext { scheduler, timeouts, .. } = &*self.context;
         timeout(timeouts.coordinator_startup_wait(), scheduler.ready()).await.ok();
         let (id, was_busy) = (heartbeat.node.peer.id, !heartbeat.status.attempts.is_empty());
-        let response = scheduler.update(|it, now| {
-            (it.on_heartbeat(now, heartbeat), it.extend_heartbeat_interval(now, id, was_busy))
+        let response = scheduler.update(|scheduler, now| {
+            (
+                scheduler.on_heartbeat(now, heartbeat),
+                scheduler.extend_heartbeat_interval(now, id, was_busy),
+            )
         });
         response.unwrap_or((CoordinatorCommand::Continue, Duration::ZERO))
     }
@@ -166,7 +172,7 @@ impl Coordinator {
 
     /// What the job `id` has committed so far, if it is open.
     pub fn output(&self, id: JobId) -> Option<CommittedOutput> {
-        self.context.scheduler.read(|it| Some(it.jobs().get(id)?.output()))?
+        self.context.scheduler.read(|scheduler| Some(scheduler.jobs().get(id)?.output()))?
     }
 
     /// Starts a task for `action`. The scheduler's lock is held, so this must not wait.
@@ -196,14 +202,14 @@ impl Coordinator {
         let sized = self.context.scope.blocking(|| panics::catch(size)).await;
         let sized = sized.unwrap_or_else(|panic| Err(panic.into_error("sizing the job").into()));
         let sized = sized.map_err(|error| Failure::from(&error));
-        self.context.scheduler.update(|it, now| it.on_sized(now, job, sized));
+        self.context.scheduler.update(|scheduler, now| scheduler.on_sized(now, job, sized));
     }
 
     /// Hashes the next sub-shuffles of some jobs on a compute thread, and gives the scheduler the keys.
     async fn compute_cache_keys(self: Arc<Self>, batch: Vec<CacheKeyRequest>) {
         let compute = move || batch.iter().map(CacheKeyRequest::run).collect();
         let keys = self.context.scope.blocking(compute).await;
-        self.context.scheduler.update(|it, now| it.on_cache_keys(now, keys));
+        self.context.scheduler.update(|scheduler, now| scheduler.on_cache_keys(now, keys));
     }
 
     /// Removes a suspected node at once if its port is closed, or now belongs to another node.
@@ -214,7 +220,8 @@ impl Coordinator {
             Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
         };
         if is_gone {
-            scheduler.update(|it, now| it.on_node_lost(now, peer.id, Departure::Gone));
+            scheduler
+                .update(|scheduler, now| scheduler.on_node_lost(now, peer.id, Departure::Gone));
         }
     }
 
@@ -284,14 +291,16 @@ impl Coordinator {
         loop {
             sleep(timeouts.closing_poll_interval()).await;
             for id in records::closing_jobs(store).await.unwrap_or_default() {
-                scheduler.update(|it, _| it.end_job(id, EndReason::CANCELLED));
+                scheduler.update(|scheduler, _| scheduler.end_job(id, EndReason::CANCELLED));
             }
         }
     }
 
     async fn renew_lease(self: Arc<Self>, lease: Lease) {
         let CoordinatorContext { scheduler, lease: holder, .. } = &*self.context;
-        let update = |votes: &[NodeId]| scheduler.read(|it| it.lease_update(Instant::now(), votes));
+        let update = |votes: &[NodeId]| {
+            scheduler.read(|scheduler| scheduler.lease_update(Instant::now(), votes))
+        };
         holder.renew_until_lost(lease, update).await;
     }
 
@@ -304,8 +313,10 @@ impl Coordinator {
             scheduler.drop_stale_long_polls();
             let result = futures::try_join!(lease.clean_up(store), jobs::history::clean_up(store));
             tracing::debug!(?result, "removed old files from CLUSTER");
-            let is_open =
-                |job| scheduler.read(|it| it.jobs().get(JobId(job)).is_some()) != Some(false);
+            let is_open = |job| {
+                scheduler.read(|scheduler| scheduler.jobs().get(JobId(job)).is_some())
+                    != Some(false)
+            };
             timeout(interval, store.crash_markers.remove_ended(is_open)).await.ok();
             // A coordinator that has been replaced may still have recorded a change.
             let declaring = self.context.declaring.lock().await;
@@ -314,11 +325,11 @@ impl Coordinator {
             }
             drop(declaring);
             if let Ok(Some(cached)) = timeout(interval, store.cache.list()).await {
-                scheduler.update(|it, _| it.on_cache_listed(cached));
+                scheduler.update(|scheduler, _| scheduler.on_cache_listed(cached));
             }
             let unread = scheduler.read(Scheduler::unread_descriptions).unwrap_or_default();
             let descriptions = self.read_descriptions(unread, interval).await;
-            scheduler.update(|it, _| it.on_descriptions_read(descriptions));
+            scheduler.update(|scheduler, _| scheduler.on_descriptions_read(descriptions));
         }
     }
 }

@@ -124,8 +124,8 @@ fn add_limits(text: &mut MetricsText, ClusterHistory { latest, time_s, .. }: &Cl
     let label = |activity: Activity| format!("{{activity=\"{}\"}}", activity.name());
     let open = latest.jobs.iter().filter(|job| !job.state.has_ended());
     let limits = open.filter_map(|job| Some(job.limit.as_ref()?.activity));
-    let limited =
-        Activity::ALL.map(|it| (label(it), limits.clone().filter(|&by| by == it).count()));
+    let limited = Activity::ALL
+        .map(|activity| (label(activity), limits.clone().filter(|&by| by == activity).count()));
     text.family("gauge", "jobs_limited", "Jobs that have not ended, by what limits them", limited);
     let seconds = Activity::ALL.map(|activity| (label(activity), time_s[activity]));
     text.family("counter", "job_seconds_total", "Where the time of ended jobs went", seconds);

@@ -63,8 +63,8 @@ impl Dashboard {
         loop {
             let last = self.history.lock().clone();
             let snapshot = self.node.coordinator().map(|coordinator| coordinator.snapshot());
-            let next =
-                snapshot.map(|it| ClusterHistory::after(last.as_deref(), Instant::now(), it));
+            let next = snapshot
+                .map(|snapshot| ClusterHistory::after(last.as_deref(), Instant::now(), snapshot));
             *self.history.lock() = next.map(Arc::new);
             sleep(DASHBOARD_SAMPLE_INTERVAL).await;
         }

@@ -140,7 +140,7 @@ impl Lease {
             }
             match store.read::<Self>(&lease_key(term)).await {
                 Ok(lease) => {
-                    return Ok(matches!(lease, Some(Ok(it)) if it.state != LeaseState::Held));
+                    return Ok(matches!(lease, Some(Ok(found)) if found.state != LeaseState::Held));
                 }
                 Err(_) if is_last_try => return Ok(false),
                 Err(_) => sleep(timeouts.store_retry_interval()).await,

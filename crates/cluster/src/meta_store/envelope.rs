@@ -71,8 +71,8 @@ pub(crate) fn encode<T: VersionedRecord>(record: &T) -> Vec<u8> {
 pub(crate) fn decode<T: VersionedRecord>(bytes: &[u8]) -> Result<T, UnreadableRecord> {
     let damaged = |error: serde_json::Error| UnreadableRecord::Damaged(error.to_string());
     let (format, release, record) = match serde_json::from_slice::<VersionedEnvelope>(bytes) {
-        Ok(it) if it.checksum == xxh3_64(it.record.get().as_bytes()) => {
-            (it.format, it.release, it.record)
+        Ok(envelope) if envelope.checksum == xxh3_64(envelope.record.get().as_bytes()) => {
+            (envelope.format, envelope.release, envelope.record)
         }
         Ok(_) => return Err(UnreadableRecord::Damaged("its checksum does not match".into())),
         Err(_) => (1, UNVERSIONED_RELEASE.into(), serde_json::from_slice(bytes).map_err(damaged)?),
@@ -98,7 +98,10 @@ mod tests {
         for bit in 0..8 * stored.len() {
             let mut flipped = stored.clone();
             flipped[bit / 8] ^= 1 << (bit % 8);
-            assert!(decode::<JobStatus>(&flipped).ok().is_none_or(|it| it == ending), "{bit}");
+            assert!(
+                decode::<JobStatus>(&flipped).ok().is_none_or(|decoded| decoded == ending),
+                "{bit}"
+            );
         }
     }
 }

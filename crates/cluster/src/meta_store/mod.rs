@@ -189,8 +189,9 @@ impl MetaStore {
     ) -> Result<Vec<(String, SystemTime)>, Error> {
         let mut objects = self.list(folder).await?;
         objects.sort_by_key(|object| object.last_modified);
-        let entry =
-            |it: &ObjectMeta| Some((it.location.filename()?.into(), it.last_modified.into()));
+        let entry = |object: &ObjectMeta| {
+            Some((object.location.filename()?.into(), object.last_modified.into()))
+        };
         Ok(objects.iter().filter_map(entry).collect())
     }
 }

@@ -163,11 +163,12 @@ impl<'a> Follower<'a> {
             }
             (self.last_response, self.extra_interval) = (Instant::now(), extra_interval);
             self.watcher.reset(&node.store).await;
-            let interval = if heartbeat.status.attempts.iter().any(|it| it.leading.is_some()) {
-                timeouts.leader_heartbeat_interval()
-            } else {
-                timeouts.heartbeat_interval()
-            };
+            let interval =
+                if heartbeat.status.attempts.iter().any(|attempt| attempt.leading.is_some()) {
+                    timeouts.leader_heartbeat_interval()
+                } else {
+                    timeouts.heartbeat_interval()
+                };
             timeout(interval + extra_interval, node.worker.status_changed().notified()).await.ok();
         }
     }

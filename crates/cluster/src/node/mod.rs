@@ -91,7 +91,7 @@ async fn open_local_cache(options: &NodeOptions) -> Option<LocalCacheGrant> {
     let dir = (options.local_cache_bytes > 0).then(|| options.scratch_dir.clone())?;
     let folder = tokio::task::spawn_blocking(move || CacheFolder::claim(&dir)).await.ok()?;
     let folder =
-        folder.inspect_err(|it| Event::LocalCacheDiskFailed { error: it.to_string() }.emit());
+        folder.inspect_err(|error| Event::LocalCacheDiskFailed { error: error.to_string() }.emit());
     Some(LocalCacheGrant::new(
         Arc::new(folder.ok()?),
         options.local_cache_bytes,

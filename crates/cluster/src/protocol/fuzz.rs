@@ -97,7 +97,9 @@ fn requests() {
             {
                 estimate_on(&plan, &OsStores, 3, node, gridshift_tuning::Tuning::default()).ok();
                 let (plan, dest) = (&plan.physical, synthetic("4x6"));
-                plan.result_periods(0).next().map(|it| ThumbnailLayout::new(plan, 0, &it, &dest));
+                plan.result_periods(0)
+                    .next()
+                    .map(|period| ThumbnailLayout::new(plan, 0, &period, &dest));
             }
         });
     });

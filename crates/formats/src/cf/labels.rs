@@ -30,7 +30,9 @@ pub(crate) fn decode(
     let CoordinateValues { data_type, bytes, .. } = values;
     if data_type.name_v3().as_deref() == Some("string") {
         let texts = String::from_array_bytes(&data_type, bytes);
-        return Ok(Some(Labels::Text(texts.map_err(|it| SourceError::corrupt(address, it))?)));
+        return Ok(Some(Labels::Text(
+            texts.map_err(|error| SourceError::corrupt(address, error))?,
+        )));
     }
     let ArrayBytes::Fixed(bytes) = bytes else { return Ok(None) };
     let Some(width) = data_type.fixed_size().filter(|&width| width > 0) else { return Ok(None) };

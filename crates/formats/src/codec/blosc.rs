@@ -121,7 +121,7 @@ impl<'a> BloscChunk<'a> {
     ) -> io::Result<()> {
         let into = &mut into[..self.len];
         if self.flags & UNCOMPRESSED != 0 {
-            let plain = Some(&self.bytes[HEADER_BYTES..]).filter(|it| it.len() == self.len);
+            let plain = Some(&self.bytes[HEADER_BYTES..]).filter(|body| body.len() == self.len);
             into.copy_from_slice(plain.ok_or_else(damaged)?);
             return Ok(());
         }

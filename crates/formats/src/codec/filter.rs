@@ -67,7 +67,7 @@ impl BytesDecoder for ElementFilter {
 
     fn decode(&self, bytes: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
         let Self { rule, stored, decoded } = *self;
-        let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|it| stored.read(it));
+        let numbers = bytes.chunks_exact(stored.dtype.bytes()).map(|element| stored.read(element));
         let into = into.get_mut(..numbers.len() * decoded.dtype.bytes()).ok_or_else(too_long)?;
         match rule {
             FilterRule::Cast => decoded.write(into, numbers),
@@ -88,8 +88,8 @@ impl BytesDecoder for ElementFilter {
                 let precision = if stored.dtype.is_float() { stored.dtype } else { Dtype::F64 };
                 let round = |value| StoredNumber::Float(value).cast(precision).float();
                 let (scale, offset) = (round(scale), round(offset));
-                let unscale = |it: StoredNumber| {
-                    StoredNumber::Float(round(round(it.float() / scale) + offset))
+                let unscale = |number: StoredNumber| {
+                    StoredNumber::Float(round(round(number.float() / scale) + offset))
                 };
                 decoded.write(into, numbers.map(unscale));
             }
@@ -101,7 +101,7 @@ impl BytesDecoder for ElementFilter {
 /// NumPy's `result_type`: the smallest type that holds the values of both, or else `float64`.
 fn result_type(a: Dtype, b: Dtype) -> Dtype {
     use Dtype::{F16, F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
-    let is_signed = |it: Dtype| it.with_unsigned(Some(false)) == it;
+    let is_signed = |dtype: Dtype| dtype.with_unsigned(Some(false)) == dtype;
     let holds = |wide: Dtype, narrow: Dtype| match (wide.is_float(), narrow.is_float()) {
         (false, true) => false,
         (true, true) => wide.bytes() >= narrow.bytes(),
@@ -109,7 +109,7 @@ fn result_type(a: Dtype, b: Dtype) -> Dtype {
         (_, false) => is_signed(wide) && wide.bytes() > narrow.bytes(),
     };
     let mut smallest_first = [U8, I8, U16, I16, U32, I32, U64, I64, F16, F32].into_iter();
-    smallest_first.find(|&it| holds(it, a) && holds(it, b)).unwrap_or(F64)
+    smallest_first.find(|&dtype| holds(dtype, a) && holds(dtype, b)).unwrap_or(F64)
 }
 
 impl ElementType {
@@ -118,7 +118,7 @@ impl ElementType {
         let bare = name.trim_start_matches(['<', '>', '|', '=']);
         let spelled_out = || {
             let (kind, bytes) = bare.split_at_checked(1)?;
-            let kind = ["int", "uint", "float"].into_iter().find(|it| it.starts_with(kind))?;
+            let kind = ["int", "uint", "float"].into_iter().find(|name| name.starts_with(kind))?;
             format!("{kind}{}", 8 * u32::from(bytes.parse::<u8>().ok()?)).parse().ok()
         };
         let dtype = bare.parse().ok().or_else(spelled_out)?;

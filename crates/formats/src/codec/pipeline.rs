@@ -103,12 +103,12 @@ impl CodecPipeline {
     /// The most that [`Self::decode`] allocates.
     pub(crate) fn heap_bytes(&self, chunk_bytes: u64) -> u64 {
         let buffered_bytes = self.buffered_bytes(chunk_bytes);
-        self.decoders().map(|it| it.heap_bytes(buffered_bytes)).sum()
+        self.decoders().map(|decoder| decoder.heap_bytes(buffered_bytes)).sum()
     }
 
     fn block_bytes(&self, chunk_bytes: u64) -> u64 {
         let buffered_bytes = self.buffered_bytes(chunk_bytes);
-        self.decoders().map(|it| it.block_bytes(buffered_bytes)).max().unwrap_or(0)
+        self.decoders().map(|decoder| decoder.block_bytes(buffered_bytes)).max().unwrap_or(0)
     }
 
     /// Whether undoing the step at `depth` gives the elements in their final order.

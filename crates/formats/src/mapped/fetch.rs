@@ -12,12 +12,9 @@ use gridshift_storage::{FetchLimits, Version};
 use super::{
     MappedSource,
     operand::Operand,
-    stored::{ABSENT, StoredChunks, combined},
+    stored::{ABSENT, PackedChunks, StoredChunks, combined},
 };
 use crate::{FetchMemory, FetchedChunk, Result, Source, SourceError};
-
-/// The fetched chunks of one box. `None` for an operand that is not fetched.
-pub(super) type PackedChunks<'a> = Vec<Option<StoredChunks<'a>>>;
 
 impl Operand {
     /// The room in which [`fetch`](Self::fetch) works.

@@ -23,9 +23,8 @@ use gridshift_reduce::{Evaluator, Registers, Store};
 use gridshift_storage::{FetchLimits, Version};
 
 use self::{
-    fetch::PackedChunks,
     operand::{Operand, Workspace},
-    stored::combined,
+    stored::{PackedChunks, combined},
 };
 use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
 

@@ -4,6 +4,9 @@ use gridshift_storage::Version;
 
 use crate::FetchedChunk;
 
+/// The fetched chunks of one box. `None` for an operand that is not fetched.
+pub(super) type PackedChunks<'a> = Vec<Option<StoredChunks<'a>>>;
+
 /// The length that stands for an absent chunk.
 pub(super) const ABSENT: u64 = u64::MAX;
 

@@ -41,7 +41,8 @@ pub struct FetchMemory {
 impl ReadMemory {
     /// All the memory that reading so many `inputs` takes, beside the buffer for their elements.
     pub fn total_bytes(&self, inputs: u64) -> u64 {
-        let fetch = |it: FetchMemory| it.heap_bytes + inputs * it.stored_stride_bytes.unwrap_or(0);
+        let fetch =
+            |fetch: FetchMemory| fetch.heap_bytes + inputs * fetch.stored_stride_bytes.unwrap_or(0);
         self.fetch.map_or(0, fetch) + self.scratch_bytes + self.heap_bytes
     }
 }
@@ -82,7 +83,8 @@ pub fn read_chunks(
     stride: usize,
 ) -> Result<Vec<Version>> {
     let memory = source.read_memory(inputs.len(), stride as u64);
-    let stored_stride = memory.fetch.and_then(|it| it.stored_stride_bytes).unwrap_or(0) as usize;
+    let stored_stride =
+        memory.fetch.and_then(|fetch| fetch.stored_stride_bytes).unwrap_or(0) as usize;
     let stored = &mut vec![0; inputs.len() * stored_stride][..];
     let mut fetched = Vec::new();
     if memory.fetch.is_some() {

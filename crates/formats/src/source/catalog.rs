@@ -105,7 +105,7 @@ impl dyn Catalog + '_ {
     /// An append does not change it, and nor does an attribute such as `history`.
     pub fn fingerprint<'a>(&self, variables: impl IntoIterator<Item = &'a str>) -> u128 {
         let decoding =
-            |attributes: &Attributes| json!(DECODING_ATTRIBUTES.map(|it| attributes.get(it)));
+            |attributes: &Attributes| json!(DECODING_ATTRIBUTES.map(|name| attributes.get(name)));
         let (mut hash, mut all_dims) = (Xxh3::new(), BTreeSet::new());
         for name in BTreeSet::from_iter(variables) {
             let Variable { dims, encoding, .. } = &self.dataset().variables[name];

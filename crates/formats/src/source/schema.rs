@@ -50,6 +50,6 @@ impl SourceSchema {
     /// Each dimension of the variables that `query` needs, with each length that it has among them.
     pub fn queried_dims(&self, query: &CatalogQuery) -> BTreeSet<(String, u64)> {
         let queried = self.dataset.variables.iter().filter(|(name, _)| query.includes(name));
-        queried.flat_map(|(_, it)| it.dims.iter().cloned().zip(it.shape.clone())).collect()
+        queried.flat_map(|(_, array)| array.dims.iter().cloned().zip(array.shape.clone())).collect()
     }
 }

@@ -149,7 +149,8 @@ impl HourlyField {
 
     /// For the sun and each weather system: its waves around the globe, and where they stand.
     fn zonal_waves(&self) -> [(u32, u32); 3] {
-        let [first, second] = self.systems.each_ref().map(|it| (it.zonal_waves, it.phase));
+        let [first, second] =
+            self.systems.each_ref().map(|system| (system.zonal_waves, system.phase));
         [(1, self.sun), first, second]
     }
 

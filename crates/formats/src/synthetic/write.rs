@@ -68,7 +68,13 @@ pub async fn write_synthetic(
         .map_err(|advice| InvalidRequest::option("--years or --grid", "out of range", advice))?;
     let chunk = options.chunk_shape(spec.shape())?;
     let store = &dest.open()?;
-    if store.list(None).try_next().await.map_err(|it| Error::store("list", dest, it))?.is_some() {
+    if store
+        .list(None)
+        .try_next()
+        .await
+        .map_err(|error| Error::store("list", dest, error))?
+        .is_some()
+    {
         let problem = format!("{dest} is not empty");
         return Err(InvalidRequest::option("DEST", problem, "remove it, or name another").into());
     }

@@ -16,7 +16,8 @@ pub(crate) fn as_stored(array: &mut Attributes) -> Attributes {
     let field = if is_v2 { "dtype" } else { "data_type" };
     let given = array.get(field).cloned().unwrap_or_default();
     let fill = array.get("fill_value").cloned().unwrap_or_default();
-    let retyped = [dates, booleans, byte_strings].into_iter().find_map(|it| it(&given, &fill));
+    let retyped =
+        [dates, booleans, byte_strings].into_iter().find_map(|convert| convert(&given, &fill));
     let Some(RetypedArray { v2, v3, fill, attributes }) = retyped else { return Attributes::new() };
     array.insert(field.into(), if is_v2 { v2 } else { v3 }.into());
     array.insert("fill_value".into(), fill);

@@ -31,7 +31,7 @@ impl NumericLabels {
             }
             Labels::Integers(values) => {
                 let label =
-                    |index| i64::try_from(values.get(index)).ok().filter(|&it| it > i64::MIN);
+                    |index| i64::try_from(values.get(index)).ok().filter(|&value| value > i64::MIN);
                 RawTimes::Ints(indices.clone().map(label).collect::<Option<_>>()?)
             }
         };

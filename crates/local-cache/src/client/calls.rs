@@ -69,7 +69,8 @@ impl CacheCall for GetCall<'_> {
 
     async fn run(&mut self, link: &mut Box<dyn Stream>, max_wait: Duration) -> io::Result<()> {
         let mut deadline = Instant::now() + max_wait;
-        let request = CacheRequest::Get(self.access, self.slots.iter().map(|it| it.key).collect());
+        let request =
+            CacheRequest::Get(self.access, self.slots.iter().map(|slot| slot.key).collect());
         let mut presences = vec![0; self.slots.len()];
         let asking = async {
             link.write_all(&request.encode()).await?;

@@ -106,8 +106,8 @@ impl HomeLinks {
 
     fn take_idle(&self, home: NodeId) -> Option<Box<dyn Stream>> {
         let mut idle = self.idle.lock();
-        let newest = idle.iter().rposition(|it| it.home == home)?;
-        idle.remove(newest).map(|it| it.link)
+        let newest = idle.iter().rposition(|idle| idle.home == home)?;
+        idle.remove(newest).map(|idle| idle.link)
     }
 
     fn keep_idle(&self, home: NodeId, link: Box<dyn Stream>) {
@@ -123,7 +123,7 @@ impl HomeLinks {
     /// Closes the links that have been idle for a while, and forgets old failures.
     pub fn trim(&self) {
         let lifetime = IDLE_LINK_LIFETIME;
-        self.idle.lock().retain(|it| it.since.elapsed() < lifetime);
+        self.idle.lock().retain(|idle| idle.since.elapsed() < lifetime);
         self.skipped.lock().retain(|_, until| Instant::now() < *until);
     }
 }

@@ -212,7 +212,10 @@ impl LocalCache {
 
     /// The state of this node's cache, and the counts of its readers.
     pub fn status(&self) -> LocalCacheStatus {
-        let sizes = self.holder.as_ref().map(|it| (it.disk.id(), it.budget_bytes, it.used_bytes()));
+        let sizes = self
+            .holder
+            .as_ref()
+            .map(|holder| (holder.disk.id(), holder.budget_bytes, holder.used_bytes()));
         let (cache_id, budget_bytes, used_bytes) = sizes.unwrap_or_default();
         LocalCacheStatus { cache_id, budget_bytes, used_bytes, ..*self.counters.lock() }
     }

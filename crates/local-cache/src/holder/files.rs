@@ -43,7 +43,8 @@ impl RecordReader {
 
     fn begin_record(&mut self, into: &mut [u8]) -> usize {
         let Some((key, len)) = self.queue.pop_front() else { return 0 };
-        self.file = self.holder.disk.open(key).inspect_err(|it| self.holder.on_read_error(it)).ok();
+        self.file =
+            self.holder.disk.open(key).inspect_err(|error| self.holder.on_read_error(error)).ok();
         self.left_bytes = if self.file.is_some() { len } else { 0 };
         into[..size_of::<u64>()].copy_from_slice(&self.left_bytes.to_le_bytes());
         size_of::<u64>()

@@ -135,7 +135,7 @@ impl ChunkIndex {
     /// Counts a use of the chunk `key`, and returns the length of its record if it is held.
     pub fn use_chunk(&mut self, key: ChunkKey, access: ChunkAccess) -> Option<u64> {
         let entry = self.take(key);
-        let known = entry.map(|it| it.popularity).or_else(|| self.history.pop(&key.0[1]));
+        let known = entry.map(|entry| entry.popularity).or_else(|| self.history.pop(&key.0[1]));
         let (mut popularity, job) = (known.unwrap_or_default(), access.job as u32);
         if known.is_none() || popularity.job != job {
             let gain = if access.is_long_job { LONG_JOB_SCORE } else { SHORT_JOB_SCORE };
@@ -147,7 +147,7 @@ impl ChunkIndex {
             None => drop(self.history.put(key.0[1], popularity)),
         }
         self.age_if_due();
-        entry.filter(|it| it.state == FileState::Complete).map(|it| it.len)
+        entry.filter(|entry| entry.state == FileState::Complete).map(|entry| entry.len)
     }
 
     /// Whether the chunk `key` would be admitted, if it is of the usual size.
@@ -169,7 +169,7 @@ impl ChunkIndex {
             _ => {}
         }
         let old = self.take(key);
-        let popularity = old.map_or_else(|| self.popularity(key), |it| it.popularity);
+        let popularity = old.map_or_else(|| self.popularity(key), |entry| entry.popularity);
         let Some(mut victims) = self.victims(popularity.score, len) else {
             // The old file keeps its space until it is evicted, which is soon.
             if let Some(old) = old {

@@ -36,7 +36,8 @@ impl LogicalPlan {
         let PlanHeader { version } = serde_json::from_str(text)
             .map_err(|error| InvalidRequest::Plan(format!("it is not JSON of a plan: {error}")))?;
         if version != Some(Self::VERSION.into()) {
-            let found = version.map_or("no version number".into(), |it| format!("version {it}"));
+            let found =
+                version.map_or("no version number".into(), |number| format!("version {number}"));
             let problem =
                 format!("it has {found}, and this release reads version {}", Self::VERSION);
             return Err(InvalidRequest::Plan(problem));

@@ -36,7 +36,8 @@ impl FromStr for Grouping {
     type Err = InvalidRequest;
 
     fn from_str(text: &str) -> Result<Self, InvalidRequest> {
-        let (dim, period) = text.rsplit_once('=').map_or((None, text), |it| (Some(it.0), it.1));
+        let (dim, period) =
+            text.rsplit_once('=').map_or((None, text), |parts| (Some(parts.0), parts.1));
         Ok(Self { dim: dim.map(String::from), period: period.to_ascii_lowercase().parse()? })
     }
 }

@@ -85,7 +85,8 @@ impl SubShuffle {
         if !self.intersects(other) {
             return None;
         }
-        let axes = self.slices.iter().zip(&other.slices).map(|(it, other)| it.common_cells(other));
+        let axes =
+            self.slices.iter().zip(&other.slices).map(|(slice, other)| slice.common_cells(other));
         let (ours, theirs) = axes.collect::<Option<(Vec<_>, Vec<_>)>>()?;
         Some(CommonCells { ours: Region(ours), theirs: Region(theirs) })
     }

@@ -94,7 +94,7 @@ fn add_run_by_run(
                     .copy(width, &mut gathered[..run.len * width]);
             }
             let stored: SmallVec<[_; 2]> =
-                gathered.iter().map(|it| &it[..run.len * width]).collect();
+                gathered.iter().map(|buffer| &buffer[..run.len * width]).collect();
             let position = cells.position_in_chunk(chunk.region, run.start_in(chunk) / width);
             let start = RunStart { cell: run.cell, direction: run.direction, position };
             accumulators.add_run(decoder, &stored, start, &mut buffers);

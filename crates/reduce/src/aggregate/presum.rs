@@ -121,10 +121,10 @@ impl Presummer {
                 let (start, at) = (start + done * width, at + done);
                 match self.packing {
                     None => is_exact &= self.sum_floats(layers, start, out, at),
-                    Some(it) if it.is_scaled_in_f32 => {
-                        self.sum_packed::<true>(it, layers, start, out, at);
+                    Some(packing) if packing.is_scaled_in_f32 => {
+                        self.sum_packed::<true>(packing, layers, start, out, at);
                     }
-                    Some(it) => self.sum_packed::<false>(it, layers, start, out, at),
+                    Some(packing) => self.sum_packed::<false>(packing, layers, start, out, at),
                 }
             }
             is_exact

@@ -192,7 +192,7 @@ impl Accumulators {
                     Scalar::Float(value) => output.set(*array, 0, cell, value),
                     Scalar::Integer(value) => output.set_integer(*array, cell, value)?,
                     Scalar::Position(index) => {
-                        match reduction.labels().and_then(|it| it.get(index)) {
+                        match reduction.labels().and_then(|labels| labels.get(index)) {
                             Some(NumericLabel::Int(label)) => {
                                 output.set_integer(*array, cell, label.into())?;
                             }

@@ -94,7 +94,8 @@ impl<'a> Computation<'a> {
     /// accumulators.
     fn split(&self, options: ExchangeOptions) -> (Vec<Quantiles>, Aggregates) {
         let (mut accumulated, mut statistics) = (Vec::new(), Vec::new());
-        let algorithms = self.reductions.iter().map(|it| (it, &it.spec().algorithm));
+        let algorithms =
+            self.reductions.iter().map(|reduction| (reduction, &reduction.spec().algorithm));
         let with_arrays =
             algorithms.filter(|(_, algorithm)| !matches!(algorithm, Algorithm::Count));
         for (array, (reduction, algorithm)) in with_arrays.enumerate() {
@@ -111,7 +112,10 @@ impl<'a> Computation<'a> {
         if !(options.aggregates_at_readers && options.uses_feedback) {
             let decoder = self.decoder(false);
             accumulated.retain(|(array, reduction)| {
-                match reduction.accumulator(&decoder, 0).and_then(|it| it.as_quantile()) {
+                match reduction
+                    .accumulator(&decoder, 0)
+                    .and_then(|accumulator| accumulator.as_quantile())
+                {
                     Some(0.0) => !groups.first_mut().is_some_and(|low| low.add_minimum(*array)),
                     Some(1.0) => !groups.last_mut().is_some_and(|high| high.add_maximum(*array)),
                     _ => true,

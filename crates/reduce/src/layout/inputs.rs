@@ -226,7 +226,9 @@ impl<'a> TileInputs<'a> {
             let one = Stride { len: 1, from: 0, to: 0 };
             let layers =
                 if plane.rows.to == 0 { std::mem::replace(&mut plane.rows, one) } else { one };
-            let key = |it: &Plane| (it.cell, it.run.len, it.rows.len, it.rows.from, it.rows.to);
+            let key = |plane: &Plane| {
+                (plane.cell, plane.run.len, plane.rows.len, plane.rows.from, plane.rows.to)
+            };
             for layer in 0..layers.len {
                 if let Some(shape) = shape.replace(plane)
                     && (key(&shape) != key(&plane) || bytes.len() == max_layers)

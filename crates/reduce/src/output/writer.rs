@@ -46,7 +46,7 @@ impl<'a, 'b> ResultWriter<'a, 'b> {
         let exact = match dtype {
             Dtype::I64 => i64::try_from(value).ok().map(i64::to_ne_bytes),
             Dtype::U64 => u64::try_from(value).ok().map(u64::to_ne_bytes),
-            _ => Some(value as f64).filter(|&it| it as i128 == value).map(f64::to_ne_bytes),
+            _ => Some(value as f64).filter(|&float| float as i128 == value).map(f64::to_ne_bytes),
         };
         *self.slot(array, 0, cell) = exact.ok_or(Error::Inexact { op: suffix, value, dtype })?;
         Ok(())

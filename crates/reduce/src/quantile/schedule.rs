@@ -28,7 +28,7 @@ pub(crate) fn sample_shares(
     let rows = cells.all_rows() as f64;
     let cell_draws = rows.min(draws as f64) * cells.max_rows() as f64 / rows;
     let passing = SAMPLE_SHARES.map(|sample_share| {
-        groups.iter().map(|it| share_passing(it, sample_share, cell_draws)).sum::<f64>()
+        groups.iter().map(|group| share_passing(group, sample_share, cell_draws)).sum::<f64>()
     });
     let sides: usize = groups.iter().map(|group| group.quantiles.band.sides()).sum();
     let sample_cost = groups.len() as f64 * SAMPLE_COST;

@@ -120,8 +120,10 @@ impl Reduction {
     /// The name and the value of each parameter that differs from its default.
     pub fn given_parameters(&self) -> impl Iterator<Item = (&str, &ParameterValue)> {
         let all = self.spec.parameters.iter().zip(&self.values);
-        all.filter(|(it, value)| it.default.and_then(|text| it.parse(text)).as_ref() != Some(value))
-            .map(|(it, value)| (it.name, value))
+        all.filter(|(parameter, value)| {
+            parameter.default.and_then(|text| parameter.parse(text)).as_ref() != Some(value)
+        })
+        .map(|(parameter, value)| (parameter.name, value))
     }
 
     /// The value of a parameter, if the reduction takes it.

@@ -155,7 +155,10 @@ mod tests {
                 "{name} is there twice"
             );
             assert!(name.chars().all(|c| c.is_ascii_lowercase() || c == '_'), "{name}");
-            assert!(spec.parameters.iter().skip(1).all(|it| it.default.is_some()), "{name}");
+            assert!(
+                spec.parameters.iter().skip(1).all(|parameter| parameter.default.is_some()),
+                "{name}"
+            );
             assert!(spec.uses_position || spec.result != ResultType::Coordinate, "{name}");
             assert_eq!(spec.result == ResultType::ValidCount, name == "count", "{name}");
             let has_accumulator = matches!(spec.algorithm, Algorithm::PartialAggregate(_));

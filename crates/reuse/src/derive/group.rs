@@ -97,7 +97,9 @@ impl ShardGroup {
         let CachedSource { entry, description, overlap } = &derivation.sources[file.source];
         let ResultDescription { sub_shuffle: cached, encoder, layers, .. } = description;
         let (_, checksum) = entry.files[derivation.number_of(file)];
-        let verified = bytes.map(|it| ResultFile::new("", it)).filter(|it| it.checksum == checksum);
+        let verified = bytes
+            .map(|bytes| ResultFile::new("", bytes))
+            .filter(|result| result.checksum == checksum);
         let bytes = verified.ok_or(Outcome::BadCacheEntry(entry.key))?.bytes;
 
         let shard = cached.shard(file.shard);
@@ -136,7 +138,7 @@ impl ShardGroup {
         let shard =
             self.derivation.wanted.sub_shuffle.shard_of(tile).checked_sub(self.first_shard)?;
         let shard = self.shards.get_mut(shard as usize)?;
-        let position = shard.shard.tiles.binary_search_by_key(&tile, |it| it.0).ok()?;
+        let position = shard.shard.tiles.binary_search_by_key(&tile, |entry| entry.0).ok()?;
         Some((shard, position))
     }
 
@@ -269,6 +271,7 @@ fn rows(
 fn valid_elements(counts: &[u8], cells: &Region) -> Option<u64> {
     let counts = counts.as_chunks().0.iter().map(|count| u64::from_ne_bytes(*count));
     let written = counts.filter(|&count| count != OutputArray::COUNT.fill);
-    let (len, sum) = written.fold((0, 0_u64), |(len, sum), it| (len + 1, sum.saturating_add(it)));
+    let (len, sum) =
+        written.fold((0, 0_u64), |(len, sum), count| (len + 1, sum.saturating_add(count)));
     (len == cells.elements()).then_some(sum)
 }

@@ -78,7 +78,7 @@ impl MemoryQueue {
             other.priority.preempts(priority)
                 && other.since.elapsed() >= min_wait
                 && other.bytes > self.pool.free()
-                && !other.yielded_in_vain.iter().any(|it| it.is_same_job(priority))
+                && !other.yielded_in_vain.iter().any(|yielded| yielded.is_same_job(priority))
         })
     }
 
@@ -86,7 +86,8 @@ impl MemoryQueue {
     /// They may need what it frees only by finishing, so it no longer counts them as starving.
     pub fn stop_yielding(&self, priority: &Priority) {
         for request in self.waiting.lock().values_mut() {
-            let is_new = !request.yielded_in_vain.iter().any(|it| it.is_same_job(priority));
+            let is_new =
+                !request.yielded_in_vain.iter().any(|yielded| yielded.is_same_job(priority));
             if is_new && request.priority.preempts(priority) {
                 request.yielded_in_vain.push(priority.clone());
             }

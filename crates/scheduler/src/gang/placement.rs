@@ -41,7 +41,8 @@ impl ResourceDemand {
         let tile_bytes = (share_bytes + sizing.shard_bytes).min(sizing.total_bytes);
         let space = sizing.space_on(node);
         Self {
-            max_in_memory_bytes: space.map_or(tile_bytes, |it| it.memory_bytes.min(tile_bytes)),
+            max_in_memory_bytes: space
+                .map_or(tile_bytes, |space| space.memory_bytes.min(tile_bytes)),
             min_memory_bytes: sizing.min_reservation_bytes(),
             tile_bytes,
             load: (f64::from(sizing.batches) / gang_threads).min(1.0),

@@ -57,10 +57,11 @@ impl SizingTable {
     /// The result of `request`, if there is one for these nodes. If not, one is asked for.
     pub fn get(&mut self, now: Instant, request: SizingRequest) -> SizingState<'_> {
         let (job, fingerprint) = (request.job, fingerprint(&request));
-        let is_usable = self.finished.get_mut(&job).is_some_and(|it| {
-            let was_tried = std::mem::replace(&mut it.was_tried, true);
-            it.is_current = it.fingerprint == fingerprint;
-            it.sized.task.sub_shuffle.index == request.index && (it.is_current || !was_tried)
+        let is_usable = self.finished.get_mut(&job).is_some_and(|finished| {
+            let was_tried = std::mem::replace(&mut finished.was_tried, true);
+            finished.is_current = finished.fingerprint == fingerprint;
+            finished.sized.task.sub_shuffle.index == request.index
+                && (finished.is_current || !was_tried)
         });
         if is_usable {
             return SizingState::Ready(&self.finished[&job].sized);
@@ -78,7 +79,7 @@ impl SizingTable {
 
     /// Whether [`Self::get`] last gave `job` a result that was worked out for just those nodes.
     pub fn is_current(&self, job: JobId) -> bool {
-        self.finished.get(&job).is_some_and(|it| it.is_current)
+        self.finished.get(&job).is_some_and(|finished| finished.is_current)
     }
 
     /// The thread that was sizing for `job` has ended, with no result if it failed.
@@ -91,7 +92,7 @@ impl SizingTable {
 
     /// Removes and returns the result for `job`.
     pub fn take(&mut self, job: JobId) -> Option<SizedSubShuffle> {
-        self.finished.remove(&job).map(|it| it.sized)
+        self.finished.remove(&job).map(|finished| finished.sized)
     }
 
     /// Drops the results of the jobs that are no longer active.

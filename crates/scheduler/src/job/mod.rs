@@ -306,7 +306,11 @@ impl Job {
 
     /// How often `node` has failed as the leader of sub-shuffle `index`.
     pub(crate) fn leader_failures(&self, index: u64, node: NodeId) -> u32 {
-        self.leader_failures.get(&index).and_then(|it| it.get(&node)).copied().unwrap_or(0)
+        self.leader_failures
+            .get(&index)
+            .and_then(|failures| failures.get(&node))
+            .copied()
+            .unwrap_or(0)
     }
 
     // The result cache.
@@ -423,8 +427,8 @@ impl Job {
             return self.uncommitted() == 0;
         }
         let is_first_job = self.record.claim.is_some_and(|claim| claim.generation == 0);
-        let is_current = |it: &ManifestSummary| {
-            is_first_job || it.job == self.id().0 || self.tally.contains(it.sub_shuffle)
+        let is_current = |manifest: &ManifestSummary| {
+            is_first_job || manifest.job == self.id().0 || self.tally.contains(manifest.sub_shuffle)
         };
         manifests.len() as u64 == self.plan.physical.sub_shuffles()
             && manifests.iter().all(is_current)
@@ -443,9 +447,9 @@ impl Job {
         costs: impl Fn(&ManifestSummary) -> Costs,
     ) {
         self.backlog.set_listed(BTreeSet::new());
-        for it in manifests {
-            let costs = (it.job == self.id().0).then(|| costs(it));
-            self.commit(it.sub_shuffle, it.counts, &it.valid_by_period, costs);
+        for manifest in manifests {
+            let costs = (manifest.job == self.id().0).then(|| costs(manifest));
+            self.commit(manifest.sub_shuffle, manifest.counts, &manifest.valid_by_period, costs);
         }
     }
 

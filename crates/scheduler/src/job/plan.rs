@@ -110,7 +110,8 @@ impl JobPlan {
     /// Opens a plan that [`Self::encode`] made. `None` if `bytes` are no such plan.
     pub fn decode(bytes: &[u8], stores: &dyn StoreProvider) -> Option<Result<Self>> {
         let encoded = bytes.strip_prefix(&PLAN_FORMAT.to_le_bytes());
-        let decoded: Option<StoredPlan> = encoded.and_then(|it| postcard::from_bytes(it).ok());
+        let decoded: Option<StoredPlan> =
+            encoded.and_then(|bytes| postcard::from_bytes(bytes).ok());
         decoded.map(|(plan, arrays)| Self::open(plan, arrays, stores))
     }
 

@@ -101,6 +101,6 @@ impl RecentDepartures {
     /// The capacities of the nodes that are expected back, and that no `live` node can replace.
     pub fn larger_than(&self, live: &[Capacity]) -> Vec<Capacity> {
         let expected = self.largest.iter().map(|&(capacity, _)| capacity);
-        expected.filter(|&it| !live.iter().any(|&node| is_as_large(node, it))).collect()
+        expected.filter(|&capacity| !live.iter().any(|&node| is_as_large(node, capacity))).collect()
     }
 }

@@ -109,12 +109,15 @@ impl Membership {
     /// The live nodes whose memory pools have at least `min_bytes`, in the order of their ids.
     pub(crate) fn with_memory(&self, min_bytes: u64) -> impl Iterator<Item = NodeId> {
         let nodes = self.nodes.iter();
-        nodes.filter(move |(_, it)| it.status.capacity.usable_bytes() >= min_bytes).map(|it| *it.0)
+        nodes
+            .filter(move |(_, node)| node.status.capacity.usable_bytes() >= min_bytes)
+            .map(|entry| *entry.0)
     }
 
     /// The live nodes that have a local cache.
     pub(crate) fn cache_nodes(&self) -> Vec<CacheNode> {
-        let with_cache = self.nodes.values().filter(|it| it.status.local_cache.budget_bytes > 0);
+        let with_cache =
+            self.nodes.values().filter(|node| node.status.local_cache.budget_bytes > 0);
         let describe = |LiveNode { info, status, .. }: &LiveNode| CacheNode {
             peer: info.peer.clone(),
             cache_id: status.local_cache.cache_id,
@@ -272,7 +275,7 @@ impl Membership {
         let is_large = self.nodes.len() >= DEDICATED_COORDINATOR_NODES;
         let dedicated = self.nodes.get(&coordinator).filter(|_| is_large);
         let machine = dedicated.map(|node| node.machine).filter(|&machine| {
-            let on_it = self.nodes.values().filter(|it| it.machine == machine).count();
+            let on_it = self.nodes.values().filter(|node| node.machine == machine).count();
             DEDICATED_MACHINE_DIVISOR * on_it <= self.nodes.len()
         });
         let is_dedicated = move |node: &LiveNode| {
@@ -295,7 +298,7 @@ impl Membership {
 
     /// The error for a job that fits no node, if scratch disks have failed.
     pub fn failed_disks(&self) -> Option<DisksFailed> {
-        let mut faults = self.nodes.values().filter_map(|it| it.status.scratch_fault.as_ref());
+        let mut faults = self.nodes.values().filter_map(|node| node.status.scratch_fault.as_ref());
         let fault = faults.next()?.clone();
         Some(DisksFailed { failed: 1 + faults.count(), nodes: self.nodes.len(), fault })
     }

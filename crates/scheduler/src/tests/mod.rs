@@ -440,7 +440,11 @@ async fn a_node_that_failed_as_leader_is_tried_again_if_no_other_is_large_enough
         (Progress::default(), Some(Outcome::Resigned(Failure::new(FailureKind::Other, ""))));
     let leading = Some(LeaderStatus { epoch, progress, outcome });
     cluster.heartbeat(leader, vec![AttemptStatus { attempt, leading, fatal_error: None }]);
-    assert!(cluster.first().is_some_and(|it| it.attempt.id != attempt && it.leader.id == leader));
+    assert!(
+        cluster
+            .first()
+            .is_some_and(|running| running.attempt.id != attempt && running.leader.id == leader)
+    );
 }
 
 #[tokio::test]
@@ -452,7 +456,8 @@ async fn what_a_successor_finds_committed_passes_the_queue() {
     cluster.add([behind]);
 
     let attempts = cluster.scheduler.state.attempts.of_job(JobId(2));
-    let attempts: Vec<_> = attempts.map(|it| (it.index(), it.attempt.reuse.clone())).collect();
+    let attempts: Vec<_> =
+        attempts.map(|running| (running.index(), running.attempt.reuse.clone())).collect();
     assert_eq!(attempts, [0, 1, 4].map(|index| (index, Reuse::Found)));
     assert_eq!(cluster.scheduler.status(Instant::now(), JobId(2)).unwrap().strip, "cc..c.");
     cluster.drain();

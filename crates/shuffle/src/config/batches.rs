@@ -278,11 +278,11 @@ mod tests {
             Batching { min_inputs: 1, max_inputs: 20, batches_in_flight: 8, ramps_up, rounds };
         let order: Vec<u32> = (0..1000).collect();
         let home_of_input: Vec<_> =
-            order.iter().map(|it| [0, 1, 1, 3, 4][*it as usize % 5]).collect();
+            order.iter().map(|input| [0, 1, 1, 3, 4][*input as usize % 5]).collect();
         let mut grouped = group_by_home(&order, &home_of_input, batching);
         let home = |input: &u32| home_of_input[*input as usize];
         let is_mixed = |batch: &Range<usize>| {
-            grouped[batch.clone()].iter().any(|it| home(it) != home(&grouped[batch.start]))
+            grouped[batch.clone()].iter().any(|input| home(input) != home(&grouped[batch.start]))
         };
         assert!(batching.batches_of(1000).filter(is_mixed).count() < 4);
         grouped.sort_unstable();

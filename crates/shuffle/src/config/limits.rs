@@ -85,7 +85,8 @@ impl BlockLimits {
         let values = costs.values.unwrap_or_default();
         let uncompacted = values.bytes(tile.region.elements(), pieces)
             + pieces.min(self.max_blocks) * (values.fixed_bytes + RECORD_OVERHEAD_BYTES)
-            + pieces.min(self.max_partials) * costs.partial.map_or(0, |it| it.block_bytes);
+            + pieces.min(self.max_partials)
+                * costs.partial.map_or(0, |partial| partial.block_bytes);
         let Some(compacted_bytes) = compaction.compacted_bytes(costs) else { return uncompacted };
         let multiple = match compaction {
             Compaction::Eager => EAGER_COMPACTION_MULTIPLE,

@@ -128,7 +128,8 @@ impl Sizing {
         // The search starts below any node's memory, and takes steps of a sixteenth.
         gang.node.memory_bytes = 16 * MIB;
         let sizer = Sizer::new(task, source, gang);
-        let smallest = [Compaction::Normal, Compaction::Eager].map(|it| sizer.size(0, it));
+        let smallest =
+            [Compaction::Normal, Compaction::Eager].map(|compaction| sizer.size(0, compaction));
         while smallest.iter().all(|sizing| sizing.space_on(gang.node).is_none()) {
             gang.node.memory_bytes += (gang.node.memory_bytes / 16).next_multiple_of(MIB);
         }

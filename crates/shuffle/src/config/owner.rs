@@ -70,8 +70,8 @@ impl OwnerSizing {
         memory_bytes: u64,
         compaction: Compaction,
     ) -> Self {
-        let [kept, compacted] =
-            [Compaction::Never, compaction].map(|it| TileSizes::new(sizer, flow, memory_bytes, it));
+        let [kept, compacted] = [Compaction::Never, compaction]
+            .map(|compaction| TileSizes::new(sizer, flow, memory_bytes, compaction));
         let saves = (compacted.tile_bytes as f64) < kept.tile_bytes as f64 * MAX_COMPACTED_SHARE;
         let fits = compaction == Compaction::Eager
             || compacted.compacting_bytes <= memory_bytes / COMPACTION_MEMORY_DIVISOR;
@@ -140,6 +140,6 @@ fn bookkeeping_bytes(sizer: &Sizer, flow: &Flow, tile: &TileSizes) -> u64 {
     let per_tile_bytes = TILE_ENTRY_BYTES
         + (BLOCK_ENTRY_BYTES * blocks).min(MAX_BLOCK_SET_BYTES)
         + RUN_ENTRY_BYTES * (tile.tile_bytes / tile.run_bytes).min(blocks)
-        + feedback.map_or(0, |it| it.state_bytes + it.message_bytes);
+        + feedback.map_or(0, |feedback| feedback.state_bytes + feedback.message_bytes);
     max_owned_tiles(sizer) * per_tile_bytes + INPUT_ENTRY_BYTES * sizer.inputs
 }

@@ -161,7 +161,10 @@ impl<'a> Sizer<'a> {
         let frames = self.frames(costs, &blocks, memory_bytes);
         // Feedback travels in an acknowledgement, which has as much memory as a frame.
         let fits = |bytes: u64| bytes <= frames.max_bytes;
-        if costs.feedback.is_some_and(|it| !fits(it.state_bytes) || !fits(it.message_bytes)) {
+        if costs
+            .feedback
+            .is_some_and(|feedback| !fits(feedback.state_bytes) || !fits(feedback.message_bytes))
+        {
             return None;
         }
         let share_sent = costs.feedback.map_or(1.0, |feedback| feedback.expected_share_sent);

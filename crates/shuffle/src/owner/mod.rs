@@ -105,10 +105,15 @@ impl Owner {
     /// Drops the shards that `routes` gives to others, and adopts those that it gives to this node.
     /// This blocks.
     pub fn follow(self: &Arc<Self>, routes: &RoutingTable) {
-        let mine =
-            || routes.ownerships.iter().filter(|it| it.owner.id == self.context.worker.me.id);
-        let given: BTreeSet<_> =
-            mine().flat_map(|it| it.shards.iter().map(|&shard| (shard, it.number))).collect();
+        let mine = || {
+            routes
+                .ownerships
+                .iter()
+                .filter(|ownership| ownership.owner.id == self.context.worker.me.id)
+        };
+        let given: BTreeSet<_> = mine()
+            .flat_map(|ownership| ownership.shards.iter().map(|&shard| (shard, ownership.number)))
+            .collect();
         self.state.lock().shards.retain(|&index, held| given.contains(&(index, held.ownership)));
         for ownership in mine() {
             if self.state.lock().ownerships.insert(ownership.number, ownership.clone()).is_none() {
@@ -172,7 +177,8 @@ impl Owner {
             if held.incomplete.load(Relaxed) == 0 {
                 continue;
             }
-            let mut sets: Vec<BlockSet> = held.missing.iter().map(|it| it.lock().clone()).collect();
+            let mut sets: Vec<BlockSet> =
+                held.missing.iter().map(|missing| missing.lock().clone()).collect();
             sets.dedup();
             let blocks = sets.iter().flat_map(BlockSet::iter);
             let batches: BatchSet =

@@ -134,7 +134,8 @@ async fn try_stage(
     // A `--sink` job has no claim, and its parts go nowhere.
     let writes = attempt.claim.map(begin);
     let key = attempt.task.encoder.key(0, &shard.shard);
-    let (sender, staging) = writes.as_ref().map(|it| it.add_parts(shard.ownership, key)).unzip();
+    let (sender, staging) =
+        writes.as_ref().map(|writes| writes.add_parts(shard.ownership, key)).unzip();
     let mut last_wait = None;
     let producing = async {
         let produced = produce(context, shard, sender).await;

@@ -199,7 +199,8 @@ impl CachedFetch {
         keys: &mut [Option<K>],
         lookups: &[CacheLookup],
     ) {
-        if lookups.iter().any(|it| matches!(it, CacheLookup::Wanted | CacheLookup::Damaged)) {
+        if lookups.iter().any(|lookup| matches!(lookup, CacheLookup::Wanted | CacheLookup::Damaged))
+        {
             let listed = self.listed_versions(context, numbers).await;
             for (at, (key, chunk)) in keys.iter_mut().zip(chunks).enumerate() {
                 key.take_if(|_| {
@@ -246,7 +247,8 @@ async fn fetch_misses(
         return Ok(FetchedRound { buffer, chunks });
     }
     // As many chunks at once as one fetch of them all would take, since that is what was reserved.
-    let requests = |fetch: Option<FetchMemory>| fetch.map_or(1, |it| it.requests.max(1)) as usize;
+    let requests =
+        |fetch: Option<FetchMemory>| fetch.map_or(1, |fetch| fetch.requests.max(1)) as usize;
     let at_once =
         requests(reader.read_memory.fetch) / requests(source.fetch_memory(1, reader.stride_bytes));
     let mut misses = Vec::new();
@@ -254,7 +256,10 @@ async fn fetch_misses(
         if hit.is_none() {
             let limits = limits.clone();
             misses.push(Ok(async move {
-                source.fetch(input, into, stride, limits).await.map(|mut it| *hit = it.pop())
+                source
+                    .fetch(input, into, stride, limits)
+                    .await
+                    .map(|mut chunks| *hit = chunks.pop())
             }));
         }
     }

@@ -316,8 +316,8 @@ impl Reader {
                 .deliver(context.scope.host(), owner, max_links, &frame, max_ack_bytes)
                 .await
         };
-        let ended =
-            routes.wait_for(|routes| routes.ownerships.iter().all(|it| it.number != ownership));
+        let ended = routes
+            .wait_for(|routes| routes.ownerships.iter().all(|current| current.number != ownership));
         let delivered = tokio::select! {
             biased;
             _ = ended => return true,
@@ -325,7 +325,8 @@ impl Reader {
         };
         match delivered {
             Ok(messages) => {
-                let feedback_bytes: usize = messages.iter().map(|it| it.bytes.len()).sum();
+                let feedback_bytes: usize =
+                    messages.iter().map(|message| message.bytes.len()).sum();
                 tracing::trace!(len, feedback_bytes, "a frame was acknowledged");
                 context.report_state.pending().costs.bytes_sent += len;
                 if let Some(feedback) = &self.feedback {

@@ -41,7 +41,7 @@ impl RoundBuffer {
         fetched: Option<FetchedRound>,
     ) -> gridshift_formats::Result<()> {
         let sizing = &context.sizing().reader;
-        let (mut stored, fetched) = fetched.map(|it| (it.buffer, it.chunks)).unzip();
+        let (mut stored, fetched) = fetched.map(|fetched| (fetched.buffer, fetched.chunks)).unzip();
         if sizing.decoded_bytes == 0 {
             self.elements = stored.take();
         }

@@ -8,11 +8,12 @@ use crate::{
 
 /// Checks [`Promise::NoFalseAlarm`] against the events of a finished run.
 pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Result<(), Violation> {
-    let has_poison = scenario.workloads.iter().any(|it| it.chunk_fault == Some(ChunkFault::Poison));
+    let has_poison =
+        scenario.workloads.iter().any(|workload| workload.chunk_fault == Some(ChunkFault::Poison));
     let is_fault_free = !has_poison && !report.has(&pattern!(SimEvent::FaultInjected { .. }));
     let mut faults = scenario.faults.iter().chain(&scenario.sequential_faults);
-    let is_graceful =
-        !has_poison && faults.all(|it| matches!(it.kind, FaultKind::Terminate | FaultKind::Join));
+    let is_graceful = !has_poison
+        && faults.all(|fault| matches!(fault.kind, FaultKind::Terminate | FaultKind::Join));
     // A tile's history has room for the bounds of two owners. A failed proof makes a third.
     let may_miss = report.count(&pattern!(SimEvent::Engine(Event::ShardsAssigned { .. }))) > 3
         || scenario.workloads.iter().any(|workload| workload.pattern == ValuePattern::Adversarial);
@@ -23,7 +24,8 @@ pub(crate) fn check_false_alarms(scenario: &Scenario, report: &RunReport) -> Res
             || blames_a_job_or_input(event) && (is_fault_free || is_graceful)
     };
     let mut events = report.events.iter();
-    let alarm = events.find(|(_, it)| matches!(it, SimEvent::Engine(it) if is_false_alarm(it)));
+    let alarm =
+        events.find(|(_, event)| matches!(event, SimEvent::Engine(event) if is_false_alarm(event)));
     Promise::NoFalseAlarm.check(alarm.is_none(), || format!("{alarm:?}"))
 }
 

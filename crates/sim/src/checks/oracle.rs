@@ -24,7 +24,7 @@ pub(crate) struct ReferenceResult {
 impl ReferenceResult {
     /// Whether `manifest` was made from inputs in the same versions as this result.
     pub fn has_versions_of(&self, manifest: &Manifest) -> bool {
-        let identity = |it: &Manifest| (it.sub_shuffle, it.versions);
+        let identity = |manifest: &Manifest| (manifest.sub_shuffle, manifest.versions);
         self.manifests.iter().any(|expected| identity(expected) == identity(manifest))
     }
 

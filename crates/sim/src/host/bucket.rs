@@ -95,7 +95,7 @@ impl Bucket {
             return;
         }
         *state = MetadataState::Settled;
-        for (index, input, change) in self.zarr_inputs().filter(|it| it.2.is_some()) {
+        for (index, input, change) in self.zarr_inputs().filter(|entry| entry.2.is_some()) {
             log::record(SimEvent::MetadataChanged);
             self.put_source(index, zarr::metadata(&input.workload, change));
             if change != Some(MetadataChange::Appended) {

@@ -129,7 +129,7 @@ impl Write for SimCacheFile {
         *state.written_bytes.entry(*key).or_default() += bytes.len() as u64;
         state.used_bytes += bytes.len() as u64;
         let (used, budget) =
-            (state.used_bytes, disk.world.scenario.local_cache.map_or(0, |it| it.bytes));
+            (state.used_bytes, disk.world.scenario.local_cache.map_or(0, |cache| cache.bytes));
         if used > budget {
             disk.world.violate(Promise::Budgets, format!("{used} cached bytes pass {budget}"));
         }

@@ -65,7 +65,12 @@ impl SimCluster {
     /// The nodes that are alive, oldest first.
     pub fn nodes(&self) -> Vec<Arc<SimProcess>> {
         let alive = self.world.nodes();
-        self.processes.lock().iter().filter(|it| alive.contains(&it.pid)).cloned().collect()
+        self.processes
+            .lock()
+            .iter()
+            .filter(|process| alive.contains(&process.pid))
+            .cloned()
+            .collect()
     }
 }
 
@@ -175,7 +180,8 @@ impl SimProcess {
         self.world.spawn(SIMULATOR, async move {
             sleep(delay).await;
             let address = address.filter(|at| sim.network.is_free(at) && world.one_in(2));
-            let is_locked = sim.nodes().iter().any(|it| Arc::ptr_eq(&it.cache_files, &cache_files));
+            let is_locked =
+                sim.nodes().iter().any(|node| Arc::ptr_eq(&node.cache_files, &cache_files));
             let old_cache = (!is_locked).then_some(cache_files);
             Self::node_on_disk(&sim, size, address, old_cache);
         });

@@ -218,7 +218,7 @@ impl Source for SimSource {
                 log::record(SimEvent::PoisonChunkRead);
                 crash();
             }
-            let version = fetched.get(at).map_or_else(|| data.version(hour), |it| it.version);
+            let version = fetched.get(at).map_or_else(|| data.version(hour), |chunk| chunk.version);
             match world.scenario.input_store {
                 InputStore::Files => self.write_values(input, version, into),
                 InputStore::UncompressedObjects | InputStore::SaturatedObjects => {}

@@ -51,7 +51,7 @@ pub(crate) fn metadata(
 
     let group = json!({ "zarr_format": 3, "node_type": "group" });
     let documents = [("zarr.json", group), ("t2m/zarr.json", t2m), ("time/zarr.json", time)];
-    let documents = documents.map(|(key, it)| (key.to_owned(), it.to_string().into()));
+    let documents = documents.map(|(key, document)| (key.to_owned(), document.to_string().into()));
     let labels = ("time/c/0".to_owned(), time_chunk.flat_map(u64::to_le_bytes).collect());
     documents.into_iter().chain([labels]).collect()
 }

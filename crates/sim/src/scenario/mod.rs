@@ -229,7 +229,8 @@ impl Scenario {
         if let Some(fault) = scenario.faults.first_mut().filter(|_| rng.random_ratio(1, 8)) {
             fault.kind = FaultKind::DamageCache;
         }
-        for fault in scenario.faults.iter_mut().filter(|it| it.target == FaultTarget::Leader) {
+        for fault in scenario.faults.iter_mut().filter(|fault| fault.target == FaultTarget::Leader)
+        {
             fault.target = FaultTarget::GangLeader;
         }
         scenario.input_store = pick(rng, [InputStore::Files, InputStore::CompressedObjects]);
@@ -363,8 +364,8 @@ impl Scenario {
     fn min_memory_bytes(&self, size: Capacity) -> u64 {
         let ample = Capacity { memory_bytes: 1 << 30, ..size };
         let estimates = (0..self.workloads.len()).flat_map(|index| self.estimates(index, ample));
-        let least =
-            estimates.map(|it| it.expect("every workload can be planned").least_memory_bytes);
+        let least = estimates
+            .map(|estimate| estimate.expect("every workload can be planned").least_memory_bytes);
         least.max().unwrap_or(0)
     }
 }

@@ -145,7 +145,8 @@ impl World {
             let mut fitting = self.nodes();
             fitting.retain(|node| !small.contains(node));
             excuses.was_stranded |= self.is_stranded(&fitting);
-            let is_short = !small.is_empty() && fitting.iter().all(|&it| self.is_unreachable(it));
+            let is_short =
+                !small.is_empty() && fitting.iter().all(|&node| self.is_unreachable(node));
             excuses.set_shortage(self.now(), is_short);
         }
     }
@@ -153,20 +154,24 @@ impl World {
     /// Whether the coordinator may be unable to hear from `node`.
     fn is_unreachable(&self, node: Pid) -> bool {
         use Condition as C;
-        self.conditions.lock().iter().filter(|&(_, &faults)| faults > 0).any(|(&it, _)| match it {
-            C::Paused(pid) | C::DropOutgoing(pid) | C::DropIncoming(pid) | C::NoStore(pid) => {
-                pid == node
+        self.conditions.lock().iter().filter(|&(_, &faults)| faults > 0).any(|(&condition, _)| {
+            match condition {
+                C::Paused(pid) | C::DropOutgoing(pid) | C::DropIncoming(pid) | C::NoStore(pid) => {
+                    pid == node
+                }
+                C::Cut(from, to) => from == node || to == node,
+                C::StoreGone => true,
+                _ => false,
             }
-            C::Cut(from, to) => from == node || to == node,
-            C::StoreGone => true,
-            _ => false,
         })
     }
 
     pub fn has_had_a_bad_disk(&self) -> bool {
         use Condition::{CorruptDisk, FailedDisk, FullDisk};
         let conditions = self.conditions.lock();
-        conditions.keys().any(|it| matches!(it, FailedDisk(_) | FullDisk(_) | CorruptDisk(_)))
+        conditions
+            .keys()
+            .any(|condition| matches!(condition, FailedDisk(_) | FullDisk(_) | CorruptDisk(_)))
     }
 
     /// Whether a store is gone, or some of `nodes` are running and none of those can finish a job.

@@ -39,7 +39,8 @@ fn shards_whose_bounds_miss_are_sent_again() {
 #[test]
 fn branches_send_at_most_1_1_times_what_they_send_apart() {
     let sent_bytes = |seed: u64, reductions: &[&str]| {
-        let mut more_reductions: Vec<_> = reductions.iter().map(|it| Reduction::of(it)).collect();
+        let mut more_reductions: Vec<_> =
+            reductions.iter().map(|text| Reduction::of(text)).collect();
         let reduce = Some(more_reductions.remove(0));
         let workload = Workload { hours: 8760, tile: (12, 12), reduce, more_reductions, ..p90() };
         let work_ms = [1, 20, 200][seed as usize % 3];

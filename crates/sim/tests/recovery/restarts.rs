@@ -61,7 +61,9 @@ fn a_job_waits_for_the_only_large_node() {
     for (kind, duration_s) in
         [(FaultKind::Terminate, 3), (FaultKind::Kill, 60), (FaultKind::Pause, 100)]
     {
-        check(&large_node_away(kind, duration_s), |it| never_fails(it) && !is_refused(it));
+        check(&large_node_away(kind, duration_s), |report| {
+            never_fails(report) && !is_refused(report)
+        });
     }
 }
 

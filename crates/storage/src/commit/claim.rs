@@ -271,7 +271,7 @@ impl Destination {
         if resumed {
             let is_generation = |child| matches!(child, ListedChild::Object { key, .. } if key.extension().is_none());
             let listing =
-                self.client.list(&folder, end.into(), |it| is_generation(it).then_some(()));
+                self.client.list(&folder, end.into(), |name| is_generation(name).then_some(()));
             let taken: Vec<u32> = (0..).take(listing.await?.len()).collect();
             let (ours, read) = (&ours, |&generation: &u32| async move {
                 self.client.read(&layout::generation(id, generation), MAX_GENERATION_BYTES).await

@@ -71,7 +71,7 @@ async fn list_page<'a, T>(
     let mut objects = store
         .list_with_offset(Some(&common_folder(first, last)), &just_before(first))
         .take(PAGE_OBJECTS)
-        .take_while(|object| ready(object.as_ref().is_ok_and(|it| it.location <= *last)))
+        .take_while(|object| ready(object.as_ref().is_ok_and(|object| object.location <= *last)))
         .take_until(Box::pin(sleep(LISTING_TIMEOUT)));
     let mut page = ListingPage { found: Vec::new(), beyond: run };
     while let Some(Ok(object)) = objects.next().await {

@@ -216,7 +216,7 @@ impl ObjectReader {
                 files.metadata(key).map(|file| files.version(&file)).map_err(from_io)
             }
             ReadBackend::Store(RemoteReader { store, .. }) => {
-                async { store.head(&Key::parse(key)?).await.map(|it| version_of(&it)) }.await
+                async { store.head(&Key::parse(key)?).await.map(|meta| version_of(&meta)) }.await
             }
         };
         Ok(self.if_present(key, version)?.unwrap_or(Version::ABSENT))

@@ -98,7 +98,8 @@ impl VersionDigest {
         let sums = Self::sums(now);
         let (change, weighted) =
             (sums.0.wrapping_sub(self.sums.0), sums.1.wrapping_sub(self.sums.1));
-        let mut indices = (0..now.len()).filter(|&it| change.wrapping_mul(it as u64) == weighted);
+        let mut indices =
+            (0..now.len()).filter(|&index| change.wrapping_mul(index as u64) == weighted);
         indices.next().filter(|_| change != 0 && indices.next().is_none())
     }
 }

@@ -105,7 +105,9 @@ impl DedupTable {
                 format!("another user is submitting job {id}"),
             )
             .into(),
-            None => self.callers.get(caller)?.responses.iter().find(|it| it.1 == id)?.2.clone(),
+            None => {
+                self.callers.get(caller)?.responses.iter().find(|entry| entry.1 == id)?.2.clone()
+            }
         };
         Some(watch::channel(response).1)
     }
@@ -159,8 +161,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_user_at_the_limit_waits_and_holds_up_nobody_else() {
-        let (table, [ada, bo]) =
-            (SubmissionDeduplicator::default(), ["ada", "bo"].map(|it| Caller::User(it.into())));
+        let (table, [ada, bo]) = (
+            SubmissionDeduplicator::default(),
+            ["ada", "bo"].map(|user| Caller::User(user.into())),
+        );
         let mut tickets: Vec<_> = (0..99).map_while(|id| begin(&table, &ada, id)?.1).collect();
         assert_eq!(tickets.len(), MAX_PENDING_PER_USER);
         assert!(matches!(begin(&table, &bo, 0), Some((ClientResponse::Refused(_), None))));

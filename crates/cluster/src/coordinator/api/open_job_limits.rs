@@ -47,8 +47,10 @@ impl OpenJobLimits<'_> {
 
         let used_by = |holder| used.get(&holder).copied().unwrap_or(0);
         let part = max / 2 / (self.users.len() as u64 + 1);
-        let others = self.users.iter().filter(|user| *user != caller).map(|it| Some(it.as_str()));
-        let reserved: u64 = others.chain([None]).map(|it| part.saturating_sub(used_by(it))).sum();
+        let others =
+            self.users.iter().filter(|user| *user != caller).map(|user| Some(user.as_str()));
+        let reserved: u64 =
+            others.chain([None]).map(|user| part.saturating_sub(used_by(user))).sum();
         let own = used_by(Some(caller)) + wanted;
         own <= max_per_user && (own <= part || free >= reserved)
     }

@@ -105,7 +105,8 @@ impl SubmissionPipeline {
                 this.dedup.finish(ticket, response);
             });
         }
-        let response = response.wait_for(|it| !matches!(it, ClientResponse::Pending)).await;
+        let response =
+            response.wait_for(|response| !matches!(response, ClientResponse::Pending)).await;
         response.map_or(ClientResponse::Pending, |response| response.clone())
     }
 
@@ -257,9 +258,9 @@ impl SubmissionPipeline {
         let scheduler = &self.context.scheduler;
         let identical = scheduler.read(|scheduler| {
             let active = scheduler.jobs().iter().filter(|job| !job.is_ending()).map(Job::record);
-            let identical = active.filter(|it| {
-                it.real_dest.as_ref().unwrap_or(&it.submission.dest) == real_dest
-                    && it.request_hash == request_hash
+            let identical = active.filter(|record| {
+                record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
+                    && record.request_hash == request_hash
             });
             identical.filter_map(|record| Some((record.id, record.claim?))).collect::<Vec<_>>()
         });

@@ -64,7 +64,8 @@ impl JobDirectory {
         }
         // Ask the scheduler first and `ended` second, since a job leaves the scheduler only after
         // it is added to `ended`.
-        let open = self.context.scheduler.update(|it, now| it.status(now, id)).flatten();
+        let open =
+            self.context.scheduler.update(|scheduler, now| scheduler.status(now, id)).flatten();
         let ended = self.ended.lock().iter().find(|job| job.id == id).cloned();
         match ended.or(open) {
             Some(status) => Ok(Some(status)),

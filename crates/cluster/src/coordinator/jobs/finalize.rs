@@ -59,7 +59,7 @@ impl Finalizer {
         // A save that is still under way would bring the record back after its removal.
         let _no_save = job.save_lock().lock_owned().await;
         self.record_ending(status).await;
-        self.context.scheduler.update(|it, _| it.on_finalized(id));
+        self.context.scheduler.update(|scheduler, _| scheduler.on_finalized(id));
     }
 
     /// Removes what only the stages of `job` read. Its result is complete, and a failure here does
@@ -75,7 +75,7 @@ impl Finalizer {
     }
 
     fn snapshot(&self, id: JobId) -> Option<Job> {
-        self.context.scheduler.read(|it| it.jobs().get(id).cloned())?
+        self.context.scheduler.read(|scheduler| scheduler.jobs().get(id).cloned())?
     }
 
     /// Records why `job` ends early. Returns the reason that stands, which may be an earlier one.

@@ -83,7 +83,7 @@ impl JobRecovery {
         self.context.scope.spawn(async move {
             let job = recovery.await;
             context.scheduler.ready().await;
-            context.scheduler.update(|it, now| it.on_new_jobs(now, job));
+            context.scheduler.update(|scheduler, now| scheduler.on_new_jobs(now, job));
             directory.set_recovering(id, false);
         });
         None

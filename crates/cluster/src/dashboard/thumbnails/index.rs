@@ -48,11 +48,11 @@ impl ThumbnailIndex {
         viewer: &Caller,
     ) -> Vec<ThumbnailEntry> {
         let ended = self.0.lock();
-        if let Some(job) = ended.iter().find(|it| it.id == id && viewer.may_act_for(&it.user)) {
+        if let Some(job) = ended.iter().find(|job| job.id == id && viewer.may_act_for(&job.user)) {
             return job.entries.clone();
         }
         drop(ended);
-        open.filter(|it| viewer.may_act_for(&it.user)).as_ref().map(entries).unwrap_or_default()
+        open.filter(|job| viewer.may_act_for(&job.user)).as_ref().map(entries).unwrap_or_default()
     }
 }
 

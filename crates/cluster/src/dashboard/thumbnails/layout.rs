@@ -96,10 +96,13 @@ impl ThumbnailLayout {
             return None;
         }
         let side = |source: usize| {
-            let position = array.source_axes.iter().position(|&it| it == Some(source))?;
+            let position = array.source_axes.iter().position(|&axis| axis == Some(source))?;
             Some((position, group.shape[source]))
         };
-        let origin = array.source_axes.iter().map(|it| it.map_or(0, |axis| period.origin[axis]));
+        let origin = array
+            .source_axes
+            .iter()
+            .map(|source_axis| source_axis.map_or(0, |axis| period.origin[axis]));
         let mut layout = Self {
             origin: origin.collect(),
             sides: [side(axes[0])?, side(axes[1])?],

@@ -60,7 +60,11 @@ impl ThumbnailCache {
     }
 
     fn lookup(&self, key: ThumbnailKey) -> Option<Bytes> {
-        self.cached.lock().iter().find(|(it, _)| *it == key).map(|(_, json)| json.clone())
+        self.cached
+            .lock()
+            .iter()
+            .find(|(cached_key, _)| *cached_key == key)
+            .map(|(_, json)| json.clone())
     }
 
     fn insert(&self, key: ThumbnailKey, json: Vec<u8>) -> Bytes {

@@ -153,7 +153,8 @@ impl ZarrCatalog {
         let (objects, mut reads) = (&self.objects, Vec::new());
         for (dim, stored) in &mut self.coordinates {
             let coordinate = &self.schema.coordinates[dim];
-            let mut lengths = dims.iter().filter(|it| it.0 == *dim).map(|it| it.1).peekable();
+            let mut lengths =
+                dims.iter().filter(|entry| entry.0 == *dim).map(|entry| entry.1).peekable();
             if coordinate.dims != [dim.as_str()] || lengths.peek().is_none() {
                 continue;
             }
@@ -209,7 +210,7 @@ impl Catalog for ZarrCatalog {
             let subset = ArraySubset::new_with_ranges(&region.0);
             let bytes = array.async_retrieve_array_subset(&subset).await;
             let bytes =
-                bytes.map_err(|it| SourceError::reading(&self.objects.address(name), it))?;
+                bytes.map_err(|error| SourceError::reading(&self.objects.address(name), error))?;
             return Ok(stored.values(bytes));
         }
         let (digests, bytes) =

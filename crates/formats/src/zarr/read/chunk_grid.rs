@@ -43,7 +43,7 @@ pub(crate) fn grid_cuts(grid: &ChunkGrid, shape: &[u64]) -> Result<Vec<AxisChunk
     let metadata = grid.metadata();
     if metadata.name() == "regular" {
         let regular: RegularChunkGridConfiguration =
-            metadata.to_typed_configuration().map_err(|it| it.to_string())?;
+            metadata.to_typed_configuration().map_err(|error| error.to_string())?;
         return Ok(regular_cuts(shape, &regular.chunk_shape));
     }
     if metadata.name() != "rectilinear" {

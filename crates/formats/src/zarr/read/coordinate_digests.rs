@@ -77,15 +77,16 @@ impl CoordinateDigests {
     /// Drops the digests that cover none of the `wanted` indices of the first axis.
     pub fn narrow(&mut self, wanted: &Range<u64>) {
         let overlaps = |along: &Range<u64>| along.start < wanted.end && wanted.start < along.end;
-        self.ranges.retain(|it| it.indices.0.first().is_none_or(overlaps));
+        self.ranges.retain(|range| range.indices.0.first().is_none_or(overlaps));
     }
 
     /// Whether all the labels' chunks have kept their versions. Reads none of them.
     pub async fn are_untouched(&self, objects: &ObjectReader) -> Result<bool> {
         let Some(stored) = self.hull(|digest| &digest.chunks) else { return Ok(true) };
         let versions = self.versions(objects, &stored).await?;
-        let is_untouched =
-            |it: &RangeDigest| hash_versions(&versions, &stored, &it.chunks) == it.versions_hash;
+        let is_untouched = |range: &RangeDigest| {
+            hash_versions(&versions, &stored, &range.chunks) == range.versions_hash
+        };
         Ok(self.ranges.iter().all(is_untouched))
     }
 
@@ -108,7 +109,8 @@ impl CoordinateDigests {
     /// The present versions of `chunks`, in C order.
     async fn versions(&self, objects: &ObjectReader, chunks: &Region) -> Result<Vec<Version>> {
         let encoding = serde_json::from_str(&self.key_encoding).ok();
-        let encoding = encoding.and_then(|it| ChunkKeyEncoding::from_metadata(&it).ok());
+        let encoding =
+            encoding.and_then(|metadata| ChunkKeyEncoding::from_metadata(&metadata).ok());
         let encoding = encoding.ok_or_else(|| {
             SourceError::unsupported(objects.address(&self.folder), "its chunks cannot be named")
         })?;
@@ -125,7 +127,7 @@ fn cut(whole: &Region) -> Vec<Region> {
     let digest = |start: u64| {
         Region(once(start..along.end.min(start + step)).chain(across.iter().cloned()).collect())
     };
-    along.clone().step_by(step as usize).map(digest).filter(|it| it.elements() > 0).collect()
+    along.clone().step_by(step as usize).map(digest).filter(|range| range.elements() > 0).collect()
 }
 
 fn subset(region: &Region) -> ArraySubset {

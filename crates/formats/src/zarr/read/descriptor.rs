@@ -57,7 +57,8 @@ impl ZarrArray {
         let chunks = ZarrChunks {
             folder: self.folder.clone(),
             keys: array.chunk_key_encoding().clone(),
-            layout: ChunkLayout::of(&array).map_err(|it| SourceError::unsupported(address, it))?,
+            layout: ChunkLayout::of(&array)
+                .map_err(|problem| SourceError::unsupported(address, problem))?,
         };
         let fill = (absent == AbsentChunks::Fill).then(|| array.fill_value().as_ne_bytes().into());
         Ok(ChunkSource::new(objects, chunks, fill))
@@ -102,8 +103,9 @@ fn storage_hash(metadata: &str) -> u128 {
         return xxh3_128(metadata.as_bytes());
     };
     fields.remove("shape");
-    let is_sharded = fields.get("codecs").is_some_and(|it| it.to_string().contains("sharding"));
-    if let Some(grid) = fields.get_mut("chunk_grid").filter(|it| it["name"] == "rectilinear")
+    let is_sharded =
+        fields.get("codecs").is_some_and(|codecs| codecs.to_string().contains("sharding"));
+    if let Some(grid) = fields.get_mut("chunk_grid").filter(|grid| grid["name"] == "rectilinear")
         && !is_sharded
     {
         grid["configuration"].take();

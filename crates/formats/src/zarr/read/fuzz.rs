@@ -40,8 +40,9 @@ fn times() -> Vec<(Spec, Vec<u8>)> {
     let integers = [0_i64, 24, 800, 9000].map(i64::to_le_bytes).concat();
     let floats = [-0.5_f64, 1.25, 40.0, 400.0].map(f64::to_le_bytes).concat();
     let cf = |units: &str, calendar: &str| json!({ "units": units, "calendar": calendar });
-    let int = |it| (Spec("<i8", json!("int64"), json!(-9), it), integers.clone());
-    let float = |it| (Spec("<f8", json!("float64"), json!("NaN"), it), floats.clone());
+    let int = |attributes| (Spec("<i8", json!("int64"), json!(-9), attributes), integers.clone());
+    let float =
+        |attributes| (Spec("<f8", json!("float64"), json!("NaN"), attributes), floats.clone());
     let hours = json!({ "unit": "h", "scale_factor": 1 });
     let dates = json!({ "name": "numpy.datetime64", "configuration": hours });
     vec![
@@ -69,7 +70,8 @@ fn labels() -> [(Spec, Vec<u8>); 4] {
 fn documents(is_v2: bool, name: &str, spec: &Spec, dims: &[&str]) -> Vec<(String, Vec<u8>)> {
     let Spec(v2, v3, fill, attributes) = spec;
     let shape: Vec<u64> = dims.iter().map(|&dim| if dim == "time" { 4 } else { 2 }).collect();
-    let document = |key: &str, it: Value| (format!("{name}/{key}"), it.to_string().into_bytes());
+    let document =
+        |key: &str, value: Value| (format!("{name}/{key}"), value.to_string().into_bytes());
     if is_v2 {
         let mut attributes = attributes.clone();
         attributes["_ARRAY_DIMENSIONS"] = json!(dims);

@@ -115,7 +115,9 @@ impl DocumentReader<'_> {
                     return Err(SourceError::malformed(&object, "it has no valid node_type"));
                 }
                 let attributes = group.remove("attributes").filter(|value| !value.is_null());
-                attributes.map_or(Ok(Attributes::new()), |it| self.typed("zarr.json", it)).map(Some)
+                attributes
+                    .map_or(Ok(Attributes::new()), |value| self.typed("zarr.json", value))
+                    .map(Some)
             }
             ZarrFormat::V2 => match self.json(".zgroup").await? {
                 Some(_) => Ok(Some(self.json(".zattrs").await?.unwrap_or_default())),

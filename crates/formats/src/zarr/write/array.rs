@@ -119,7 +119,8 @@ impl<'a> ZarrOutput<'a> {
         };
         let (is_rechunk, encoding) = (self.is_rechunk, self.stage.pipeline.encoding());
         if dtype.is_float() {
-            let number = Some(f64::from_bits(fill)).filter(|it| !is_rechunk && !it.is_nan());
+            let number =
+                Some(f64::from_bits(fill)).filter(|number| !is_rechunk && !number.is_nan());
             return number.map_or(json!("NaN"), |number| json!(number));
         }
         let masks = encoding.missing.iter().filter(|_| is_rechunk);

@@ -38,8 +38,8 @@ impl ChunkDecompressor {
     /// The most that one allocates, for chunks of `chunk_bytes`.
     pub fn heap_bytes(codec: Codec, chunk_bytes: u64) -> u64 {
         match step_of(codec) {
-            Some(CodecStep::Decoder(it)) => {
-                it.heap_bytes(chunk_bytes) + it.block_bytes(chunk_bytes)
+            Some(CodecStep::Decoder(decoder)) => {
+                decoder.heap_bytes(chunk_bytes) + decoder.block_bytes(chunk_bytes)
             }
             _ => 0,
         }

@@ -36,8 +36,8 @@ impl MetadataFormat for ZarrDocuments {
     /// A group must also hold true copies of all documents below it. xarray and `gridshift.open`
     /// read that consolidated metadata, and not the documents themselves.
     fn is_intact(&self, key: &str, bytes: &[u8], written: &BTreeMap<&str, u64>) -> bool {
-        let document =
-            DocumentDigest::parse(bytes).filter(|it| written.get(key) == Some(&it.digest));
+        let document = DocumentDigest::parse(bytes)
+            .filter(|document| written.get(key) == Some(&document.digest));
         let Some(document) = document else { return false };
         let Some(copies) = document.consolidated else { return true };
         let folder = key.strip_suffix(DOCUMENT_NAME).unwrap_or(key);
@@ -53,7 +53,8 @@ impl MetadataFormat for ZarrDocuments {
     /// marked as an empty group, which xarray ignores beside arrays. In the groups layout it is
     /// not, because it would be taken for a period.
     fn bookkeeping_marker(&self, metadata: &ResultMetadata) -> Option<(&'static str, Bytes)> {
-        let mut nodes = metadata.objects.iter().filter_map(|it| it.0.strip_suffix("/zarr.json"));
+        let mut nodes =
+            metadata.objects.iter().filter_map(|object| object.0.strip_suffix("/zarr.json"));
         let has_groups = nodes.any(|node| node.contains('/'));
         (!has_groups).then(|| (DOCUMENT_NAME, EMPTY_GROUP.into()))
     }
@@ -71,7 +72,11 @@ impl DocumentDigest {
     /// `None` if `bytes` are not the metadata of a Zarr v3 array or group.
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut node: NodeMetadata<Option<Consolidated>> = json::parse(bytes).ok()?;
-        let listed = node.consolidated_metadata.take().map(|it| it.metadata).unwrap_or_default();
+        let listed = node
+            .consolidated_metadata
+            .take()
+            .map(|consolidated| consolidated.metadata)
+            .unwrap_or_default();
         let consolidated = (node.node_type == NodeType::Group).then_some(listed);
         Some(Self { digest: node.digest(), consolidated })
     }

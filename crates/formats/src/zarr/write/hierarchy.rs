@@ -60,7 +60,7 @@ impl Hierarchy {
     /// The length along `dim` of each array of `group` that has this dimension.
     pub(crate) fn lengths_along(&self, group: &str, dim: &str) -> impl Iterator<Item = u64> {
         self.arrays.get(group).into_iter().flat_map(BTreeMap::values).filter_map(move |array| {
-            let axis = array["dimension_names"].as_array()?.iter().position(|it| it == dim)?;
+            let axis = array["dimension_names"].as_array()?.iter().position(|name| name == dim)?;
             array["shape"][axis].as_u64()
         })
     }
@@ -69,10 +69,10 @@ impl Hierarchy {
         &mut self,
         group: &str,
         name: &str,
-        it: EncodedCoordinate,
+        coordinate: EncodedCoordinate,
     ) -> Result<(), InvalidRequest> {
-        self.chunks.push((format!("{}/{}", key_in(group, name), it.key), it.chunk));
-        self.add_array(group, name, it.metadata)
+        self.chunks.push((format!("{}/{}", key_in(group, name), coordinate.key), coordinate.chunk));
+        self.add_array(group, name, coordinate.metadata)
     }
 
     /// Every object with its key. Each comes after all that it describes, so the root comes last.
@@ -101,8 +101,9 @@ impl Hierarchy {
         for (group, attributes) in &mut self.groups {
             let arrays = self.arrays.entry(group.clone()).or_default();
             let names: BTreeSet<String> = arrays.keys().cloned().collect();
-            let of_arrays =
-                arrays.values_mut().filter_map(|it| it.get_mut("attributes")?.as_object_mut());
+            let of_arrays = arrays
+                .values_mut()
+                .filter_map(|array| array.get_mut("attributes")?.as_object_mut());
             for attributes in of_arrays.chain([attributes]) {
                 prune_references(attributes, |name| names.contains(name));
             }

@@ -213,7 +213,8 @@ fn attributes_of(catalog: &dyn Catalog, auxiliary: &BTreeSet<&str>, variable: &s
 
 /// The arrays that any `coordinates` attribute of the source names.
 fn auxiliary_coordinates(catalog: &dyn Catalog) -> BTreeSet<&str> {
-    let of_variables = catalog.dataset().variables.keys().map(|it| catalog.variable_attributes(it));
+    let of_variables =
+        catalog.dataset().variables.keys().map(|name| catalog.variable_attributes(name));
     of_variables.chain([catalog.attributes()]).flat_map(attributes::coordinates).collect()
 }
 

@@ -146,7 +146,8 @@ impl SubChunkOffsets {
             stride /= tile.chunk_shape[axis] as usize;
             let along = |&corner: &Option<usize>| {
                 let starts = (0..chunks as usize).map(move |chunk| chunk * len);
-                starts.map(move |at| corner.filter(|_| at < cells).map(|it| it + at * stride))
+                starts
+                    .map(move |at| corner.filter(|_| at < cells).map(|corner| corner + at * stride))
             };
             offsets.corners = offsets.corners.iter().flat_map(along).collect();
             if axis + 1 < split_axes {

@@ -19,9 +19,9 @@ const SOURCE: &str = "synth://?years=2018..2021&grid=41x53&seed=7";
 
 fn request(sel: &str, chunks: &str, reduce: &str) -> RequestFlags {
     RequestFlags {
-        sel: sel.split_whitespace().map(|it| it.parse().unwrap()).collect(),
-        chunks: chunks.split_whitespace().map(|it| it.parse().unwrap()).collect(),
-        reduce: reduce.split_whitespace().map(|it| it.parse().unwrap()).collect(),
+        sel: sel.split_whitespace().map(|word| word.parse().unwrap()).collect(),
+        chunks: chunks.split_whitespace().map(|word| word.parse().unwrap()).collect(),
+        reduce: reduce.split_whitespace().map(|word| word.parse().unwrap()).collect(),
         ..RequestFlags::default()
     }
 }
@@ -140,7 +140,7 @@ async fn sub_chunked_tiles_read_back_in_chunks_of_the_size_asked_for() {
         assert_eq!(sharding["chunk_shape"], json!(chunk));
         written
     };
-    for codec in ["none", "zstd", "gzip", "blosc"].map(|it| it.parse().unwrap()) {
+    for codec in ["none", "zstd", "gzip", "blosc"].map(|name| name.parse().unwrap()) {
         let request = request("time=2019..2020", "lat=2 lon=1", "quantile:0.1,0.5,0.9");
         let written = sub_chunked(
             RequestFlags { by: Some(Period::Year.into()), codec, ..request },

@@ -89,12 +89,19 @@ impl Exchange for CompositeExchange {
 
     fn costs(&self, tile: &Tile) -> TileCosts {
         let (cells, table_bytes) = (Cells::new(tile), self.format.table_bytes() as u64);
-        let aggregation = self.aggregation.iter().map(|it| it.costs_of(&cells, MAX_NUMBER_WORDS));
-        let each: Vec<_> =
-            self.order_statistics.iter().map(|it| it.costs_of(&cells)).chain(aggregation).collect();
+        let aggregation = self
+            .aggregation
+            .iter()
+            .map(|aggregation| aggregation.costs_of(&cells, MAX_NUMBER_WORDS));
+        let each: Vec<_> = self
+            .order_statistics
+            .iter()
+            .map(|statistics| statistics.costs_of(&cells))
+            .chain(aggregation)
+            .collect();
         // Filtered parts are sent only if together they are no longer than the unfiltered one.
         let values = each.iter().filter_map(|costs| costs.values);
-        let values = values.max_by_key(|it| it.per_64_elements_bytes).unwrap_or_default();
+        let values = values.max_by_key(|costs| costs.per_64_elements_bytes).unwrap_or_default();
         // The sender also keeps the numbers of its blocks, in a tree whose nodes may be half empty.
         let numbers_bytes = 2 * MAX_NUMBER_WORDS * NUMBER_WORD_BYTES as u64;
         let partial = each.iter().find_map(|costs| costs.partial);
@@ -105,8 +112,10 @@ impl Exchange for CompositeExchange {
         let compacted: Option<u64> = each.iter().map(|costs| costs.compacted_bytes).sum();
         TileCosts {
             values: Some(values.plus(table_bytes)),
-            partial: partial
-                .map(|it| PartialCosts { memory_bytes: it.memory_bytes + numbers_bytes, ..it }),
+            partial: partial.map(|partial| PartialCosts {
+                memory_bytes: partial.memory_bytes + numbers_bytes,
+                ..partial
+            }),
             feedback: self.feedback_costs(&each, values),
             compacted_bytes: compacted.map(|bytes| bytes + table_bytes),
             resident_work_bytes: largest(|costs| &costs.resident_work_bytes),

@@ -76,8 +76,9 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
     fn feedback(&self, mut sample: Received, draws: u64) -> Result<Feedback, Error> {
         let Self { exchange, cells } = self;
         let children = || exchange.order_statistics.iter();
-        let mut state = Vec::with_capacity(children().map(|it| it.state_bytes(cells)).sum());
-        let mut message = Vec::with_capacity(children().map(|it| it.message_bytes(cells)).sum());
+        let mut state = Vec::with_capacity(children().map(|child| child.state_bytes(cells)).sum());
+        let mut message =
+            Vec::with_capacity(children().map(|child| child.message_bytes(cells)).sum());
         for (child, index, previous) in self.quantile_children(sample.feedback) {
             // The child's own feedback exists beside the others' until it is copied.
             let own_bytes = (child.state_bytes(cells) + child.message_bytes(cells)) as u64;
@@ -132,7 +133,8 @@ impl BlockReceiver for ForTile<&CompositeExchange> {
             }
             // Readers report the first child's count. If another child disagrees, report its
             // count, so that the tile is not committed. The cause may be an input that changed.
-            writer.valid = valid.iter().copied().find(|&it| it != valid[0]).unwrap_or(valid[0]);
+            writer.valid =
+                valid.iter().copied().find(|&count| count != valid[0]).unwrap_or(valid[0]);
             Ok(elements)
         })
     }

@@ -18,8 +18,10 @@ pub(super) struct CompositeSender {
 
 impl CompositeSender {
     pub fn new(exchange: Arc<CompositeExchange>, cells: Cells) -> Self {
-        let aggregation = exchange.aggregation.as_ref().filter(|it| it.at_readers);
-        let partial = aggregation.map(|it| (it.partial(cells.clone()), BlockSet::default()));
+        let aggregation =
+            exchange.aggregation.as_ref().filter(|aggregation| aggregation.at_readers);
+        let partial = aggregation
+            .map(|aggregation| (aggregation.partial(cells.clone()), BlockSet::default()));
         Self { exchange, cells, partial }
     }
 
@@ -59,7 +61,7 @@ impl BlockSender for CompositeSender {
             written
         } else {
             container = format.writer(out).expect(OUTPUT_FITS);
-            let written = match aggregation.as_ref().filter(|it| !it.at_readers) {
+            let written = match aggregation.as_ref().filter(|aggregation| !aggregation.at_readers) {
                 Some(aggregation) => aggregation.write_plain(&self.cells, round, container.rest()),
                 None => order_statistics[0].write_plain(&self.cells, round, container.rest()),
             };

@@ -77,9 +77,9 @@ impl Accumulator for ArgExtreme {
 
     fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
         let best = self.best[cells].iter();
-        column::put(best.clone().map(|it| it.value.to_bits()), page);
-        column::put(best.clone().map(|it| it.residue.to_bits()), page);
-        column::put(best.map(|it| it.position), page);
+        column::put(best.clone().map(|cell| cell.value.to_bits()), page);
+        column::put(best.clone().map(|cell| cell.residue.to_bits()), page);
+        column::put(best.map(|cell| cell.position), page);
     }
 
     fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {

@@ -100,7 +100,7 @@ pub fn check(case: &Case, finished: &Finished) {
         for (field, op) in case.ops.iter().filter(|&op| op.name() != "count").enumerate() {
             for layer in 0..fields[field].layers as usize {
                 if fields[field].dtype.is_wide_integer() {
-                    let integers = values.iter().filter_map(|it| Some(it.1.clone()? >> 1074));
+                    let integers = values.iter().filter_map(|value| Some(value.1.clone()? >> 1074));
                     let extreme = if op.name() == "min" { integers.min() } else { integers.max() };
                     let integer = |bits| stored(bits, &case.encoding).1.map(BigInt::from);
                     let expected = extreme.or(integer(fields[field].fill));

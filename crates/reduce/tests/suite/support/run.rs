@@ -129,11 +129,13 @@ impl<'a> Run<'a> {
             let (elements, pieces) =
                 (pieces.map(|piece| piece.elements()).sum(), round.len() as u64);
             let is_last = (number - first) as usize + 1 == written_rounds.len();
-            let partial_bytes = costs.partial.filter(|_| is_last).map_or(0, |it| it.block_bytes);
+            let partial_bytes =
+                costs.partial.filter(|_| is_last).map_or(0, |partial| partial.block_bytes);
             let mut out =
                 dirty(costs.values.unwrap_or_default().bytes(elements, pieces) + partial_bytes);
-            let mut scratch =
-                dirty(costs.feedback.map_or(0, |it| it.scratch.bytes(elements, pieces)));
+            let mut scratch = dirty(
+                costs.feedback.map_or(0, |feedback| feedback.scratch.bytes(elements, pieces)),
+            );
             let feedback = self.feedback.as_ref().map(|feedback| &feedback.message[..]);
             let inputs = BlockInputs { number, chunks: &self.chunks(round), feedback, is_last };
             let written = sender.write(&inputs, &mut scratch, &mut out);
@@ -166,7 +168,7 @@ impl<'a> Run<'a> {
         let Some(len) = exchange.codec().compress(block, &mut compressed) else {
             return block.len();
         };
-        let lens = [block, &compressed].map(|it| exchange.codec().decompressed_len(it));
+        let lens = [block, &compressed].map(|bytes| exchange.codec().decompressed_len(bytes));
         assert_eq!(lens, [None, Some(block.len())]);
         for isa in InstructionSet::available() {
             let (exchange, mut back) = (self.exchange_on(isa), dirty(block.len() as u64));
@@ -214,7 +216,11 @@ impl<'a> Run<'a> {
         let feedback = self
             .with_received(|sample| exchange.receiver(&self.case.tile).feedback(sample, draws))?;
         let lens = (feedback.state.len() as u64, feedback.message.len() as u64);
-        assert!(self.costs().feedback.is_none_or(|it| (it.state_bytes, it.message_bytes) == lens));
+        assert!(
+            self.costs()
+                .feedback
+                .is_none_or(|feedback| (feedback.state_bytes, feedback.message_bytes) == lens)
+        );
         self.feedback = Some(feedback);
         Ok(())
     }
@@ -226,8 +232,9 @@ impl<'a> Run<'a> {
             fields.iter().map(|field| dirty(len * field.cell_bytes())).collect();
         let mut out: Vec<&mut [u8]> = chunks.iter_mut().map(Vec::as_mut_slice).collect();
         let exchange = self.exchange();
-        let counted =
-            self.with_received(|it| exchange.receiver(tile).finish(it, &self.numbers, &mut out))?;
+        let counted = self.with_received(|received| {
+            exchange.receiver(tile).finish(received, &self.numbers, &mut out)
+        })?;
         let bits = |element: &[u8]| {
             element.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
         };

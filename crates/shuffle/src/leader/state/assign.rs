@@ -61,7 +61,10 @@ pub(super) fn assign_shards(
     let mut assigned = BTreeMap::new();
     for same_size in shards.chunk_by(|a, b| size(a) == size(b)) {
         let each = size(&same_size[0]);
-        let loads = candidates.iter().enumerate().map(|(at, it)| Reverse((it.load_with(each), at)));
+        let loads = candidates
+            .iter()
+            .enumerate()
+            .map(|(at, candidate)| Reverse((candidate.load_with(each), at)));
         let mut by_load: BinaryHeap<_> = loads.collect();
         let mut owners = Vec::new();
         while owners.len() < same_size.len()

@@ -268,8 +268,11 @@ impl Leader {
         }
         self.members.resolve_unreachable(now, &self.owners());
         let active: BTreeSet<_> = self.members.active().map(|member| member.peer.id).collect();
-        self.needs_inventory |=
-            self.ownerships.extract_if(.., |it| !active.contains(&it.owner.id)).count() > 0;
+        self.needs_inventory |= self
+            .ownerships
+            .extract_if(.., |ownership| !active.contains(&ownership.owner.id))
+            .count()
+            > 0;
 
         if self.receipts.len() == self.shard_sizes.len() {
             return self.end(LeaderAction::Seal(self.receipts.values().cloned().collect()));

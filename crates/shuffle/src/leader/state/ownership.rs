@@ -64,7 +64,7 @@ impl Leader {
     /// in the middle of a pass it assigns all of them or none.
     pub(super) fn assign_open_shards(&mut self) {
         let owned: BTreeSet<u32> =
-            self.ownerships.iter().flat_map(|it| it.shards.clone()).collect();
+            self.ownerships.iter().flat_map(|ownership| ownership.shards.clone()).collect();
         let is_open = |shard: &u32| !owned.contains(shard) && !self.receipts.contains_key(shard);
         let open: Vec<u32> = (0..self.shard_sizes.len() as u32).filter(is_open).collect();
         let eligible = self.members.active().filter_map(|member| {

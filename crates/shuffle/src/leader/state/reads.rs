@@ -40,7 +40,7 @@ impl Leader {
 
         let holds = inventories.iter().flat_map(|(_, inventory)| &inventory.holds);
         let held: BTreeSet<_> =
-            holds.flat_map(|it| it.shards.iter().map(|&s| (it.number, s))).collect();
+            holds.flat_map(|hold| hold.shards.iter().map(|&s| (hold.number, s))).collect();
         let missing = merge_equal(inventories.iter().flat_map(|(_, inventory)| &inventory.missing));
         // A shard that its owner does not hold was refused or lost, and needs a new owner first.
         if self.keep_shards(|_, ownership, shard| held.contains(&(ownership, shard))) {

@@ -42,7 +42,7 @@ impl DestClient {
         let objects = listing
             .objects
             .into_iter()
-            .map(|it| ListedChild::Object { key: it.location, len: it.size });
+            .map(|object| ListedChild::Object { key: object.location, len: object.size });
         let folders = listing.common_prefixes.into_iter().map(ListedChild::Folder);
         Ok(objects.chain(folders).filter_map(pick).collect())
     }

@@ -79,7 +79,8 @@ impl ResultContents {
 
     /// The key of an object that is in only one of the two, or that differs between them.
     pub fn difference<'a>(&'a self, other: &'a RecordedContents) -> Option<&'a str> {
-        let hash = |of: &BTreeMap<String, ExpectedObject>, key| of.get(key).map(|it| it.hash());
+        let hash =
+            |of: &BTreeMap<String, ExpectedObject>, key| of.get(key).map(|object| object.hash());
         let mut keys = self.objects.keys().chain(other.objects.keys());
         keys.find(|&key| hash(&self.objects, key) != hash(&other.objects, key)).map(String::as_str)
     }
@@ -102,7 +103,7 @@ impl Destination {
         format: &dyn MetadataFormat,
     ) -> Result<Vec<Problem>> {
         let objects: Vec<_> = contents.objects.iter().collect();
-        let hashes = &objects.iter().map(|(key, it)| (key.as_str(), it.hash())).collect();
+        let hashes = &objects.iter().map(|(key, object)| (key.as_str(), object.hash())).collect();
         let problems = each(&objects, CONCURRENT_COMMIT_REQUESTS, |&(key, &expected)| async move {
             let kind = match self.is_as_expected(hashes, key, expected, deep, format).await {
                 Ok(None) => ProblemKind::Unpublished,

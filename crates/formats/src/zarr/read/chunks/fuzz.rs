@@ -281,7 +281,7 @@ fn blosc() {
 #[test]
 fn chunks() {
     let chains = chains();
-    let layouts = AssertUnwindSafe(chains.iter().map(|it| layout(&it.0)).collect::<Vec<_>>());
+    let layouts = AssertUnwindSafe(chains.iter().map(|chain| layout(&chain.0)).collect::<Vec<_>>());
     for_each_mutation!(&numbered(&chains), |input: &[u8]| {
         let Some((&number, stored)) = input.split_first() else { return false };
         decode(&layouts[usize::from(number) % layouts.len()], stored)
@@ -303,14 +303,15 @@ fn shard_indexes() {
 #[test]
 fn codec_chains() {
     let runtime = AssertUnwindSafe(background_runtime());
-    let v3 = chains().into_iter().chain(sharded_chains()).map(|it| (array(&it.0), it.1));
+    let v3 = chains().into_iter().chain(sharded_chains()).map(|chain| (array(&chain.0), chain.1));
     let v2 = json!({ "zarr_format": 2, "shape": [3, 2], "chunks": [2, 2], "dtype": ">i2",
         "order": "F", "fill_value": 0, "compressor": { "id": "lz4" }, "filters": [
             { "id": "delta", "dtype": ">i2" }, { "id": "shuffle", "elementsize": 2 }] });
     let arrays = v3.chain([(v2, lz4::block::compress(&[1; 8], None, true).unwrap())]);
-    let seeds: Vec<_> = arrays.map(|it| [format!("{}\n", it.0).into(), it.1].concat()).collect();
+    let seeds: Vec<_> =
+        arrays.map(|seed| [format!("{}\n", seed.0).into(), seed.1].concat()).collect();
     for_each_mutation!(&seeds, |input: &[u8]| {
         let (metadata, stored) = split_once(input, b"\n").unwrap_or((input, &[]));
-        normalized(metadata).and_then(|it| read(&runtime, &it, stored)).is_some()
+        normalized(metadata).and_then(|metadata| read(&runtime, &metadata, stored)).is_some()
     });
 }

@@ -49,8 +49,10 @@ impl ChunkLayout {
         let (chunks, codecs, shards) = match sharding(&outer_chain, rank)? {
             None => (outer, pipeline(&outer_chain, array.data_type(), rank)?, None),
             Some(sharding) => {
-                let chain = |codecs| CodecChain::from_metadata(codecs).map_err(|it| it.to_string());
-                let inner: Vec<u64> = sharding.chunk_shape.iter().map(|it| it.get()).collect();
+                let chain =
+                    |codecs| CodecChain::from_metadata(codecs).map_err(|error| error.to_string());
+                let inner: Vec<u64> =
+                    sharding.chunk_shape.iter().map(|length| length.get()).collect();
                 let index =
                     pipeline(&chain(&sharding.index_codecs)?, &data_type::uint64(), rank + 1)?;
                 let at_start = sharding.index_location == ShardingIndexLocation::Start;
@@ -113,7 +115,7 @@ fn sharding(
         return Err("it has codecs around whole shards, rather than inside them".into());
     }
     let sharding: ShardingCodecConfigurationV1 =
-        serde_json::from_value(configuration(codec.as_ref())).map_err(|it| it.to_string())?;
+        serde_json::from_value(configuration(codec.as_ref())).map_err(|error| error.to_string())?;
     if sharding.chunk_shape.len() != rank {
         return Err("its inner chunks have another number of dimensions".into());
     }

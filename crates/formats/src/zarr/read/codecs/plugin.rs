@@ -39,7 +39,8 @@ pub(super) struct CodecPlugin {
 
 impl CodecPlugin {
     fn from_configuration(settings: Option<&Configuration>) -> Result<Codec, PluginCreateError> {
-        let description = settings.and_then(|it| it.get("codec")).cloned().unwrap_or_default();
+        let description =
+            settings.and_then(|settings| settings.get("codec")).cloned().unwrap_or_default();
         let name = description["name"].as_str().unwrap_or_default();
         let step = codec::find(name, &description["settings"]).map_err(PluginCreateError::Other)?;
         Ok(Codec::BytesToBytes(Arc::new(Self { step, description })))
