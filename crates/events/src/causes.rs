@@ -20,9 +20,9 @@ pub enum DepartureCause {
 pub enum ExclusionCause {
     /// Many other members cannot send to it.
     Unreachable,
-    /// It is so slow that it delays the other members.
+    /// The member is so slow that it delays the other members.
     Straggler,
-    /// It reported an error of its own.
+    /// The member reported an error of its own.
     MemberFailed,
 }
 

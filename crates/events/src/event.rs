@@ -7,7 +7,7 @@ define_events! {
 
     /// This node has acquired the lease, and is now the coordinator.
     CoordinatorElected {
-        /// The number of its lease.
+        /// The number of the coordinator's lease.
         term: u64,
     } => INFO, "coordinator_elected", "this node is now the coordinator";
 
@@ -29,11 +29,11 @@ define_events! {
     JobAccepted {
         /// The job's id.
         job: String,
-        /// The user who submitted it.
+        /// The user who submitted the job.
         user: String,
-        /// The location of its input.
+        /// The location of the job's input.
         source: String,
-        /// The location of its result.
+        /// The location of the job's result.
         dest: String,
         /// The request, in the form of command-line options.
         request: String,
@@ -45,15 +45,15 @@ define_events! {
     JobEnded {
         /// The job's id.
         job: String,
-        /// The user who submitted it.
+        /// The user who submitted the job.
         user: String,
         /// `Committed`, `Failed` or `Cancelled`.
         state: String,
-        /// The time since it was submitted.
+        /// The time since the job was submitted.
         wall_s: f64,
-        /// The input that it read.
+        /// The input that the job read.
         bytes_read: u64,
-        /// The error that its user is shown, if it failed.
+        /// The error that the job's user is shown, if it failed.
         error: Option<String>,
     } => INFO, "job_ended", "a job ended";
 
@@ -143,7 +143,7 @@ define_events! {
     RecentInputsChecked {
         /// The sub-shuffle's label, such as its year.
         label: String,
-        /// The number of input chunks in such files.
+        /// The number of input chunks in recently changed files.
         inputs: usize,
     } => INFO, "recent_inputs_checked", "recently changed input was checked by its contents; no local cache keeps it yet";
 
@@ -155,14 +155,14 @@ define_events! {
 
     /// A cached result was gone, damaged or stale, so it is not used again until it is rewritten.
     CachedResultRejected {
-        /// The name of its folder in the cache.
+        /// The name of the result's folder in the cache.
         key: String,
     } => DEBUG, "cached_result_rejected", "a cached result cannot be used";
 
     /// A leader has tried for 20 s to read a cached result. It is tried again, and is given up only
     /// after another minute.
     CachedResultUnavailable {
-        /// The name of its folder in the cache.
+        /// The name of the result's folder in the cache.
         key: String,
     } => WARN, "cached_result_unavailable", "a cached result cannot be read at present";
 
@@ -192,7 +192,7 @@ define_events! {
     MemberExcluded {
         /// The member's node id.
         node: String,
-        /// Why it was excluded.
+        /// Why the member was excluded.
         cause: ExclusionCause,
         /// The member's own error, if it reported one.
         error: Option<String>,
@@ -236,7 +236,7 @@ define_events! {
     BlocksReplayed {
         /// The size of the blocks that were due.
         bytes: u64,
-        /// Whether all of them were intact, and were delivered. The others are read again.
+        /// Whether all replayed blocks were intact, and were delivered. The others are read again.
         is_complete: bool,
     } => INFO, "blocks_replayed", "kept blocks were sent to their new owners";
 
@@ -288,7 +288,7 @@ define_events! {
 
     /// A local cache has failed or was too slow, and this node does without it for a while.
     LocalCacheSkipped {
-        /// The node whose cache it is.
+        /// The node that holds the skipped cache.
         node: String,
         /// What went wrong.
         error: String,
@@ -296,9 +296,9 @@ define_events! {
 
     /// Cached chunks were lost or failed their checksums, and are read from the store.
     LocalCacheDamaged {
-        /// The node whose cache they came from.
+        /// The node whose cache the damaged chunks came from.
         node: String,
-        /// How many they were.
+        /// The number of damaged chunks.
         chunks: u64,
     } => DEBUG, "local_cache_damaged", "cached chunks were damaged";
 

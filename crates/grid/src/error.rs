@@ -22,7 +22,7 @@ pub enum InvalidRequest {
     Option {
         /// The option, and perhaps its value.
         option: Message,
-        /// What is wrong with it.
+        /// What is wrong with the option.
         problem: Message,
         /// What to change.
         advice: Message,
@@ -35,7 +35,7 @@ pub enum InvalidRequest {
     Times {
         /// The coordinate's `units`.
         units: String,
-        /// What is wrong with it.
+        /// What is wrong with the times.
         problem: String,
     },
     /// A variable whose metadata is inconsistent, or that does not suit the request.
@@ -43,7 +43,7 @@ pub enum InvalidRequest {
     Variable {
         /// The variable.
         name: String,
-        /// What is wrong with it.
+        /// What is wrong with the variable.
         problem: String,
         /// What to change.
         advice: Message,

@@ -17,16 +17,16 @@ const GROUPS: u64 = 1 << 16;
 pub struct CacheNode {
     /// The node.
     pub peer: Peer,
-    /// The id of its cache, which is kept on the disk and so outlives the node.
+    /// The id of the node's cache, which is kept on the disk and so outlives the node.
     pub cache_id: u64,
-    /// The size of its cache. It is home to a share of the chunks in proportion.
+    /// The size of the node's cache. It is home to a share of the chunks in proportion.
     pub budget_bytes: u64,
 }
 
 /// The caches of a cluster, as they were when an attempt started, and how that attempt uses them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CachePlacement {
-    /// At least one, in the order of their sizes.
+    /// The nodes that have a cache, in the order of the caches' sizes. There is at least one.
     nodes: Vec<CacheNode>,
     /// The job's id. A job that reads a chunk twice makes it no more popular.
     pub(crate) job: u64,

@@ -23,7 +23,7 @@ pub struct Fold {
     pub then: Expr,
     /// The index of the first period.
     pub(crate) first_period: u64,
-    /// The index of its first element.
+    /// The index of the fold's first element.
     pub(crate) origin: u64,
     /// The elements of each period, counted from `origin`.
     pub(crate) periods: AxisChunks,

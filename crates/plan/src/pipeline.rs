@@ -60,11 +60,11 @@ pub enum Reader {
 pub struct PipelineInput {
     /// Where the array is.
     pub origin: Origin,
-    /// How its stored bits become values.
+    /// How the input's stored bits become values.
     pub encoding: Encoding,
     /// What a missing chunk of it means.
     pub absent_chunks: AbsentChunks,
-    /// Its own axes, in its own order. It is broadcast along the stage's other axes.
+    /// The input's own axes, in its own order. It is broadcast along the stage's other axes.
     pub axes: Vec<InputAxis>,
 }
 
@@ -88,7 +88,7 @@ pub enum Origin {
 /// One axis of an input, and those of its chunks that the stage may read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct InputAxis {
-    /// The stage's axis that it runs along. If `None`, only the index `shift` is read.
+    /// The stage's axis that the input's axis runs along. If `None`, only the index `shift` is read.
     pub along: Option<usize>,
     /// What is added to an index of the stage to give one of this axis.
     pub shift: i64,

@@ -41,7 +41,8 @@ pub struct ResultDescription {
     is_confined: bool,
     /// Whether the source may have been read through symbolic links, which can lead anywhere.
     follows_links: bool,
-    /// Whether these are precomputed statistics, which also serve other methods, `ddof` and `min_count`.
+    /// Whether the result holds precomputed statistics, which also serve other methods, `ddof` and
+    /// `min_count`.
     is_precomputed: bool,
     statistics: Vec<ResultStatistic>,
     pub(crate) sub_shuffle: SubShuffle,

@@ -36,7 +36,7 @@ pub(crate) struct CacheRestore<'a> {
 /// The batches of shards that nobody works on, and those that are staged.
 struct CopyQueue {
     waiting: Mutex<VecDeque<Range<u32>>>,
-    /// By their first shards.
+    /// The staged batches, by their first shards.
     staged: Mutex<BTreeMap<u32, CopiedShards>>,
 }
 

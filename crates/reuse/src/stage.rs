@@ -34,7 +34,8 @@ impl Rpc for CopyShards {
 /// A copy from the cache is given to its nodes in batches of at most this many files. A node works
 /// on two batches at once, as memory allows.
 pub const COPY_BATCH_FILES: usize = 64;
-/// Such a batch has at most this size before compression, unless one shard is larger.
+/// A batch of a copy from the cache has at most this size before compression, unless one shard is
+/// larger.
 pub const COPY_BATCH_BYTES: u64 = 32 << 20;
 /// A cached file up to this size is checksummed on the async thread, since the compute threads may
 /// all be busy.
@@ -43,10 +44,10 @@ const MAX_INLINE_CHECKSUM_BYTES: u64 = 256 << 10;
 /// Consecutive shards that have been staged from the cache.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CopiedShards {
-    /// Their files, in the manifest's order.
+    /// The shards' files, in the manifest's order.
     pub files: Vec<Staged>,
-    /// Their valid input elements in each period. Empty if the files are those of one cached result,
-    /// whose entry has the counts.
+    /// The shards' valid input elements in each period. Empty if the files are those of one cached
+    /// result, whose entry has the counts.
     pub valid_by_period: Vec<u64>,
 }
 

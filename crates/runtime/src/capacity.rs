@@ -34,11 +34,11 @@ const IDLE_CONNECTION_BYTES: u64 = 512 << 10;
 /// A node's budgets, as its operator set them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
-    /// The resident memory that it may use, above an idle node's.
+    /// The resident memory that the node may use, above an idle node's.
     pub memory_bytes: u64,
-    /// The bytes that it may keep in its scratch folder.
+    /// The bytes that the node may keep in its scratch folder.
     pub scratch_bytes: u64,
-    /// The cores that it may keep busy.
+    /// The cores that the node may keep busy.
     pub threads: u32,
 }
 

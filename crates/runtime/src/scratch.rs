@@ -32,7 +32,7 @@ use crate::SpillFile;
 /// A node sweeps its scratch disk for dead nodes' folders after about one second for each node on
 /// that disk, and at least this long.
 const MIN_SCRATCH_SWEEP_INTERVAL: Duration = Duration::from_secs(4);
-/// The longest time between two such sweeps.
+/// The longest time between two sweeps of the scratch disk for dead nodes' folders.
 const MAX_SCRATCH_SWEEP_INTERVAL: Duration = Duration::from_mins(5);
 const PREFIX: &str = "gridshift-";
 const LOCK: &str = "lock";
@@ -43,7 +43,7 @@ const MAX_CLAIM_TRIES: usize = 100;
 pub struct ScratchDir {
     dir: PathBuf,
     volume: Arc<Volume>,
-    /// `None` once it has been removed for good.
+    /// `None` once the folder has been removed for good.
     folder: Mutex<Option<LockedFolder>>,
 }
 

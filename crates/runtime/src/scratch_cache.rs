@@ -32,7 +32,7 @@ struct CacheState {
 /// An append-only file that may be deleted at any time, after which all its methods fail.
 pub struct CacheFile {
     cache: ScratchCache,
-    /// `None` once it is deleted. Reads and writes share the lock.
+    /// `None` once the file is deleted. Reads and writes share the lock.
     file: RwLock<Option<Box<dyn SpillFile>>>,
     /// The file's length, and the space that is held for it.
     len_and_held_bytes: Mutex<(u64, u64)>,

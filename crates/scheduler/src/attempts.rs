@@ -18,11 +18,11 @@ pub(crate) struct RunningAttempt {
     /// Nodes are added to the gang until it is this wide.
     pub desired_width: u32,
     pub leader: Peer,
-    /// How many leaders it had before this one.
+    /// How many leaders the attempt had before this one.
     pub epoch: u32,
     /// The best queue position among the jobs that wait for it (priority inheritance).
     pub position: usize,
-    /// Its priority on each node of its gang. Lower goes first.
+    /// The attempt's priority on each node of its gang. Lower goes first.
     pub priority: u32,
     pub progress: Progress,
 }

@@ -14,7 +14,8 @@ use crate::{Declarations, description_index::DescriptionIndex, job::CacheCandida
 
 /// Why statistics are given up when a write to the cache has failed.
 pub(crate) const UNWRITABLE: &str = "they could not be written to CLUSTER and read back";
-/// For how long nothing is precomputed after such a write. Each failure makes its job read a period twice.
+/// For how long nothing is precomputed after a write to the cache has failed. Each failure makes its
+/// job read a period twice.
 const PAUSE_AFTER_FAILED_WRITE: Duration = Duration::from_mins(10);
 /// The most results that one space holds, which bounds the memory of its index.
 const MAX_CACHED_RESULTS: u64 = 10_000;
@@ -27,11 +28,11 @@ const MAX_UNAVAILABLE_TIME: Duration = Duration::from_mins(1);
 #[derive(Default)]
 struct CachedResult {
     bytes: u64,
-    /// What it counts for in its space, whose limit may have changed since.
+    /// What the result counts for in its space, whose limit may have changed since.
     charged_bytes: u64,
-    /// Its key in [`CacheIndex::by_last_use`].
+    /// The result's key in [`CacheIndex::by_last_use`].
     last_use: i64,
-    /// False while it is being written, and after a copy of it has failed.
+    /// False while the result is being written, and after a copy of it has failed.
     is_valid: bool,
     /// True of a result that only a listing has shown, until its description has been read.
     is_unread: bool,

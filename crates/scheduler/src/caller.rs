@@ -5,7 +5,7 @@
 pub enum Caller {
     /// Holds the cluster's identity: a node, or whoever started it.
     Operator,
-    /// Holds one of this user's tokens.
+    /// A caller who holds one of this user's tokens.
     User(String),
 }
 

@@ -128,7 +128,8 @@ struct DispatchRound<'a> {
     /// How many more jobs may look for a gang and find none (the backfill depth). At zero, the free
     /// nodes are kept for the jobs that have been passed.
     gang_searches_left: usize,
-    /// The same for the jobs that read each store that some attempt waits for.
+    /// For each store that some attempt waits for: how many more jobs that read it may look for a gang
+    /// and find none.
     store_searches_left: BTreeMap<StoreId, usize>,
     /// How many running attempts only copy a cached result, or confirm one in DEST.
     copies: usize,

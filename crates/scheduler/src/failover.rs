@@ -17,7 +17,7 @@ use crate::{
 /// the same sub-shuffles already. It closes at a deadline, or once all nodes have reported.
 pub(crate) struct RecoveryWindow {
     timeouts: Timeouts,
-    /// `None` while it is closed.
+    /// `None` while the window is closed.
     deadline: Option<Instant>,
     /// How many other nodes the previous coordinator had. Zero if that is unknown.
     nodes: usize,

@@ -12,18 +12,18 @@ const RECENT_FAULTS: usize = 50;
 /// Who may see a fault. The operator sees all of them.
 #[derive(Clone, Debug)]
 pub(crate) enum Audience {
-    /// It concerns a node, and explains delays to every user.
+    /// The fault concerns a node, and explains delays to every user.
     Everyone,
-    /// It concerns a job of this user, and may quote their paths or data.
+    /// The fault concerns a job of this user, and may quote their paths or data.
     User(String),
-    /// It concerns the cluster's own files.
+    /// The fault concerns the cluster's own files.
     Operator,
 }
 
 /// One thing that went wrong.
 #[derive(Clone, Debug)]
 pub struct FaultEntry {
-    /// When it happened.
+    /// When the fault happened.
     pub at: Instant,
     /// What happened, in one line.
     pub message: String,

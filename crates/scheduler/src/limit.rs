@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Limit {
     /// The activity that took the most time.
     pub activity: Activity,
-    /// That activity's share of the job's time, from 0 to 1.
+    /// The share of the job's time that the limiting activity took, from 0 to 1.
     pub share: f64,
     /// The activity, in words that follow "limited by".
     pub description: String,

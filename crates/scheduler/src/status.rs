@@ -26,7 +26,7 @@ pub struct Submission {
     pub dest: Location,
     /// What to compute.
     pub request: LogicalPlan,
-    /// The user whose job it is. Only the operator may set this; a token names its own user.
+    /// The user who owns the job. Only the operator may set this; a token names its own user.
     pub user: Option<String>,
     /// For benchmarks: checksum the result's files and throw them away. DEST is not touched.
     pub sink: bool,
@@ -85,7 +85,7 @@ impl JobState {
 pub struct JobStatus {
     /// The job's id.
     pub id: JobId,
-    /// The user whose job it is.
+    /// The user who owns the job.
     pub user: String,
     /// The location that the job reads.
     pub source: String,
@@ -117,7 +117,7 @@ pub struct JobStatus {
     /// How many of the input chunks came from the nodes' local caches, and not from the store.
     #[serde(default)]
     pub local_cache_hits: u64,
-    /// The size of those chunks as stored.
+    /// The size of the chunks that came from local caches, as stored.
     #[serde(default)]
     pub local_cache_hit_bytes: u64,
     /// The size of all frames from readers to owners, even where the two are one node.

@@ -34,22 +34,22 @@ type SubShuffleId = (u64, u64);
 /// What a marker says of its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MarkerKind {
-    /// They are being read as a batch.
+    /// The inputs are being read as a batch.
     Batch,
-    /// They are being read in a short step, only to see whether the reader survives.
+    /// The inputs are being read in a short step, only to see whether the reader survives.
     Trial,
-    /// They have passed a trial.
+    /// The inputs have passed a trial.
     Passed,
 }
 
 /// What the markers say of one input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InputHistory {
-    /// How many readers began to read it, in a batch or a trial, and never finished.
+    /// How many readers began to read the input, in a batch or a trial, and never finished.
     pub crashes: u32,
-    /// How many of those crashed in a trial.
+    /// How many readers crashed on the input in a trial.
     pub trial_crashes: u32,
-    /// Whether it has passed a trial, and so is no poison input.
+    /// Whether the input has passed a trial, and so is no poison input.
     pub has_passed: bool,
 }
 

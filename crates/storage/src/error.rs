@@ -18,7 +18,7 @@ pub enum Error {
     BadLocation {
         /// The text that was given as a location.
         location: String,
-        /// Why it is not a valid location.
+        /// Why the text is not a valid location.
         problem: String,
     },
 

@@ -27,7 +27,7 @@ pub enum FilePart {
     Data(Bytes),
     /// The file is complete.
     End {
-        /// The XXH3 of all its bytes.
+        /// The XXH3 of all the file's bytes.
         checksum: u64,
     },
 }

@@ -20,7 +20,7 @@ use crate::{
 /// By default a variable's statistics may take its decoded size divided by this. Those of hourly `float32`
 /// need 1.7% before they are compressed.
 const DEFAULT_SPACE_DIVISOR: u64 = 50;
-/// By default they may take at least this much.
+/// By default a variable's statistics may take at least this many bytes.
 const MIN_DEFAULT_SPACE_BYTES: u64 = 1 << 30;
 
 #[derive(Args)]

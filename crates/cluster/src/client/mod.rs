@@ -40,7 +40,7 @@ const STORE_TIMED_OUT: &str = "its folder does not answer";
 /// A submission that the cluster has accepted.
 #[derive(Clone, Copy, Debug)]
 pub struct Submitted {
-    /// The job that carries it out, which identical submissions for one DEST share.
+    /// The job that carries the request out, which identical submissions for one DEST share.
     pub job: JobId,
     /// The submission's own id. It equals `job` if the job is new.
     pub submission: JobId,

@@ -83,7 +83,7 @@ impl SchedulerHandle {
     /// Frees the long polls of nodes that are no longer live.
     pub fn drop_stale_long_polls(&self) {
         self.read(|scheduler| {
-            self.long_polls.retain(|node| scheduler.members().peer(node).is_some())
+            self.long_polls.retain(|node| scheduler.members().peer(node).is_some());
         });
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct LeaseHolder {
     /// Dropped when the lease is lost, which ends all of the coordinator's tasks.
     tasks: Mutex<Option<DropGuard>>,
     resignation: CancellationToken,
-    /// When it stepped down because most nodes could not reach it, or a store denied it alone.
+    /// When the holder stepped down because most nodes could not reach it, or a store denied it alone.
     stepped_down_at: Mutex<Option<Instant>>,
 }
 

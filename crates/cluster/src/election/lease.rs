@@ -61,7 +61,7 @@ impl VersionedRecord for Lease {
 #[serde(rename_all = "snake_case")]
 pub(crate) enum LeaseState {
     Held,
-    /// The holder has released it, so any node may take over at once.
+    /// The holder has released the lease, so any node may take over at once.
     Resigned,
     /// The cluster was shut down. Its nodes leave, and only new ones may take over.
     ShutDown,

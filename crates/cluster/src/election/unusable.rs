@@ -16,8 +16,8 @@ use crate::{
     protocol::versions::PROTOCOL_VERSION,
 };
 
-/// A lease that is damaged, or of another version, expires after this many missed renewals. It is
-/// the longest wait, so that nodes which can read it take over first.
+/// A lease that is damaged, or of another version, expires after this many missed renewals. This is the
+/// longest wait, so that nodes which can read it take over first.
 const MISSED_RENEWALS_IF_UNUSABLE: u32 = 12;
 /// A holder that is leaving changes its lease once more, so one change does not show that it stays.
 const MIN_CHANGES_OF_LIVE_HOLDER: u32 = 2;

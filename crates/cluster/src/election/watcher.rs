@@ -22,11 +22,11 @@ const MISSED_RENEWALS_IF_SILENT: u32 = 6;
 /// lease counts as expired.
 #[derive(Clone, Copy)]
 pub(crate) enum ContactFailure {
-    /// Its port is closed.
+    /// The coordinator's port is closed.
     Refused,
-    /// Its machine does not even accept a TCP connection.
+    /// The coordinator's machine does not even accept a TCP connection.
     Unreachable,
-    /// It did not respond in time. It may be paused, or only overloaded.
+    /// The coordinator did not respond in time. It may be paused, or only overloaded.
     NoResponse,
 }
 

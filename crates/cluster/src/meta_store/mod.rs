@@ -37,7 +37,8 @@ pub(crate) struct MetaStore {
     pub location: Location,
     pub cache: Cache,
     pub crash_markers: CrashMarkers,
-    /// What this process has found wrong in CLUSTER, until its coordinator shows that in `status`.
+    /// What this process has found wrong in CLUSTER, until its coordinator shows the faults in
+    /// `status`.
     faults: Arc<Mutex<Vec<String>>>,
 }
 

@@ -26,8 +26,8 @@ const RENEWALS_BEFORE_VOTING: u64 = 2;
 pub(super) struct Follower<'a> {
     node: &'a Node,
     watcher: LeaseWatcher,
-    /// Whether the node has yet to follow any coordinator. Only such a node restarts a cluster that
-    /// was shut down.
+    /// Whether the node has yet to follow any coordinator. Only a new node restarts a cluster that was
+    /// shut down.
     is_new: bool,
     /// When a coordinator last answered a heartbeat.
     last_response: Instant,

@@ -63,7 +63,7 @@ pub(crate) enum ClientRequest {
     Status,
     /// Tells every node to leave.
     ShutDown,
-    /// Takes one submission back, and cancels its job unless another submission wants that.
+    /// Takes one submission back, and cancels its job unless another submission wants the job.
     Withdraw { job: JobId, submission: JobId },
     /// Changes or lists the declarations of precomputed statistics.
     Precompute(PrecomputeRequest),
@@ -98,8 +98,8 @@ pub(crate) enum ClientResponse {
     Failed(Failure),
     /// The coordinator is held up, for this reason. Ask again, but not for ever.
     Unavailable(String),
-    /// Declarations and their statistics. If they are those of one source, also the location by which the
-    /// caller's job would read it.
+    /// Declarations and their statistics. If the declarations are those of one source, also the
+    /// location by which the caller's job would read it.
     Precomputed(Option<Location>, Vec<Precomputed>),
 }
 

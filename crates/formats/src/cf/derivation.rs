@@ -11,7 +11,7 @@ use crate::{Attributes, Catalog};
 pub(crate) struct DerivedAttributes<'a> {
     catalog: &'a dyn Catalog,
     derivations: &'a [Derivation],
-    /// For each derivation: its attributes, and whether a cell may have no result.
+    /// The attributes of each derivation, and whether a cell may have no result.
     derived: Vec<(Attributes, bool)>,
 }
 

@@ -79,7 +79,7 @@ pub(crate) struct BloscChunk<'a> {
     flags: u8,
     element_bytes: usize,
     block_bytes: usize,
-    /// Its length once decompressed.
+    /// The chunk's length once decompressed.
     pub len: usize,
 }
 

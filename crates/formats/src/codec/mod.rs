@@ -64,7 +64,7 @@ pub(crate) fn unsupported(name: &str) -> String {
 /// One codec from bytes to bytes.
 #[derive(Clone, Debug)]
 pub(crate) enum CodecStep {
-    /// It reads one buffer and writes another.
+    /// The codec reads one buffer and writes another.
     Decoder(Arc<dyn BytesDecoder>),
     /// This function of the data follows it, in four little-endian bytes. Verifying it copies nothing.
     Checksum(fn(&[u8]) -> u32),

@@ -21,7 +21,7 @@ const CHUNK_ENTRY_BYTES: u64 = 512;
 const MIN_LOOKUPS: usize = 1024;
 
 pub(super) struct Operand {
-    /// Its place among the inputs of the pipeline.
+    /// The operand's place among the inputs of the pipeline.
     pub number: usize,
     pub source: Arc<dyn Source>,
     input: PipelineInput,

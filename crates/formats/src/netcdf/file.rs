@@ -42,7 +42,7 @@ pub(super) struct NetCdfFile {
 
 /// Why a data variable cannot be read.
 pub(super) enum Unreadable {
-    /// It does not hold numbers, so a request for all variables does not mean it.
+    /// The variable does not hold numbers, so a request for all variables does not mean it.
     NotNumbers,
     Unsupported(String),
 }
@@ -60,9 +60,9 @@ pub(super) struct FileVariable {
 pub(super) struct FileCoordinate {
     pub coordinate: Coordinate,
     pub values: Values,
-    /// Its dates, if its units are those of dates, or why they cannot be decoded.
+    /// The coordinate's dates, if its units are those of dates, or why they cannot be decoded.
     pub dates: Option<Result<Times, String>>,
-    /// A hash of its dimensions, its values and the attributes that decode them.
+    /// A hash of the coordinate's dimensions, its values and the attributes that decode them.
     pub digest: u128,
 }
 

@@ -32,7 +32,7 @@ const MAX_STRINGS: u64 = 1 << 20;
 /// The root group of a file.
 pub(super) struct Header {
     pub attributes: Vec<NcAttribute>,
-    /// Each with its values, or with the reason why they cannot be read.
+    /// Each variable with its values, or with the reason why they cannot be read.
     pub variables: Vec<(NcVariable, Result<Contents, String>)>,
 }
 

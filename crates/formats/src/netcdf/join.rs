@@ -27,14 +27,14 @@ const PACKING_ATTRIBUTES: [&str; 8] = [
 pub(super) struct Part<'a> {
     pub file: &'a NetCdfFile,
     pub variable: &'a FileVariable,
-    /// How many of its first time steps an earlier file has too.
+    /// How many of the file's first time steps an earlier file has too.
     pub skipped: u64,
 }
 
 /// The files of one variable, in the order of their times.
 pub(super) struct Joined<'a> {
     pub name: &'a str,
-    /// There is at least one.
+    /// The joined files. There is at least one.
     pub parts: Vec<Part<'a>>,
     /// The axis of time, if the variable has several files.
     pub time_axis: Option<usize>,

@@ -236,7 +236,7 @@ async fn open<'a>(
 /// One stored chunk, at the start of a buffer that decoding may overwrite.
 struct ChunkBytes<'a> {
     buffer: &'a mut [u8],
-    /// It is 0 if the chunk was never written.
+    /// The length is 0 if the chunk was never written.
     len: usize,
     skipped_filters: u32,
 }

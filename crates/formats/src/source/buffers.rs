@@ -29,7 +29,7 @@ pub struct ReadMemory {
 /// The memory and the requests that one [`Source::fetch`] needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchMemory {
-    /// The buffer space for one chunk's stored bytes. `None` if they are fetched into
+    /// The buffer space for one chunk's stored bytes. `None` if the bytes are fetched into
     /// [`ReadBuffers::into`].
     pub stored_stride_bytes: Option<u64>,
     /// The most that the fetch allocates by itself, chiefly in the HTTP client.

@@ -13,10 +13,10 @@ pub struct Coordinate {
     pub dims: Vec<String>,
     /// The length of each axis.
     pub shape: Vec<u64>,
-    /// Its attributes as xarray would write them in Zarr v3, whatever the source's format. Dates
-    /// that were stored as `datetime64` have CF `units` here.
+    /// The coordinate's attributes as xarray would write them in Zarr v3, whatever the source's format.
+    /// Dates that were stored as `datetime64` have CF `units` here.
     pub attributes: Attributes,
-    /// How its stored values are masked and scaled. `None` if they are not numbers.
+    /// How the coordinate's stored values are masked and scaled. `None` if they are not numbers.
     pub encoding: Option<Encoding>,
 }
 

@@ -12,7 +12,8 @@ pub struct CatalogQuery {
     pub variables: Option<BTreeSet<String>>,
     /// The dimensions whose labels must be decoded, if they are dates.
     pub date_dims: BTreeSet<String>,
-    /// Whether that holds for every dimension, because the request groups by time without naming one.
+    /// Whether the labels of every dimension must be decoded if they are dates, because the request
+    /// groups by time without naming one.
     pub needs_all_dates: bool,
 }
 

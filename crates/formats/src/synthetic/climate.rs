@@ -38,7 +38,7 @@ struct WaveTables([[f32; BLOCK_COLUMNS]; 3]);
 /// The globe at one hour.
 pub(crate) struct HourlyField {
     key: u64,
-    /// From one row or column to the next, as an angle.
+    /// The step from one row or column to the next, as an angle.
     row_step: u32,
     column_step: u32,
     warming: f32,

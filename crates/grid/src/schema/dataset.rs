@@ -56,7 +56,7 @@ pub enum Labels {
     Floats {
         /// The numbers.
         values: Vec<f64>,
-        /// Whether they are stored as `float32`.
+        /// Whether the labels are stored as `float32`.
         single_precision: bool,
     },
     /// Strings.

@@ -32,9 +32,9 @@ const WRITE_BEHIND_MEMORY_DIVISOR: u64 = 8;
 pub enum CacheLookup {
     /// The chunk's stored bytes have arrived intact.
     Hit {
-        /// The version that they are of, which the source may no longer have.
+        /// The version of the cached bytes, which the source may no longer have.
         version: Version,
-        /// How many they are.
+        /// The number of cached bytes.
         len: usize,
     },
     /// The chunk's home had a record that was lost or failed its checksum.

@@ -36,7 +36,7 @@ struct Popularity {
 enum FileState {
     Writing,
     Complete,
-    /// Its writing has failed. It may still take its space.
+    /// The file's writing has failed. It may still take its space.
     Abandoned,
 }
 

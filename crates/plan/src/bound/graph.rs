@@ -46,7 +46,7 @@ pub(crate) enum AxisLabels {
     Source,
     /// The periods in this entry of [`Graph::periods`].
     Periods(usize),
-    /// These quantiles.
+    /// The labels are these quantile levels.
     Quantiles(Vec<f64>),
 }
 
@@ -157,7 +157,7 @@ pub enum Derivation {
         reduction: Reduction,
         /// The reduced dimensions.
         dims: Vec<String>,
-        /// Whether one of them is labelled by the periods of an earlier reduction.
+        /// Whether one of the reduced dimensions is labelled by the periods of an earlier reduction.
         reduces_periods: bool,
         /// Whether `min_count`, or a period without time steps, may leave a cell without a result.
         may_leave_cells_empty: bool,
@@ -168,18 +168,18 @@ pub enum Derivation {
 /// share a node.
 #[derive(Clone)]
 pub(crate) struct Array {
-    /// The name of its variable.
+    /// The name of the array's variable.
     pub variable: String,
-    /// The function that made it, if it is a reduction.
+    /// The function that made the array, if it is a reduction.
     pub function: Option<&'static str>,
     /// Whether other functions were applied beside that one, so that its name must say which it is.
     pub has_siblings: bool,
     pub node: NodeId,
-    /// Its index among the graph's derivations.
+    /// The index of the array's derivation among the graph's derivations.
     pub derivation: usize,
     /// The node and the derivation of its count of valid values, if it is a reduction.
     pub count: Option<(NodeId, usize)>,
-    /// The level of the one quantile that it is computed from: its scalar coordinate.
+    /// The level of the one quantile that the array is computed from: its scalar coordinate.
     pub quantile: Option<f64>,
     pub chunks: Rc<TileLengths>,
 }

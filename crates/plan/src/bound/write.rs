@@ -58,7 +58,7 @@ pub struct ResultArray {
 /// One array of the result, with the node that computes it.
 pub(crate) struct Written {
     pub array: ResultArray,
-    /// The name of its variable, for messages.
+    /// The name of the array's variable, for messages.
     pub variable: String,
     pub node: NodeId,
     pub chunks: Rc<TileLengths>,

@@ -222,7 +222,7 @@ pub struct Write {
 pub struct WriteOutput {
     /// The operator.
     pub input: OperatorId,
-    /// A new name for its variable, of which it must have one.
+    /// A new name for the output's variable. The output must have exactly one variable.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     /// The Zarr group to store them in. If `None`, the root, unless outputs disagree about a

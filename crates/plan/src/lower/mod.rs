@@ -38,11 +38,11 @@ use crate::{
 /// A stage, before it is cut into tiles.
 #[derive(Clone)]
 pub(crate) struct LoweredStage {
-    /// The axes of the elements that it shuffles.
+    /// The axes of the elements that the stage shuffles.
     pub axes: Vec<Axis>,
-    /// Whether it reduces each of them.
+    /// Whether the stage reduces each of its axes.
     pub is_reduced: Vec<bool>,
-    /// Its time axis, if it has one.
+    /// The stage's time axis, if it has one.
     pub time: Option<usize>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of its one input are shuffled.

@@ -17,7 +17,7 @@ pub(super) struct Shuffle {
     pub reader: NodeId,
     /// Whether each of the reader's axes is reduced.
     pub is_reduced: Vec<bool>,
-    /// The axis along which it gathers whole series, if it reduces nothing.
+    /// The axis along which the shuffle gathers whole series, if it reduces nothing.
     pub series_axis: Option<usize>,
     pub time: Option<usize>,
     pub extreme_type: Dtype,
@@ -48,7 +48,7 @@ struct OnTile {
 /// The placement of every node of a graph.
 pub(super) struct Placements<'a> {
     graph: &'a Graph<'a>,
-    /// For each node, the one that is computed in its place.
+    /// For each node, the node that is computed in its place.
     resolved: Vec<NodeId>,
     /// For each node, the most aggregates and series on a path from a scan to it.
     depths: Vec<u32>,

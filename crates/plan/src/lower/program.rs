@@ -18,16 +18,16 @@ const MAX_BRANCHES: usize = 32;
 #[derive(Clone, Copy)]
 pub(crate) struct Target {
     pub node: NodeId,
-    /// Its index among the arrays of the result. `None` for an intermediate output.
+    /// The output's index among the arrays of the result. `None` for an intermediate output.
     pub written: Option<usize>,
 }
 
 /// One way in which a stage groups the time axis of its tiles.
 #[derive(Clone)]
 pub(crate) struct Grouping {
-    /// The periods whose cells it reduces. `None` if it reduces the shuffled elements.
+    /// The periods whose cells the grouping reduces. `None` if it reduces the shuffled elements.
     pub of_cells: Option<Axis>,
-    /// Its own periods. `None` if it has one group, or if the stage keeps time.
+    /// The grouping's own periods. `None` if it has one group, or if the stage keeps time.
     pub periods: Option<Axis>,
 }
 

@@ -13,7 +13,7 @@ const SIZE_SYNTAX: &str = "a length of at least 1, all, year, month or day";
 pub struct ChunkRule {
     /// The dimension.
     pub dim: String,
-    /// The tile length along it.
+    /// The tile length along the dimension.
     pub size: ChunkSize,
 }
 

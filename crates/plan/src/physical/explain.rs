@@ -37,7 +37,7 @@ struct StageSummary {
 struct ScanSummary {
     /// A variable of the source, or an intermediate output such as `0.1`: its stage and its place.
     array: String,
-    /// The stage that it waits for, if it is an intermediate output.
+    /// The stage that the scan waits for, if it is an intermediate output.
     stage: Option<usize>,
     dtype: &'static str,
     /// The dimension of each of the array's axes. `None` if only one index of it is read.
@@ -58,11 +58,11 @@ struct ShuffleSummary {
 /// A branch or a tile operation.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 struct StepSummary {
-    /// The tile arrays that it reads. A branch reads the shuffled elements.
+    /// The tile arrays that the step reads. A branch reads the shuffled elements.
     inputs: Vec<usize>,
     #[serde(flatten)]
     operation: Operation,
-    /// The tile arrays that it makes. The last of an aggregate's is the count.
+    /// The tile arrays that the step makes. The last of an aggregate's is the count.
     arrays: Vec<usize>,
 }
 
@@ -78,7 +78,7 @@ enum Operation {
 struct WriteSummary {
     /// The tile array.
     array: usize,
-    /// Its path in the result, or its name as an intermediate output.
+    /// The output's path in the result, or its name as an intermediate output.
     name: String,
     is_intermediate: bool,
     dtype: &'static str,

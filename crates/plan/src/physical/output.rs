@@ -8,15 +8,16 @@ use crate::bound::write::ResultArray;
 /// One array that a stage writes. It has one file for each shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Output {
-    /// What users see it as. `None` for an intermediate output, which only later stages read.
+    /// What users see the output as. `None` for an intermediate output, which only later stages read.
     pub result: Option<ResultArray>,
-    /// The stage's axes that it has. With several layers it has an axis of quantiles before them.
+    /// The stage's axes that the output has. With several layers it has an axis of quantiles before
+    /// them.
     pub axes: Vec<usize>,
-    /// Its part in each Zarr group. It has several only if the groups layout splits time.
+    /// The output's part in each Zarr group. It has several only if the groups layout splits time.
     pub parts: Vec<OutputPart>,
-    /// The index of its first cell along each of the stage's axes, as later stages count them.
+    /// The index of the output's first cell along each of the stage's axes, as later stages count them.
     pub origin: Vec<u64>,
-    /// Its cells in each tile, along each of the stage's axes.
+    /// The output's cells in each tile, along each of the stage's axes.
     pub tiles: Vec<AxisChunks>,
 }
 

@@ -24,19 +24,19 @@ use crate::{
 /// it writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
-    /// What messages call it: the variable that it writes, or its number if it writes no result.
+    /// What messages call the stage: the variable that it writes, or its number if it writes no result.
     pub name: String,
     /// The dimensions of the elements that it shuffles.
     pub dims: Vec<String>,
     /// The selected elements.
     pub selection: Region,
-    /// What it computes.
+    /// What the stage computes.
     pub pipeline: Pipeline,
     /// Whether each axis is kept, grouped or reduced away, in its longest grouping.
     pub roles: Vec<AxisRole>,
-    /// The arrays that it writes, in the order of the pipeline's outputs.
+    /// The arrays that the stage writes, in the order of the pipeline's outputs.
     pub outputs: Vec<Output>,
-    /// How their chunks are compressed.
+    /// How the outputs' chunks are compressed.
     pub codec: Codec,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,

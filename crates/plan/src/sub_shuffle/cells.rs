@@ -17,7 +17,7 @@ use super::{AxisSlice, SubShuffle};
 pub struct CommonCells {
     /// The box among the cells of the first sub-shuffle.
     pub ours: Region,
-    /// The same box among the cells of the second.
+    /// The box among the cells of the second sub-shuffle.
     pub theirs: Region,
 }
 

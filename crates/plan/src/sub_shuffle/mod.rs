@@ -31,7 +31,7 @@ pub use self::{boxes::Boxes, cells::CommonCells};
 pub struct SubShuffle {
     /// The sub-shuffle's number in the plan.
     pub index: u64,
-    /// The index of its stage in the plan.
+    /// The index of the sub-shuffle's stage in the plan.
     pub stage: usize,
     /// The index of the part of its stage's outputs that it writes.
     pub part: usize,
@@ -39,10 +39,11 @@ pub struct SubShuffle {
     pub label: String,
     /// The slice of each source axis.
     pub(crate) slices: Vec<AxisSlice>,
-    /// If the pipeline joins its inputs at the owners: for each, the slices with its own input chunks.
-    /// Those of the first input are numbered first, and those of `slices` are not read.
+    /// If the pipeline joins its inputs at the owners: for each input, the slices with its own input
+    /// chunks. Those of the first input are numbered first, and those of `slices` are not read.
     pub(crate) joined: Vec<Vec<AxisSlice>>,
-    /// The time axis, if it has several tiles along it and they follow the calendar.
+    /// The time axis, if the sub-shuffle has several tiles along time and the tiles follow the
+    /// calendar.
     pub(crate) period_axis: Option<usize>,
 }
 

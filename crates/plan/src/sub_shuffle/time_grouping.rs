@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// One way to group the time axis of some consecutive tiles, such as by month in tiles of a year.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TimeGrouping {
-    /// Whether it groups the cells of another grouping, and not the shuffled elements.
+    /// Whether the grouping groups the cells of another grouping, and not the shuffled elements.
     pub reduces_cells: bool,
     /// The index of the first element or cell that it groups.
     pub first: u64,

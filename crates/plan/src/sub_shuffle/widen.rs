@@ -19,7 +19,8 @@ const MAX_TILE_BYTES: u64 = 256 << 20;
 const MIN_TILE_BYTES: u64 = 4 << 20;
 /// The least that an input chunk gives to a tile, since each piece has a header.
 const MIN_PIECE_BYTES: u64 = 1 << 10;
-/// Within those limits there are this many tiles, so that a gang's owners get equal work.
+/// Within the limits on the sizes of tiles and pieces there are this many tiles, so that a gang's
+/// owners get equal work.
 const WANTED_TILES: u64 = 32;
 /// Tiles are grouped into about this many shards at most.
 const WANTED_SHARDS: u64 = 2000;

@@ -88,11 +88,11 @@ impl Scalar {
 /// The size of one cell's state. Memory is reserved by these numbers before any value is read.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CellBytes {
-    /// The most that it takes in memory.
+    /// The most that the cell takes in memory.
     pub memory: usize,
-    /// The most that it takes when it is encoded, even in a page of one cell.
+    /// The most that the cell takes when it is encoded, even in a page of one cell.
     pub encoded: usize,
-    /// What it usually takes when it is encoded. Only estimates depend on it.
+    /// What the cell usually takes when it is encoded. Only estimates depend on it.
     pub usual_encoded: usize,
 }
 

@@ -76,7 +76,7 @@ pub struct PartialCosts {
     pub memory_bytes: u64,
     /// What the partial result adds to the sender's last block.
     pub block_bytes: u64,
-    /// A guess at what it usually adds.
+    /// A guess at what the partial result usually adds.
     pub expected_block_bytes: u64,
 }
 

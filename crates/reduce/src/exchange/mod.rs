@@ -322,7 +322,7 @@ pub struct WrittenBlock {
     pub len: usize,
     /// The input elements that the block stands for, whether it holds them or not.
     pub elements: u64,
-    /// Those elements that are neither NaN nor masked.
+    /// The elements that are neither NaN nor masked.
     pub valid: u64,
 }
 
@@ -350,7 +350,7 @@ pub struct Feedback {
 pub struct TileCounts {
     /// The elements that the blocks stand for, whether they were sent, aggregated or filtered out.
     pub elements: u64,
-    /// Those elements that are neither NaN nor masked.
+    /// The elements that are neither NaN nor masked.
     pub valid: u64,
 }
 

@@ -35,9 +35,10 @@ pub struct Registers(Vec<[f64; STRIP]>);
 /// What is done with the elements that an output already has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Store {
-    /// They are overwritten.
+    /// The stored elements are overwritten.
     Replace,
-    /// They are `float64`, and each becomes the `max` of itself and the result, skipping NaN.
+    /// The stored elements are `float64`, and each becomes the `max` of itself and the result, skipping
+    /// NaN.
     Maximum,
     /// Like `Maximum`, for `min`.
     Minimum,

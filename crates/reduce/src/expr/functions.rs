@@ -29,25 +29,25 @@ pub(super) struct Function {
 /// How the type of a function's result follows from those of its arguments.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Rule {
-    /// Their common type.
+    /// The arguments' common type.
     Common,
-    /// Their common type, which must not be boolean.
+    /// The arguments' common type, which must not be boolean.
     Numeric,
-    /// Their common type, or `int8` for booleans.
+    /// The arguments' common type, or `int8` for booleans.
     Power,
     /// Like `Power`, and a division of integers by zero is an error.
     Quotient,
     /// The smallest float type that holds each of them.
     Float,
-    /// Their common type if that is a float, and otherwise `float64`.
+    /// The arguments' common type if that is a float, and otherwise `float64`.
     TrueDivision,
     /// A boolean, from operands of their common type.
     Predicate,
-    /// Their common type, which must not be a float.
+    /// The arguments' common type, which must not be a float.
     Bitwise,
     /// The common type of all but the first, which is a condition.
     Choice,
-    /// The first one's type, widened to hold NaN as xarray's `where` does.
+    /// The first argument's type, widened to hold NaN as xarray's `where` does.
     Mask,
     /// This type.
     Cast(Type),

@@ -66,11 +66,11 @@ pub(crate) struct Cells {
 #[derive(Clone, Debug)]
 pub(crate) struct GroupSlice {
     pub extent: TileBox,
-    /// The cell of its first element.
+    /// The cell of the slice's first element.
     pub first_cell: usize,
-    /// How many cells it touches. Their numbers need not be consecutive.
+    /// How many cells the slice touches. Their numbers need not be consecutive.
     pub cells: usize,
-    /// How many elements it has for each of its cells.
+    /// How many elements the slice has for each of its cells.
     pub rows: usize,
     pub direction: Direction,
 }

@@ -29,7 +29,7 @@ pub struct Chunk<'a> {
 pub(crate) struct ElementRun<'a> {
     /// The rest of the chunk, from the first element on.
     bytes: &'a [u8],
-    /// The distance between its elements, in elements.
+    /// The distance between the run's elements, in elements.
     stride: usize,
     pub len: usize,
     /// The cell of the first element.

@@ -9,11 +9,11 @@ use crate::{Reduction, ResultType};
 pub struct OutputArray {
     /// The reduction's name, or empty for a rechunk.
     pub suffix: &'static str,
-    /// The type of its elements.
+    /// The type of the array's elements.
     pub dtype: Dtype,
     /// Values for each cell: the number of quantiles, or 1.
     pub layers: u64,
-    /// The bits of its fill value, which for a reduction is never a plausible result.
+    /// The bits of the array's fill value, which for a reduction is never a plausible result.
     pub fill: u64,
     /// The type that xarray would give the values, which may be narrower than `dtype`. Comparisons
     /// depend on it. `None` for booleans.

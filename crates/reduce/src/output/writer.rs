@@ -9,7 +9,7 @@ use crate::{Error, layout::cells::Cells};
 pub(crate) struct ResultWriter<'a, 'b> {
     cells: &'a Cells,
     arrays: &'a [OutputArray],
-    /// One for each of `arrays`.
+    /// One chunk for each of `arrays`.
     chunks: &'a mut [&'b mut [u8]],
     /// The sum of the counts written so far.
     pub valid: u64,

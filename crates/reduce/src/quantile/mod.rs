@@ -31,9 +31,9 @@ const MAX_SHARED_GAP: f64 = 0.12;
 /// Two equal or adjacent ranks to select in each cell, and where their result goes.
 #[derive(Clone, Debug)]
 pub(crate) struct Statistic {
-    /// The index of its output array.
+    /// The index of the statistic's output array.
     array: usize,
-    /// Its index along that array's `quantile` dimension.
+    /// The statistic's index along that array's `quantile` dimension.
     layer: usize,
     /// From 0 for the minimum to 1 for the maximum.
     level: f64,

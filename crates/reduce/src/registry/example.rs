@@ -27,7 +27,7 @@ pub(crate) static COUNT_ABOVE: ReductionSpec = ReductionSpec {
 
 struct CountAbove {
     threshold: f64,
-    /// One for each cell.
+    /// One count for each cell.
     counts: Vec<u64>,
 }
 

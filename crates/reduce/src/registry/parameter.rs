@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 /// The declaration of one parameter of a reduction.
 #[derive(Debug, Serialize)]
 pub struct ParameterSpec {
-    /// Its name in a request, and as an argument in Python.
+    /// The parameter's name in a request, and as an argument in Python.
     pub name: &'static str,
-    /// What it means, as the rest of a sentence that starts with its name and "is".
+    /// What the parameter means, as the rest of a sentence that starts with its name and "is".
     pub help: &'static str,
-    /// The values that it takes.
+    /// The values that the parameter takes.
     pub kind: ParameterKind,
-    /// Its value if none is given, as a user would write it.
+    /// The parameter's value if none is given, as a user would write it.
     pub default: Option<&'static str>,
     /// A value other than the default. Errors suggest it, and the law suite runs with it.
     pub example: &'static str,

@@ -31,7 +31,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Reduction {
     spec: &'static ReductionSpec,
-    /// One for each of the parameters of `spec`, in their order.
+    /// One value for each of the parameters of `spec`, in their order.
     values: Vec<ParameterValue>,
     /// The reduced axis and its labels, once the planner has bound a reduction that gives one.
     labels: Option<(usize, NumericLabels)>,

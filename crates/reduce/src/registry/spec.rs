@@ -11,20 +11,22 @@ use crate::aggregate::{Accumulator, AccumulatorArgs};
 /// Its JSON form is what `gridshift reductions --json` prints.
 #[derive(Debug, Serialize)]
 pub struct ReductionSpec {
-    /// Its name in a request, in the names of result arrays, and as a method in Python.
+    /// The reduction's name in a request, in the names of result arrays, and as a method in Python.
     pub name: &'static str,
     /// One sentence for `--help` and for Python's docstring.
     pub help: &'static str,
-    /// Its parameters. Only the first may lack a default, and is then written without its name.
+    /// The reduction's parameters. Only the first may lack a default, and is then written without its
+    /// name.
     pub parameters: &'static [ParameterSpec],
-    /// How many variables it takes. An element counts only where all of them are valid.
+    /// How many variables the reduction takes. An element counts only where all of them are valid.
     pub inputs: usize,
-    /// Whether it needs each value's index along the reduced dimension. There must then be only one.
+    /// Whether the reduction needs each value's index along the reduced dimension. There must then be
+    /// only one.
     pub uses_position: bool,
     /// The type and the units of its result.
     pub result: ResultType,
-    /// Its entry in the result's `cell_methods` (CF conventions, appendix E). `{NAME}` stands for
-    /// the value of a parameter.
+    /// The reduction's entry in the result's `cell_methods` (CF conventions, appendix E). `{NAME}`
+    /// stands for the value of a parameter.
     pub cell_method: &'static str,
     #[serde(skip)]
     pub(crate) algorithm: Algorithm,

@@ -69,15 +69,15 @@ pub(crate) struct DerivedShards {
 #[derive(Clone, Copy)]
 #[expect(clippy::struct_field_names, reason = "units end a name")]
 pub(crate) struct DeriveMemory {
-    /// For the decoded chunks of one wanted shard.
+    /// The memory for the decoded chunks of one wanted shard.
     shard_bytes: u64,
-    /// For the files of one wanted shard.
+    /// The memory for the files of one wanted shard.
     encoded_bytes: u64,
-    /// For what the encoder allocates.
+    /// The memory for what the encoder allocates.
     encoder_bytes: u64,
-    /// For one cached file.
+    /// The memory for one cached file.
     file_bytes: u64,
-    /// For one decoded chunk of a cached file, and what its decoder allocates.
+    /// The memory for one decoded chunk of a cached file, and what its decoder allocates.
     decoder_bytes: u64,
 }
 

@@ -30,7 +30,7 @@ struct PermitQueue {
 
 /// The right to keep one core busy, which goes to the next waiter when it is dropped.
 pub struct CpuPermit {
-    /// `None` if it is unmetered, or the waiter had gone before the permit reached it.
+    /// `None` if the permit is unmetered, or the waiter had gone before the permit reached it.
     semaphore: Option<CpuPermits>,
     number: u64,
 }

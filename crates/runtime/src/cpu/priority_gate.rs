@@ -63,7 +63,7 @@ pub struct PriorityGate(watch::Sender<GateState>);
 
 #[derive(Default)]
 struct GateState {
-    /// By the numbers of their tickets.
+    /// The gate's entries, by the numbers of their tickets.
     entries: BTreeMap<u64, GateEntry>,
     tickets_issued: u64,
     /// The stores that the last attempt to read them mostly waited for.

@@ -11,7 +11,7 @@ use gridshift_runtime::AttemptId;
 /// What is asked of one machine, in shares of its cores.
 #[derive(Default)]
 pub(super) struct MachineLoad {
-    /// The threads of all its nodes. Over 1 if it is oversubscribed.
+    /// The threads of all the machine's nodes. Over 1 if the machine is oversubscribed.
     threads: f64,
     attempts: BTreeMap<AttemptId, f64>,
 }

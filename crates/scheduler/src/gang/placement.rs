@@ -24,7 +24,7 @@ const SHORT_JOB_SPACE_DIVISOR: u64 = 3;
 struct ResourceDemand {
     /// The memory that a member must reserve before it can start.
     min_memory_bytes: u64,
-    /// The space for its tiles, in scratch or in memory.
+    /// The space for the attempt's tiles, in scratch or in memory.
     tile_bytes: u64,
     /// The most of that space that is taken in memory, if scratch is short. For the rest, the
     /// inputs are read in several passes.

@@ -27,7 +27,7 @@ pub struct SizedSubShuffle {
 
 /// All that is needed to size a sub-shuffle outside the scheduler's lock.
 pub struct SizingRequest {
-    /// The job whose sub-shuffle it is.
+    /// The job that the sub-shuffle belongs to.
     pub job: JobId,
     /// The index of the sub-shuffle.
     pub index: u64,

@@ -34,7 +34,7 @@ pub(crate) enum SizingState<'a> {
 
 struct FinishedSizing {
     sized: SizedSubShuffle,
-    /// The [`fingerprint`] of its request.
+    /// The [`fingerprint`] of the sizing's request.
     fingerprint: u64,
     /// A result is tried once even if the nodes have changed since it was requested. Otherwise a
     /// large plan could never start while nodes come and go.

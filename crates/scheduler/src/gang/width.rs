@@ -26,7 +26,7 @@ const MIN_MEMBER_INPUT_BYTES: u64 = 4 << 20;
 pub struct GangDemand {
     /// How many nodes can run at one time.
     pub nodes: u64,
-    /// The capacity that is assumed of each.
+    /// The capacity that is assumed of each node.
     pub node: Capacity,
     /// How many sub-shuffles the job has.
     pub sub_shuffles: u64,

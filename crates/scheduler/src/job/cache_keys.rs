@@ -24,7 +24,7 @@ const CACHE_KEY_LOOKAHEAD: u64 = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CacheCandidate {
     pub key: CacheKey,
-    /// An upper bound on its size.
+    /// An upper bound on the result's size.
     pub max_bytes: u64,
 }
 

@@ -61,7 +61,7 @@ pub(crate) enum PendingReason {
 pub struct CommittedOutput {
     /// The job's id.
     pub id: JobId,
-    /// The user whose job it is.
+    /// The user who owns the job.
     pub user: String,
     /// `None` for a `--sink` job, which writes nothing.
     pub dest: Option<Location>,
@@ -86,9 +86,9 @@ pub struct Job {
     save_lock: Arc<tokio::sync::Mutex<()>>,
     plan: Arc<JobPlan>,
     estimate: JobEstimate,
-    /// How many sub-shuffles its own gangs have computed under this coordinator.
+    /// How many sub-shuffles the job's own gangs have computed under this coordinator.
     computed: u64,
-    /// When it came to this coordinator, and how old it was then.
+    /// When the job came to this coordinator, and how old it was then.
     arrival: (Instant, Duration),
     backlog: Backlog,
     /// Copied on write, so that snapshots are cheap.
@@ -104,7 +104,7 @@ pub struct Job {
     leader_failures: BTreeMap<u64, BTreeMap<NodeId, u32>>,
     clock: JobClock,
     pending: Option<PendingReason>,
-    /// Its place among the jobs that have not begun, counted from 1.
+    /// The job's place among the jobs that have not begun, counted from 1.
     queue_place: Option<u32>,
     /// Set while no live node is large enough for its next sub-shuffle.
     unschedulable_since: Option<Instant>,

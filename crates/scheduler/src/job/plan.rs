@@ -35,7 +35,7 @@ pub struct JobPlan {
     /// The store that holds the source. `None` if the source is computed.
     pub store: Option<StoreId>,
     arrays: Vec<StageArrays>,
-    /// Where its intermediate outputs lie, once the job has claimed its DEST.
+    /// Where the plan's intermediate outputs lie, once the job has claimed its DEST.
     claimed: OnceLock<(Location, Claim)>,
 }
 

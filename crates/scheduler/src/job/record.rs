@@ -11,7 +11,7 @@ use crate::{JobId, JobStatus, Submission};
 pub struct JobRecord {
     /// The job's id.
     pub id: JobId,
-    /// The user whose job it is.
+    /// The user who owns the job.
     pub user: String,
     /// What the user asked for.
     pub submission: Submission,

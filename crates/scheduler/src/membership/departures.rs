@@ -11,11 +11,11 @@ use tokio::time::Instant;
 /// How a node left the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Departure {
-    /// It exited cleanly, and said so.
+    /// The node exited cleanly, and said so.
     Left,
-    /// Its heartbeats stopped.
+    /// The node's heartbeats stopped.
     TimedOut,
-    /// Its port is closed, or now belongs to another node.
+    /// The node's port is closed, or now belongs to another node.
     Gone,
 }
 

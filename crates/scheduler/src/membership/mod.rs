@@ -32,12 +32,12 @@ const DEDICATED_MACHINE_DIVISOR: usize = 32;
 
 struct LiveNode {
     info: NodeInfo,
-    /// From its last heartbeat, without the attempts.
+    /// From the node's last heartbeat, without the attempts.
     status: WorkerStatus,
     silence: SilenceTimer,
     /// Equal for the nodes of one machine.
     machine: usize,
-    /// Another node of its machine was lost, and it has not reported since.
+    /// Another node of this node's machine was lost, and this node has not reported since.
     is_suspected: bool,
 }
 

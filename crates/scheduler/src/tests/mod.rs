@@ -39,7 +39,7 @@ struct TestCluster {
     node: Capacity,
     /// The size of each node's local cache, from its next heartbeat on.
     local_cache_bytes: u64,
-    /// In the order of their endings.
+    /// The ended jobs, in the order of their endings.
     ended: Vec<u64>,
     shuffles: usize,
     /// The jobs whose records were saved, in order.

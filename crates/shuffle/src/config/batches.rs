@@ -60,7 +60,7 @@ pub enum Rounds {
 pub(crate) struct Round {
     /// The number of the blocks that its inputs go into.
     pub block: u32,
-    /// Its positions among the batch's inputs.
+    /// The round's positions among the batch's inputs.
     pub positions: Range<usize>,
 }
 

@@ -12,7 +12,7 @@ use crate::shard_buffers::ShardBuffers;
 
 /// Tiles are compacted only if they then need less than this share of the room.
 const MAX_COMPACTED_SHARE: f64 = 0.75;
-/// Unless compaction is eager, it may take at most a node's memory divided by this (journal 024).
+/// Unless it is eager, compaction may take at most a node's memory divided by this (journal 024).
 const COMPACTION_MEMORY_DIVISOR: u64 = 2;
 /// The memory that is set aside for loading a whole tile is at most a node's memory divided by
 /// this. Larger tiles are streamed, unless more can be borrowed.
@@ -51,14 +51,14 @@ pub struct OwnerSizing {
 /// The sizes that follow for the largest tile from one choice of [`Compaction`].
 struct TileSizes {
     compaction: Compaction,
-    /// The most that its blocks take.
+    /// The most that the tile's blocks take.
     tile_bytes: u64,
     run_bytes: u64,
-    /// The buffer in which its blocks are read back one run at a time.
+    /// The buffer in which the tile's blocks are read back one run at a time.
     streaming_bytes: u64,
     /// The buffer in which all its blocks are read back at once.
     loading_bytes: u64,
-    /// The memory for compacting it. Zero if it is not compacted.
+    /// The memory for compacting the tile. Zero if it is not compacted.
     compacting_bytes: u64,
 }
 

@@ -25,7 +25,7 @@ pub(crate) struct StreamMemory {
     pub chunk_bytes: u64,
     /// For what the compressor and the assembler allocate.
     pub heap_bytes: u64,
-    /// For reading back one spilled run and unpacking one block.
+    /// The memory for reading back one spilled run and unpacking one block.
     pub workspace_bytes: u64,
     pub band_bytes: u64,
     pub part_bytes: u64,

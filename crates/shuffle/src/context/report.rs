@@ -40,7 +40,7 @@ pub(crate) struct PendingReport {
     pub receipts: Vec<Receipt>,
     /// The batches that were assigned and are not yet delivered to their owners.
     pub reading: BTreeSet<u32>,
-    /// Those of `reading` whose blocks wait in the send buffer, to share frames with later ones.
+    /// The batches of `reading` whose blocks wait in the send buffer, to share frames with later ones.
     pub held_back: BTreeSet<u32>,
     /// The owners that a frame did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,

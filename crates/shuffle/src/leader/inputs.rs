@@ -15,9 +15,10 @@ use crate::{Attempt, Task, context::WorkerContext};
 /// How many inputs' versions a leader looks up at once without a reservation. Each takes about 250
 /// bytes.
 const UNRESERVED_VERSION_LOOKUPS: u32 = 1024;
-/// How many it looks up at once if the store lists them in bulk and memory is free.
+/// How many inputs' versions a leader looks up at once if the store lists them in bulk and memory is
+/// free.
 const MAX_VERSION_LOOKUPS: u32 = 16_384;
-/// Such a listing takes at most the memory pool's size divided by this.
+/// A bulk listing of the inputs' versions takes at most the memory pool's size divided by this.
 const LISTING_MEMORY_DIVISOR: u64 = 4;
 /// The memory that a bulk listing takes for each input, with its share of the listing's pages.
 const LISTED_INPUT_BYTES: u64 = 2 << 10;
@@ -29,7 +30,7 @@ const INPUTS_PER_PERMIT: usize = 16;
 /// The input chunks of one attempt.
 pub struct Inputs<'a> {
     source: Arc<dyn Source>,
-    /// The attempt's task, or one that is upstream of it.
+    /// The attempt's task, or a task that is upstream of it.
     task: &'a Task,
     worker: &'a WorkerContext,
     scope: &'a Scope,

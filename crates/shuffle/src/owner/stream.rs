@@ -35,7 +35,7 @@ struct PartProducer {
     assembler: Box<dyn BandAssembler>,
     compressor: ChunkCompressor,
     hasher: PartHasher,
-    /// Its reservation also pays for the compressor and the assembler.
+    /// The workspace's reservation also pays for the compressor and the assembler.
     workspace: Buffer,
     band: Buffer,
     /// The bytes of `band` that the compressor has not taken yet.

@@ -25,7 +25,7 @@ pub(super) struct TileBuffer {
     spill: Arc<Spill>,
     /// The offset of the tile's range in the spill.
     start: u64,
-    /// The most that its runs may hold, wherever they are.
+    /// The most that the tile's runs may hold, wherever they are.
     limit_bytes: u64,
     /// What the blocks so far count for against `limit_bytes`.
     held_bytes: u64,

@@ -22,7 +22,7 @@ pub(crate) struct ReaderContext {
 /// The exception is an attempt that aggregates at the readers: all of its batches take `reading`
 /// before `fetching`.
 pub(super) struct ReaderMemory {
-    /// For stored chunks, from their download until they are decoded.
+    /// The memory for stored chunks, from their download until they are decoded.
     pub fetching: SubPool,
     /// For a batch's decoded chunks, until its blocks are made.
     pub reading: SubPool,

@@ -60,7 +60,8 @@ pub(crate) struct Reader {
     send_buffer: SendBuffer,
     /// `None` if this reader keeps no blocks.
     sent_log: Option<SentLog>,
-    /// One permit for each batch in memory. CPU permits do not limit those: a paused batch has none.
+    /// One permit for each batch in memory. CPU permits do not limit these batches: a paused batch has
+    /// no CPU permit.
     in_memory: Semaphore,
     /// Shared by the batches that are being read. The trial of inputs that a reader has crashed in
     /// holds it alone.

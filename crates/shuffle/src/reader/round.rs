@@ -15,8 +15,8 @@ pub(super) struct RoundBuffer {
     first: usize,
     /// The round's inputs, each with the hash of its version.
     inputs: Vec<(Input, u64)>,
-    /// Their elements. If chunks are fetched straight into place, this is the fetch's buffer, and
-    /// `None` between rounds.
+    /// The elements of the round's chunks. If chunks are fetched straight into place, this is the
+    /// fetch's buffer, and `None` between rounds.
     elements: Option<Buffer>,
     /// The source's scratch space.
     scratch: Buffer,

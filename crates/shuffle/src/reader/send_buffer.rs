@@ -54,7 +54,7 @@ pub(super) struct OutgoingFrame {
     pub ownership: u64,
     /// The batches that stay in flight until this frame is acknowledged.
     pub batches: Vec<Arc<InFlightBatch>>,
-    /// Whether its memory is borrowed. If not, the next frame may need it, so it cannot wait.
+    /// Whether the frame's memory is borrowed. If not, the next frame may need it, so it cannot wait.
     pub may_wait: bool,
     /// For a frame of a replay: signalled if it is not delivered, and dropped afterwards.
     pub failures: Option<mpsc::Sender<()>>,

@@ -159,7 +159,7 @@ pub(crate) struct Report {
     pub replays: u32,
     /// How many assigned batches the member would like to have in `reading`.
     pub wants_reads: u32,
-    /// The owners that its frames did not reach, until the leader has acknowledged that.
+    /// The owners that the member's frames did not reach, until the leader has acknowledged that.
     pub cannot_reach: BTreeSet<NodeId>,
     pub error: Option<MemberError>,
     /// Why the node's scratch disk is quarantined, if it is.
@@ -258,9 +258,9 @@ impl Rpc for Leaving {
 /// The input that came from the local cache, and not from the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheHits {
-    /// How many input chunks.
+    /// How many input chunks came from local caches.
     pub chunks: u64,
-    /// Their size as stored.
+    /// The size of the chunks, as stored.
     pub bytes: u64,
     /// The size as stored of the chunks that were looked for in vain.
     pub missed_bytes: u64,

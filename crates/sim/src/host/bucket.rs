@@ -39,13 +39,13 @@ pub(crate) struct Bucket {
 /// How far the [`MetadataChange`] of the Zarr sources has got.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum MetadataState {
-    /// It has not happened yet.
+    /// The change of metadata has not happened yet.
     AsPlanned,
     /// The sources no longer mean what was planned, so nothing may be committed.
     Redefined,
-    /// It was harmless.
+    /// The change of metadata was harmless.
     Settled,
-    /// It was undone at this time.
+    /// The change of metadata was undone at this time.
     Restored(Duration),
 }
 

@@ -24,7 +24,7 @@ pub(crate) struct SimDisk {
     world: Arc<World>,
     pid: Pid,
     budget_bytes: u64,
-    /// The total length of its files, including holes.
+    /// The total length of the disk's files, including holes.
     used_bytes: AtomicU64,
     throttle: Mutex<Throttle>,
     /// When the last write to a slow disk ends, until its task has begun to wait for that.

@@ -151,11 +151,11 @@ impl FaultKind {
 pub struct Fault {
     /// When the fault begins. If that moment never comes, there is no fault.
     pub trigger: Trigger,
-    /// The nodes that it affects, which are chosen when it begins.
+    /// The nodes that the fault affects, which are chosen when it begins.
     pub target: FaultTarget,
-    /// What it does to those nodes.
+    /// What the fault does to those nodes.
     pub kind: FaultKind,
-    /// How long it lasts.
+    /// How long the fault lasts.
     pub duration: Duration,
 }
 

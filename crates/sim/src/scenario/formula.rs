@@ -17,12 +17,12 @@ use crate::scenario::random::pick;
 pub enum Formula {
     /// The variable.
     Input,
-    /// These time steps of the operand.
+    /// The given time steps of the operand.
     Steps(Range<usize>, Box<Self>),
     /// `min`, `max`, `median`, `sum` or `quantile` (the upper quartile) over time, by a period or as a
     /// whole.
     OverTime(&'static str, Option<Period>, Box<Self>),
-    /// The same over all cells.
+    /// `min`, `max`, `median`, `sum` or `quantile` (the upper quartile) over all cells.
     OverSpace(&'static str, Box<Self>),
     /// `ffill` along time.
     Filled(Box<Self>),

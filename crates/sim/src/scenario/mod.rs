@@ -80,7 +80,7 @@ pub enum InputStore {
 /// The local cache of each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheSetup {
-    /// Its size.
+    /// The cache's size.
     pub bytes: u64,
     /// Whether a quarter of the files turn out to be lost, short, corrupt or another chunk's.
     pub decays: bool,
@@ -121,7 +121,8 @@ pub struct UserScript {
 /// A job that its user cancels or abandons.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interruption {
-    /// The index of its workload. If that differs from the user's own, `wipe` must be set.
+    /// The index of the interruption's workload. If that differs from the user's own, `wipe` must be
+    /// set.
     pub workload: usize,
     /// How long the user lets the job run.
     pub after: Duration,
@@ -135,7 +136,7 @@ impl Scenario {
     /// Even seeds from this one on draw requests with several branches. Lower seeds keep the
     /// scenarios that they had before there were such requests.
     pub const FIRST_SEED_WITH_BRANCHES: u64 = 4000;
-    /// Seeds from this one on also vary the settings.
+    /// This seed and all higher seeds also vary the settings.
     pub const FIRST_SEED_WITH_TUNING: u64 = 20_000;
 
     /// A scenario without faults, in which one user runs `workload` on six nodes that must spill.

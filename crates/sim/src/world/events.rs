@@ -16,16 +16,16 @@ pub enum SimEvent {
     NodeStarted {
         /// The process's id.
         pid: u32,
-        /// The address that it listens on.
+        /// The address that the node listens on.
         address: String,
     },
     /// A fault began.
     FaultInjected {
         /// What the fault does.
         kind: FaultKind,
-        /// The phase that triggered it.
+        /// The phase that triggered the fault.
         phase: FaultPhase,
-        /// The processes that it affects.
+        /// The processes that the fault affects.
         pids: Vec<u32>,
     },
     /// A node created a file on its scratch disk.

@@ -58,8 +58,8 @@ pub struct SubShuffleReport {
     pub label: String,
     /// Whether the sub-shuffle has a manifest.
     pub committed: bool,
-    /// Whether all its files are intact at their keys. Only then does a NaN in it mean missing
-    /// data.
+    /// Whether all the sub-shuffle's files are intact at their keys. Only then does a NaN in it mean
+    /// missing data.
     pub published: bool,
 }
 

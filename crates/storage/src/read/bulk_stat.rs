@@ -22,7 +22,7 @@ const PAGE_OBJECTS: usize = 1000;
 /// How many keys one page is expected to cover. Among numbered chunks, a ninth more have shorter
 /// numbers and sort in between.
 const RUN_KEYS: usize = PAGE_OBJECTS / 8 * 7;
-/// One page is in flight for each so many keys. A page takes about a megabyte, so memory stays in
+/// One page is in flight for every this many keys. A page takes about a megabyte, so memory stays in
 /// proportion to the keys.
 const KEYS_PER_PAGE_IN_FLIGHT: usize = 512;
 

@@ -67,9 +67,9 @@ pub struct VersionDigest {
 /// Which inputs of a [`VersionDigest`] have their contents in their versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentInputs {
-    /// Those in files with this change time or a later one.
+    /// Inputs are recent if their files have this change time or a later one.
     pub since: RecentSince,
-    /// How many they were.
+    /// The number of recent inputs.
     pub count: u32,
 }
 

@@ -68,7 +68,8 @@ struct WindowState {
 /// The right to have one request in flight. Dropping it lets the next one start.
 #[derive(Debug)]
 pub struct RequestPermit {
-    /// The window that it came from. `None` if its waiter was gone, so that it was never counted.
+    /// The window that the permit came from. `None` if its waiter was gone, so that it was never
+    /// counted.
     traffic: Option<Arc<BucketTraffic>>,
     is_transferring: bool,
 }

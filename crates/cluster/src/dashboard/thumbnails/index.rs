@@ -16,7 +16,7 @@ const MAX_ENDED_JOBS: usize = 20;
 /// One committed period of a job's result, which can be drawn.
 #[derive(Clone)]
 pub(crate) struct ThumbnailEntry {
-    /// Its place among the job's periods, committed or not.
+    /// The period's place among the job's periods, committed or not.
     pub number: usize,
     pub label: String,
     pub layout: ThumbnailLayout,

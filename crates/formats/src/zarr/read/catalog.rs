@@ -63,7 +63,7 @@ impl StoredCoordinate {
 enum GroupMember {
     Variable(Box<(Variable, Attributes, ZarrArray)>),
     Coordinate(Box<(Coordinate, StoredCoordinate)>),
-    /// Its element type cannot be processed, for this reason.
+    /// The array's element type cannot be processed, for this reason.
     Unsupported(String),
 }
 

@@ -17,7 +17,7 @@ pub(crate) struct ZarrOutput<'a> {
     /// The path of the array's group in DEST.
     pub group: String,
     pub name: String,
-    /// Whether it holds the stored values of a variable of the source.
+    /// Whether the array holds the stored values of a variable of the source.
     pub is_rechunk: bool,
 }
 

@@ -32,7 +32,7 @@ pub(crate) type DimRanges<'a> = BTreeMap<&'a str, Range<u64>>;
 pub(crate) struct EncodedCoordinate {
     /// The coordinate's `zarr.json`.
     pub metadata: Value,
-    /// The key of its chunk in its folder.
+    /// The key of the coordinate's chunk in the coordinate's folder.
     pub key: String,
     pub chunk: Bytes,
 }

@@ -62,9 +62,9 @@ impl MetadataFormat for ZarrDocuments {
 
 /// What is compared of one `zarr.json`.
 pub(crate) struct DocumentDigest {
-    /// A hash of its structure, and of the attributes that xarray decodes values by.
+    /// A hash of the document's structure, and of the attributes that xarray decodes values by.
     pub digest: u64,
-    /// If it is a group: the digest of each node in its consolidated metadata, by relative path.
+    /// If the document is a group's: the digest of each node in its consolidated metadata, by relative path.
     pub consolidated: Option<BTreeMap<String, NodeDigest>>,
 }
 

@@ -25,7 +25,7 @@ enum FileLayout {
     Plain,
     /// A shard of several tiles' chunks.
     OfTiles(ShardShape),
-    /// One tile's chunk, which is encoded as a whole shard of smaller ones.
+    /// One tile's chunk, which is encoded as a whole shard of smaller chunks.
     SubChunked(ShardShape),
 }
 

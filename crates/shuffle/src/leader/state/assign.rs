@@ -21,10 +21,10 @@ pub(crate) struct ShardSize {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct OwnerCandidate {
     pub space: ShardSpace,
-    /// Its cores times their relative speed.
+    /// The member's cores times their relative speed.
     pub throughput: u64,
     pub owned_elements: u64,
-    /// Whether it gets only the shards that no other member has space for.
+    /// Whether the member gets only the shards that no other member has space for.
     pub is_last_resort: bool,
 }
 

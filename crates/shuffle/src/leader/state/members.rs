@@ -38,27 +38,27 @@ pub(super) enum ExclusionReason {
 /// What the leader knows of one member.
 pub(super) struct MemberState {
     pub peer: Peer,
-    /// Its last report, less the receipts, the inventory and the error.
+    /// The member's last report, less the receipts, the inventory and the error.
     pub report: Option<Report>,
-    /// Its last inventory, and the version of the routing table that it was taken under.
+    /// The member's last inventory, and the version of the routing table that it was taken under.
     pub inventory: Option<(u64, Inventory)>,
-    /// The batches that it is reading, and when each was assigned.
+    /// The batches that the member is reading, and when each was assigned.
     pub reading: BTreeMap<u32, Instant>,
-    /// Whether it has announced a clean exit, so that its going counts as no crash.
+    /// Whether the member has announced a clean exit, so that its going counts as no crash.
     pub is_leaving: bool,
     last_report_at: Instant,
-    /// Whether it has not reported within the peer timeout.
+    /// Whether the member has not reported within the peer timeout.
     is_silent: bool,
     pub exclusion: Option<ExclusionReason>,
-    /// Its busy times in this pass.
+    /// The member's busy times in this pass.
     pub pace: Pace,
     /// The time that the gang has lost in waiting for the batches in `reading`.
     pub read_delay: Delay,
-    /// Whether its reads take so long that others repeat them.
+    /// Whether the member's reads take so long that others repeat them.
     pub is_overdue: bool,
-    /// The owners that it could not reach, and when. It gets no batches while they own shards.
+    /// The owners that the member could not reach, and when. It gets no batches while they own shards.
     unreachable_owners: BTreeMap<NodeId, Instant>,
-    /// At its last report: how many batches were assigned to readers and had not reached it.
+    /// At the member's last report: how many batches were assigned to readers and had not reached it.
     lag: Option<f64>,
 }
 

@@ -16,7 +16,8 @@ const PAIR_PATIENCE: u32 = 4;
 pub(super) struct Baseline {
     /// The median owner's busy time since shards were last assigned.
     usual: Duration,
-    /// Its busy time before that, on shards that the owners still hold.
+    /// The median owner's busy time before shards were last assigned, on shards that the owners
+    /// still hold.
     earlier: Duration,
     last_tick: Instant,
 }
