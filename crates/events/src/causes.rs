@@ -18,7 +18,7 @@ pub enum DepartureCause {
 /// Why a leader gives no more work to a member that still reports to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum ExclusionCause {
-    /// Many other members cannot send to it.
+    /// Many other members cannot send to the member.
     Unreachable,
     /// The member is so slow that it delays the other members.
     Straggler,

@@ -13,7 +13,7 @@ define_events! {
 
     /// This node has lost or released the lease.
     CoordinatorSteppedDown {
-        /// The number of the lease that it held.
+        /// The number of the lease that the coordinator held.
         term: u64,
     } => INFO, "coordinator_stepped_down", "this node is no longer the coordinator";
 
@@ -37,7 +37,7 @@ define_events! {
         dest: String,
         /// The request, in the form of command-line options.
         request: String,
-        /// The number of sub-shuffles in its plan.
+        /// The number of sub-shuffles in the job's plan.
         sub_shuffles: u64,
     } => INFO, "job_accepted", "a job was accepted";
 

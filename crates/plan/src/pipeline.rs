@@ -62,7 +62,7 @@ pub struct PipelineInput {
     pub origin: Origin,
     /// How the input's stored bits become values.
     pub encoding: Encoding,
-    /// What a missing chunk of it means.
+    /// What a missing chunk of the input means.
     pub absent_chunks: AbsentChunks,
     /// The input's own axes, in its own order. It is broadcast along the stage's other axes.
     pub axes: Vec<InputAxis>,
@@ -71,7 +71,7 @@ pub struct PipelineInput {
 /// Where an input of a stage is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// In the source.
+    /// The input is in the source.
     Source {
         /// The variable's name.
         variable: String,

@@ -19,7 +19,7 @@
 //! | `service` | What a node's worker and its peers call. |
 //! | `restore` | The leader's part of a copy: it spreads the shards over its gang. |
 //! | `copier` | The handles that every step of a copy needs. |
-//! | `stage` | One node's part of a copy: some shards, from the cache to staging. |
+//! | `staging` | One node's part of a copy: some shards, from the cache to staging. |
 //! | `derive` | Making shards from results with other regions, tiles, codecs or statistics. |
 
 #![allow(clippy::result_large_err, reason = "an `Outcome` ends an attempt, so errors are rare")]
@@ -31,11 +31,11 @@ mod entries;
 mod precompute;
 mod restore;
 mod service;
-mod stage;
+mod staging;
 
 pub use self::{
     description::ResultDescription,
     precompute::Declaration,
     service::CacheService,
-    stage::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
+    staging::{COPY_BATCH_BYTES, COPY_BATCH_FILES},
 };

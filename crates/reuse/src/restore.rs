@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::{
     copier::ShardCopier,
     entries::CachedEntries,
-    stage::{CopiedShards, CopyShards},
+    staging::{CopiedShards, CopyShards},
 };
 
 /// How many batches a node works on at once, so that it is not idle while one of them ends.
@@ -83,7 +83,7 @@ impl CacheRestore<'_> {
     async fn stage_all(&self, entries: &CachedEntries) -> Result<CopiedShards, Outcome> {
         let ShardCopier { worker, attempt, .. } = &self.copier;
         let Some(dest) = self.dest else { return Ok(CopiedShards::default()) };
-        let waiting = Mutex::new(crate::stage::batches(&attempt.task).collect());
+        let waiting = Mutex::new(crate::staging::batches(&attempt.task).collect());
         let queue = &CopyQueue { waiting, staged: Mutex::default() };
         let (gang, digests) = (self.gang.borrow().clone(), &entries.digests());
         Event::CopyStarted {

@@ -11,7 +11,7 @@ use crate::{
     copier::ShardCopier,
     entries,
     restore::CacheRestore,
-    stage::{CopiedShards, CopyShards},
+    staging::{CopiedShards, CopyShards},
 };
 
 /// The [`ResultCache`] that lies in CLUSTER.

@@ -25,7 +25,7 @@ pub enum SchedulerAction {
 pub struct LeaseUpdate {
     /// How many nodes a successor should expect.
     pub nodes: usize,
-    /// The sizes of the largest of those nodes.
+    /// The sizes of the largest nodes that a successor should expect.
     pub largest_nodes: Vec<Capacity>,
     /// Whether most nodes cannot reach this coordinator.
     pub is_cut_off: bool,

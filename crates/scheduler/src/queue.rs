@@ -29,7 +29,7 @@ pub(crate) struct QueuedJob<'a> {
     pub id: JobId,
     pub user: &'a str,
     pub remaining_bytes: f64,
-    /// The mean work of one of its sub-shuffles.
+    /// The mean work of one of the job's sub-shuffles.
     pub sub_shuffle_bytes: f64,
 }
 
@@ -38,7 +38,7 @@ struct QueueEntry {
     arrival: u64,
     /// How many sub-shuffles' worth of work the job has been served.
     served_sub_shuffles: u64,
-    /// Set once it is among its user's oldest jobs.
+    /// Set once the job is among its user's oldest jobs.
     ageing: Option<Ageing>,
 }
 

@@ -19,9 +19,9 @@ use serde::de::DeserializeOwned;
 /// How the types of a [`SchemaSnapshot`] are serialised.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WireFormat {
-    /// By position, so fields and variants may be renamed.
+    /// Fields are serialised by position, so fields and variants may be renamed.
     Postcard,
-    /// By name.
+    /// Fields are serialised by name.
     Json,
 }
 

@@ -37,7 +37,7 @@ pub struct TraceEvent {
     pub start_us: u64,
     /// The span's end, on the same clock as `start_us`.
     pub end_us: u64,
-    /// The label of the sub-shuffle that it was for.
+    /// The label of the sub-shuffle that the span was for.
     pub sub_shuffle: Arc<str>,
 }
 

@@ -116,7 +116,8 @@ pub struct Node {
     on_job_end: OnceLock<OutputObserver>,
     /// The last assignments, and the lease of the coordinator that gave them.
     assignments: Mutex<Option<(Lease, Vec<Assignment>)>>,
-    /// The lease of the coordinator that it last sent a heartbeat to, and so must tell if it leaves.
+    /// The lease of the coordinator that the node last sent a heartbeat to, and so must tell if it
+    /// leaves.
     reported_to: Mutex<Option<Lease>>,
 }
 

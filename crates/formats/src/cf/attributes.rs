@@ -44,7 +44,7 @@ pub(crate) struct ReducedArray<'a> {
     pub attributes: &'a Attributes,
     /// The reduced dimensions.
     pub dims: &'a [String],
-    /// The attributes of the first of those dimensions' coordinate.
+    /// The attributes of the coordinate of the first reduced dimension.
     pub coordinate: Option<&'a Attributes>,
 }
 

@@ -32,8 +32,9 @@ const BIT_SHUFFLE: u8 = 0x04;
 const RESERVED: u8 = 0x08;
 const NOT_SPLIT: u8 = 0x10;
 
-/// Blosc splits a block into streams only if its elements are at most this wide, and this many.
+/// Blosc splits a block into streams only if its elements are at most this wide.
 const MAX_SPLIT_ELEMENT_BYTES: usize = 16;
+/// Blosc splits a block into streams only if it has at least this many elements.
 const MIN_SPLIT_ELEMENTS: usize = 128;
 
 /// The Blosc codec. Each chunk's header names its own compressor and shuffle.

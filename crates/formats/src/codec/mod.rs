@@ -66,7 +66,8 @@ pub(crate) fn unsupported(name: &str) -> String {
 pub(crate) enum CodecStep {
     /// The codec reads one buffer and writes another.
     Decoder(Arc<dyn BytesDecoder>),
-    /// This function of the data follows it, in four little-endian bytes. Verifying it copies nothing.
+    /// This function of the data follows the data, in four little-endian bytes. Verifying it copies
+    /// nothing.
     Checksum(fn(&[u8]) -> u32),
 }
 

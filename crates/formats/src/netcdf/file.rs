@@ -69,7 +69,7 @@ pub(super) struct FileCoordinate {
 /// The values of a coordinate, in C order.
 #[derive(Clone, PartialEq, Serialize)]
 pub(super) enum Values {
-    /// In native byte order.
+    /// Numbers, in native byte order.
     Numbers(Dtype, Vec<u8>),
     Strings(Vec<String>),
 }

@@ -23,7 +23,7 @@ pub(crate) struct ReferencedArray {
     pub axis: usize,
     /// The length of an input chunk on each axis. It is 1 on the joined axis.
     pub steps: Vec<u64>,
-    /// In ascending order. A task has only those that it reads.
+    /// The array's segments, in ascending order. A task has only those that it reads.
     pub segments: Vec<Segment>,
 }
 

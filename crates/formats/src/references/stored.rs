@@ -27,7 +27,7 @@ pub(crate) struct StoredArray {
     pub is_big_endian: bool,
     pub shape: Vec<u64>,
     pub chunk_shape: Vec<u64>,
-    /// In the order in which they were applied.
+    /// The filters, in the order in which they were applied.
     pub filters: Vec<Filter>,
     pub index: ChunkIndex,
     /// The bits of an element that was never written.

@@ -48,7 +48,7 @@ pub struct IntermediateArray {
     field: usize,
     layers: u64,
     element_bytes: u64,
-    /// The axes of the stage that writes it.
+    /// The axes of the stage that writes the output.
     axes: Vec<StoredAxis>,
 }
 

@@ -142,7 +142,7 @@ pub enum Derivation {
     Map {
         /// The derivations of the operands.
         operands: Vec<usize>,
-        /// The attributes that the plan gives it, as a JSON object.
+        /// The attributes that the plan gives the derivation, as a JSON object.
         attributes: String,
     },
     /// The array is a function of each series of another, and is the same quantity.
@@ -177,7 +177,7 @@ pub(crate) struct Array {
     pub node: NodeId,
     /// The index of the array's derivation among the graph's derivations.
     pub derivation: usize,
-    /// The node and the derivation of its count of valid values, if it is a reduction.
+    /// The node and the derivation of the array's count of valid values, if it is a reduction.
     pub count: Option<(NodeId, usize)>,
     /// The level of the one quantile that the array is computed from: its scalar coordinate.
     pub quantile: Option<f64>,

@@ -49,7 +49,7 @@ pub struct ResultArray {
     pub name: String,
     /// The array's index among the plan's derivations.
     pub derivation: usize,
-    /// The name of the array that counts its valid values, if there is one.
+    /// The name of the array that counts this array's valid values, if there is one.
     pub count: Option<String>,
     /// Whether the group's scalar coordinate `quantile` belongs to this array.
     pub has_scalar_quantile: bool,

@@ -225,7 +225,7 @@ pub struct WriteOutput {
     /// A new name for the output's variable. The output must have exactly one variable.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// The Zarr group to store them in. If `None`, the root, unless outputs disagree about a
+    /// The Zarr group to store the arrays in. If `None`, the root, unless outputs disagree about a
     /// dimension there. Each of them then gets a group that is named after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,

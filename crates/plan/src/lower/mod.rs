@@ -45,7 +45,7 @@ pub(crate) struct LoweredStage {
     /// The stage's time axis, if it has one.
     pub time: Option<usize>,
     pub inputs: Vec<LoweredInput>,
-    /// `None` if the stored bits of its one input are shuffled.
+    /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
     pub program: Program,
     /// The program's groupings, by their numbers.

@@ -26,7 +26,7 @@ use crate::{
 pub struct Stage {
     /// What messages call the stage: the variable that it writes, or its number if it writes no result.
     pub name: String,
-    /// The dimensions of the elements that it shuffles.
+    /// The dimensions of the elements that the stage shuffles.
     pub dims: Vec<String>,
     /// The selected elements.
     pub selection: Region,
@@ -40,7 +40,7 @@ pub struct Stage {
     pub codec: Codec,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
-    /// The period of each of its groupings that has one.
+    /// The period of each of the stage's groupings that has one.
     pub(super) periods: Vec<Option<Period>>,
     pub(super) axes: Vec<AxisPlan>,
     /// The axes from slowest to fastest in the numbering of sub-shuffles: time first, and then

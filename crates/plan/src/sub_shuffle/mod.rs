@@ -33,7 +33,7 @@ pub struct SubShuffle {
     pub index: u64,
     /// The index of the sub-shuffle's stage in the plan.
     pub stage: usize,
-    /// The index of the part of its stage's outputs that it writes.
+    /// The index of the part of the stage's outputs that the sub-shuffle writes.
     pub part: usize,
     /// The name that users see, such as `2019`. Nothing parses it.
     pub label: String,

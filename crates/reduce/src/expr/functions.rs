@@ -37,11 +37,11 @@ pub(super) enum Rule {
     Power,
     /// Like `Power`, and a division of integers by zero is an error.
     Quotient,
-    /// The smallest float type that holds each of them.
+    /// The smallest float type that holds each argument.
     Float,
     /// The arguments' common type if that is a float, and otherwise `float64`.
     TrueDivision,
-    /// A boolean, from operands of their common type.
+    /// A boolean, from operands that are converted to a common type.
     Predicate,
     /// The arguments' common type, which must not be a float.
     Bitwise,

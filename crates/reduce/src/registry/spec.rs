@@ -23,7 +23,7 @@ pub struct ReductionSpec {
     /// Whether the reduction needs each value's index along the reduced dimension. There must then be
     /// only one.
     pub uses_position: bool,
-    /// The type and the units of its result.
+    /// The type and the units of the reduction's result.
     pub result: ResultType,
     /// The reduction's entry in the result's `cell_methods` (CF conventions, appendix E). `{NAME}`
     /// stands for the value of a parameter.

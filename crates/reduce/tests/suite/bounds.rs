@@ -166,7 +166,7 @@ fn chunks_of_many_hours_weaken_the_bound_and_do_not_break_it() {
 }
 
 #[test]
-fn requests_that_need_every_value_have_no_stages() {
+fn requests_that_need_every_value_get_no_feedback() {
     let mut case = year(&Encoding::plain(Dtype::F32), 0.9, HOURS, trend);
     let p90 = Reduction::quantile([0.9]);
     for ops in [

@@ -11,7 +11,7 @@ use gridshift_storage::{
 use super::*;
 use crate::{
     Declaration,
-    stage::{batches, split},
+    staging::{batches, split},
 };
 
 /// The task of a global p90 of 2020 in square tiles of this `side`, and that of its statistics.

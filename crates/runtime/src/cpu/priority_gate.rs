@@ -66,7 +66,7 @@ struct GateState {
     /// The gate's entries, by the numbers of their tickets.
     entries: BTreeMap<u64, GateEntry>,
     tickets_issued: u64,
-    /// The stores that the last attempt to read them mostly waited for.
+    /// A store is in this set if the last attempt that read it mostly waited for it.
     limiting_stores: BTreeSet<StoreId>,
 }
 
@@ -76,7 +76,7 @@ struct GateEntry {
     store: Option<StoreId>,
     state: ReadState,
     reading_since: Instant,
-    /// When other jobs stop leaving it the cores for its last reads and its finish.
+    /// When other jobs stop leaving the attempt the cores for its last reads and its finish.
     deadline: Instant,
 }
 

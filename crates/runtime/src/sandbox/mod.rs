@@ -81,9 +81,9 @@ pub trait SandboxCall: Rpc<Response: Send> {
 /// The resource limits (`setrlimit`) of a subprocess.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ProcessLimits {
-    /// The most private memory that it may map, touched or not (`RLIMIT_DATA`).
+    /// The most private memory that the subprocess may map, touched or not (`RLIMIT_DATA`).
     pub memory_bytes: u64,
-    /// The most CPU time that it may use (`RLIMIT_CPU`).
+    /// The most CPU time that the subprocess may use (`RLIMIT_CPU`).
     pub cpu_s: Option<u64>,
 }
 

@@ -29,7 +29,7 @@ struct ResourceDemand {
     /// The most of that space that is taken in memory, if scratch is short. For the rest, the
     /// inputs are read in several passes.
     max_in_memory_bytes: u64,
-    /// The share of the node's cores that it can keep busy.
+    /// The share of the node's cores that the attempts can keep busy.
     load: f64,
 }
 
@@ -68,7 +68,7 @@ pub(crate) struct Offer {
     pub machine: usize,
     /// The node's threads, as a share of its machine's cores.
     core_share: f64,
-    /// Below 1 if the node takes turns at those cores with the machine's other nodes.
+    /// Below 1 if the node takes turns at the machine's cores with its other nodes.
     time_share: f64,
     /// The demand of all attempts on the node.
     allocated: ResourceDemand,

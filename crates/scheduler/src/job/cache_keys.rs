@@ -113,7 +113,7 @@ pub(crate) struct Precomputation {
     pub declaration: Arc<Declaration>,
     /// The declared statistics of the sub-shuffle's input chunks.
     pub declared: Arc<ResultDescription>,
-    /// The key and the size of those statistics together with the job's own.
+    /// The key and the size of the precomputed statistics together with the job's own.
     pub candidate: CacheCandidate,
 }
 
@@ -161,7 +161,7 @@ pub(crate) struct CoverSearch {
     pub index: u64,
     /// The search saw the descriptions with lower sequence numbers.
     pub next_sequence: u64,
-    /// The results that together contain the sub-shuffle, if it found any.
+    /// The results that together contain the sub-shuffle, if the search found any.
     pub found: Option<Vec<CacheKey>>,
 }
 

@@ -61,7 +61,7 @@ pub fn largest_nodes(nodes: &[Capacity]) -> Vec<Capacity> {
 /// The nodes that went within the last [`Timeouts::node_absence`].
 pub(super) struct RecentDepartures {
     lifetime: Duration,
-    /// The capacities of the largest of them, and when each went.
+    /// The capacities of the largest nodes that went, and when each went.
     largest: Vec<(Capacity, Instant)>,
     /// The nodes that exited cleanly, and when.
     clean_exits: BTreeMap<NodeId, Instant>,

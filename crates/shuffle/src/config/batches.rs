@@ -58,7 +58,7 @@ pub enum Rounds {
 /// The part of a batch that is in memory at one time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Round {
-    /// The number of the blocks that its inputs go into.
+    /// The number of the blocks that the round's inputs go into.
     pub block: u32,
     /// The round's positions among the batch's inputs.
     pub positions: Range<usize>,

@@ -56,7 +56,7 @@ struct TileSizes {
     run_bytes: u64,
     /// The buffer in which the tile's blocks are read back one run at a time.
     streaming_bytes: u64,
-    /// The buffer in which all its blocks are read back at once.
+    /// The buffer in which all the tile's blocks are read back at once.
     loading_bytes: u64,
     /// The memory for compacting the tile. Zero if it is not compacted.
     compacting_bytes: u64,

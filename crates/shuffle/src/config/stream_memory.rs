@@ -23,7 +23,7 @@ const ASSEMBLER_BYTES: u64 = 256 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct StreamMemory {
     pub chunk_bytes: u64,
-    /// For what the compressor and the assembler allocate.
+    /// The memory for what the compressor and the assembler allocate.
     pub heap_bytes: u64,
     /// The memory for reading back one spilled run and unpacking one block.
     pub workspace_bytes: u64,

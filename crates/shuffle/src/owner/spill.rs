@@ -43,7 +43,7 @@ pub(super) enum Spill {
 pub(super) struct SpillExtent {
     /// The run's range in the file, with its padding.
     pub range: Range<u64>,
-    /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
+    /// The range of the tile's elements that the run's blocks touch. Empty unless tiles are streamed.
     pub elements: Range<u64>,
     len: usize,
     checksum: u64,

@@ -42,7 +42,7 @@ pub(super) struct TileBuffer {
 struct BlockRun {
     buffer: Buffer,
     len: usize,
-    /// The range of the tile's elements that its blocks touch. Empty unless tiles are streamed.
+    /// The range of the tile's elements that the run's blocks touch. Empty unless tiles are streamed.
     elements: Range<u64>,
 }
 

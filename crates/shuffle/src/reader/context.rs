@@ -24,9 +24,9 @@ pub(crate) struct ReaderContext {
 pub(super) struct ReaderMemory {
     /// The memory for stored chunks, from their download until they are decoded.
     pub fetching: SubPool,
-    /// For a batch's decoded chunks, until its blocks are made.
+    /// The memory for a batch's decoded chunks, until its blocks are made.
     pub reading: SubPool,
-    /// For frames that are being filled or sent.
+    /// The memory for frames that are being filled or sent.
     pub outbound: SubPool,
 }
 

@@ -50,7 +50,7 @@ impl Drop for InFlightBatch {
 pub(super) struct OutgoingFrame {
     pub frame: Frame,
     pub owner: Peer,
-    /// The number of the ownership that its blocks are for.
+    /// The number of the ownership that the frame's blocks are for.
     pub ownership: u64,
     /// The batches that stay in flight until this frame is acknowledged.
     pub batches: Vec<Arc<InFlightBatch>>,

@@ -172,7 +172,7 @@ pub(crate) struct Report {
     pub held_elements: u64,
     /// For how long the member has had work of this attempt in hand, and did not wait for peers.
     pub busy: Duration,
-    /// The part of `busy` in which it worked on its shards.
+    /// The part of `busy` in which the member worked on its shards.
     pub owning: Duration,
     pub costs: Costs,
     pub cache_hits: CacheHits,

@@ -38,7 +38,7 @@ pub enum FaultPhase {
 pub struct Trigger {
     /// The fault waits for some node to enter this phase.
     pub phase: FaultPhase,
-    /// The number of entries into that phase that it ignores first.
+    /// The number of entries into that phase that the trigger ignores first.
     pub skip: u32,
     /// The time from the trigger to the fault. With zero, a store request has not yet been sent.
     pub delay: Duration,

@@ -21,7 +21,7 @@ thread_local!(static LOG: RefCell<RunLog> = RefCell::default());
 #[derive(Default)]
 pub(crate) struct RunLog {
     pub text: String,
-    /// Each with the simulated time at which it happened.
+    /// The run's events, each with the simulated time at which it happened.
     pub events: Vec<(Duration, SimEvent)>,
     pub digest: Xxh3Default,
     /// The simulated time, and the process whose task is running.

@@ -30,7 +30,7 @@ const HASH_BUFFER_BYTES: u64 = 64 << 10;
 /// recent, whatever their own clocks say and however long the attempt takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecentSince {
-    /// In nanoseconds since 1970.
+    /// The earliest change time of a recent file, in nanoseconds since 1970.
     since_ns: i64,
     /// Files with an earlier change time are at rest by now. It is later than `since_ns` while an
     /// earlier attempt's result is being checked.

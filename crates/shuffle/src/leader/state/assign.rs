@@ -13,7 +13,7 @@ use crate::{ShardSpace, wire::Backing};
 pub(crate) struct ShardSize {
     /// The shard's elements, as a measure of work.
     pub elements: u64,
-    /// The scratch space or memory that its owner must reserve.
+    /// The scratch space or memory that the shard's owner must reserve.
     pub need_bytes: u64,
 }
 

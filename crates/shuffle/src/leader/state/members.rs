@@ -94,7 +94,7 @@ impl MemberState {
 pub(super) struct Members {
     leader: NodeId,
     timeouts: Timeouts,
-    /// In the coordinator's order, which breaks ties.
+    /// All members, in the coordinator's order, which breaks ties.
     all: Vec<MemberState>,
     last_tick: Instant,
     /// An exponentially weighted moving average of the time from assigning a batch to its delivery.

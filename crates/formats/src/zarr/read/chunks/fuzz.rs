@@ -29,7 +29,7 @@ const SHAPE: [u64; 3] = [2, 6, 53];
 const CHUNK_BYTES: usize = 2 * 6 * 53 * 4;
 /// A node refuses a job whose reads do not fit in its memory. This stands for that memory.
 const MAX_READ_BYTES: u64 = 32 << 20;
-/// For the text of an error.
+/// The memory for the text of an error.
 const ERROR_BYTES: u64 = 4 << 10;
 
 fn codec(name: &str, configuration: Value) -> Value {
