@@ -1,27 +1,18 @@
 """Real data: the yearly mean and range of the equatorial sea temperature, in one read.
 
-The OSTIA analysis comes with `iris-sample-data`. A quarter of it is land, which stays NaN.
-Writes ostia.zarr, yearly.zarr and yearly.png in the current folder.
+The OSTIA analysis is a NetCDF file of `iris-sample-data`. A quarter of it is land, which stays NaN.
+Writes yearly.zarr and yearly.png in the current folder.
 """
 
-import warnings
 from pathlib import Path
 
 import iris_sample_data
 import matplotlib.pyplot as plt
-import xarray as xr
 
 import gridshift
 
-# Gridshift reads Zarr, so store the NetCDF file as an archive would: one time step to a chunk.
-with (
-    xr.open_dataset(Path(iris_sample_data.path, "ostia_monthly.nc")) as monthly,
-    warnings.catch_warnings(action="ignore"),
-):
-    encoding = {"surface_temperature": {"chunks": (1, 18, 432)}}
-    monthly.to_zarr("ostia.zarr", mode="w", encoding=encoding)
-
-sst = gridshift.source("ostia.zarr")["surface_temperature"].sel(time=slice("2007", "2009"))
+ostia = gridshift.source(Path(iris_sample_data.path, "ostia_monthly.nc"))
+sst = ostia["surface_temperature"].sel(time=slice("2007", "2009"))
 ds = sst.resample(time="YS").agg(["mean", "min", "max"]).to_zarr("yearly.zarr")
 print(ds)
 

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import iris_sample_data
 import matplotlib.image
 import numpy as np
 import xarray as xr
@@ -33,7 +34,7 @@ def test_warm_hours(tmp_path):
 
 def test_sea_temperature(tmp_path):
     run_example("sea_temperature.py", tmp_path)
-    sst = xr.open_zarr(tmp_path / "ostia.zarr", chunks=None)["surface_temperature"]
+    sst = xr.load_dataset(iris_sample_data.path + "/ostia_monthly.nc")["surface_temperature"]
     years = sst.sel(time=slice("2007", "2009")).astype("f8").resample(time="YS")
     yearly = xr.open_zarr(tmp_path / "yearly.zarr", chunks=None)
     for op in ("mean", "min", "max"):

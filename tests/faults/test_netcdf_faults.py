@@ -14,7 +14,7 @@ import xarray as xr
 from support import Cluster, Opens, chunk_hashes, gridshift, wait_until
 from support.data.archives import weather
 from support.data.netcdf import DEFLATE, P90, check, monthly, open_files, packed, write_file
-from support.data.oracle import open_zarr
+from support.data.oracle import Request, open_zarr
 from support.faults import Held
 from support.multi_user import MultiUserCluster
 
@@ -205,4 +205,46 @@ def test_a_user_reads_no_file_outside_the_grants(tmp_path, new_cluster):
     assert "`..`" in refusal(site.ada / "{..}/vault/2019-03.nc")
     # A granted name that is itself a glob must not grant what it matches.
     gridshift("allow", site.folder, f"--read={tmp_path}/v*")
-    assert "CLUSTER" in refusal(tmp_path / "v*/2019-03.nc")
+    assert "the cluster's own folder" in refusal(tmp_path / "v*/2019-03.nc")
+
+
+def test_precomputed_statistics_serve_files_that_are_packed_differently(tmp_path, new_cluster):
+    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2, *CACHES)
+    gridshift("precompute", cluster.location, tmp_path / "in/*.nc", "--var=t2m", "--by=year")
+    first, second = (
+        replace(P90, isel={"lat": (1, 3)}),
+        replace(P90, reduce=("median",), isel={"lat": (2, 4)}),
+    )
+    for name, request in (("first", first), ("second", second)):
+        outcome = cluster.run(tmp_path / "in/*.nc", tmp_path / name, *request)
+        check(request, open_files(paths), tmp_path / name)
+    assert outcome["input_chunks"] == 0
+
+
+def test_budgets_hold_while_unlike_files_are_unpacked(tmp_path, budgeted):
+    data = weather(360, (200, 300))  # 173 MB once unpacked.
+    for number, chunks in enumerate([(7, 200, 300), (3, 70, 90), None]):
+        part = data.isel(time=slice(120 * number, 120 * (number + 1)))
+        layout = (
+            {"chunksizes": chunks, "zlib": True, "complevel": 1} if chunks else {"records": False}
+        )
+        write_file(part, tmp_path / f"in/{number}.nc", **layout, **packed(part))
+    nodes = budgeted(2, memory_mib=128, scratch_mib=512)
+    request = Request(chunks={"time": "all", "lat": 50, "lon": 50})
+    with nodes.enforced():
+        nodes.cluster.run(tmp_path / "in", tmp_path / "out", *request)
+    check(request, open_files(sorted(tmp_path.glob("in/*.nc"))), tmp_path / "out")
+
+
+def test_a_small_file_that_claims_vast_arrays_ends_no_node(tmp_path, new_cluster):
+    site = MultiUserCluster(new_cluster(1), tmp_path)
+    for name, length, chunk in [("labels", 1 << 27, 1 << 26), ("v", 1 << 40, 1 << 28)]:
+        with netCDF4.Dataset(site.ada / f"{name}.nc", "w") as file:
+            file.createDimension("labels", length)
+            for variable in {name, "v"}:
+                file.createVariable(variable, "f8", ["labels"], chunksizes=[chunk])
+        request = ("--reduce=max", "--over=labels", "--absent-chunks=fill")
+        assert site.run("ada", site.ada / f"{name}.nc", site.ada / "out", *request, status=2)[
+            "error"
+        ]
+    assert site.cluster.nodes[0].poll() is None

@@ -31,7 +31,7 @@ fn node(level: u8, entries: &[(u64, [u64; 2], u64)]) -> Vec<u8> {
 }
 
 /// A root, two leaves, and chunks whose elements are ten times their row plus their column. The
-/// filter was skipped for the last chunk.
+/// compressor was skipped for the last chunk.
 fn file() -> Vec<u8> {
     let firsts = [[0, 0], [0, 3], [2, 0], [2, 3]];
     let chunks = firsts.map(|[row, column]| {
@@ -63,7 +63,7 @@ fn read(runtime: &Handle, file: &[u8]) -> Result<Vec<f64>> {
         is_big_endian: false,
         shape: SHAPE.into(),
         chunk_shape: vec![2, 3],
-        filters: vec![Filter::Deflate],
+        filters: vec![Filter::Deflate, Filter::Shuffle { element_bytes: 1 }],
         index: ChunkIndex::BTree { offset: 0 },
         fill: 0,
         file_bytes: file.len() as u64,
@@ -96,6 +96,14 @@ fn an_index_that_points_at_itself_is_refused() {
     looped[..root.len()].copy_from_slice(&root);
     let error = read(&background_runtime(), &looped).unwrap_err().to_string();
     assert!(error.contains("a.nc: its chunk index has a node on the wrong level"), "{error}");
+}
+
+#[test]
+fn a_mask_that_skips_the_shuffle_is_refused() {
+    let mut flipped = file();
+    flipped[SPACING as usize + 28] = 0b10;
+    let error = read(&background_runtime(), &flipped).unwrap_err().to_string();
+    assert!(error.contains("filters that it cannot have"), "{error}");
 }
 
 #[test]

@@ -222,7 +222,7 @@ async fn open<'a>(
     let fits =
         codecs.and_then(|codecs| codecs.check_stored_len(len, stored.bytes_of(chunk.shape())));
     if len == 0 || len > u32::MAX.into() || bytes.end > file.bytes || fits.is_err() {
-        return Err(file.corrupt("gives a chunk a place or a length that it cannot have"));
+        return Err(file.corrupt("gives a chunk a place, a length or filters that it cannot have"));
     }
     let body =
         file.objects.get(file.key, ByteSpan::Range(bytes)).await?.ok_or_else(|| file.missing())?;

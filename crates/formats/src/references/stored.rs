@@ -119,9 +119,18 @@ impl StoredArray {
         self.bytes_of(self.chunk_shape.iter().copied())
     }
 
-    /// The codecs of a chunk to which all filters were applied but the `skipped_filters`.
+    /// The codecs of a chunk to which all filters were applied but the `skipped_filters`. HDF5
+    /// skips a compressor that fails to shrink a chunk.
     pub(super) fn codecs(&self, skipped_filters: u32) -> Result<CodecPipeline, String> {
+        // No checksum covers the mask, and without its shuffle a chunk would decode to other values.
+        let may_be_skipped = |number: u32| {
+            let filter = self.filters.get(number as usize);
+            !matches!(filter, None | Some(Filter::Shuffle { .. } | Filter::Fletcher32))
+        };
         let is_applied = |number| skipped_filters.unbounded_shr(number) & 1 == 0;
+        if (0..u32::BITS).any(|number| !is_applied(number) && !may_be_skipped(number)) {
+            return Err("it skips a filter that cannot fail".into());
+        }
         let applied = (0..).zip(&self.filters).filter(|(number, _)| is_applied(*number));
         let steps = applied.map(|(_, filter)| match *filter {
             Filter::Deflate => codec::find("zlib", &json!(null)),

@@ -1,0 +1,126 @@
+"""The main job from 24 monthly NetCDF4 files, against Zarr with the same shuffle and deflate.
+
+Each run starts its own node and reads every file's header, so the times include indexing. All
+results must have the same bytes. Then `--daily-files` small files show what planning costs.
+"""
+
+import argparse
+import resource
+import shutil
+import statistics
+import tempfile
+import time
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import xarray as xr
+
+from bench.common import fields
+from bench.common.measures import require_same_bytes
+from support import MAIN_JOB, gridshift
+
+SEED = 7
+LAYOUTS = ("hourly", "27-hourly", "packed")
+"""A chunk for each hour, as the Zarr store has; NCAR's 27 hours of a part of the grid; and hourly
+`int16` with an offset for each file, which readers must unpack."""
+
+
+def create(path: Path, hours: np.ndarray, grid) -> netCDF4.Dataset:
+    file = netCDF4.Dataset(path, "w")
+    labels = {
+        "time": hours,
+        "lat": np.linspace(90, -90, grid[0]),
+        "lon": np.linspace(0, 360, grid[1], endpoint=False),
+    }
+    for dim, values in labels.items():
+        file.createDimension(dim, len(values))
+        file.createVariable(dim, values.dtype, [dim])[:] = values
+    file["time"].units = f"hours since {fields.FIRST_HOUR}"
+    return file
+
+
+def write_month(folder: Path, month: int, hours: np.ndarray, grid):
+    levels = np.stack([fields.levels(SEED, grid, hour) for hour in hours.tolist()])
+    for layout in LAYOUTS:
+        chunks = (27, grid[0] // 2 + 1, grid[1] // 3) if layout == "27-hourly" else (1, *grid)
+        with create(folder / layout / f"{month:02}.nc", hours, grid) as file:
+            dtype = "i2" if layout == "packed" else "f4"
+            t2m = file.createVariable(
+                "t2m", dtype, list(file.dimensions), "zlib", chunksizes=chunks
+            )
+            t2m.set_auto_maskandscale(False)
+            if layout == "packed":
+                t2m.scale_factor = fields.STEP_K
+                t2m.add_offset = fields.MIDDLE_K + month * fields.STEP_K
+                t2m[:] = levels - month
+            else:
+                t2m[:] = levels * np.float32(fields.STEP_K) + np.float32(fields.MIDDLE_K)
+
+
+def write(folder: Path, grid):
+    fields.write(folder, ["deflate"], SEED, grid)
+    dates = xr.date_range(fields.FIRST_HOUR, periods=fields.HOURS, freq="h")
+    months = np.asarray(12 * (dates.year - dates.year[0]) + dates.month)
+    for layout in LAYOUTS:
+        (folder / layout).mkdir()
+    with ProcessPoolExecutor(12, get_context("forkserver")) as workers:
+        each = ((month, np.flatnonzero(months == month)) for month in range(1, 25))
+        for task in [workers.submit(write_month, folder, *month, grid) for month in each]:
+            task.result()
+
+
+def timed(*command) -> tuple[float, float]:
+    """The wall time and the CPU time of a command, with all its processes."""
+    before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
+    gridshift(*command)
+    wall_s, after = time.perf_counter() - start, resource.getrusage(resource.RUSAGE_CHILDREN)
+    return wall_s, after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+
+
+def report(name: str, runs):
+    for unit, times in zip(("wall", "CPU"), zip(*runs, strict=True), strict=True):
+        each = " ".join(f"{seconds:.2f}" for seconds in times)
+        print(f"{name:10} {unit:4} median {statistics.median(times):6.2f} s of {each}", flush=True)
+
+
+def compare(folder: Path, options):
+    runs = {source: [] for source in ("deflate", *LAYOUTS)}
+    node = ("--nodes=1", f"--threads={options.threads}", "--memory=8GiB", "--settle-time=0s")
+    for _ in range(options.repeats):
+        for source, times in runs.items():
+            times.append(timed("run", folder / source, folder / "out" / source, *MAIN_JOB, *node))
+        require_same_bytes(list((folder / "out").iterdir()))
+        shutil.rmtree(folder / "out")
+    for source, times in runs.items():
+        report("Zarr" if source == "deflate" else source, times)
+
+
+def plan_daily_files(folder: Path, options):
+    (folder / "daily").mkdir()
+    for day in range(options.daily_files):
+        with create(folder / f"daily/{day:05}.nc", 24 * day + np.arange(24), (2, 2)) as file:
+            file.createVariable("t2m", "f4", list(file.dimensions), "zlib")[:] = 0
+    command = ("plan", folder / "daily", *MAIN_JOB, "--sel=time=2019..2020")
+    report("planning", [timed(*command) for _ in range(options.repeats)])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
+    parser.add_argument("--threads", type=int, default=16)
+    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--daily-files", type=int, default=16_000)
+    parser.add_argument("--work", help="a folder with room for 25 GB at the default grid")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(dir=options.work) as folder:
+        write(Path(folder), tuple(options.grid))
+        compare(Path(folder), options)
+        if options.daily_files:
+            plan_daily_files(Path(folder), options)
+
+
+if __name__ == "__main__":
+    main()
