@@ -100,3 +100,5 @@ Entries up to 051 use words that have since been replaced: see the
 - [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
 - [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
+- [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
+- [105](105-joining-files.md) Joining files that differ in packing, chunks and times
