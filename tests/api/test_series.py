@@ -1,4 +1,4 @@
-"""Functions of whole series, against pandas: xarray's own need a library that is optional."""
+"""Functions of whole series, against xarray, or pandas where xarray needs an optional library."""
 
 import numpy as np
 import pandas as pd
@@ -19,6 +19,16 @@ def archive(tmp_path_factory):
         {"x": (dims, values, {"units": "K"}, packing), "huge": ("time", np.full(90, 2**53 + 1))},
         {"time": pd.date_range("2019-01-01", periods=90)},
     )
+    noise = random.normal(size=values.shape) * 10.0 ** random.integers(-3, 4, values.shape)
+    noise[np.isnan(values)], noise[:, 0, 0], noise[[20, 30, 32], 1, 1] = np.nan, np.nan, np.inf
+    noise[32, 1, 1] = -np.inf
+    for name, array in {
+        "double": noise,
+        "single": noise.astype("f4"),
+        "short": random.integers(-(2**15), 2**15, values.shape, "i2"),
+        "byte": random.integers(0, 2**8, values.shape, "u1"),
+    }.items():
+        dataset[name] = (dims, array, {"units": "mm"}, {"chunks": (7, 3, 4)})
     dataset.to_zarr(path := tmp_path_factory.mktemp("series") / "in", zarr_format=2)
     return path
 
@@ -53,3 +63,48 @@ def test_gaps_are_filled_as_pandas_fills_them(build, archive, cluster, tmp_path)
 def test_integers_that_could_be_rounded_are_refused(archive):
     with pytest.raises(gridshift.RequestRefused, match="64-bit integers"):
         gridshift.source(archive).huge.ffill("time").plan()
+
+
+def both(build, source, cluster, dest):
+    """What Gridshift and xarray make of `build`, which takes a Dataset and gives a DataArray."""
+    ours = build(gridshift.source(source)).rename("result")
+    theirs = build(xr.open_zarr(source, chunks=None))
+    return ours.to_zarr(dest, cluster=cluster.location).result.load(), theirs.rename("result")
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda ds: ds.x.cumsum("time"),
+        lambda ds: ds.double.cumsum("time"),
+        lambda ds: ds.short.cumsum("time"),
+        lambda ds: ds.byte.cumsum("time"),
+        lambda ds: (ds.x > 50).cumsum("time"),
+        # Dask adds chunk by chunk, so this one needs values whose sums are exact in any order.
+        lambda ds: ds.x.chunk(time=11, lat=2, lon=3).cumsum("lat"),
+        lambda ds: ds.double.cumsum("time").isel(time=slice(40, 50), lon=slice(2, 5)),
+        lambda ds: ds.double.isel(time=slice(40, 50)).cumsum("time"),
+        lambda ds: ds.x.resample(time="ME").sum().cumsum("time"),
+        lambda ds: ds.x.resample(time="MS").count().cumsum("time"),
+        lambda ds: ds.short.resample(time="MS").max().cumsum("time"),
+        lambda ds: ds.short.cumsum("time").cumsum("lon") - ds.byte,
+    ],
+)
+def test_cumulative_sums_have_xarrays_bits_types_and_labels(build, archive, cluster, tmp_path):
+    ours, theirs = both(build, archive, cluster, tmp_path / "out")
+    xr.testing.assert_equal(ours, theirs)
+    assert ours.dtype == theirs.dtype
+
+
+def test_float32_is_accumulated_in_float64_on_any_nodes_and_tiles(archive, tmp_path):
+    expected = xr.open_zarr(archive, chunks=None).single.astype("f8").cumsum("time")
+    for nodes, length in [(1, 7), (3, 2)]:
+        sums = gridshift.source(archive).single.chunk(lat=length, lon=length).cumsum("time")
+        result = sums.to_zarr(tmp_path / f"on{nodes}", nodes=nodes).single
+        xr.testing.assert_identical(result, expected)
+
+
+def test_a_sum_of_integers_that_would_be_rounded_fails(archive, cluster, tmp_path):
+    large = (gridshift.source(archive).x > -1).cumsum("time") * 2**46
+    with pytest.raises(gridshift.JobFailed, match=r"2\^53"):
+        large.cumsum("time").to_zarr(tmp_path / "out", cluster=cluster.location)

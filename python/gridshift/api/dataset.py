@@ -158,6 +158,10 @@ class Lazy(Computation, Elementwise, Reductions):
         """Replaces each missing value by the first valid one after it along `dim`."""
         return self._along(dim, "bfill")
 
+    def cumsum(self, dim: str) -> Self:
+        """The sum up to each element along `dim`. A missing value counts as 0."""
+        return self._along(dim, "cumsum")
+
     def _along(self, shown: str, function: str) -> Self:
         """Applies one of the engine's functions of a whole series."""
         dim = self._stored(shown)

@@ -38,7 +38,7 @@ pub(super) fn bind(
         let node = graph.add_node(Node {
             kind: NodeKind::Series { input: decoded.node, axis, function: *function },
             axes,
-            encoding: function.output(&encoding).encoding(),
+            encoding: function.output(&graph.nodes[decoded.node].encoding).encoding(),
             chunks: Rc::clone(&array.chunks),
         })?;
         Ok(Array {

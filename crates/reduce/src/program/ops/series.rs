@@ -4,10 +4,14 @@
 
 use std::ops::Range;
 
-use gridshift_grid::{Dtype, Encoding, Tile, index::length, keyword_enum};
+use gridshift_grid::{
+    Dtype, Encoding, Tile,
+    index::{length, ravel, unravel},
+    keyword_enum,
+};
 
 use super::{Operation, TileArray};
-use crate::{Error, OutputArray, values::decode::ValueDecoder};
+use crate::{Error, OutputArray, output::fill, values::decode::ValueDecoder};
 
 keyword_enum! {
     /// A function that makes a series of another, of the same length. Each is named as in xarray.
@@ -15,6 +19,7 @@ keyword_enum! {
     SeriesFunction as "function of a series" {
         Ffill = "ffill",
         Bfill = "bfill",
+        Cumsum = "cumsum",
     }
 }
 
@@ -24,13 +29,24 @@ impl SeriesFunction {
         match self {
             Self::Ffill => fill_gaps(series.iter_mut()),
             Self::Bfill => fill_gaps(series.iter_mut().rev()),
+            Self::Cumsum => accumulate(series),
         }
     }
 
     /// The array that the function makes of one with this `encoding`.
     pub fn output(self, encoding: &Encoding) -> OutputArray {
-        let decoded = if encoding.decoded.is_float() { encoding.decoded } else { Dtype::F64 };
-        OutputArray::holding(&Encoding { decoded, ..Encoding::plain(Dtype::F64) })
+        let floats = |decoded| Encoding { decoded, ..Encoding::plain(Dtype::F64) };
+        let integers = |dtype, fill| Encoding { fill, ..Encoding::plain(dtype) };
+        OutputArray::holding(&match (self, encoding.decoded) {
+            (_, float) if float.is_float() => floats(float),
+            (Self::Cumsum, Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64)
+                if !encoding.is_boolean =>
+            {
+                integers(Dtype::U64, u64::MAX)
+            }
+            (Self::Cumsum, _) => integers(Dtype::I64, i64::MIN.cast_unsigned()),
+            _ => floats(Dtype::F64),
+        })
     }
 }
 
@@ -43,6 +59,23 @@ fn fill_gaps<'a>(values: impl Iterator<Item = &'a mut f64>) {
         }
         *value = last_valid;
     }
+}
+
+/// Replaces each value by the sum up to it, as `numpy.nancumsum` does: in order, with 0 for NaN.
+fn accumulate(series: &mut [f64]) {
+    // Adding to -0.0 changes nothing, not even the sign of a zero.
+    let mut sum = -0.0;
+    for value in series {
+        sum += if value.is_nan() { 0.0 } else { *value };
+        *value = sum;
+    }
+}
+
+/// Fails if one of these integers is so large that `f64` may have rounded it.
+fn check_exact(integers: &[f64]) -> Result<(), Error> {
+    const LIMIT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    let may_be_rounded = integers.iter().any(|integer| integer.abs() >= LIMIT);
+    if may_be_rounded { Err(Error::IntegerRange) } else { Ok(()) }
 }
 
 /// A [`SeriesFunction`] of each series in a tile, which is whole along their axis.
@@ -58,6 +91,16 @@ pub(super) struct Series {
 impl Series {
     pub fn new(function: SeriesFunction, axis: usize, input: usize, earlier: &[TileArray]) -> Self {
         Self { function, axis, input, encoding: earlier[input].0.encoding() }
+    }
+
+    /// Where each series of `tile` starts in its chunk. None lies in the padding.
+    fn starts(&self, tile: &Tile) -> impl Iterator<Item = usize> {
+        let mut lengths: Vec<_> = tile.region.0.iter().map(length).collect();
+        lengths[self.axis] = 1;
+        (0..lengths.iter().product()).map(move |number| {
+            let position = unravel(number, lengths.iter().copied());
+            ravel(position.into_iter().zip(tile.chunk_shape.iter().copied())) as usize
+        })
     }
 }
 
@@ -78,27 +121,32 @@ impl Operation for Series {
         _: u64,
         out: &mut [&mut [u8]],
     ) -> Result<(), Error> {
+        let (decoder, result) =
+            (ValueDecoder::new(&self.encoding, false), self.function.output(&self.encoding));
         let mut values = vec![0.0; tile.chunk_shape.iter().product::<u64>() as usize];
-        ValueDecoder::new(&self.encoding, false).values(earlier[self.input], &mut values);
+        decoder.values(earlier[self.input], &mut values);
         let step = tile.chunk_shape[self.axis + 1..].iter().product::<u64>() as usize;
         let mut series = vec![0.0; length(&tile.region.0[self.axis]) as usize];
-        // The padding of the other axes is taken for series too. It is missing, and is never read.
-        for block in values.chunks_mut(tile.chunk_shape[self.axis] as usize * step) {
-            for first in 0..step {
-                series
-                    .iter_mut()
-                    .zip(block[first..].iter().step_by(step))
-                    .for_each(|(to, from)| *to = *from);
-                self.function.apply(&mut series);
-                block[first..]
-                    .iter_mut()
-                    .step_by(step)
-                    .zip(&series)
-                    .for_each(|(to, from)| *to = *from);
+        fill(out[0], result.dtype.bytes(), result.fill);
+        let elements: &mut [[u8; 8]] = out[0].as_chunks_mut().0;
+        for start in self.starts(tile) {
+            for (value, decoded) in series.iter_mut().zip(values[start..].iter().step_by(step)) {
+                *value = *decoded;
             }
-        }
-        for (bytes, value) in out[0].as_chunks_mut().0.iter_mut().zip(values) {
-            *bytes = if value.is_nan() { f64::NAN } else { value }.to_ne_bytes();
+            if decoder.is_wide_integer() {
+                check_exact(&series)?;
+            }
+            self.function.apply(&mut series);
+            if !result.dtype.is_float() {
+                check_exact(&series)?;
+            }
+            for (element, &value) in elements[start..].iter_mut().step_by(step).zip(&series) {
+                *element = match result.dtype {
+                    _ if value.is_nan() => result.fill.to_ne_bytes(),
+                    Dtype::F64 => value.to_ne_bytes(),
+                    _ => (value as i64).to_ne_bytes(),
+                };
+            }
         }
         Ok(())
     }
