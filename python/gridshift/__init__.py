@@ -14,7 +14,7 @@ runs. No array data passes through Python until a result is read.
 """
 
 from gridshift.api.computation import Computation, Options
-from gridshift.api.dataset import DataArray, Dataset, Resample, source
+from gridshift.api.dataset import DataArray, Dataset, Resample, Rolling, source
 from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, merge, where
 from gridshift.backend import open
@@ -62,6 +62,7 @@ __all__ = [
     "Plan",
     "RequestRefused",
     "Resample",
+    "Rolling",
     "SourceChanged",
     "StoreFailed",
     "UnknownName",

@@ -149,7 +149,11 @@ def test_the_rest_is_computed_in_float64(compare, code):
     ("code", "words"),
     [
         ("bool(ds.a > 0)", "neither true nor false"),
-        ("ds.a.rolling(time=3)", "rolling is not supported"),
+        ("ds.a.coarsen(time=3)", "coarsen is not supported"),
+        ("ds.a.rolling(time=3).median()", "median is not supported"),
+        ("ds.a.rolling(time=3, lat=2)", "one dimension"),
+        ("ds.a.rolling(time=0)", "positive integer"),
+        ("ds.a.rolling(time=3, min_periods=0)", "positive integer"),
         ("ds.a.resample(time='D').first()", "first is not supported"),
         ("np.add.reduce(ds.a)", "cannot apply add.reduce"),
         ("np.ldexp(ds.a, 2)", "cannot apply ldexp"),

@@ -1,5 +1,7 @@
 """Functions of whole series, against xarray, or pandas where xarray needs an optional library."""
 
+import math
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -108,3 +110,79 @@ def test_a_sum_of_integers_that_would_be_rounded_fails(archive, cluster, tmp_pat
     large = (gridshift.source(archive).x > -1).cumsum("time") * 2**46
     with pytest.raises(gridshift.JobFailed, match=r"2\^53"):
         large.cumsum("time").to_zarr(tmp_path / "out", cluster=cluster.location)
+
+
+@pytest.mark.parametrize("reduction", ["sum", "mean", "min", "max"])
+def test_rolling_windows_are_xarrays(reduction, archive, cluster, tmp_path):
+    windows = [
+        {"time": 1},
+        {"time": 3},
+        {"time": 4, "center": True, "min_periods": 2},
+        {"time": 7, "center": True, "min_periods": 1},
+        {"time": 2, "min_periods": 3},
+        {"time": 200, "center": True, "min_periods": 1},
+        {"lon": 3, "min_periods": 1},
+    ]
+
+    def rolled(ds):
+        return {
+            f"{name}{number}": getattr(ds[name].rolling(**window), reduction)()
+            for name in ["x", "double", "short"]
+            for number, window in enumerate(windows)
+        }
+
+    lazy = gridshift.Dataset(rolled(gridshift.source(archive).chunk(lat=2, lon=3)))
+    result = lazy.to_zarr(tmp_path / "out", cluster=cluster.location)
+    for name, expected in rolled(xr.open_zarr(archive, chunks=None)).items():
+        tolerance = 1e-10 if name.startswith("double") and reduction in ("sum", "mean") else 0
+        xr.testing.assert_allclose(result[name], expected, rtol=0, atol=tolerance)
+        assert result[name].attrs["units"] == expected.attrs["units"]
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        lambda ds: ds.x.resample(time="D").sum().rolling(time=5).sum().resample(time="YS").max(),
+        lambda ds: ds.x.resample(time="ME").max().rolling(time=2).mean(),
+        lambda ds: ds.x.rolling(time=9, center=True, min_periods=1).max().isel(time=slice(40, 50)),
+        lambda ds: ds.x.isel(time=slice(40, 50)).rolling(time=3, min_periods=1).sum(),
+        lambda ds: ds.x - ds.x.rolling(time=5, center=True, min_periods=1).mean(),
+        lambda ds: ((ds.x > 30).rolling(time=3).sum() == 3).resample(time="MS").sum(),
+        lambda ds: ds.rolling(lat=2, min_periods=1).min().x.cumsum("time"),
+    ],
+)
+def test_rolling_windows_in_chains(build, archive, cluster, tmp_path):
+    xr.testing.assert_equal(*both(build, archive, cluster, tmp_path / "out"))
+
+
+def test_the_wettest_five_days_of_each_year_of_hours(cluster, tmp_path):
+    hours = pd.date_range("2019-12-01", "2020-02-01", freq="h")
+    hours = hours[(hours < "2020-01-10") | (hours >= "2020-01-12")]
+    rain = np.random.default_rng(7).exponential(size=(len(hours), 3)).astype("f4")
+    source = xr.Dataset({"rain": (("time", "lon"), rain)}, {"time": hours})
+    source.to_zarr(tmp_path / "in", encoding={"rain": {"chunks": (100, 2)}})
+
+    def build(ds):
+        return ds.rain.resample(time="D").sum().rolling(time=5).sum().resample(time="YS").max()
+
+    xr.testing.assert_allclose(*both(build, tmp_path / "in", cluster, tmp_path / "out"), rtol=1e-6)
+
+
+def test_rolling_sums_are_exact_on_any_nodes_and_tiles(tmp_path):
+    random = np.random.default_rng(6)
+    values = random.normal(size=(60, 4)) * 10.0 ** random.integers(-60, 60, (60, 4))
+    values[1::3] = -values[::3]
+    xr.Dataset({"x": (("time", "lon"), values)}).to_zarr(tmp_path / "in")
+    expected = [[math.fsum(x[max(end - 5, 0) : end]) for x in values.T] for end in range(1, 61)]
+    for nodes, length in [(1, 4), (3, 1)]:
+        x = gridshift.source(tmp_path / "in").x.chunk(lon=length)
+        result = (
+            x.rolling(time=5, min_periods=1).sum().to_zarr(tmp_path / f"on{nodes}", nodes=nodes)
+        )
+        assert result.x.values.tolist() == expected
+
+
+def test_the_engine_refuses_an_empty_window(archive):
+    rolling = {"reduction": "sum", "window": 0, "center": False, "min_periods": 1}
+    with pytest.raises(gridshift.RequestRefused, match="at least 1"):
+        gridshift.source(archive).x._along("time", {"rolling": rolling}).plan()

@@ -6,8 +6,9 @@ import copy
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, ClassVar, Literal, NoReturn, Self, overload
+from typing import Any, ClassVar, Generic, Literal, NoReturn, Self, TypeVar, overload
 
+import numpy as np
 import xarray as xr
 from xarray.core.resample import DataArrayResample
 
@@ -18,7 +19,7 @@ from gridshift.api.elementwise import Elementwise
 from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
 from gridshift.api.logical_plan import Node
 from gridshift.api.periods import Period, grouped_by_year, period
-from gridshift.api.reductions import Dims, Reductions
+from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.registry import reductions
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
@@ -162,7 +163,31 @@ class Lazy(Computation, Elementwise, Reductions):
         """The sum up to each element along `dim`. A missing value counts as 0."""
         return self._along(dim, "cumsum")
 
-    def _along(self, shown: str, function: str) -> Self:
+    def rolling(
+        self,
+        dim: Mapping[str, int] | None = None,
+        min_periods: int | None = None,
+        center: bool = False,
+        **by_name: int,
+    ) -> Rolling[Self]:
+        """Windows of some elements along one dimension, as in `rolling(time=5).sum()`.
+
+        Each element ends its window, or with `center` is in its middle. A window with fewer than
+        `min_periods` valid values, by default its length, gives NaN.
+        """
+        windows = {**(dim or {}), **by_name}
+        if len(windows) != 1 or not isinstance(center, bool | np.bool_):
+            raise RequestRefused(
+                "rolling takes one dimension, as in rolling(time=5, center=True, min_periods=1)"
+            )
+        [(shown, window)] = windows.items()
+        min_periods = window if min_periods is None else min_periods
+        for name, count in {"the window": window, "min_periods": min_periods}.items():
+            if not isinstance(count, int | np.integer) or count < 1:
+                raise RequestRefused(f"rolling: {name} must be a positive integer, not {count!r}")
+        return Rolling(self, shown, int(window), bool(center), int(min_periods))
+
+    def _along(self, shown: str, function: str | Mapping[str, Any]) -> Self:
         """Applies one of the engine's functions of a whole series."""
         dim = self._stored(shown)
         return self._of(
@@ -339,3 +364,41 @@ class Resample(Reductions):
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         how = replace(how, grouped=(self._array._stored(self._dim), self._period))
         return self._array._reduce(how, self._dim if dim is None else dim)
+
+
+LazyT = TypeVar("LazyT", bound=Lazy)
+
+
+@dataclass(frozen=True)
+class Rolling(Generic[LazyT]):
+    """A window around each element of an array, which a reduction turns into one value each."""
+
+    _array: LazyT
+    _dim: str
+    _window: int
+    _center: bool
+    _min_periods: int
+
+    def sum(self) -> LazyT:
+        """The exact sum of each window's valid values, rounded once."""
+        return self._reduce("sum")
+
+    def mean(self) -> LazyT:
+        """The mean of each window's valid values."""
+        return self._reduce("mean")
+
+    def min(self) -> LazyT:
+        """The least valid value in each window."""
+        return self._reduce("min")
+
+    def max(self) -> LazyT:
+        """The greatest valid value in each window."""
+        return self._reduce("max")
+
+    def __getattr__(self, name: str) -> NoReturn:
+        in_xarray = type(xr.DataArray([0], dims="time").rolling(time=1))
+        raise missing_attribute(self, name, in_xarray)
+
+    def _reduce(self, reduction: str) -> LazyT:
+        window = {"window": self._window, "center": self._center, "min_periods": self._min_periods}
+        return self._array._along(self._dim, {"rolling": {"reduction": reduction, **window}})

@@ -37,6 +37,16 @@ class NotSupported(RequestRefused, AttributeError):
     """A method or property that xarray has and Gridshift lacks."""
 
 
+def missing_attribute(lazy: object, name: str, in_xarray: type) -> AttributeError:
+    """The error for a `name` that `lazy` lacks. It stands for xarray's class `in_xarray`."""
+    if not name.startswith("_") and hasattr(in_xarray, name):
+        return NotSupported(
+            f"xarray's {name} is not supported on a lazy {type(lazy).__name__}\n"
+            "  Store what comes before it with to_zarr, and go on with the result."
+        )
+    return AttributeError(f"{type(lazy).__name__!r} object has no attribute {name!r}")
+
+
 class Reductions(ABC):
     """xarray's reductions, such as `mean` and `quantile`. They write `NAME_count` beside `NAME`.
 
@@ -50,12 +60,7 @@ class Reductions(ABC):
         # `copy` and notebooks probe for private names, for which the engine need not be asked.
         if not name.startswith("_") and name in reductions():
             return MethodType(_method_of(reductions()[name]), self)
-        if not name.startswith("_") and hasattr(self._in_xarray, name):
-            raise NotSupported(
-                f"xarray's {name} is not supported on a lazy {type(self).__name__}\n"
-                "  Store what comes before it with to_zarr, and go on with the result."
-            )
-        raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
+        raise missing_attribute(self, name, self._in_xarray)
 
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *reductions()]

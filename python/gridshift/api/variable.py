@@ -114,8 +114,8 @@ class Variable:
             node = node.then("map", expr=[{"input": 0}])
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
-    def along(self, dim: str, function: str) -> Variable:
-        """`function` of each series along `dim`."""
+    def along(self, dim: str, function: str | Mapping[str, Any]) -> Variable:
+        """`function`, as a plan spells it, of each series along `dim`."""
         node = as_operand(self.node).then("series", dim=dim, function=function)
         return replace(self, node=node, is_boolean=False)
 

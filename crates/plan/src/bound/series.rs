@@ -19,6 +19,7 @@ pub(super) fn bind(
     input: &[Array],
 ) -> Result<Vec<Array>, InvalidRequest> {
     let Series { input: _, dim, function } = series;
+    function.check()?;
     graph.check_dim(input, dim)?;
     let bind_array = |array: &Array| {
         let Node { kind, axes, encoding, .. } = graph.nodes[array.node].clone();

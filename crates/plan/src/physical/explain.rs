@@ -71,7 +71,7 @@ struct StepSummary {
 enum Operation {
     Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<&'static str> },
     Map(String),
-    Series { function: &'static str, along: String },
+    Series { function: String, along: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -175,7 +175,7 @@ fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
         TileOp::Map { inputs, expr } => step(inputs, (Operation::Map(expr.to_string()), 1)),
         TileOp::Series { inputs, axis, function } => {
             let along = stage.dims[*axis].clone();
-            step(inputs, (Operation::Series { function: function.name(), along }, 1))
+            step(inputs, (Operation::Series { function: function.to_string(), along }, 1))
         }
     });
     (branches, tile_ops.collect())

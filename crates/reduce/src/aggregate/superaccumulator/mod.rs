@@ -191,7 +191,7 @@ impl Superaccumulators {
     }
 
     /// Adds a term that is not NaN to one cell.
-    fn add_one(&mut self, cell: usize, mut term: f64) {
+    pub fn add_one(&mut self, cell: usize, mut term: f64) {
         for level in 0..self.max_levels {
             let sum = &mut self.level_mut(level)[cell];
             (*sum, term) = two_sum(*sum, term);

@@ -3,6 +3,7 @@
 
 mod aggregate;
 mod map;
+mod rolling;
 mod series;
 
 use std::{fmt::Debug, ops::Range, panic::RefUnwindSafe};

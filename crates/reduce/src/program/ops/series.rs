@@ -1,35 +1,75 @@
 //! Functions of a whole series: all the values of one cell along one axis, in order.
 //!
-//! To add one, give [`SeriesFunction`] a keyword, and an arm in `apply`.
+//! To add one, give [`SeriesFunction`] a variant. `docs/extending.md` lists the other steps.
 
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 use gridshift_grid::{
-    Dtype, Encoding, Tile,
+    Dtype, Encoding, InvalidRequest, Tile,
     index::{length, ravel, unravel},
-    keyword_enum,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Operation, TileArray, rolling::Rolling};
+use crate::{
+    Error, OutputArray,
+    output::fill,
+    values::decode::{ValueDecoder, ValueRange},
 };
 
-use super::{Operation, TileArray};
-use crate::{Error, OutputArray, output::fill, values::decode::ValueDecoder};
+/// A function that makes a series of another, of the same length. Each is named as in xarray.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeriesFunction {
+    /// Fills each gap with the valid value before it.
+    Ffill,
+    /// Fills each gap with the valid value after it.
+    Bfill,
+    /// The sum up to each element.
+    Cumsum,
+    /// A reduction of the window around each element.
+    Rolling(Rolling),
+}
 
-keyword_enum! {
-    /// A function that makes a series of another, of the same length. Each is named as in xarray.
-    #[serde(rename_all = "snake_case")]
-    SeriesFunction as "function of a series" {
-        Ffill = "ffill",
-        Bfill = "bfill",
-        Cumsum = "cumsum",
+impl fmt::Display for SeriesFunction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ffill => f.write_str("ffill"),
+            Self::Bfill => f.write_str("bfill"),
+            Self::Cumsum => f.write_str("cumsum"),
+            Self::Rolling(rolling) => rolling.fmt(f),
+        }
     }
 }
 
 impl SeriesFunction {
-    /// Replaces the values of `series`, in which a missing one is NaN.
-    fn apply(self, series: &mut [f64]) {
+    /// Refuses parameters that have no meaning.
+    pub fn check(self) -> Result<(), InvalidRequest> {
+        match self {
+            Self::Rolling(Rolling { window: 0, .. } | Rolling { min_periods: 0, .. }) => {
+                Err(InvalidRequest::Plan(
+                    "a rolling `window` and `min_periods` must be at least 1".into(),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The most that [`apply`](Self::apply) allocates for a series of `len` values.
+    fn work_bytes(self, len: u64) -> u64 {
+        match self {
+            Self::Ffill | Self::Bfill | Self::Cumsum => 0,
+            Self::Rolling(rolling) => rolling.work_bytes(len),
+        }
+    }
+
+    /// Replaces the values of `series`, in which a missing one is NaN. The others lie in `range`.
+    fn apply(self, series: &mut [f64], range: ValueRange) {
         match self {
             Self::Ffill => fill_gaps(series.iter_mut()),
             Self::Bfill => fill_gaps(series.iter_mut().rev()),
             Self::Cumsum => accumulate(series),
+            Self::Rolling(rolling) => rolling.apply(series, range),
         }
     }
 
@@ -110,7 +150,9 @@ impl Operation for Series {
     }
 
     fn work_bytes(&self, tile: &Tile) -> Range<u64> {
-        let bytes = (tile.chunk_shape.iter().product::<u64>() + tile.chunk_shape[self.axis]) * 8;
+        let len = tile.chunk_shape[self.axis];
+        let bytes =
+            (tile.chunk_shape.iter().product::<u64>() + len) * 8 + self.function.work_bytes(len);
         bytes..bytes
     }
 
@@ -136,7 +178,7 @@ impl Operation for Series {
             if decoder.is_wide_integer() {
                 check_exact(&series)?;
             }
-            self.function.apply(&mut series);
+            self.function.apply(&mut series, decoder.range());
             if !result.dtype.is_float() {
                 check_exact(&series)?;
             }
