@@ -186,3 +186,8 @@ def test_the_engine_refuses_an_empty_window(archive):
     rolling = {"reduction": "sum", "window": 0, "center": False, "min_periods": 1}
     with pytest.raises(gridshift.RequestRefused, match="at least 1"):
         gridshift.source(archive).x._along("time", {"rolling": rolling}).plan()
+
+
+def test_a_scalar_coordinate_is_no_series(archive):
+    with pytest.raises(gridshift.RequestRefused, match="no dimension 'time'"):
+        gridshift.source(archive).x.isel(time=3).rolling(time=2).sum()

@@ -48,9 +48,9 @@ pub enum Error {
         /// The result's type.
         dtype: gridshift_grid::Dtype,
     },
-    /// An integer in an expression has no exact value. No other node would do better.
+    /// An integer in an expression or a series has no exact value. No other node would do better.
     #[error(
-        "an integer in the expression overflows its type, lies beyond 2^53, or comes from NaN or a \
+        "a computed integer overflows its type, lies beyond 2^53, or comes from NaN or a \
          division by zero. Convert the operands to floats first"
     )]
     IntegerRange,

@@ -190,9 +190,14 @@ class Lazy(Computation, Elementwise, Reductions):
     def _along(self, shown: str, function: str | Mapping[str, Any]) -> Self:
         """Applies one of the engine's functions of a whole series."""
         dim = self._stored(shown)
+        # To the engine, a dimension of which one element was selected is a series of length 1.
+        if shown not in self.dims and any(own.has(dim) for own in self._variables.values()):
+            raise RequestRefused(f"there is no dimension {shown!r}; choose from {self.dims}")
         return self._of(
             {
-                name: own.along(dim, function) if self._applies(dim, own) else own
+                name: own.along(dim, function)
+                if self._applies(dim, own) and dim not in own.form.scalars
+                else own
                 for name, own in self._variables.items()
             }
         )

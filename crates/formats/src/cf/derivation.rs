@@ -30,7 +30,7 @@ impl<'a> DerivedAttributes<'a> {
                 Derivation::Map { operands, attributes } => {
                     let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
                     if sources.iter().any(|source| attributes::holds_times(source)) {
-                        let problem = "an operand of a map holds dates or durations; \
+                        let problem = "an operand of a map or a series holds dates or durations; \
                                        write it, and compute with it in xarray";
                         return Err(InvalidRequest::Plan(problem.into()));
                     }

@@ -103,7 +103,7 @@ pub(crate) enum NodeKind {
     Series { input: NodeId, axis: usize, function: SeriesFunction },
     /// A selection from the result `whole`. `pushed_down` computes the same from less input, if
     /// that is possible. Lowering chooses between the two.
-    Window { whole: NodeId, pushed_down: Option<NodeId> },
+    Slice { whole: NodeId, pushed_down: Option<NodeId> },
 }
 
 /// One input of a map.
@@ -145,7 +145,8 @@ pub enum Derivation {
         /// The attributes that the plan gives the derivation, as a JSON object.
         attributes: String,
     },
-    /// The array is a function of each series of another, and is the same quantity.
+    /// The array is a function of each series of another. It keeps that one's attributes, units
+    /// included, as in xarray.
     Series(usize),
     /// The array is a reduction of another.
     Reduce {

@@ -65,8 +65,8 @@ impl Pushdown<'_, '_> {
         let Some(axis) = node.axes.iter_mut().find(is_cut) else { return Ok(id) };
         axis.range = axis.range.start + positions.start..axis.range.start + positions.end;
         match &mut node.kind {
-            NodeKind::Scan { .. } | NodeKind::Window { pushed_down: None, .. } => {}
-            NodeKind::Window { pushed_down: Some(pushed_down), .. } => {
+            NodeKind::Scan { .. } | NodeKind::Slice { pushed_down: None, .. } => {}
+            NodeKind::Slice { pushed_down: Some(pushed_down), .. } => {
                 *pushed_down = self.narrow(*pushed_down, positions)?;
             }
             NodeKind::Map { operands, .. } => {
@@ -78,13 +78,13 @@ impl Pushdown<'_, '_> {
             }
             // Any part of a series depends on all of it.
             NodeKind::Series { axis, .. } if node.axes[*axis].dim == self.dim => {
-                node.kind = NodeKind::Window { whole: id, pushed_down: None };
+                node.kind = NodeKind::Slice { whole: id, pushed_down: None };
             }
             NodeKind::Series { input, .. } => *input = self.narrow(*input, positions)?,
             NodeKind::Aggregate(aggregate) => {
                 let aggregate = (**aggregate).clone();
                 let pushed_down = self.through(aggregate, &node, positions)?;
-                node.kind = NodeKind::Window { whole: id, pushed_down };
+                node.kind = NodeKind::Slice { whole: id, pushed_down };
             }
         }
         let narrowed = self.graph.add_node(node)?;

@@ -26,6 +26,7 @@ pub(super) fn bind(
         let Some(axis) = axes.iter().position(|axis| axis.dim == *dim) else {
             return Ok(array.clone());
         };
+        // Computed integers, such as counts, are usually small. The tile operation checks those.
         if matches!(kind, NodeKind::Scan { .. }) && encoding.decoded.is_wide_integer() {
             let problem = format!("holds 64-bit integers, which `{function}` could round");
             return Err(InvalidRequest::variable(
@@ -34,7 +35,8 @@ pub(super) fn bind(
                 "convert it to float64 first",
             ));
         }
-        // A map that only decodes, since tile operations know no packing.
+        // A map that only decodes, since tile operations know no packing. Like any map, it is
+        // refused for dates and durations.
         let decoded = map::combine(graph, id, &[slice::from_ref(array)], &[], &[Expr::input(0)])?;
         let node = graph.add_node(Node {
             kind: NodeKind::Series { input: decoded.node, axis, function: *function },

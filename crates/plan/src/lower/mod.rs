@@ -153,7 +153,7 @@ fn inputs_of(graph: &Graph, placements: &Placements, shuffle: &Shuffle) -> Vec<L
     let input = |Operand { node, dropped }: &Operand| {
         let node = placements.resolve(*node);
         let stored = match graph.nodes[node].kind {
-            NodeKind::Window { whole, .. } => whole,
+            NodeKind::Slice { whole, .. } => whole,
             _ => node,
         };
         let encoding = graph.nodes[node].encoding.clone();

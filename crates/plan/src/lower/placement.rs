@@ -52,7 +52,7 @@ pub(super) struct Placements<'a> {
     resolved: Vec<NodeId>,
     /// For each node, the most aggregates and series on a path from a scan to it.
     depths: Vec<u32>,
-    /// `None` for the nodes that only a reader can give: scans, windows, and maps of those.
+    /// `None` for the nodes that only a reader can give: scans, slices, and maps of those.
     on_tile: Vec<Option<OnTile>>,
 }
 
@@ -81,7 +81,7 @@ impl<'a> Placements<'a> {
                     on_tile = Some(OnTile { shuffle, groupings: Vec::new() });
                     placements.depth(*input) + 1
                 }
-                NodeKind::Window { whole, pushed_down } => {
+                NodeKind::Slice { whole, pushed_down } => {
                     // A part of what is computed anyway is read from there, and not computed again.
                     let is_shared =
                         groups_key(graph, *whole).is_some_and(|key| computed.contains(&key));
@@ -194,7 +194,7 @@ fn computed_groups(graph: &Graph, written: impl Iterator<Item = NodeId>) -> BTre
             }
             NodeKind::Series { input, .. } => needed.extend([*input]),
             NodeKind::Aggregate(aggregate) => needed.extend([aggregate.input]),
-            NodeKind::Window { whole, pushed_down } => {
+            NodeKind::Slice { whole, pushed_down } => {
                 needed.extend([pushed_down.unwrap_or(*whole)]);
             }
         }

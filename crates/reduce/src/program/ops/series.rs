@@ -73,7 +73,8 @@ impl SeriesFunction {
         }
     }
 
-    /// The array that the function makes of one with this `encoding`.
+    /// The array that the function makes of one with this `encoding`. Its elements take 8 bytes,
+    /// though later maps compute in the type that xarray would give them, which may be narrower.
     pub fn output(self, encoding: &Encoding) -> OutputArray {
         let floats = |decoded| Encoding { decoded, ..Encoding::plain(Dtype::F64) };
         let integers = |dtype, fill| Encoding { fill, ..Encoding::plain(dtype) };
