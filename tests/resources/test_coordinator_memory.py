@@ -2,7 +2,6 @@
 
 import re
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -89,7 +88,7 @@ def test_planning_waits_out_a_fault_that_delays_its_memory(tmp_path, new_cluster
         second = pool.submit(
             cluster.submit, centuries, tmp_path / "second", *MEDIAN, "--sel=time=2019..2020"
         )
-        time.sleep(12)  # Longer than a child waits for memory at one go.
+        wait_until(lambda: cluster.events("planning_awaits_memory"), "a wait for memory to run out")
         assert not second.done(), "planning did not have to wait"
 
     assert second.result()

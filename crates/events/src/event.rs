@@ -79,6 +79,9 @@ define_events! {
         cause: RetryCause,
     } => DEBUG, "retry_charged", "a failure was charged to a job's retry budget";
 
+    /// The planner found no free memory in one wait, and waits again.
+    PlanningAwaitsMemory {} => WARN, "planning_awaits_memory", "a job cannot be planned until memory is free";
+
     /// The file system had no room for a record, so caches were evicted for it.
     ClusterFull {} => WARN, "cluster_full", "a record found its volume full, so caches were evicted";
 

@@ -10,6 +10,7 @@
 //! Reading the time axis of 45 hourly years takes 10 MB, for a plan of a few kilobytes.
 
 use bytes::Bytes;
+use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_formats::{open_catalog, request_hash, result_metadata};
 use gridshift_plan::LogicalPlan;
@@ -106,6 +107,7 @@ impl Planner {
         let mut outcome = self.sandbox.run(host, &call).await;
         for _ in 1..PLANNER_MEMORY_WAITS {
             if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
+                Event::PlanningAwaitsMemory {}.emit();
                 outcome = self.sandbox.run(host, &call).await;
             }
         }
