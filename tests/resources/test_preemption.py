@@ -50,6 +50,19 @@ def test_a_long_mean_pauses_in_the_middle_of_a_batch_and_says_why(new_cluster, t
     wait_until(lambda: cluster.status(mean)["input_chunks"] > paused["input_chunks"], "it to go on")
 
 
+def test_a_paused_mean_goes_on_when_the_short_job_has_ended(new_cluster, tmp_path):
+    cluster = new_cluster(1, "--threads=1")
+    mean = begin_mean(cluster, archives.synthetic("1925..2024", "500x500"), tmp_path / "mean")
+    shorter = archives.synthetic("2024", "300x300")
+    short = cluster.submit(shorter, tmp_path / "short", *MEAN, "--user=bo")
+    wait_until(lambda: cluster.status(mean)["waiting_for"] == "jobs that go first", "a pause")
+    assert not cluster.wait(short)["error"]
+
+    paused = cluster.status(mean)
+    assert paused["bytes_sent"] == 0, "no batch has ended, or was cut short"
+    wait_until(lambda: cluster.status(mean)["input_chunks"] > paused["input_chunks"], "it to go on")
+
+
 def test_a_long_mean_gives_back_the_memory_that_it_borrowed(new_cluster, stored, tmp_path):
     cluster = new_cluster(1, *CROWDED_NODE, "--log", log_filter("batch_preempted"))
     mean = begin_mean(cluster, archives.synthetic("1925..2024", CROWDING_GRID), tmp_path / "mean")

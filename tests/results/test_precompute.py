@@ -7,7 +7,7 @@ import shutil
 import numpy as np
 import pytest
 
-from support import Opens, chunk_hashes, gridshift, wait_until
+from support import MAIN_JOB, Opens, chunk_hashes, gridshift, wait_until
 from support.data import archives
 from support.faults import Held
 from support.multi_user import MultiUserCluster
@@ -275,6 +275,22 @@ def test_a_missing_chunk_fails_the_job_and_is_named(site, in_bands):
     site.cluster.wait(site.submit(in_bands, *P10), status=1)
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["the first", "the second"])
+def test_a_missing_chunk_fails_only_the_job_that_selects_it(site, in_bands, order):
+    site.declare(in_bands)
+    (in_bands / "t2m/c/40/2/0").unlink()
+    requests = [(*P90, "--chunks=lat=12"), (*P10, "--isel=lat=0:9", "--chunks=lat=9")][::order]
+    with Held(in_bands / "t2m/c/0/0/0") as chunk:
+        first = site.submit(in_bands, *requests[0])
+        chunk.wait_for_reader()
+        second = site.submit(in_bands, *requests[1])
+    whole, north = [first, second][::order]
+    assert "c/40/2/0" in site.cluster.wait(whole, status=1)["error"]
+    assert not site.cluster.wait(north)["error"]
+    assert site.cluster.events("precompute_failed")
+    site.assert_same_as_cold(north)
+
+
 def test_declarations_and_statistics_outlive_every_node(site, source):
     site.declare(source)
     site.run(source, *P90)
@@ -313,6 +329,39 @@ def test_token_holders_share_statistics_and_cannot_manage_them(site, tmp_path):
     for arguments in (["--list"], [users.era, *YEARLY], [users.era, "--drop"]):
         refusal = users.command("bo", "precompute", users.folder, *arguments, status=2)
         assert str(users.secret) not in str(refusal)
+
+
+def test_a_user_who_waits_for_the_statistics_of_another_learns_nothing(new_cluster, tmp_path):
+    site = Site(new_cluster(1, *NODE, "--first-come-first-served"), tmp_path)
+    users = MultiUserCluster(site.cluster, tmp_path)
+    site.declare(users.era)
+    dests = {"ada": users.ada / "p90", "bo": users.bo / "p10"}
+    # A token holder's read cannot be held, so both jobs line up behind an endless one.
+    endless = site.submit(archives.synthetic("1700..2200", "225x450"), *MAIN_JOB, "--no-reuse")
+    ada, bo = (
+        users.run(user, users.era, dests[user], *request, "--detach")["job"]
+        for user, request in (("ada", P90), ("bo", P10))
+    )
+    users.run("bo", users.secret, users.bo / "secret", *P10, status=2)
+    seen = []
+
+    def has_ended() -> bool:
+        seen.append(users.command("bo", "status", users.folder, bo))
+        return seen[-1]["state"] == "committed"
+
+    assert not has_ended()
+    assert site.periods() == []
+    gridshift("cancel", site.cluster.location, endless)
+    wait_until(has_ended, "the second user's job")
+    summary = users.command("bo", "wait", users.folder, bo)
+    assert users.command("ada", "wait", users.folder, ada)["sub_shuffles_precomputed"] == 1
+
+    assert (summary["input_chunks"], summary["sub_shuffles_from_statistics"]) == (0, 1)
+    for secret in (str(users.ada), ada, "quantile:0.9"):
+        assert secret not in str([*seen, summary])
+    for user, request in (("ada", P90), ("bo", P10)):
+        site.cluster.run(users.era, tmp_path / f"cold-{user}", *request, "--no-reuse")
+        assert chunk_hashes(dests[user]) == chunk_hashes(tmp_path / f"cold-{user}") != {}
 
 
 def test_what_the_operator_read_through_a_link_reaches_no_token_holder(site, tmp_path):
