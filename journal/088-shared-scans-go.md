@@ -43,4 +43,22 @@ as long as alone, not 2.1. The same holds on a declared archive for what cannot 
 ## The tests
 
 `sim/tests/precompute.rs` takes over each fault test of `shared_scans.rs`, with the same faults and limits, on a declared source. Its grid is four times as large, since otherwise
-reading ended before the later faults. The limit of 2.1 on the wait of six quantiles now holds on busy cores too, where shared scans missed it. The limit on their reads is 1.1.
+reading ended before the later faults. The limit on the reads of six quantiles is 1.1.
+
+The limit of 2.1 on their wait is asserted where it holds. Elsewhere it is an expected failure with a ceiling, which also fails once the limit is met.
+These are the worst of 16 runs, with 4 MiB of spare memory on each node.
+
+| Source | Longest wait | The test |
+|---|---|---|
+| Declared, saturated store | | asserts 2.1 |
+| Declared, busy cores | 2.38 | expected failure. With 8 MiB it asserts 2.1. Shared scans missed it too. |
+| Undeclared, local cache, tasks of 1 ms | 1.19 | asserts 2.1 |
+| Undeclared, local cache, tasks of 20 ms | 3.72 | expected failure |
+| Undeclared, no local cache | 5.98 | expected failure |
+
+We first wrote that the limit holds on busy cores. That was after the tests' spare memory had been doubled, and an independent reading noticed it.
+
+**Why the local cache gives 3.8 to 4.4 above, and 1.5 to 1.7 on real machines.** It is mainly the simulation's costs. A write to the cache is a blocking task, and
+any task took 20 ms on average, as long as the store takes for a chunk. So the caches did not fill: a second job, long after the first, still read 36 to 56% of its input
+from the store. With tasks of 1 ms and nothing else changed, it read 0 to 5%, and six quantiles read their input 1.0 to 1.1 times. The engine's part is that it does not coalesce
+concurrent misses. Where the caches' disks cannot keep up with the store, each job reads for itself, and more memory, which lets more of them run at once, makes it worse (4.6 to 5.4 with 400 MiB).

@@ -30,4 +30,6 @@ A constant that cites no journal entry was not measured.
 
 The first draw of settings included one or five input chunks a batch, and 20 of 200 seeds then missed the simulation's deadline of five minutes. Each batch costs
 up to 200 simulated milliseconds, and a job has thousands of inputs. With a deadline of 500 minutes, all 200 ended with every promise kept, so they were slow and not stuck.
-The deadline stays, and the draw has 100 or 4,096 inputs a batch.
+We then dropped those two sizes from the draw, which was wrong: it changed the workload of a fault test because the test had failed. They are drawn again, beside 100 and 4,096.
+Only their scenarios have a longer deadline. For each batch it grows by ten times the scenario's cost of a blocking task, a packet and a store request, and the slowest
+of the 200 seeds needs 6.8 times. Every other scenario keeps the five minutes.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use gridshift_events::Event::{OwnerAssigned, ShardsAssigned};
+use gridshift_events::Event::{MemberExcluded, OwnerAssigned, ShardsAssigned};
 use gridshift_sim::{
     Fault, FaultKind, FaultPhase, FaultTarget, RunReport, Scenario,
     SimEvent::{Engine, FaultInjected},
-    Trigger, UserScript, Workload, run,
+    Trigger, UserScript, Workload, pattern, run,
 };
 use rayon::prelude::*;
 
@@ -14,8 +14,12 @@ const NODES: usize = 4;
 const EVEN_SHARE: u32 = 6;
 const SUB_SHUFFLES: u32 = 4;
 
-/// For each of 60 seeds, consecutive rechunks of `hours` hours, each of which uses all the nodes.
-fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
+fn rechunk(hours: u64) -> Workload {
+    Workload { hours, ..Workload::of(None) }
+}
+
+/// For each of 60 seeds, consecutive jobs of `workload`, each of which uses all the nodes.
+fn runs(workload: Workload, work_ms: u64, faults: &[Fault]) -> Vec<RunReport> {
     let script = |n| UserScript {
         start: (1 + 20 * n) * Duration::from_secs(1),
         workload: 0,
@@ -23,10 +27,10 @@ fn runs(hours: u64, faults: &[Fault]) -> Vec<RunReport> {
     };
     let scenario = Scenario {
         nodes: NODES,
-        work_ms: 5,
+        work_ms,
         users: (0..SUB_SHUFFLES).map(script).collect(),
         faults: faults.to_vec(),
-        ..Scenario::fault_free(0, Workload { hours, ..Workload::of(None) })
+        ..Scenario::fault_free(0, workload)
     };
     let run = |seed| run(&Scenario { seed, ..scenario.clone() });
     let reports: Vec<_> = (0..60).into_par_iter().map(run).collect();
@@ -60,16 +64,19 @@ fn faulty_pid(report: &RunReport) -> u32 {
     pid.expect("the fault was injected")
 }
 
-#[test]
-fn a_slow_member_is_assigned_fewer_shards() {
+fn slow_member() -> Fault {
     let trigger = Trigger { phase: FaultPhase::Claiming, skip: 0, delay: Duration::ZERO };
-    let slow = Fault {
+    Fault {
         trigger,
         target: FaultTarget::Member,
         kind: FaultKind::Slow,
         duration: Duration::from_secs(100),
-    };
-    for (seed, report) in runs(2600, &[slow]).iter().enumerate() {
+    }
+}
+
+#[test]
+fn a_slow_member_is_assigned_fewer_shards() {
+    for (seed, report) in runs(rechunk(2600), 5, &[slow_member()]).iter().enumerate() {
         let shares = shares(report, faulty_pid(report));
         let is_fewer = |&share: &u32| share < EVEN_SHARE;
         let holds = shares.len() >= SUB_SHUFFLES as usize
@@ -79,9 +86,23 @@ fn a_slow_member_is_assigned_fewer_shards() {
     }
 }
 
+/// Of 24 shards, even one would take a member that is ten times slower longer than eight take the
+/// others. Of 96 it should keep a few. The jobs end before the leader would exclude it.
+#[test]
+fn a_slow_member_keeps_a_small_share_without_being_excluded() {
+    const EVEN_FINE_SHARE: u32 = 4 * EVEN_SHARE;
+    let fine = Workload { tile: (3, 3), ..rechunk(2600) };
+    for (seed, report) in runs(fine, 2, &[slow_member()]).iter().enumerate() {
+        let shares = shares(report, faulty_pid(report));
+        let holds = !report.has(&pattern!(Engine(MemberExcluded { .. })))
+            && matches!(shares[..], [EVEN_FINE_SHARE, _, _, 1..EVEN_FINE_SHARE]);
+        assert!(holds, "seed {seed}: {shares:?}\n{}", report.log);
+    }
+}
+
 #[test]
 fn a_small_sub_shuffle_makes_no_member_look_slow() {
-    for report in runs(2000, &[]) {
+    for report in runs(rechunk(2000), 5, &[]) {
         for pid in 1..=NODES {
             assert_eq!(shares(&report, pid as u32), [EVEN_SHARE; SUB_SHUFFLES as usize]);
         }

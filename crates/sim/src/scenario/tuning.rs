@@ -14,7 +14,7 @@ pub(super) fn draw(rng: &mut impl Rng) -> Tuning {
         narrow_gang_width: pick(rng, [usual.narrow_gang_width, 1, 3]),
         wide_gang_width: pick(rng, [usual.wide_gang_width, 2, 5]),
         narrow_batch_bytes: pick(rng, [usual.narrow_batch_bytes, 256 * KIB, 64 * MIB]),
-        max_batch_inputs: pick(rng, [usual.max_batch_inputs, 100, 4096]),
+        max_batch_inputs: pick(rng, [usual.max_batch_inputs, 1, 5, 100, 4096]),
         frame_target_bytes: pick(rng, [usual.frame_target_bytes, 64 * KIB, 8 * MIB]),
         min_inputs_for_feedback: pick(rng, [usual.min_inputs_for_feedback, 1, 1000]),
         min_streamed_chunk_bytes: pick(rng, [usual.min_streamed_chunk_bytes, MIB]),
