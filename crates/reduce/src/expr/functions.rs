@@ -93,7 +93,7 @@ static FUNCTIONS: &[Function] = functions! {
         "power": Power, |a, b| libm::pow(a, b);
         "square": Power, |a| a * a;
         "negative": Numeric, |a| -a;
-        "positive": Numeric, |a| a;
+        "positive": Common, |a| a;
         "absolute": Common, |a| a.abs();
         "fabs": Float, |a| a.abs();
         "maximum": Common, |a, b| if (a > b) | a.is_nan() { a } else { b };
