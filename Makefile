@@ -30,7 +30,7 @@ COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
+.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -38,10 +38,9 @@ build: .venv/.synced
 demo: build
 	.venv/bin/python examples/demo.py
 
-# The release build runs beside the Rust tests, since it ends on few cores.
 test: tools slurm chromium lint
-	$(SIDE_BY_SIDE) test-rust build
-	$(MAKE) test-python
+	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
+	.venv/bin/pytest -m alone
 
 lint: .venv/.tested .tools/bin/cargo-deny
 	cargo fmt --all --check
@@ -55,17 +54,19 @@ lint: .venv/.tested .tools/bin/cargo-deny
 test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace --no-fail-fast
 
-test-python: build .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
-	$(call install-gridshift,$(RECENT))
+test-python: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
-# The two parts of test-python that may share the machine. Their tests wait more than they compute.
-pytest-oldest:
+# The Python tests that may share the machine. They wait more than they compute (journal 107).
+pytest-oldest: build-both
 	.venv/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not recent and not alone' $(OTHER_TESTS) $(COMPATIBILITY_TESTS)
 
-pytest-recent:
+pytest-recent: build-both
 	$(RECENT)/bin/pytest -n $(TEST_WORKERS) --dist worksteal -m 'not alone' $(DIFFERENTIAL_TESTS)
+
+build-both: build $(RECENT)/.synced
+	$(call install-gridshift,$(RECENT))
 
 # A long run of the simulation. One seed alone replays, with its log: make simulate SEEDS=17
 # For users who read one source: make simulate SEEDS='7159 --draw=shared-source'

@@ -103,3 +103,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
 - [105](105-joining-files.md) Joining files that differ in packing, chunks and times
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
+- [107](107-test-time.md) The time of the whole test suite

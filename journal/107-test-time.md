@@ -1,0 +1,26 @@
+# 107: The time of the whole test suite
+
+## The problem
+
+`make test` ran its parts one after another, and each left cores idle: the Python tests wait for timeouts, and the release build and
+each Rust test binary end on a few cores. On 32 cores with a load average of 130 to 220, the two runs of pytest took 8 and 11 minutes,
+the tests marked `alone` 4, and the Rust tests over 12. In sequence that is over the limit of 25.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compile `reduce` and `sim` at level 3, since a profile showed their kernels first | One sweep took 98 core seconds for 111, and another 10 for 10. Not worth a slower build after each edit. |
+| Fewer seeds or examples | It weakens the tests. |
+| **Run the Rust tests and both runs of pytest side by side, and then the tests marked `alone`** | Run like that by hand, under the load above, no test failed for the load's sake. |
+
+Our wrong guess was the profile: it named the kernels, but they gained little from the higher level.
+
+## What the first whole run found
+
+- Single labels were taken in the order of a Python set, so whether `drop=True` dropped a coordinate over two dimensions depended on the process's hash seed.
+- NumPy 2.6 defines `positive` for booleans, and we refused it.
+- The generator of masks drew -1 for a 64-bit array that is read as unsigned. The engine rightly refuses to round that minimum.
+
+We also looked for the false straggler of [080](080-one-straggler-rule.md) in gangs of more than two: six overlapping jobs on three to five nodes,
+mostly one of one core among others of four, without a fault. No member was excluded in 48 seeds, so the rule stays as it is.
