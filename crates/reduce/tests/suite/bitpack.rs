@@ -52,3 +52,13 @@ fn what_is_missing_dry_or_rounded_off_costs_little_and_noise_is_left_alone() {
     assert!(share(Dtype::I16, CELLS, |_| rng.random_range(-100..100_i64) as u64) < 0.55);
     assert_eq!(share(Dtype::F32, CELLS, |_| rng.random()), 1.0);
 }
+
+/// A container hands the codec its parts, and a part may itself be a container.
+#[test]
+fn bytes_that_the_preamble_does_not_describe_are_not_dropped() {
+    let case = Case::table(Encoding::plain(Dtype::F32), &[], [1, CELLS, 1], |_, _| 0);
+    let run = Run::plain(&case);
+    for block in [[&run.blocks[0][..], &[7; 64]].concat(), vec![0; 4096]] {
+        assert_eq!(run.compressed_len(&block), block.len());
+    }
+}

@@ -72,9 +72,14 @@ fn decompressed_len(block: &[u8]) -> Option<usize> {
     Some(preamble.padded_lens().into_iter().fold(PREAMBLE_BYTES, usize::saturating_add))
 }
 
-/// Bit-packs `block` into `out`, and returns the new length. `None` if that saves too little.
+/// Bit-packs `block` into `out`, and returns the new length. `None` if that saves too little, or if
+/// the block is not one preamble and its sections, as a nested container is not.
 fn encode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
     let (preamble, mut body) = (Preamble::of(block)?, &block[PREAMBLE_BYTES..]);
+    let described_bytes = preamble.padded_lens().into_iter().fold(0, usize::saturating_add);
+    if described_bytes != body.len() || preamble.kind & BIT_PACKED != 0 {
+        return None;
+    }
     let max_bytes = out.len().min(block.len() - block.len() / MIN_SAVING_DIVISOR) / 8 * 8;
     let mut rest = &mut out[..max_bytes];
     append(&mut rest, bytes_of(&Preamble { kind: preamble.kind | BIT_PACKED, ..preamble }))?;
