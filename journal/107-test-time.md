@@ -12,7 +12,7 @@ the tests marked `alone` 4, and the Rust tests over 12. In sequence that is over
 |---|---|
 | Compile `reduce` and `sim` at level 3, since a profile showed their kernels first | One sweep took 98 core seconds for 111, and another 10 for 10. Not worth a slower build after each edit. |
 | Fewer seeds or examples | It weakens the tests. |
-| **Run the Rust tests and both runs of pytest side by side, and then the tests marked `alone`** | Run like that by hand, under the load above, no test failed for the load's sake. |
+| **Run the Rust tests and both runs of pytest side by side, and then the tests marked `alone`** | In two runs by hand under the load above, we traced only one failure to the load (below). |
 
 Our wrong guess was the profile: it named the kernels, but they gained little from the higher level.
 
@@ -27,3 +27,9 @@ Our wrong guess was the profile: it named the kernels, but they gained little fr
 
 We also looked for the false straggler of [080](080-one-straggler-rule.md) in gangs of more than two: six overlapping jobs on three to five nodes,
 mostly one of one core among others of four, without a fault. No member was excluded in 48 seeds, so the rule stays as it is.
+
+## What is left
+
+On real nodes, a p90 with a mean misses its limit of 1.1 times the bytes sent apart when other work takes the cores. At a load average near 190 it did so in 7 of 16 runs,
+and about as often at 238e92f. With all three nodes on one core it did so in 11 of 16, by up to 1.45, so the excess is not only noise.
+We suspect that the rounds of a long batch run ahead of a starved owner's bounds, where short batches wait for the leader. The limit is unchanged.
