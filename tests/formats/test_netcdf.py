@@ -156,6 +156,8 @@ MISFITS = {
     "calendars differ": weather(10, start="2019-02-01", calendar="noleap"),
     "their times overlap": weather(10, start="2019-01-05 12:00"),
     "its attribute units": LATER.assign(t2m=LATER["t2m"].assign_attrs(units="degC")),
+    "and absent": LATER.assign(t2m=LATER["t2m"].drop_attrs(deep=False)),
+    "calendar is absent": LATER.assign(t2m=LATER["t2m"].assign_attrs(calendar="360_day")),
     "coordinate time": LATER.rename(t2m="d2m"),
 }
 

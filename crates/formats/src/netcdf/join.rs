@@ -210,12 +210,11 @@ fn check_alike(name: &str, time_axis: usize, first: Part, other: Part) -> Result
         ));
     }
     for key in ["units", "calendar"] {
-        if let Some((ours, theirs)) = ours
-            .attributes
-            .get(key)
-            .zip(theirs.attributes.get(key))
-            .filter(|(ours, theirs)| ours != theirs)
-        {
+        // An absent attribute differs from any other: the files could mean different things by it.
+        let values = [ours, theirs].map(|variable| variable.attributes.get(key));
+        if values[0] != values[1] {
+            let [ours, theirs] =
+                values.map(|value| value.map_or("absent".into(), ToString::to_string));
             return differ(format!("its attribute {key} is {ours} and {theirs}"));
         }
     }
