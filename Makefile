@@ -10,6 +10,8 @@ SLURM_PACKAGES := iproute2 munge slurm-client slurmctld slurmd
 PYTHON ?= python3
 UV := .tools/uv/bin/uv
 export UV_SYSTEM_CERTS := true
+# Tests read sample data in the environments. A hard link from another environment would change its ctime.
+export UV_LINK_MODE := copy
 
 # For each of two runs of pytest. A test starts up to 17 nodes, so cores are left for those.
 TEST_WORKERS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 3)))')

@@ -22,6 +22,8 @@ Our wrong guess was the profile: it named the kernels, but they gained little fr
 - Bit-packing took any bytes for a preamble and its sections, and dropped what those did not describe. A branch with several reductions is a container
   inside a container, so its jobs could fail with a malformed block. By chance the misread lengths had been too long to pack, until the preamble grew by 16 bytes.
   Such a part is now left as it is, so it is not compressed.
+- The extreme of a computed integer, such as the daily maximum of a count, showed the least `int64` for a period without time steps. It now has a `_FillValue`.
+- Two jobs saw their sample data change, because another environment had been hard-linked to it. Packages are now copied.
 - NumPy 2.6 defines `positive` for booleans, and we refused it.
 - The generator of masks drew -1 for a 64-bit array that is read as unsigned. The engine rightly refuses to round that minimum.
 

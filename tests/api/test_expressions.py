@@ -120,6 +120,9 @@ def test_a_comparison_of_float32_has_xarrays_answer(compare, code):
     "code",
     [
         "ds.kelvin / 3.3 - 0.1",
+        "ds.a.count('lat').resample(time='D').max()",
+        "ds.a.count('lat').resample(time='D').max().min('lon')",
+        "(ds.a > 0).sum('lat').resample(time='D').min() + 1",
         "ds[['a', 'p']] * ds.z + 1",
         "ds[['a', 'p']].where(ds.n > 1, -1).resample(time='MS').max().mean('time')",
         "ds.assign(c=lambda own: own.a + own.b)[['c', 'a']].mean('time')",

@@ -1,6 +1,6 @@
 //! The attributes of a result's arrays, which follow from the source's by the plan's derivations.
 
-use gridshift_grid::InvalidRequest;
+use gridshift_grid::{Dtype, InvalidRequest};
 use gridshift_plan::{Derivation, PhysicalPlan, ResultArray};
 use gridshift_reduce::{OutputArray, ResultType};
 
@@ -40,14 +40,19 @@ impl<'a> DerivedAttributes<'a> {
                         operands.iter().any(|&at| all.derived[at].1),
                     )
                 }
-                Derivation::Series(input) => (attributes::derived(&all.derived[*input].0), false),
-                Derivation::Reduce { input, name, may_leave_cells_empty, .. } => {
+                Derivation::Series(input) => {
+                    let (source, has_empty_cells) = &all.derived[*input];
+                    (attributes::derived(source), *has_empty_cells)
+                }
+                Derivation::Reduce { input, name, reduction, may_leave_cells_empty, .. } => {
                     let is_computed = !matches!(all.derivations[*input], Derivation::Variable(_));
                     if is_computed && attributes::holds_dates(&all.derived[*input].0) {
                         let advice = "write it, and reduce it in xarray";
                         return Err(InvalidRequest::variable(name, "holds computed dates", advice));
                     }
-                    (all.of_reduction(index, None), *may_leave_cells_empty)
+                    let is_extreme = matches!(reduction.spec().result, ResultType::InputValue);
+                    let inherits_empty_cells = is_extreme && all.derived[*input].1;
+                    (all.of_reduction(index, None), *may_leave_cells_empty || inherits_empty_cells)
                 }
             };
             all.derived.push(derived);
@@ -63,9 +68,17 @@ impl<'a> DerivedAttributes<'a> {
             Derivation::Map { .. } | Derivation::Series(_) => {
                 (derived.clone(), output.numpy_type.is_some())
             }
-            Derivation::Reduce { reduction, .. } => (
+            Derivation::Reduce { input, reduction, .. } => (
                 self.of_reduction(result.derivation, Some((result, output))),
-                matches!(reduction.spec().result, ResultType::Integer | ResultType::Float),
+                match reduction.spec().result {
+                    ResultType::Integer | ResultType::Float => true,
+                    // Times have `NaT`, and the extremes of a stored variable are floats if they need NaN.
+                    ResultType::InputValue => {
+                        !matches!(self.derivations[*input], Derivation::Variable(_))
+                            && !attributes::holds_times(derived)
+                    }
+                    _ => false,
+                },
             ),
         };
         if result.has_scalar_quantile {
@@ -76,7 +89,10 @@ impl<'a> DerivedAttributes<'a> {
         }
         // A `_FillValue` makes xarray read integers as floats, so it is declared only where it is needed.
         if has_no_other_mask && *may_have_empty_cells && !output.dtype.is_float() {
-            attributes.insert("_FillValue".into(), output.fill.cast_signed().into());
+            let is_unsigned = output.dtype == Dtype::U64;
+            let fill =
+                if is_unsigned { output.fill.into() } else { output.fill.cast_signed().into() };
+            attributes.insert("_FillValue".into(), fill);
         }
         attributes
     }
