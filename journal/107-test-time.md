@@ -12,7 +12,7 @@ the tests marked `alone` 4, and the Rust tests over 12. In sequence that is over
 |---|---|
 | Compile `reduce` and `sim` at level 3, since a profile showed their kernels first | One sweep took 98 core seconds for 111, and another 10 for 10. Not worth a slower build after each edit. |
 | Fewer seeds or examples | It weakens the tests. |
-| **Run the Rust tests and both runs of pytest side by side, and then the tests marked `alone`** | In two runs by hand under the load above, we traced only one failure to the load (below). |
+| **Run the Rust tests and both runs of pytest side by side, and then the tests marked `alone`** | In two runs by hand under the load above, we traced two failures to the load (below). |
 
 Our wrong guess was the profile: it named the kernels, but they gained little from the higher level.
 
@@ -35,3 +35,6 @@ mostly one of one core among others of four, without a fault. No member was excl
 On real nodes, a p90 with a mean misses its limit of 1.1 times the bytes sent apart when other work takes the cores. At a load average near 190 it did so in 7 of 16 runs,
 and about as often at 238e92f. With all three nodes on one core it did so in 11 of 16, by up to 1.45, so the excess is not only noise.
 We suspect that the rounds of a long batch run ahead of a starved owner's bounds, where short batches wait for the leader. The limit is unchanged.
+
+Behind three equal links of 10 MB/s, a healthy owner was taken for a straggler in one run of six, under load, and the input was read 1.93 times.
+We suspect that the queue gathers at one link by chance, and the others, with one frame arriving at a time, count as idle. This is not fixed.
