@@ -36,3 +36,8 @@ It now has 500 years, and asserts that it waited.
 
 `quantile.local_sample_cost` showed no gain, and had stayed only because `test_one_slow_disk` needed its spill ([063](063-data-path-removals.md)).
 It is gone, and that test has twice the input.
+
+## A test that runs alone still shares a busy machine
+
+With other work on the machine, the real-node case of a p90 with a mean failed about four runs in ten, at up to 1.32, and did the same at 238e92f. Its limit of 1.1 is
+now held by `bench/speed/branches.py`, which fails above it, and by the simulation. The test keeps that case's check of the results, and the limit for three quantiles.

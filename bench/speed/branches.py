@@ -2,6 +2,7 @@
 
 The source is synthetic, so processors and the network are the limit. Behind a slow store, one read
 would beat several whatever it sent. All counts and random cells are checked against NumPy.
+It fails if statistics together send more than 1.1 times what they send apart.
 """
 
 import argparse
@@ -26,6 +27,7 @@ TOGETHER = (("p90", "mean"), ("p10", "p50", "p90"))
 APART = (("p90",), ("mean",), ("p10",), ("p50",))
 YEARS = (2019, 2020)
 CHECKED_CELLS = 100
+MAX_SENT_RATIO = 1.1
 
 
 def run(options, names: tuple[str, ...], seed: int) -> dict:
@@ -73,6 +75,8 @@ def compare(options) -> dict[str, list[dict]]:
             for figure in ("bytes_sent", "wall_s")
         )
         print(f"{'+'.join(names)} over the sum apart: bytes {sent:.2f}, time {took:.2f}")
+        if sent > MAX_SENT_RATIO:
+            raise SystemExit(f"that is more than {MAX_SENT_RATIO} times the bytes")
     return {"+".join(names): own for names, own in runs.items()}
 
 
