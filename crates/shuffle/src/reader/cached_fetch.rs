@@ -105,6 +105,12 @@ impl CachedFetch {
         };
         let mut keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
         let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
+        let is_all_cached = lookups.iter().all(|lookup| matches!(lookup, CacheLookup::Hit { .. }));
+        if !is_all_cached && context.gate.is_behind_another_job() {
+            // The job ahead may be reading these very chunks, so look again when it has done so.
+            context.gate.wait_for_store().await;
+            lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
+        }
         for (lookup, number) in lookups.iter_mut().zip(numbers) {
             if matches!(lookup, CacheLookup::Hit { .. }) && self.distrusted.lock().contains(number)
             {
