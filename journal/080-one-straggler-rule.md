@@ -16,6 +16,8 @@ is neither. By the utilisation law, a bottleneck is busy all the time, and the m
 without it. The readers need no table of owners, and there is no vote and no window.
 
 A frame that is arriving counts as work only while a second one is too. Otherwise a reader with a slow link would keep every owner busy, and hide itself.
+That was too strict. Behind three equal, full links the queue gathered at one of them, the other two owners looked idle, and a healthy node was excluded in 10 of 20 runs on a busy machine.
+Lone frames now count too, except those of the one reader that took longest. A debug build then excluded nobody in 20 runs.
 
 ## When to move shards
 

@@ -37,4 +37,4 @@ and about as often at 238e92f. With all three nodes on one core it did so in 11 
 We suspect that the rounds of a long batch run ahead of a starved owner's bounds, where short batches wait for the leader. The limit is unchanged.
 
 Behind three equal links of 10 MB/s, a healthy owner was taken for a straggler in one run of six, under load, and the input was read 1.93 times.
-We suspect that the queue gathers at one link by chance, and the others, with one frame arriving at a time, count as idle. This is not fixed.
+We suspect that the queue gathers at one link by chance, and the others, with one frame arriving at a time, count as idle. That was the cause, and [080](080-one-straggler-rule.md) has the fix.
