@@ -104,3 +104,4 @@ Entries up to 051 use words that have since been replaced: see the
 - [105](105-joining-files.md) Joining files that differ in packing, chunks and times
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
 - [107](107-test-time.md) The time of the whole test suite
+- [109](109-the-table-again.md) The table again, with Dask's fastest sort

@@ -38,7 +38,7 @@ def speed():
     figure, (one, many) = plt.subplots(
         1, 2, figsize=(10, 3.6), width_ratios=(3, 2), layout="constrained"
     )
-    series = load("compressed-input")["beside_dask"]
+    series = load("version-0.3")["beside_dask"]
     sides = [("gridshift", "Gridshift", -0.2, OURS), ("dask-zarrs", "Dask P2P, zarrs", 0.2, THEIRS)]
     for engine, label, shift, color in sides:
         own = [row for row in series if row["engine"] == engine]
