@@ -75,33 +75,34 @@ Entries up to 051 use words that have since been replaced: see the
 - [068](068-shared-scans.md) Shared scans, and two old faults that their tests found
 - [069](069-the-local-cache.md) Input chunks on the nodes' disks
 - [070](070-one-archive.md) Forty users on one archive: the benchmark, and two faults of the queue that it found
-- [080](080-one-straggler-rule.md) One rule for stragglers, in place of six
-- [081](081-planted-bugs-and-a-deadlock.md) Planted bugs, and a deadlock that no test held
-- [082](082-tests-under-load.md) Tests on a busy machine
-- [100](100-few-settings.md) A few settings, passed in
 - [071](071-conventions-before-peers.md) The conventions come before the peers: every copied quirk, decided again
 - [072](072-libraries-or-our-own.md) Libraries or our own code: what went, and why the Blosc parser and the schema tracer stay
 - [073](073-unknown-codecs.md) Unknown codecs: how far zarrs can be trusted inside a node
 - [074](074-racily-clean-files.md) Files whose bytes change under one timestamp
-- [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks
-- [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
 - [075](075-blame-and-patience.md) Trial reads for poison inputs, and a slow cache that is not a damaged one
 - [076](076-typed-failures.md) An error is a typed value from the node to Python
-- [088](088-shared-scans-go.md) Shared scans are deleted: what they gained, and what is lost
-- [089](089-precomputed-statistics.md) Precomputed statistics
-- [090](090-reuse-apart.md) Answering from the cache leaves the shuffle
+- [077](077-one-account-for-each-volume.md) One account for each volume: caches give way to spill, and only records take the last blocks
+- [078](078-readers-and-owners-apart.md) Readers and owners get their own contexts, and the import circles end
+- [080](080-one-straggler-rule.md) One rule for stragglers, in place of six
+- [081](081-planted-bugs-and-a-deadlock.md) Planted bugs, and a deadlock that no test held
+- [082](082-tests-under-load.md) Tests on a busy machine
 - [083](083-sharing-the-store.md) The first job gets the store: spreading its gangs, or holding the others
 - [084](084-what-a-job-costs.md) What a job costs: its output, what it has used, and the places that it takes
 - [085](085-what-priority-needs.md) Each older mechanism off, and a request window that stuck
+- [088](088-shared-scans-go.md) Shared scans are deleted: what they gained, and what is lost
+- [089](089-precomputed-statistics.md) Precomputed statistics
+- [090](090-reuse-apart.md) Answering from the cache leaves the shuffle
 - [092](092-a-plan-that-runs.md) A plan that runs: schemas, stages, and a hash of the pipeline
 - [093](093-dependent-stages.md) Stages that read other stages
 - [096](096-expressions.md) Expressions in float64, and comparisons in NumPy's precision
 - [097](097-programs.md) Branches and tile operations are one exchange
 - [098](098-several-inputs.md) Several inputs: boxes, a fold, and a join
+- [100](100-few-settings.md) A few settings, passed in
+- [101](101-two-days-on-one-archive.md) Two days on one archive, and three faults that they found
 - [102](102-replaying-sent-blocks.md) Readers replay what they sent to a lost owner
 - [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
 - [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
 - [105](105-joining-files.md) Joining files that differ in packing, chunks and times
-- [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
 - [107](107-test-time.md) The time of the whole test suite
 - [109](109-the-table-again.md) The table again, with Dask's fastest sort
+- [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
