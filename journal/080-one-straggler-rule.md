@@ -16,8 +16,9 @@ is neither. By the utilisation law, a bottleneck is busy all the time, and the m
 without it. The readers need no table of owners, and there is no vote and no window.
 
 A frame that is arriving counts as work only while a second one is too. Otherwise a reader with a slow link would keep every owner busy, and hide itself.
-That was too strict. Behind three equal, full links the queue gathered at one of them, the other two owners looked idle, and a healthy node was excluded in 10 of 20 runs on a busy machine.
-Lone frames now count too, except those of the one reader that took longest. A debug build then excluded nobody in 20 runs.
+That was too strict. Behind three equal, full links a healthy node was excluded in 10 of 20 runs on a busy machine. An owner that is behind gets no batches, so its link carries twice
+what the others' do, and they receive from one reader only, one frame at a time. Counting lone frames for all but the slowest reader (b3b2953) passed in a debug build, and failed again in a release build.
+Counting all of them hid the simulated slow link. So lone frames now count only when deciding whether to move the shards of a member that has no batches, and so cannot have sent them.
 
 ## When to move shards
 

@@ -174,6 +174,8 @@ pub(crate) struct Report {
     pub busy: Duration,
     /// The part of `busy` in which the member worked on its shards.
     pub owning: Duration,
+    /// For how long the member's only work was to receive one frame. That is no part of `busy`.
+    pub receiving_alone: Duration,
     pub costs: Costs,
     pub cache_hits: CacheHits,
     /// What the member's cores have done, or waited for, so far.

@@ -299,6 +299,7 @@ impl Member {
             held_elements,
             busy: self.report_state.busy.elapsed(),
             owning: self.report_state.owning.elapsed(),
+            receiving_alone: self.report_state.busy.receiving_alone(),
             costs: pending.costs,
             cache_hits: pending.cache_hits,
             core_s: pending.core_s,

@@ -16,6 +16,8 @@ const PAIR_PATIENCE: u32 = 4;
 pub(super) struct Baseline {
     /// The median owner's busy time since shards were last assigned.
     usual: Duration,
+    /// The same, but with the time in which an owner only received one frame.
+    occupied: Duration,
     /// The median owner's busy time before shards were last assigned, on shards that the owners
     /// still hold.
     earlier: Duration,
@@ -24,7 +26,8 @@ pub(super) struct Baseline {
 
 impl Baseline {
     pub fn new(now: Instant) -> Self {
-        Self { usual: Duration::ZERO, earlier: Duration::ZERO, last_tick: now }
+        let zero = Duration::ZERO;
+        Self { usual: zero, occupied: zero, earlier: zero, last_tick: now }
     }
 }
 
@@ -32,7 +35,8 @@ impl Leader {
     /// Starts to compare the members afresh, because they have been given shards. Unless that
     /// `begins_pass`, the owners keep what they have received.
     pub(super) fn reset_paces(&mut self, begins_pass: bool) {
-        let Baseline { usual, earlier, .. } = &mut self.baseline;
+        let Baseline { usual, occupied, earlier, .. } = &mut self.baseline;
+        *occupied = Duration::ZERO;
         let worked = *earlier + std::mem::take(usual);
         *earlier = if begins_pass { Duration::ZERO } else { worked };
         let paces = self.members.all().iter().map(|member| {
@@ -53,10 +57,16 @@ impl Leader {
             || self.members.active().map(|member| &member.pace).filter(|pace| pace.load > 0);
         let median_load = lower_median(paces().map(|pace| pace.load));
         let usual = lower_median(paces().map(|pace| pace.busy));
+        let occupied = lower_median(paces().map(|pace| pace.busy + pace.receiving_alone));
+        let was_occupied =
+            occupied.saturating_sub(std::mem::replace(&mut self.baseline.occupied, occupied));
         let worked = usual.saturating_sub(std::mem::replace(&mut self.baseline.usual, usual));
         let report_interval = self.timeouts.report_interval();
         for member in self.members.all_mut() {
-            member.pace.tick(median_load, worked);
+            // A member with a slow link keeps the others receiving, so that does not count as their
+            // work while it has batches. Without any, it cannot be the sender (journal 080).
+            let others_worked = if member.reading.is_empty() { was_occupied } else { worked };
+            member.pace.tick(median_load, others_worked);
             let is_behind = member.pace.is_behind(usual, report_interval);
             if is_behind && !member.pace.was_behind {
                 Event::OwnerBehind { owner: member.peer.address.to_string() }.emit();
