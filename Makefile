@@ -32,7 +32,7 @@ COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium clang clean
+.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium cdo clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -40,7 +40,7 @@ build: .venv/.synced
 demo: build
 	.venv/bin/python examples/demo.py
 
-test: tools slurm chromium lint
+test: tools slurm chromium cdo lint
 	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
@@ -56,7 +56,7 @@ lint: .venv/.tested .tools/bin/cargo-deny
 test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace --no-fail-fast
 
-test-python: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium
+test-python: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium cdo
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
@@ -125,7 +125,7 @@ probes:
 
 tools: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw .tools/bin/cargo-deny
 
-# Three things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
+# Four things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
 # else, and where there is no apt, nothing is installed and the Slurm tests say why they skip.
 slurm:
 	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
@@ -139,6 +139,13 @@ chromium:
 		&& ! command -v "$${CHROMIUM:-chromium}" >/dev/null; then \
 		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
 		apt-get install -qq --no-install-recommends chromium fonts-inter; fi
+
+# Tests compare with CDO, and read NetCDF results with it and with ncdump.
+cdo:
+	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
+		&& ! { command -v cdo && command -v ncdump; } >/dev/null; then \
+		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
+		apt-get install -qq --no-install-recommends cdo netcdf-bin; fi
 
 # Only `make fuzz` needs it: GCC cannot instrument C for libFuzzer.
 clang:

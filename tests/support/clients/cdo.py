@@ -1,0 +1,23 @@
+"""CDO and ncdump, which `make cdo` installs."""
+
+import shutil
+import subprocess
+
+import pytest
+
+
+def cdo(*arguments) -> str:
+    """What CDO prints. The test is skipped if CDO is not installed, which in CI is a failure."""
+    return _run("cdo", "-s", *arguments)
+
+
+def ncdump(*arguments) -> str:
+    return _run("ncdump", *arguments)
+
+
+def _run(program: str, *arguments) -> str:
+    if not shutil.which(program):
+        pytest.skip(f"{program} is not installed: run `make cdo` as root")
+    done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
