@@ -23,7 +23,7 @@ use gridshift_tuning::{TUNING_VARIABLE, Tuning, TuningError};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    commands::{access, inspect, job, node, precompute, reductions, status, synth},
+    commands::{access, inspect, job, node, precompute, reductions, schema, status, synth},
     output::{ExitState, Output},
 };
 
@@ -88,6 +88,9 @@ enum Command {
     Token(access::TokenCommand),
     /// Say which folders the holders of tokens may read and write
     Allow(access::AllowCommand),
+    /// Print the metadata and coordinates that a request would write, for the Python package
+    #[command(hide = true)]
+    Schema(Box<schema::SchemaCommand>),
     /// Read a source's metadata for a node, in a sandboxed child process
     #[command(name = gridshift_cluster::SANDBOX_SUBCOMMAND, hide = true)]
     Sandbox,
@@ -148,6 +151,7 @@ fn execute(command: Command, output: Output) -> anyhow::Result<ExitState> {
             Command::Precompute(precompute) => precompute.execute(output).await,
             Command::Token(token) => token.execute(output).await,
             Command::Allow(allow) => allow.execute(output).await,
+            Command::Schema(schema) => schema.execute(output).await,
             Command::Sandbox => unreachable!("it makes a runtime of its own"),
         }
     });

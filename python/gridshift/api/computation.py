@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import base64
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, Literal, TypedDict, Unpack
 
 import xarray as xr
@@ -12,13 +13,17 @@ from gridshift import engine
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
+from gridshift.api.schema import Schema, merge_templates, without_values
 from gridshift.api.variable import Variable
 from gridshift.engine.clusters import Cluster, cluster_folder
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
-from gridshift.escape import escape
 from gridshift.locations import Location, absolute
 from gridshift.result.store import StoredResult
+from gridshift.result.temporary import check_fits_memory, temporary_store
+
+Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
+"""Makes one Dataset of some, which each hold one variable and are given by its path."""
 
 
 class Options(TypedDict, total=False):
@@ -38,8 +43,10 @@ class Options(TypedDict, total=False):
     threads: int
 
 
-class Computation:
+class Computation(Schema):
     """A request that is ready to run."""
+
+    _cached_template: tuple[Mapping[str, Variable], Any] | None = None
 
     def __init__(self, variables: Mapping[str, Variable], joint: Node | None = None) -> None:
         """`variables` are by their paths in the result. `joint` is a chain that yields all."""
@@ -49,16 +56,35 @@ class Computation:
             raise RequestRefused("a job needs at least one variable, and all from one source")
         (self._source,) = sources
 
-    def __repr__(self) -> str:
-        operators, _ = logical_plan.operators([node for node, _ in self._outputs()])
-        steps = " > ".join(operator["op"] for operator in operators)
-        described = f"{', '.join(self._variables)} of {self._source}: {steps}"
-        return f"<gridshift.{type(self).__name__} {escape(described)}>"
-
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""
         plan, node_flags = self._split(options)
         return Plan.from_report(engine.call("plan", self._source, *node_flags, plan=plan))
+
+    def compute(
+        self,
+        *,
+        cluster: Cluster = None,
+        progress: bool | None = None,
+        temp_store: Location | None = None,
+        **options: Unpack[Options],
+    ) -> Any:
+        """Runs the job, and returns its result in memory, as xarray would have given it.
+
+        A result that is larger than the free memory is refused. The counts of valid values are
+        left out; `to_zarr` keeps them, and has the other parameters.
+
+        Parameters
+        ----------
+        temp_store
+            A folder or bucket through which the result is passed, and which the nodes can write.
+            By default the system's temporary folder, or with a `cluster` the current one.
+        """
+        check_fits_memory(self.nbytes)
+        with temporary_store(temp_store, is_local=cluster is None) as dest:
+            self._start(dest, cluster, options, None, detach=False).wait(progress)
+            parts = self._parts(_open_groups(dest), only_requested=True)
+            return self._unwrap(self._combine(parts, _merge).load())
 
     def to_zarr(
         self,
@@ -124,7 +150,7 @@ class Computation:
         )
 
         def open_result() -> Any:
-            return self._combine(self._open_parts(dest))
+            return self._combine(self._parts(_open_groups(dest)), _merge)
 
         if detach and folder is not None and trace is None:
             return DetachedJob(run, plan, folder, open_result)
@@ -142,10 +168,28 @@ class Computation:
             )
         return outputs
 
-    def _open_parts(self, dest: str) -> dict[str, xr.Dataset]:
-        """Each variable as xarray would have shaped it, with its count and its coordinates."""
-        stored = {group: xr.open_dataset(own) for group, own in StoredResult.groups(dest).items()}
-        places = {}
+    def _template(self) -> Any:
+        # A copy of this object with other variables inherits the cache, and must not use it.
+        if self._cached_template is None or self._cached_template[0] is not self._variables:
+            plan = logical_plan.to_json(self._outputs(), layout="rectilinear")
+            encoded = engine.call("schema", self._source, plan=plan)["objects"]
+            objects = {key: base64.b64decode(text) for key, text in encoded.items()}
+            stored = {name: without_values(own) for name, own in _open_groups(objects).items()}
+            template = self._combine(self._parts(stored, only_requested=True), merge_templates)
+            self._cached_template = self._variables, template
+        return self._unwrap(self._cached_template[1])
+
+    def _summary(self) -> str:
+        return f"{', '.join(self._variables)} of {self._source}"
+
+    def _parts(
+        self, stored: Mapping[str, xr.Dataset], only_requested: bool = False
+    ) -> dict[str, xr.Dataset]:
+        """Each variable as xarray would have shaped it, with its coordinates.
+
+        Its count, and bounds and grid mappings, stand beside it unless `only_requested`.
+        """
+        places, requested = {}, {}
         for path, variable in self._variables.items():
             group, _, name = path.rpartition("/")
             # Variables that disagree about a dimension each have a group of their own.
@@ -153,6 +197,7 @@ class Computation:
             functions = variable.node.fields.get("functions", ())
             suffixes = [function["name"] for function in functions] if functions[1:] else []
             names = [f"{name}_{suffix}" for suffix in suffixes] or [name]
+            requested[path] = list(names)
             if f"{path}_count" not in self._variables and "count" not in suffixes:
                 names.append(f"{name}_count")
             places[path] = group, [own for own in names if own in stored[group]]
@@ -161,18 +206,18 @@ class Computation:
             others = {name for own, taken in places.values() if own == group for name in taken}
             alone = stored[group].drop_vars(others.difference(names))
             shaped = self._variables[path].form.apply(alone, names, self._source)
-            parts[path] = shaped[
-                [*names, *(name for name in shaped.variables if name not in names)]
-            ]
+            everything = [*names, *(name for name in shaped.variables if name not in names)]
+            parts[path] = shaped[requested[path] if only_requested else everything]
         return parts
 
     @staticmethod
-    def _combine(parts: Mapping[str, xr.Dataset]) -> Any:
-        """One Dataset. As in xarray, labels that differ are joined, which loads the values."""
-        first, *others = parts.values()
-        if not others:
-            return first
-        return xr.merge([first, *others], compat="minimal", join="outer", combine_attrs="override")
+    def _combine(parts: Mapping[str, xr.Dataset], merge: Merge) -> Any:
+        """What `to_zarr` returns."""
+        return merge(parts)
+
+    def _unwrap(self, combined: Any) -> Any:
+        """What `compute` returns."""
+        return combined
 
     def _split(self, options: Options) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags."""
@@ -185,3 +230,15 @@ class Computation:
         for_nodes = {name: it for name, it in options.items() if name not in ("layout", "codec")}
         plan = logical_plan.to_json(self._outputs(), layout=layout, codec=codec)
         return plan, engine.flags(for_nodes)
+
+
+def _open_groups(result: str | Mapping[str, bytes]) -> dict[str, xr.Dataset]:
+    return {name: xr.open_dataset(own) for name, own in StoredResult.groups(result).items()}
+
+
+def _merge(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:
+    """As in xarray, labels that differ are joined. Without Dask, that loads the values."""
+    first, *others = parts.values()
+    if not others:
+        return first
+    return xr.merge([first, *others], compat="minimal", join="outer", combine_attrs="override")

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from types import MappingProxyType
 from typing import Any, ClassVar, Generic, Literal, NoReturn, Self, TypeVar, overload
 
 import numpy as np
@@ -21,6 +23,7 @@ from gridshift.api.logical_plan import Node
 from gridshift.api.periods import Period, grouped_by_year, period
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.registry import reductions
+from gridshift.api.schema import ArraySchema
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -79,7 +82,20 @@ class Lazy(Computation, Elementwise, Reductions):
     def dims(self) -> tuple[str, ...]:
         """The dimensions, without those of which one index or one number was selected."""
         forms = [variable.form for variable in self._variables.values()]
-        return tuple(dict.fromkeys(form.shown(dim) for form in forms for dim in form.dims))
+        dims = tuple(dict.fromkeys(form.shown(dim) for form in forms for dim in form.dims))
+        # Only the labels tell whether text, such as "2019", has selected a single element.
+        is_certain = not any(form.texts for form in forms)
+        return dims if is_certain else tuple(dim for dim in dims if dim in self.sizes)
+
+    def __getattr__(self, name: str) -> Any:
+        """A reduction, or else a variable or a coordinate: as in xarray, methods come first."""
+        # `copy` and notebooks ask for private names, for which the engine need not be asked.
+        if not name.startswith("_") and name not in reductions():
+            if isinstance(self, Dataset) and name in self._variables:
+                return self[name]
+            if not hasattr(self._in_xarray, name) and name in {*self.coords, *self.sizes}:
+                return self._coordinate(name)
+        return super().__getattr__(name)
 
     def sel(
         self,
@@ -285,7 +301,7 @@ class Lazy(Computation, Elementwise, Reductions):
         )
 
 
-class DataArray(Lazy):
+class DataArray(Lazy, ArraySchema):
     """One lazy variable."""
 
     _in_xarray: ClassVar[type] = xr.DataArray
@@ -303,6 +319,17 @@ class DataArray(Lazy):
     def to_dataset(self, *, name: str | None = None) -> Dataset:
         """A Dataset that has only this array."""
         return Dataset({name or self.name: self})
+
+    def __getitem__(self, key: str) -> xr.DataArray:
+        """A coordinate, or a part of its dates such as "time.month", as xarray gives it."""
+        if not isinstance(key, str):
+            raise RequestRefused("a lazy array has no positional indexing\n  Use isel or sel.")
+        return self._coordinate(key)
+
+    def _unwrap(self, combined: xr.Dataset) -> xr.DataArray:
+        array = combined[next(iter(self._variables))]
+        array.name = self.name
+        return array
 
     def __bool__(self) -> NoReturn:
         raise RequestRefused(
@@ -328,19 +355,26 @@ class Dataset(Lazy):
     def __iter__(self) -> Iterator[str]:
         return iter(self._variables)
 
-    def __getattr__(self, name: str) -> Any:
-        """A reduction, or else a variable: as in xarray, methods come first."""
-        # `copy` asks for private names before there are variables.
-        if not name.startswith("_") and name not in reductions() and name in self._variables:
-            return self[name]
-        return super().__getattr__(name)
+    def __dir__(self) -> list[str]:
+        return [*super().__dir__(), *self._variables]
+
+    @property
+    def data_vars(self) -> Mapping[str, DataArray]:
+        """The lazy variables, by name."""
+        return MappingProxyType({name: self[name] for name in self})
 
     @overload
     def __getitem__(self, key: str) -> DataArray: ...
     @overload
     def __getitem__(self, key: list[str]) -> Dataset: ...
-    def __getitem__(self, key: str | list[str]) -> DataArray | Dataset:
-        """One variable as a `DataArray`, or a list of them as a `Dataset`."""
+    def __getitem__(self, key: str | list[str]) -> Any:
+        """One variable as a `DataArray`, a list of them as a `Dataset`, or a coordinate.
+
+        A coordinate, or a part of its dates such as "time.month", is an `xarray.DataArray`.
+        """
+        if isinstance(key, str) and key not in self._variables:
+            with contextlib.suppress(KeyError):
+                return self._template()[key].copy()
         names = (key,) if isinstance(key, str) else tuple(key)
         if not names or not set(names) <= set(self):
             raise RequestRefused(f"there is no variable {key!r}; choose from {list(self)}")

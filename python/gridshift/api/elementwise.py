@@ -61,7 +61,7 @@ class Elementwise(ABC):
 
     def __array__(self, *_: Any, **__: Any) -> NoReturn:
         raise RequestRefused(
-            "a lazy array has no values yet\n  Run to_zarr first. In an expression, use NumPy's "
+            "a lazy array has no values yet\n  Call compute() first. In an expression, use NumPy's "
             "ufuncs, gridshift.where and gridshift.cov, but not xarray's functions or arrays."
         )
 

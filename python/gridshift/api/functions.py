@@ -8,7 +8,7 @@ from typing import Any
 
 import xarray as xr
 
-from gridshift.api.computation import Computation
+from gridshift.api.computation import Computation, Merge
 from gridshift.api.dataset import DataArray, Dataset, Lazy
 from gridshift.api.expressions import broadcast
 from gridshift.api.reductions import Dims
@@ -84,10 +84,8 @@ class DataTree(Computation):
         )
 
     @staticmethod
-    def _combine(parts: Mapping[str, xr.Dataset]) -> Any:
+    def _combine(parts: Mapping[str, xr.Dataset], merge: Merge) -> Any:
         groups: dict[str, dict[str, xr.Dataset]] = {}
         for path, part in parts.items():
             groups.setdefault(path.partition("/")[0], {})[path] = part
-        return xr.DataTree.from_dict(
-            {name: Computation._combine(own) for name, own in groups.items()}
-        )
+        return xr.DataTree.from_dict({name: merge(own) for name, own in groups.items()})

@@ -48,16 +48,20 @@ class Job(ABC):
         ------
         JobFailed, JobCancelled
         """
+        self.wait(progress)
+        return self._open_result()
+
+    def wait(self, progress: bool | None = None) -> None:
+        """As `result`, but does not open the result."""
         # The final status is cached, because the cluster may be gone by the next call.
         status = self._final_status = self._final_status or self._wait(progress)
         for warning in status.warnings:
-            warnings.warn(escape(warning), stacklevel=2)
+            warnings.warn(escape(warning), stacklevel=3)
         if status.state == "cancelled":
             cancelled = Failure("cancelled", "the job was cancelled; the same request resumes it")
             raise JobCancelled.of(status.failure or cancelled)
         if status.state != "committed":
             raise JobFailed.of(status.failure or Failure("other", "the job failed"))
-        return self._open_result()
 
     def _wait(self, progress: bool | None) -> JobStatus:
         with progress_bar(progress) as draw:

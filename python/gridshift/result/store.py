@@ -7,7 +7,7 @@ import json
 import re
 import struct
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,9 +16,10 @@ import xarray as xr
 import zarr
 from xarray.backends import AbstractDataStore, BackendArray
 from xarray.core import indexing
+from zarr.abc.store import Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
-from zarr.storage import FsspecStore, LocalStore, StorePath
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath
 
 from gridshift.errors import IncompleteResult
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
@@ -45,11 +46,13 @@ class StoredResult(AbstractDataStore):
 
     @classmethod
     def groups(
-        cls, location: str, presence: bool = False, decode_times: bool = True
+        cls, location: str | Mapping[str, bytes], presence: bool = False, decode_times: bool = True
     ) -> dict[str, StoredResult]:
-        """The root, whose name is empty, and each named group. Periods belong to the root."""
-        opener = FsspecStore.from_url if "://" in location else LocalStore
-        root = StorePath(opener(location, read_only=True))
+        """The root, whose name is empty, and each named group. Periods belong to the root.
+
+        In place of a location, the result's objects may be given by their keys.
+        """
+        root = StorePath(_store(location))
         document = sync((root / "zarr.json").get(default_buffer_prototype()))
         if document is None:
             raise IncompleteResult(f"{location} holds no result yet")
@@ -90,6 +93,14 @@ class StoredResult(AbstractDataStore):
                 present = it.lazily(_Array.presence)
                 variables[f"{name}_present"] = xr.Variable(dims, present, None, chunks)
         return variables
+
+
+def _store(location: str | Mapping[str, bytes]) -> Store:
+    if isinstance(location, str):
+        opener = FsspecStore.from_url if "://" in location else LocalStore
+        return opener(location, read_only=True)
+    buffer = default_buffer_prototype().buffer
+    return MemoryStore({key: buffer.from_bytes(data) for key, data in location.items()})
 
 
 class _GroupedArray:

@@ -6,5 +6,6 @@ pub mod job;
 pub mod node;
 pub mod precompute;
 pub mod reductions;
+pub mod schema;
 pub mod status;
 pub mod synth;

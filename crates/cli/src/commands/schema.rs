@@ -1,0 +1,39 @@
+//! `gridshift schema`: the metadata and coordinates that a request would write, without running it.
+//!
+//! The Python package opens them as a result without data. So a lazy array has the shape, the
+//! coordinates and the attributes that its result will have (journal 145).
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use clap::Args;
+use gridshift_formats::{ResultSink, ZarrSink, open_catalog};
+use gridshift_plan::PhysicalPlan;
+use gridshift_storage::{Location, OsStores};
+use serde_json::json;
+
+use crate::{
+    options::RequestArgs,
+    output::{ExitState, Output},
+};
+
+#[derive(Args)]
+pub struct SchemaCommand {
+    source: Location,
+    #[command(flatten)]
+    request: RequestArgs,
+}
+
+impl SchemaCommand {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
+        let request = self.request.into_plan()?;
+        let catalog = open_catalog(&OsStores, &self.source, &(&request).into()).await?;
+        let plan = PhysicalPlan::new(catalog.dataset(), &request)?;
+        let objects: BTreeMap<_, _> = (ZarrSink.metadata(&*catalog, &plan).await?.into_iter())
+            .map(|(key, bytes)| (key, BASE64_STANDARD.encode(bytes)))
+            .collect();
+        output.answer(&json!({ "objects": objects }), "the schema is printed only with --json");
+        Ok(ExitState::Done)
+    }
+}
