@@ -10,8 +10,8 @@ use gridshift_plan::Codec;
 use gridshift_reduce::Reduction;
 use gridshift_sim::{
     CacheSetup, ChunkFault, EventPattern, Fault, FaultKind, FaultPhase, FaultTarget, InputStore,
-    Interruption, Precomputing, RunReport, Scenario, SimEvent::*, Trigger, UserScript, Workload,
-    pattern, run,
+    Interruption, Precomputing, RunReport, Scenario, SharedStore, SimEvent::*, Trigger, UserScript,
+    Workload, pattern, run,
 };
 use rayon::prelude::*;
 
@@ -168,6 +168,20 @@ fn six_undeclared_quantiles_with_a_local_cache_wait_at_most_2_1_times_as_long_as
     let (read, wait) =
         six_quantiles(|scenario| Scenario { work_ms: 1, ..with_local_cache(scenario) });
     assert!(read <= 2.1 && wait <= 2.1, "read {read}, waited {wait}");
+}
+
+/// With memory for all six at once, later jobs miss their chunks in the cache before their turn comes.
+#[test]
+fn a_job_that_waited_for_the_store_finds_what_the_job_ahead_has_cached() {
+    let (read, wait) = six_quantiles(|scenario| {
+        let store = SharedStore { chunk_time: Duration::from_millis(10), ..SharedStore::ARCHIVE };
+        let mut scenario = with_local_cache(scenario).with_spare_memory(400 << 20);
+        for workload in &mut scenario.workloads {
+            workload.store = Some(store);
+        }
+        Scenario { input_store: InputStore::UncompressedObjects, work_ms: 1, ..scenario }
+    });
+    assert!(read <= 1.3 && wait <= 1.3, "read {read}, waited {wait}");
 }
 
 /// A write to the cache takes as long here as a read from the store, so many are dropped.

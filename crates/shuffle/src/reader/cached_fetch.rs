@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use futures::{TryStreamExt, executor::block_on, stream};
 use gridshift_formats::{FetchMemory, FetchedChunk, Result, Source};
 use gridshift_grid::Input;
-use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy};
+use gridshift_local_cache::{ArrayKey, CacheLookup, CachePlacement, ChunkCopy, ChunkKey};
 use gridshift_runtime::{Budgets, Buffer, Peer, Reservation, Rpc, size_class};
 use gridshift_storage::{FetchLimits, StoreId, Version};
 use parking_lot::Mutex;
@@ -104,25 +104,23 @@ impl CachedFetch {
             (sub_shuffle.input(number) == *input).then(|| self.array.chunk(input))
         };
         let mut keys: Vec<_> = numbers.iter().zip(&inputs).map(key).collect();
-        let mut lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
-        let is_all_cached = lookups.iter().all(|lookup| matches!(lookup, CacheLookup::Hit { .. }));
-        if !is_all_cached && context.gate.is_behind_another_job() {
+        let (mut lookups, mut hits) =
+            self.look_up(context, numbers, &keys, &mut buffer, stride).await;
+        // A round of hits must not give the store away while another round waits for its misses.
+        let reading_misses = hits.iter().any(Option::is_none).then(|| self.reading_misses.clone());
+        context.gate.set_store(self.store.filter(|_| Arc::strong_count(&self.reading_misses) > 1));
+        if reading_misses.is_some() && context.gate.is_behind_another_job() {
             // The job ahead may be reading these very chunks, so look again when it has done so.
             context.gate.wait_for_store().await;
-            lookups = cache.get(&self.placement, &keys, &mut buffer, stride).await;
-        }
-        for (lookup, number) in lookups.iter_mut().zip(numbers) {
-            if matches!(lookup, CacheLookup::Hit { .. }) && self.distrusted.lock().contains(number)
-            {
-                *lookup = CacheLookup::Damaged;
+            let missed = keys.iter().zip(&hits).map(|(key, hit)| key.filter(|_| hit.is_none()));
+            let missed: Vec<_> = missed.collect();
+            let again = self.look_up(context, numbers, &missed, &mut buffer, stride).await;
+            for at in (0..missed.len()).filter(|&at| missed[at].is_some()) {
+                (lookups[at], hits[at]) = (again.0[at], again.1[at]);
             }
         }
-        let hits = self.current_hits(context, numbers, &mut lookups).await;
         let has_misses = hits.iter().any(Option::is_none);
         let hit_bytes = stored_bytes(hits.iter().flatten());
-        // A round of hits must not give the store away while another round waits for its misses.
-        let reading_misses = has_misses.then(|| self.reading_misses.clone());
-        context.gate.set_store(self.store.filter(|_| Arc::strong_count(&self.reading_misses) > 1));
         let round = if self.is_blocking {
             if has_misses {
                 context.gate.wait_for_store().await;
@@ -166,17 +164,27 @@ impl CachedFetch {
         distrusted.len() > before
     }
 
-    /// For each of `lookups`, its chunk if it is a hit in the version that the leader has listed.
-    /// A hit in another version is marked as damaged, so that it is replaced.
-    async fn current_hits(
+    /// Gets what the cache has of `keys`. Returns each lookup, and its chunk if it is a hit in the
+    /// version that the leader has listed. Any other hit is marked as damaged, so that it is replaced.
+    async fn look_up(
         &self,
         context: &AttemptContext,
         numbers: &[u32],
-        lookups: &mut [CacheLookup],
-    ) -> Vec<Option<FetchedChunk>> {
+        keys: &[Option<ChunkKey>],
+        buffer: &mut [u8],
+        stride: usize,
+    ) -> (Vec<CacheLookup>, Vec<Option<FetchedChunk>>) {
+        let cache = &context.worker.local_cache;
+        let mut lookups = cache.get(&self.placement, keys, buffer, stride).await;
+        for (lookup, number) in lookups.iter_mut().zip(numbers) {
+            if matches!(lookup, CacheLookup::Hit { .. }) && self.distrusted.lock().contains(number)
+            {
+                *lookup = CacheLookup::Damaged;
+            }
+        }
         let (mut hits, mut total) = (vec![None; lookups.len()], CacheHits::default());
         if !lookups.iter().any(|lookup| matches!(lookup, CacheLookup::Hit { .. })) {
-            return hits;
+            return (lookups, hits);
         }
         let listed = self.listed_versions(context, numbers).await;
         for ((lookup, hit), listed) in lookups.iter_mut().zip(&mut hits).zip(listed) {
@@ -192,7 +200,7 @@ impl CachedFetch {
             }
         }
         context.report_state.pending().cache_hits += total;
-        hits
+        (lookups, hits)
     }
 
     /// Takes out the `keys` of the `chunks` that were read in another version than the leader has
