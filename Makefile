@@ -1,8 +1,10 @@
 # Every target installs what it needs inside the clone: in .venv, .tools and target.
-# From the machine it takes Rust, Python 3.11 or newer, and Go for the tests' S3 server.
+# From the machine it takes Rust, Python 3.11 or newer, and Go and Node.js for the tests' servers.
 
 UV_VERSION := 0.14.0
 VERSITYGW_VERSION := v1.8.0
+FAKE_GCS_VERSION := v1.56.1
+AZURITE_VERSION := 3.37.0
 CARGO_BOLERO_VERSION := 0.13.5
 CARGO_DENY_VERSION := 0.22.3
 SLURM_PACKAGES := iproute2 munge slurm-client slurmctld slurmd
@@ -30,6 +32,7 @@ DIFFERENTIAL_TESTS := tests/api tests/formats tests/results
 # These run in both environments, since the Python package supports the older xarray and zarr too.
 COMPATIBILITY_TESTS := tests/api/test_python_api.py tests/results/test_labels.py tests/formats/test_masks.py
 OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $(wildcard tests/*/test_*.py)))))
+SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
 .PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium cdo clang clean
@@ -56,7 +59,7 @@ lint: .venv/.tested .tools/bin/cargo-deny
 test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace --no-fail-fast
 
-test-python: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw slurm chromium cdo
+test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
@@ -123,7 +126,7 @@ bench-wind: build .venv/.tested
 probes:
 	cargo build --locked --release -p gridshift-probes
 
-tools: .venv/.tested $(RECENT)/.synced .tools/bin/versitygw .tools/bin/cargo-deny
+tools: .venv/.tested $(RECENT)/.synced $(SERVERS) .tools/bin/cargo-deny
 
 # Four things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
 # else, and where there is no apt, nothing is installed and the Slurm tests say why they skip.
@@ -180,6 +183,13 @@ $(RECENT)/.synced: pyproject.toml uv.lock | $(UV)
 .tools/bin/versitygw:
 	GOBIN=$(abspath .tools/bin) CGO_ENABLED=0 \
 		go install github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
+
+.tools/bin/fake-gcs-server:
+	GOBIN=$(abspath .tools/bin) CGO_ENABLED=0 \
+		go install github.com/fsouza/fake-gcs-server@$(FAKE_GCS_VERSION)
+
+.tools/bin/azurite-blob:
+	npm install --silent --global --ignore-scripts --prefix $(abspath .tools) azurite@$(AZURITE_VERSION)
 
 # Unoptimised, since it builds in a fraction of the time and then runs for a second.
 .tools/bin/cargo-deny:

@@ -10,6 +10,7 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 from support import Cluster, S3Server
+from support.servers.clouds import AzureServer, GcsServer
 
 pytest_plugins = ["support.budgeted"]
 
@@ -84,6 +85,18 @@ def cluster(tmp_path_factory):
 @pytest.fixture(scope="session")
 def s3(tmp_path_factory):
     with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def azure(tmp_path_factory):
+    with AzureServer(tmp_path_factory.mktemp("azure")) as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def gcs():
+    with GcsServer() as server:
         yield server
 
 

@@ -14,9 +14,16 @@ from gridshift import engine
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
 from gridshift.result.store import StoredResult
+from gridshift.stores import StorageOptions, register
 
 
-def open(store: Location, *, partial: bool = False, **options: Any) -> Any:
+def open(
+    store: Location,
+    *,
+    partial: bool = False,
+    storage_options: StorageOptions = None,
+    **options: Any,
+) -> Any:
     """Opens a result lazily, as one Dataset whichever its layout.
 
     Results that lie in named groups, as a yearly one beside a monthly one does, give a DataTree.
@@ -24,11 +31,13 @@ def open(store: Location, *, partial: bool = False, **options: Any) -> Any:
     Parameters
     ----------
     store
-        A path or an `s3://` URL.
+        A path, or a URL in a bucket.
     partial
         Open it even if chunks are missing. Those read as NaN, or as a count of -1. Beside each
         variable stands a boolean `NAME_present`, which tells them from values that are NaN: it is
         True where the chunk was there when the result was opened.
+    storage_options
+        The bucket's credentials and endpoint, as for `gridshift.source`.
     **options
         For `xarray.open_dataset`, such as `chunks={}`, `decode_times=False` or `group="yearly"`.
 
@@ -37,7 +46,7 @@ def open(store: Location, *, partial: bool = False, **options: Any) -> Any:
     IncompleteResult
         If chunks are missing, and `partial` is False.
     """
-    location = absolute(store)
+    location = register(store, storage_options)
 
     def dataset(**group: Any) -> xr.Dataset:
         return xr.open_dataset(

@@ -2,11 +2,11 @@
 
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TypeAlias
 
 Location: TypeAlias = str | os.PathLike[str]
-"""A path, or an `s3://` URL."""
+"""A path, or a URL: `s3://`, `gs://`, `az://` or, for a source, `https://`."""
 
 
 def absolute(location: Location) -> str:
@@ -15,11 +15,11 @@ def absolute(location: Location) -> str:
     return text if "://" in text else os.path.abspath(os.path.expanduser(text))
 
 
-def as_one(files: Location | Iterable[Location]) -> Location:
-    """One location as it is, or a glob that matches exactly the listed `files`."""
+def as_one(files: Location | Iterable[Location], address: Callable[[Location], str]) -> str:
+    """The `address` of one location, or a glob that matches exactly those of the listed `files`."""
     if isinstance(files, str | os.PathLike):
-        return files
-    names = sorted({re.sub(r"[][*?{},]", r"[\g<0>]", absolute(file)) for file in files})
+        return address(files)
+    names = sorted({re.sub(r"[][*?{},]", r"[\g<0>]", address(file)) for file in files})
     if not names:
         raise ValueError("the list of files is empty")
     folder = names[0].rpartition("/")[0]

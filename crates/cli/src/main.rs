@@ -32,7 +32,8 @@ The 90th percentile of each of two years:
   gridshift run era.zarr p90.zarr --var t2m --sel time=2019..2020 \\
       --chunks time=year,lat=75,lon=75 --by year --reduce quantile:0.9
 
-SOURCE, DEST and CLUSTER are paths or s3:// URLs. CLUSTER is a folder that all nodes share.
+SOURCE, DEST and CLUSTER are paths, or s3://, gs:// or az:// URLs. SOURCE may also be https://,
+or a public bucket, as gs://anonymous@BUCKET/KEY. CLUSTER is a folder that all nodes share.
 Exit status: 0 committed; 1 failed; 2 refused, with nothing written.";
 
 /// Rechunk and reduce gridded arrays far too large to hold.
@@ -106,7 +107,7 @@ enum LogFormat {
 fn main() -> ExitCode {
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
-        Err(error) => return output::report_usage_error(&error).into(),
+        Err(error) => return output::report_usage_error(error).into(),
     };
     start_logging(&cli);
     let output = cli.output;

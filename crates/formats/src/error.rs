@@ -52,6 +52,7 @@ impl Error {
                 matches!(
                     error,
                     SourceError::UnknownFormat(_)
+                        | SourceError::Unlisted(_)
                         | SourceError::Unsupported { .. }
                         | SourceError::FileSet { .. }
                 )
@@ -87,6 +88,13 @@ pub enum SourceError {
          Name the folder that holds zarr.json, .zgroup or .zarray, or .nc files, or a glob of those."
     )]
     UnknownFormat(Location),
+
+    /// A Zarr group on a web server, with nothing to name its arrays.
+    #[error(
+        "the group {0} has no consolidated metadata, and a web server cannot list its arrays\n  \
+         Use the bucket's own URL if it has one, or have zarr.consolidate_metadata run on the group."
+    )]
+    Unlisted(Location),
 
     /// A file of a file set that is missing, truncated, corrupt or of another format.
     #[error(
@@ -218,9 +226,9 @@ impl From<&SourceError> for Failure {
         use FailureKind::{CorruptInput, MissingInput, SourceChanged, UnsupportedSource};
         let plain = |kind| Self::new(kind, error.to_string());
         match error {
-            SourceError::UnknownFormat(location) | SourceError::FileSet { location, .. } => {
-                plain(UnsupportedSource).about(location)
-            }
+            SourceError::UnknownFormat(location)
+            | SourceError::Unlisted(location)
+            | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
             SourceError::File { file, .. } => plain(CorruptInput).about(file),
             SourceError::Corrupt { chunk, .. } => plain(CorruptInput).about(chunk),
             SourceError::Redefined(array) => plain(SourceChanged).about(array),
@@ -246,9 +254,10 @@ impl From<&SourceError> for Failure {
             SourceError::Absent(chunk) => {
                 let message = message![
                     format!("input chunk {chunk} is missing\n  "),
-                    "Restore the chunk and run the same command again, or pass ",
+                    "By default xarray and zarr omit chunks that hold only the fill value, and \
+                     NetCDF omits those that were never written. If that is the cause, pass ",
                     Flag::AbsentChunksFill,
-                    " to read it as the array's fill value.",
+                    ".\n  Otherwise restore the chunk and run the same command again.",
                 ];
                 Self::new(MissingInput, message).about(chunk)
             }

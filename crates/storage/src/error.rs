@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use gridshift_failure::{Failure, FailureKind};
 
-use crate::{Location, panics::Panic};
+use crate::{Location, panics::Panic, remote::Unservable};
 
 /// The result of an operation on a store.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -21,6 +21,13 @@ pub enum Error {
         /// Why the text is not a valid location.
         problem: String,
     },
+
+    /// A source refers to data that the job's user may not read.
+    #[error(
+        "the source refers to {0}, which you may not read\n  \
+         Ask the operator to run `gridshift allow CLUSTER --read FOLDER`."
+    )]
+    NotAllowed(Location),
 
     /// DEST holds something that a job must not write over.
     #[error("{dest} {problem}\n  Choose another DEST, or remove this one.")]
@@ -136,6 +143,7 @@ impl Error {
         matches!(
             self,
             Self::BadLocation { .. }
+                | Self::NotAllowed(_)
                 | Self::Occupied { .. }
                 | Self::NoResult { .. }
                 | Self::OtherFormat { .. }
@@ -160,6 +168,7 @@ impl From<&Error> for Failure {
     fn from(error: &Error) -> Self {
         let (kind, object): (_, &dyn std::fmt::Display) = match error {
             Error::BadLocation { location, .. } => (FailureKind::InvalidRequest, location),
+            Error::NotAllowed(target) => (FailureKind::AccessDenied, target),
             Error::NoResult { dest } => (FailureKind::InvalidRequest, dest),
             Error::Occupied { dest, .. } | Error::Fenced { dest, .. } => {
                 (FailureKind::DestConflict, dest)
@@ -213,9 +222,15 @@ impl StoreErrorKind {
             E::PermissionDenied { .. } | E::Unauthenticated { .. } => Self::Forbidden,
             E::NotFound { .. } | E::InvalidPath { .. } => Self::BadPath,
             E::NotSupported { .. } | E::NotImplemented { .. } => Self::Unsupported,
+            _ if cause_of::<Unservable>(error).is_some() => Self::Unsupported,
             // `object_store` gives a failed listing no error variant of its own.
-            E::Generic { source, .. } if source.to_string().contains("<Code>NoSuchBucket") => {
+            E::Generic { source, .. }
+                if has_code(source, &["NoSuchBucket", "ContainerNotFound"]) =>
+            {
                 Self::BadPath
+            }
+            E::Generic { source, .. } if source.to_string().contains("status code: 403") => {
+                Self::Forbidden
             }
             _ => match io_kind(error) {
                 Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Self::Full,
@@ -240,12 +255,19 @@ impl StoreErrorKind {
             Self::BadPath | Self::NotAFolder => {
                 "Check that the path is right, and that its folder or bucket exists."
             }
-            Self::Unsupported => "Use a store that supports conditional writes.",
+            Self::Unsupported => {
+                "See what each kind of store can do, under Locations in the reference."
+            }
             Self::Transient => {
                 "Check that the store can be reached, and run the same command again."
             }
         }
     }
+}
+
+/// Whether a store's response has one of these error `codes`.
+fn has_code(error: &impl ToString, codes: &[&str]) -> bool {
+    codes.iter().any(|code| error.to_string().contains(&format!("<Code>{code}<")))
 }
 
 /// Whether a write failed because its volume or its quota is full.
@@ -255,7 +277,12 @@ pub(crate) fn is_full(error: &object_store::Error) -> bool {
 
 /// The operating system's error at the bottom of `error`, if there is one.
 pub(crate) fn io_kind(error: &(dyn std::error::Error + 'static)) -> Option<ErrorKind> {
+    cause_of::<io::Error>(error).map(io::Error::kind)
+}
+
+fn cause_of<'a, T: std::error::Error + 'static>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> Option<&'a T> {
     std::iter::successors(Some(error), |error| error.source())
-        .find_map(|error| error.downcast_ref::<io::Error>())
-        .map(io::Error::kind)
+        .find_map(|error| error.downcast_ref())
 }

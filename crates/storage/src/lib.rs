@@ -8,7 +8,7 @@
 //!        │
 //!        ├── fs/      a folder; for a user's job, one that follows no symbolic link
 //!        │            └── volume/  the account of its free space, which spill and caches share
-//!        └── remote/  S3, with hedged requests and a congestion window
+//!        └── remote/  S3, GCS, Azure and HTTP, with hedged requests and a congestion window
 //! ```
 //!
 //! **Invariant.** No chunk is at its final key before its manifest is durable, and a published
@@ -16,6 +16,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod access;
 mod cache;
 mod commit;
 mod crash_markers;
@@ -31,6 +32,7 @@ mod retry;
 mod store_id;
 mod volume;
 
+pub use access::ReadAccess;
 pub use cache::{Cache, CacheEntry, CacheKey, CacheUnavailable, DeclarationId};
 pub use commit::{
     BOOKKEEPING, Claim, Committed, Costs, Counts, Destination, INTERMEDIATES, Manifest,
@@ -39,7 +41,7 @@ pub use commit::{
 };
 pub use crash_markers::{CrashMarkers, InputHistory, MarkerKind};
 pub use error::{Error, Fence, Result};
-pub use location::{Location, key_in};
+pub use location::{Location, key_in, without_secrets};
 pub use multipart::{FilePart, PartHasher, part_bytes};
 
 pub use provider::{OsStores, StoreProvider, WithRecentFiles};

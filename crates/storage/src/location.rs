@@ -1,42 +1,28 @@
-//! Addresses of stores, and the clients that reach them.
+//! Addresses of stores. An address never holds a secret, so it may be logged and recorded.
 
 use std::{
-    collections::BTreeMap,
     fmt,
     path::{Component, Path, PathBuf},
     str::FromStr,
     sync::Arc,
-    time::Duration,
 };
 
-use object_store::{
-    BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    path::Path as Key,
-    prefix::PrefixStore,
-};
-use parking_lot::Mutex;
+use object_store::{ObjectStore, path::Path as Key, prefix::PrefixStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Result,
     fs::{ConfinedFolder, LocalFolder},
-    remote::{BucketTraffic, HedgingConnector},
+    remote::{Bucket, BucketTraffic, Service, canonical_url},
     volume::AccountedStore,
 };
 
-/// The longest pause between the S3 client's own retries of one request.
-const S3_MAX_BACKOFF: Duration = Duration::from_secs(3);
-/// How often the S3 client retries one request by itself.
-const S3_MAX_RETRIES: usize = 10;
-/// How long the S3 client retries one request by itself.
-const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
-const S3: &str = "s3://";
 const SYNTH: &str = "synth://";
 /// The prefix that marks a confined location in messages and records.
 const CONFINED: &str = "confined:";
 
-/// An absolute path, an `s3://` URL or a `synth://` URL, which means the same on every node.
+/// An absolute path, or a URL in a bucket, on a web server or of synthetic data. It means the same on
+/// every node.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Location {
@@ -69,13 +55,13 @@ impl Location {
     fn split_before(&self, end: usize) -> Option<(Self, &str)> {
         let slash = self.text[..end].rfind('/').filter(|_| self.as_synthetic().is_none())?;
         let (folder, rest) = (&self.text[..slash.max(1)], &self.text[slash + 1..]);
-        let is_inside = !rest.is_empty() && (self.as_path().is_some() || slash > S3.len());
+        let is_inside = !rest.is_empty() && !folder.ends_with(":/");
         is_inside.then(|| (Self { text: folder.to_owned(), ..*self }, rest))
     }
 
     /// This location, for a job that must stay inside it (journal 010). No symbolic link and no
-    /// `..` is followed here or in any location joined to it. So the path itself must contain no
-    /// link.
+    /// `..` is followed here or in any location joined to it, and only those HTTP redirects that the
+    /// operator has listed. So the path itself must contain no link.
     #[must_use]
     pub fn confined(self) -> Self {
         Self { confined: true, ..self }
@@ -106,14 +92,44 @@ impl Location {
         self.text.strip_prefix(SYNTH)
     }
 
-    pub(crate) fn bucket_name(&self) -> Option<&str> {
-        self.text.strip_prefix(S3)?.split('/').next()
+    /// The bucket or web server, and the key in it.
+    pub(crate) fn in_bucket(&self) -> Option<(Bucket<'_>, &str)> {
+        Bucket::of(&self.text)
+    }
+
+    pub(crate) fn is_in(&self, service: Service) -> bool {
+        self.in_bucket().is_some_and(|(bucket, _)| bucket.service == service)
+    }
+
+    /// Whether the store can list a folder. A web server cannot.
+    pub fn can_list(&self) -> bool {
+        !self.is_in(Service::Web)
+    }
+
+    /// Whether a grant of `folder` covers this location. Whole names are compared, so `/data` does
+    /// not hold `/database`, nor `s3://a` `s3://a.example.org`. A grant of a bucket as `anonymous@`
+    /// does not lend the node's credentials.
+    pub fn is_within(&self, folder: &Self) -> bool {
+        let is_anonymous = |at: &Self| at.in_bucket().is_some_and(|(bucket, _)| bucket.anonymous);
+        self.place().starts_with(folder.place()) && (is_anonymous(self) || !is_anonymous(folder))
+    }
+
+    /// Whether either location holds the other, or they are the same.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (this, other) = (self.place(), other.place());
+        this.starts_with(&other) || other.starts_with(&this)
+    }
+
+    /// What this names, whichever credentials it is reached with.
+    fn place(&self) -> PathBuf {
+        let remote = self.in_bucket().map(|(bucket, key)| format!("{bucket}/{key}"));
+        remote.unwrap_or_else(|| self.text.clone()).into()
     }
 
     /// This process's request state for the bucket of this location. Any other store gets a new
     /// state.
     pub(crate) fn traffic(&self) -> Arc<BucketTraffic> {
-        self.bucket_name().map(traffic).unwrap_or_default()
+        self.in_bucket().map(|(bucket, _)| bucket.traffic()).unwrap_or_default()
     }
 
     /// Opens a store that is rooted here, and whose writes are synced. Nothing is created until the
@@ -127,56 +143,13 @@ impl Location {
             let folder = LocalFolder::new(path).map_err(|error| bad(&self.text, error))?;
             return Ok(Arc::new(AccountedStore::new(folder, path)));
         }
-        let Some(address) = self.text.strip_prefix(S3) else {
-            return Err(bad(
-                &self.text,
-                "synthetic data can only be a source; give a path or s3://",
-            ));
+        let Some((bucket, prefix)) = self.in_bucket() else {
+            return Err(bad(&self.text, "synthetic data can only be a source"));
         };
-        let (name, prefix) = address.split_once('/').unwrap_or((address, ""));
         let prefix = Key::parse(prefix).map_err(|error| bad(&self.text, error))?;
-        let bucket = bucket(name).map_err(|error| bad(&self.text, error))?;
-        Ok(Arc::new(PrefixStore::new(bucket, prefix)))
+        let client = bucket.client(self.confined).map_err(|error| bad(&self.text, error))?;
+        Ok(Arc::new(PrefixStore::new(client, prefix)))
     }
-}
-
-/// The state of this process's requests to the bucket `name`, which all jobs share.
-fn traffic(name: &str) -> Arc<BucketTraffic> {
-    static TRAFFIC: Mutex<BTreeMap<String, Arc<BucketTraffic>>> = Mutex::new(BTreeMap::new());
-    TRAFFIC.lock().entry(name.to_owned()).or_default().clone()
-}
-
-/// The client of a bucket, made once so that its connections and credentials are reused.
-fn bucket(name: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
-    static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
-    let mut clients = CLIENTS.lock();
-    if let Some(client) = clients.get(name) {
-        return Ok(Arc::clone(client));
-    }
-    let retry = RetryConfig {
-        backoff: BackoffConfig { max_backoff: S3_MAX_BACKOFF, ..BackoffConfig::default() },
-        max_retries: S3_MAX_RETRIES,
-        retry_timeout: S3_RETRY_TIMEOUT,
-    };
-    let builder = allow_http_if_chosen(AmazonS3Builder::from_env())
-        .with_bucket_name(name)
-        // A large object may take long to arrive, so only a pause in the transfer times out
-        // quickly.
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), "30s")
-        .with_http_connector(HedgingConnector(traffic(name)))
-        .with_retry(retry);
-    let client: Arc<dyn ObjectStore> = Arc::new(builder.build()?);
-    clients.insert(name.to_owned(), Arc::clone(&client));
-    Ok(client)
-}
-
-/// Allows plain HTTP if the endpoint is an `http://` one. Otherwise nothing, not even a redirect,
-/// can take the data off TLS.
-fn allow_http_if_chosen(builder: AmazonS3Builder) -> AmazonS3Builder {
-    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-    let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
-    builder.with_allow_http(endpoint.is_some_and(|url| url.to_lowercase().starts_with("http://")))
 }
 
 impl FromStr for Location {
@@ -186,16 +159,10 @@ impl FromStr for Location {
         if text.starts_with(SYNTH) {
             return Ok(Self::new(text.to_owned()));
         }
-        if let Some(address) = text.strip_prefix(S3) {
-            let key = Key::parse(address).map_err(|error| bad(text, error))?;
-            if address.is_empty() || address.starts_with('/') {
-                return Err(bad(text, "name a bucket, as in s3://bucket/folder"));
-            }
-            return Ok(Self::new(format!("{S3}{key}")));
-        }
         let path = text.strip_prefix("file://").unwrap_or(text);
         if path.contains("://") {
-            return Err(bad(text, "give a path, an s3:// URL or a synth:// URL"));
+            let refuse = |problem| bad(&without_secrets(text), problem);
+            return canonical_url(text).map(Self::new).map_err(refuse);
         }
         let path = absolute(Path::new(path)).map_err(|error| bad(text, error))?;
         let path = path.into_os_string().into_string();
@@ -220,7 +187,16 @@ fn absolute(path: &Path) -> std::io::Result<PathBuf> {
     Ok(plain)
 }
 
-fn bad(location: &str, problem: impl fmt::Display) -> Error {
+/// `text` without the parts of a URL that may be secret: the user, the password and the query.
+pub fn without_secrets(text: &str) -> String {
+    let Some((scheme, rest)) = text.split_once("://") else { return text.to_owned() };
+    let (rest, query) = rest.split_once('?').map_or((rest, ""), |(rest, _)| (rest, "?***"));
+    // An AWS secret key may hold a slash, so the last `@` counts, wherever it is.
+    let (user, rest) = rest.rsplit_once('@').map_or(("", rest), |(_, rest)| ("***@", rest));
+    format!("{scheme}://{user}{rest}{query}")
+}
+
+pub(crate) fn bad(location: &str, problem: impl fmt::Display) -> Error {
     Error::BadLocation { location: location.to_owned(), problem: problem.to_string() }
 }
 
@@ -250,20 +226,4 @@ impl fmt::Display for Location {
 /// The key of `name` in `folder`, which is empty at the root.
 pub fn key_in(folder: &str, name: &str) -> String {
     if folder.is_empty() { name.to_owned() } else { format!("{folder}/{name}") }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn plain_http_needs_an_http_endpoint() {
-        let allows_http = |builder| {
-            let key = AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp);
-            allow_http_if_chosen(builder).get_config_value(&key).unwrap() == "true"
-        };
-        assert!(!allows_http(AmazonS3Builder::new()));
-        assert!(!allows_http(AmazonS3Builder::new().with_endpoint("https://s3.example")));
-        assert!(allows_http(AmazonS3Builder::new().with_endpoint("http://s3.example")));
-    }
 }

@@ -1,11 +1,12 @@
 //! The interface through which a node reaches every store, so that a simulation can replace them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 
-use crate::{Location, ObjectReader, RecentSince, Result, StoreId};
+use crate::{Destination, Location, ObjectReader, RecentSince, Result, StoreId};
 
 /// Opens stores by location. A real node uses [`OsStores`], and the simulation has a bucket in
 /// memory that injects faults.
@@ -53,6 +54,11 @@ pub trait StoreProvider: Send + Sync {
         StoreId::of(location)
     }
 
+    /// Refuses a `location` that cannot be DEST or CLUSTER, because it has no put-if-absent.
+    async fn check_writable(&self, _location: &Location) -> Result<()> {
+        Ok(())
+    }
+
     /// `location` with its symbolic links resolved, as far as it exists. Access checks compare the
     /// results, so two names for one place must give the same result.
     async fn resolve_links(&self, location: &Location) -> Result<Location>;
@@ -88,6 +94,18 @@ impl StoreProvider for OsStores {
 
     fn reader(&self, location: &Location) -> Result<ObjectReader> {
         ObjectReader::at(location)
+    }
+
+    /// Some servers ignore the condition of a put without a word, so each bucket is tried once. A
+    /// file system that lacks hard links says so at the first write.
+    async fn check_writable(&self, location: &Location) -> Result<()> {
+        static PASSED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+        let Some((bucket, _)) = location.in_bucket() else { return Ok(()) };
+        if !PASSED.lock().contains(&bucket.to_string()) {
+            Destination::new(location.open()?, location.clone()).probe_put_if_absent().await?;
+            PASSED.lock().insert(bucket.to_string());
+        }
+        Ok(())
     }
 
     async fn resolve_links(&self, location: &Location) -> Result<Location> {

@@ -17,7 +17,7 @@ impl StoreId {
     /// up. Without that table, all files are in one store.
     pub fn of(location: &Location) -> Option<Self> {
         let Some(path) = location.as_path() else {
-            return location.bucket_name().map(|name| Self(xxh3_64(name.as_bytes())));
+            return location.in_bucket().map(|(bucket, _)| Self(xxh3_64(bucket.name.as_bytes())));
         };
         let mounts = std::fs::read_to_string("/proc/self/mounts").unwrap_or_default();
         Some(Self(xxh3_64(mount_point(&mounts, path).as_bytes())))

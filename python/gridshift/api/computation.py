@@ -9,7 +9,7 @@ from typing import Any, Literal, TypedDict, Unpack
 
 import xarray as xr
 
-from gridshift import engine
+from gridshift import engine, stores
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
@@ -18,9 +18,10 @@ from gridshift.api.variable import Variable
 from gridshift.engine.clusters import Cluster, cluster_folder
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
-from gridshift.locations import Location, absolute
+from gridshift.locations import Location
 from gridshift.result.store import StoredResult
 from gridshift.result.temporary import check_fits_memory, temporary_store
+from gridshift.stores import StorageOptions
 
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
 """Makes one Dataset of some, which each hold one variable and are given by its path."""
@@ -33,6 +34,8 @@ class Options(TypedDict, total=False):
     """"zstd:1" by default; also "none", "gzip" and "blosc"."""
     layout: Literal["groups", "rectilinear"]
     """How a rechunk stores periods of unequal length. `gridshift.open` reads both."""
+    storage_options: StorageOptions
+    """The credentials and endpoint of the result's bucket, as for `gridshift.source`."""
     nodes: int
     """With `cluster=None`: how many nodes to start. The budgets that follow are per node."""
     memory: int | str
@@ -103,7 +106,7 @@ class Computation(Schema):
         Parameters
         ----------
         store
-            Where the result goes: a path or an `s3://` URL.
+            Where the result goes: a path, or a URL in a bucket.
         cluster
             The folder of a running cluster, or a Dask `Client`, whose workers each get a node.
             None starts nodes here, and stops them afterwards.
@@ -141,7 +144,7 @@ class Computation(Schema):
         trace: str | os.PathLike[str] | None,
         detach: bool,
     ) -> Job:
-        dest = absolute(store)
+        dest = stores.register(store, options.pop("storage_options", None))
         plan, node_flags = self._split(options)
         run = ["run", self._source, dest, *node_flags]
         folder = cluster_folder(cluster, dest)

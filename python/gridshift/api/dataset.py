@@ -29,6 +29,7 @@ from gridshift.errors import RequestRefused
 from gridshift.escape import escape
 from gridshift.locations import Location, absolute, as_one
 from gridshift.result.xarray_compat import Form
+from gridshift.stores import StorageOptions, register
 
 
 def source(
@@ -36,20 +37,25 @@ def source(
     *,
     group: str | None = None,
     absent_chunks: Literal["error", "fill"] = "error",
+    storage_options: StorageOptions = None,
 ) -> Dataset:
     """Describes a Zarr archive or NetCDF files, from their metadata alone.
 
     Parameters
     ----------
     location
-        A path, an `s3://` URL, or `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF files
+        A path, a URL of `s3://`, `gs://`, `az://` or `https://`, which may be signed, or
+        `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF files
         are named as one file, a folder, a glob or a list, and are joined along time.
     group
         The path of a group inside a Zarr archive.
     absent_chunks
         Whether a missing input chunk fails the job, or is read as the fill value.
+    storage_options
+        `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
+        that this call's job starts get the latter: those of a running cluster have their own.
     """
-    location = as_one(location)
+    location = as_one(location, lambda file: register(file, storage_options))
     address = absolute(f"{location}/{group.strip('/')}" if group else location)
     described = engine.call("describe", address)
     for warning in described["warnings"]:

@@ -21,6 +21,7 @@ from gridshift.locations import Location, absolute
 # nodes. It is a published dataset, which survives `client.restart()` as the plugin does.
 _FOLDER = "gridshift-cluster"
 _JOIN_TIMEOUT_S = 20
+_CREDENTIALS_ADVICE = "\n  The workers need GRIDSHIFT_STORES, AWS_*, GOOGLE_* or AZURE_* too."
 
 
 def up(client: Client, cluster: Location, *, workers: int = 1, **node_options: object) -> str:
@@ -29,7 +30,7 @@ def up(client: Client, cluster: Location, *, workers: int = 1, **node_options: o
     Parameters
     ----------
     cluster
-        A folder that the workers and this process share, or an `s3://` URL.
+        A folder that the workers and this process share, or a URL in a bucket.
     workers
         Wait until Dask has at least this many.
     **node_options
@@ -130,7 +131,7 @@ def _wait_for_nodes(client: Client, folder: str) -> None:
         nodes = _node_states(client)
         for worker, node in nodes.items():
             if node.error:
-                advice = "\n  The workers need the AWS_* variables too." if "://" in folder else ""
+                advice = _CREDENTIALS_ADVICE if "://" in folder else ""
                 raise GridshiftError(
                     f"the node beside {worker} did not start: {node.error}{advice}"
                 )

@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+from gridshift import stores
 from gridshift.errors import Failure, GridshiftError, RequestRefused
 
 Report = dict[str, Any]
@@ -89,6 +90,7 @@ class Command:
             self._process = subprocess.Popen(
                 [binary(), *arguments, *plan_flags, "--json"],
                 pass_fds=descriptors,
+                env=stores.environment(),
                 stdin=subprocess.PIPE,
                 stdout=self._stdout_file,
                 stderr=subprocess.PIPE,

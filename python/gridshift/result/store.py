@@ -19,11 +19,12 @@ from xarray.core import indexing
 from zarr.abc.store import Store
 from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
-from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath
+from zarr.storage import MemoryStore, StorePath
 
 from gridshift.errors import IncompleteResult
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
+from gridshift.stores import zarr_store
 
 _SPLIT = "split_into_groups"
 """The root's attribute that names the dimensions along which its groups join."""
@@ -97,8 +98,7 @@ class StoredResult(AbstractDataStore):
 
 def _store(location: str | Mapping[str, bytes]) -> Store:
     if isinstance(location, str):
-        opener = FsspecStore.from_url if "://" in location else LocalStore
-        return opener(location, read_only=True)
+        return zarr_store(location)
     buffer = default_buffer_prototype().buffer
     return MemoryStore({key: buffer.from_bytes(data) for key, data in location.items()})
 

@@ -5,13 +5,13 @@ from __future__ import annotations
 import contextlib
 import os
 import secrets
-import shutil
 import tempfile
 import warnings
 from collections.abc import Iterator
 
 import psutil
 
+from gridshift import stores
 from gridshift.engine.units import size
 from gridshift.errors import AccessDenied, RequestRefused, StoreFailed
 from gridshift.locations import Location, absolute
@@ -41,18 +41,8 @@ def temporary_store(folder: Location | None, is_local: bool) -> Iterator[str]:
         raise
     finally:
         try:
-            _remove(location)
+            stores.remove(location)
         except FileNotFoundError:
             pass
         except OSError as error:
             warnings.warn(f"cannot remove {location}: {error}", stacklevel=2)
-
-
-def _remove(location: str) -> None:
-    if "://" not in location:
-        shutil.rmtree(location)
-        return
-    import fsspec
-
-    store, path = fsspec.url_to_fs(location)
-    store.rm(path, recursive=True)

@@ -53,6 +53,7 @@ class S3Server(contextlib.AbstractContextManager):
 
         return boto3.client(
             "s3",
+            config=boto3.session.Config(signature_version="s3v4"),
             endpoint_url=self.endpoint,
             region_name=self.env["AWS_REGION"],
             aws_access_key_id=KEY,

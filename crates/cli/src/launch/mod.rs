@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use futures::future::join_all;
 use gridshift_cluster::Error;
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores, StoreProvider};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -70,6 +70,7 @@ impl UpCommand {
         if !matches!(on, Launcher::Slurm) && slurm != SlurmArgs::default() {
             bail!(UsageError("the options for Slurm need --on slurm".into()));
         }
+        OsStores.check_writable(&cluster).await?;
         let status = match (on, scheduler) {
             (Launcher::Dask, Some(address)) => {
                 dask::up(&cluster, &address, nodes.get(), &node, output).await?

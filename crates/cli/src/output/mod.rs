@@ -11,8 +11,10 @@ use std::{
     process::ExitCode,
 };
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{Args, ValueEnum};
 use gridshift_failure::{Failure, FailureKind};
+use gridshift_storage::without_secrets;
 use serde::Serialize;
 use serde_json::json;
 
@@ -95,7 +97,13 @@ impl Output {
 }
 
 /// Prints the error for a command line that did not parse, or the help that it asked for.
-pub fn report_usage_error(error: &clap::Error) -> ExitState {
+pub fn report_usage_error(mut error: clap::Error) -> ExitState {
+    // clap quotes the argument, which may be a signed URL.
+    for kind in [ContextKind::InvalidValue, ContextKind::InvalidArg] {
+        if let Some(ContextValue::String(argument)) = error.get(kind) {
+            error.insert(kind, ContextValue::String(without_secrets(argument)));
+        }
+    }
     let _ = error.print();
     if !error.use_stderr() {
         return ExitState::Done;

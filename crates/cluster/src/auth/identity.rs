@@ -8,7 +8,7 @@ use std::{
 };
 
 use aws_lc_rs::hmac;
-use gridshift_storage::Location;
+use gridshift_storage::{Location, OsStores, StoreProvider};
 use object_store::ObjectStoreExt;
 use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -37,6 +37,7 @@ impl Identity {
         let pem = if let Some(pem) = read(cluster, SECRET).await? {
             pem
         } else {
+            OsStores.check_writable(cluster).await?;
             let made = generate().map_err(|error| Error::cluster_file(cluster, SECRET, &error))?;
             files::write(cluster, SECRET, FileKind::Secret, made).await?;
             require(cluster, SECRET).await?

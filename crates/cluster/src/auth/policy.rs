@@ -5,12 +5,9 @@
 //! granted, and those of a job when it is submitted. The job then gets the resolved locations,
 //! confined, so that it follows no link inside them, even one that is swapped in later.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_storage::{Location, OsStores, StoreProvider};
+use gridshift_storage::{Location, OsStores, ReadAccess, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
@@ -147,7 +144,7 @@ impl Policy {
         let mut own = self.grants.write.get(user).into_iter().flatten();
         // `status` prints it on the operator's terminal, which would act on a control character.
         let is_printable = !real_dest.to_string().contains(char::is_control);
-        if !is_printable || !own.any(|folder| is_within(&real_dest, folder)) {
+        if !is_printable || !own.any(|folder| real_dest.is_within(folder)) {
             return Err(Error::Forbidden {
                 user: user.clone(),
                 action: "write to",
@@ -171,10 +168,9 @@ impl Policy {
             Some((folder, _)) => self.resolve_outside_cluster(&folder, stores).await?,
             None => real_source.clone(),
         };
-        let mut folders =
-            self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
+        let access = self.read_access(caller, stores).await?;
         if source.as_synthetic().is_none()
-            && !folders.any(|folder| is_within(&reach, folder) && is_within(&real_source, folder))
+            && (access.permit(&reach).is_err() || access.permit(&real_source).is_err())
         {
             return Err(Error::Forbidden {
                 user: user.clone(),
@@ -185,10 +181,22 @@ impl Policy {
         Ok(real_source.confined())
     }
 
+    /// What `caller` may read, for the locations that a source refers to.
+    pub(crate) async fn read_access(
+        &self,
+        caller: &Caller,
+        stores: &dyn StoreProvider,
+    ) -> Result<ReadAccess, Error> {
+        let Caller::User(user) = caller else { return Ok(ReadAccess::Anywhere) };
+        let folders = self.grants.write.get(user).into_iter().flatten().chain(&self.grants.read);
+        let cluster = stores.resolve_links(&self.cluster).await?;
+        Ok(ReadAccess::Within { folders: folders.cloned().collect(), cluster })
+    }
+
     /// Whether any holder of a token may read `real_source`, whose links are resolved.
     pub(crate) fn lets_anybody_read(&self, real_source: &Location) -> bool {
         let mut folders = self.grants.write.values().flatten().chain(&self.grants.read);
-        folders.any(|folder| is_within(real_source, folder))
+        folders.any(|folder| real_source.is_within(folder))
     }
 
     /// Resolves `location`, and refuses it if it lies in CLUSTER or contains it. From a folder that
@@ -200,7 +208,7 @@ impl Policy {
     ) -> Result<Location, Error> {
         let (real, cluster) =
             (stores.resolve_links(location).await?, stores.resolve_links(&self.cluster).await?);
-        if is_within(&real, &cluster) || is_within(&cluster, &real) {
+        if real.overlaps(&cluster) {
             return Err(Error::InCluster(location.clone()));
         }
         Ok(real)
@@ -210,11 +218,6 @@ impl Policy {
 /// Removes a grant. `folder` is first tried as given, because it may have become a link since.
 async fn withdraw(grants: &mut BTreeSet<Location>, folder: &Location) -> Result<bool, Error> {
     Ok(grants.remove(folder) || grants.remove(&OsStores.resolve_links(folder).await?))
-}
-
-/// Compares whole names, so `/data` does not hold `/database`, nor `s3://a` `s3://a.example.org`.
-fn is_within(location: &Location, folder: &Location) -> bool {
-    Path::new(&location.to_string()).starts_with(folder.to_string())
 }
 
 #[cfg(test)]
@@ -290,7 +293,8 @@ mod tests {
             "database",
             "s3://era/opened",
             "s3://era.example.org/open",
-            "s3://era@example.org:9000/open",
+            "gs://era/open",
+            "https://era/open",
             "s3://era/open?endpoint=example.org",
         ] {
             for (source, dest) in [(location, "ada/p90"), ("data", location)] {

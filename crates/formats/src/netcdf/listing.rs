@@ -75,6 +75,9 @@ pub(crate) async fn files_in_folder(
     stores: &dyn StoreProvider,
     location: &Location,
 ) -> Result<Option<FileList>> {
+    if !location.can_list() {
+        return Ok(None);
+    }
     let mut keys = stores.reader(location)?.list("", EntryKind::File).await?;
     keys.retain(|name| has_extension(name) && !name.starts_with('.'));
     let source = FileSource { location: location.clone(), naming: Naming::Folder };

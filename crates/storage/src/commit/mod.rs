@@ -28,6 +28,7 @@ mod claim;
 mod client;
 mod close;
 mod metadata_format;
+mod probe;
 mod publish;
 pub(crate) mod records;
 mod slot;

@@ -44,7 +44,7 @@ impl Destination {
 
         let may_be_cut_short = listing.len() as u64 == max_names;
         let mut left: BTreeMap<_, _> = listing.into_iter().collect();
-        let (mut waiting, mut huge, mut moved) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut waiting, mut moved) = (Vec::new(), Vec::new());
         for file in &manifest.files {
             let name = layout::staged(&folder, file);
             if left.get(&name) != Some(&file.len) {
@@ -54,16 +54,9 @@ impl Destination {
             if self.client.is_file_system() {
                 left.remove(&name);
             }
-            if self.client.needs_copy_in_parts(file.len) {
-                huge.push(file);
-            } else {
-                waiting.push(file);
-            }
+            waiting.push(file);
         }
         each(&waiting, concurrency, |file| self.move_into_place(&folder, file)).await?;
-        // Files that are too large for one copy request pass through this process, so they go one
-        // at a time.
-        each(&huge, 1, |file| self.move_into_place(&folder, file)).await?;
         self.confirm_all(&folder, moved, concurrency).await?;
         if may_be_cut_short {
             return self.client.remove_tree(&folder).await;

@@ -87,7 +87,12 @@ impl RemoteReader {
             ByteSpan::Last(len) => (0, Some(GetRange::Suffix(*len))),
         };
         if requests_for(max_bytes) == 1 {
-            return self.request(key, range).await;
+            // Azure has no ranges that count from the end, so there the size is looked up first.
+            let is_suffix = matches!(span, ByteSpan::Last(_));
+            match self.request(key.clone(), range).await {
+                Err(object_store::Error::NotSupported { .. }) if is_suffix => {}
+                outcome => return outcome,
+            }
         }
         let _permit = self.admit().await;
         let object = self.store.head(&key).await?;

@@ -4,13 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use http::{Method, StatusCode};
-use object_store::{
-    ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
-};
+use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -24,23 +18,17 @@ const MAX_THROTTLE_DELAY: Duration = Duration::from_secs(1);
 /// count as errors.
 const THROTTLE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Makes clients that hedge reads, and back off with jitter when a read is throttled. Writes pass
-/// through unchanged.
+/// Hedges reads, and backs off with jitter when a read is throttled. Writes pass through unchanged.
 #[derive(Debug)]
-pub(crate) struct HedgingConnector(pub Arc<BucketTraffic>);
-
-#[derive(Debug)]
-struct HedgingClient {
+pub(super) struct HedgingClient {
     inner: HttpClient,
     traffic: Arc<BucketTraffic>,
     last_served: Mutex<Option<Instant>>,
 }
 
-impl HttpConnector for HedgingConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let inner = ReqwestConnector::default().connect(options)?;
-        let client = HedgingClient { inner, traffic: self.0.clone(), last_served: None.into() };
-        Ok(HttpClient::new(client))
+impl HedgingClient {
+    pub fn new(inner: HttpClient, traffic: Arc<BucketTraffic>) -> Self {
+        Self { inner, traffic, last_served: None.into() }
     }
 }
 
@@ -51,7 +39,8 @@ impl HttpService for HedgingClient {
             return self.inner.execute(request).await;
         }
         let BucketTraffic { window, reads, listings } = &*self.traffic;
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let query = request.uri().query().unwrap_or_default();
+        let is_listing = query.contains("list-type=") || query.contains("comp=list");
         let hedging = if is_listing { listings } else { reads };
         let mut pause = FIRST_THROTTLE_DELAY;
         loop {
@@ -101,7 +90,7 @@ mod tests {
 
     async fn reads_served(one_in: u32) -> usize {
         let inner = HttpClient::new(Busy(one_in, 0.into()));
-        let client = HedgingClient { inner, traffic: Arc::default(), last_served: None.into() };
+        let client = HedgingClient::new(inner, Arc::default());
         let read = |_| client.call(HttpRequest::new(HttpRequestBody::empty()));
         let replies = join_all((0..50).map(read)).await;
         replies.into_iter().filter(|reply| reply.as_ref().unwrap().status().is_success()).count()

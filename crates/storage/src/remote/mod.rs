@@ -1,16 +1,21 @@
-//! What is added to `object_store`'s HTTP client, so that a distant, shared store is read quickly.
+//! Buckets and web servers: their addresses, their clients, and what is added to `object_store` so
+//! that a distant, shared store is read quickly and safely.
 //!
 //! ```text
-//!   chunk read ─► RequestWindow ─► object_store ─► PatientClient ─► reqwest
-//!                 how many at once   signs, parses   hedges reads that stall,
-//!                       ▲                            waits out "slow down"
-//!                       └──────────── slow down ─────────┘
+//!   chunk read ─► RequestWindow ─► object_store ─► HedgingClient ─► GuardedClient ─► reqwest
+//!                 how many at once   signs, parses   hedges reads,    checks redirects,
+//!                       ▲                            waits out        keeps secrets
+//!                       └──────────── slow down ──── "slow down"      out of errors
 //! ```
 //!
-//! None of this changes what a read returns. The measurements are in journal 053.
+//! The measurements are in journal 053, and the rules for credentials in journal 125.
 
+mod bucket;
 mod client;
+mod connect;
+mod guard;
 mod hedging;
+mod options;
 mod window;
 
 use std::{fmt::Debug, sync::Arc};
@@ -18,7 +23,12 @@ use std::{fmt::Debug, sync::Arc};
 use async_trait::async_trait;
 
 pub use self::window::RequestPermit;
-pub(crate) use self::{client::HedgingConnector, hedging::Hedging, window::RequestWindow};
+pub(crate) use self::{
+    bucket::{Bucket, Service, canonical_url},
+    guard::Unservable,
+    hedging::Hedging,
+    window::RequestWindow,
+};
 
 /// The state of this process's requests to one bucket, shared by all jobs.
 #[derive(Debug, Default)]

@@ -23,7 +23,7 @@ fn a_location_has_one_spelling() {
     assert_eq!(spelt("/data//./old/../era.zarr/").unwrap(), "/data/era.zarr");
     assert_eq!(spelt("s3://bucket/era.zarr/").unwrap(), "s3://bucket/era.zarr");
     assert_eq!(spelt("era.zarr").unwrap(), env::current_dir().unwrap().join("era.zarr"));
-    for text in ["", "s3://", "s3:///era.zarr", "s3://bucket/../era.zarr", "gs://bucket"] {
+    for text in ["", "s3://", "s3:///era.zarr", "s3://bucket/../era.zarr", "ftp://bucket"] {
         assert_eq!(spelt(text), None, "{text}");
     }
     assert!(serde_json::from_str::<Location>(r#""s3://bucket/mine/../theirs""#).is_err());

@@ -207,6 +207,7 @@ impl SubmissionPipeline {
         let claim = if submission.sink {
             None
         } else {
+            context.scope.host().stores().check_writable(&submission.dest).await?;
             Some(dest.claim(hash, &metadata, id.0, gridshift_formats::metadata_format()).await?)
         };
         let term = context.lease.term();

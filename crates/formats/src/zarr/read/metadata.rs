@@ -2,8 +2,8 @@
 //! 3](https://zarr-specs.readthedocs.io/en/latest/v3/core/index.html#metadata) and [version
 //! 2](https://zarr-specs.readthedocs.io/en/latest/v2/v2.0.html#metadata).
 //!
-//! Consolidated metadata is ignored on purpose. It is a copy that may be stale, and its names could
-//! point anywhere. A listing names only what lies inside the store.
+//! Consolidated metadata is a copy that may be stale, so each array's own documents are read. Only
+//! on a web server, which cannot list, does the copy give the arrays' names.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -131,11 +131,15 @@ impl DocumentReader<'_> {
         format: ZarrFormat,
         store: &Arc<dyn ObjectStore>,
     ) -> Result<BTreeMap<String, Result<ArrayDescription>>> {
-        let listed = with_retries(|| async {
-            let listed = store.list_with_delimiter(None).await;
-            listed.map_err(|error| Error::store("list", self.location, error))
-        });
-        let folders = listed.await?.common_prefixes.into_iter().map(String::from);
+        let folders = if self.location.can_list() {
+            let listed = with_retries(|| async {
+                let listed = store.list_with_delimiter(None).await;
+                listed.map_err(|error| Error::store("list", self.location, error))
+            });
+            listed.await?.common_prefixes.into_iter().map(String::from).collect()
+        } else {
+            self.consolidated_names(format).await?
+        };
         let described = stream::iter(folders).map(|folder| async move {
             match self.array(format, &folder).await {
                 Err(error) if error.is_transient() => Err(error),
@@ -144,6 +148,21 @@ impl DocumentReader<'_> {
         });
         let members: Vec<_> = described.buffered(CONCURRENT_METADATA_READS).try_collect().await?;
         Ok(members.into_iter().flatten().collect())
+    }
+
+    /// The names of the group's members, from its consolidated metadata.
+    async fn consolidated_names(&self, format: ZarrFormat) -> Result<Vec<String>> {
+        let (key, pointer, suffix) = match format {
+            ZarrFormat::V3 => ("zarr.json", "/consolidated_metadata/metadata", ""),
+            ZarrFormat::V2 => (".zmetadata", "/metadata", "/.zarray"),
+        };
+        let document = Value::from(self.json(key).await?);
+        let Some(Value::Object(members)) = document.pointer(pointer) else {
+            return Err(SourceError::Unlisted(self.location.clone()).into());
+        };
+        let names = members.keys().filter_map(|path| path.strip_suffix(suffix));
+        let is_child = |name: &&str| !name.contains('/') && !["", ".", ".."].contains(name);
+        Ok(names.filter(is_child).map(String::from).collect())
     }
 
     /// The array in `folder`, unless that is a group or no Zarr node at all.

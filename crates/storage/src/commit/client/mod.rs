@@ -147,7 +147,7 @@ impl DestClient {
     }
 
     /// Returns whether this call is known to have created the object.
-    async fn put_if_absent(&self, key: &Path, bytes: &Bytes) -> Result<bool> {
+    pub async fn put_if_absent(&self, key: &Path, bytes: &Bytes) -> Result<bool> {
         let create = || async {
             match self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -161,8 +161,8 @@ impl DestClient {
     /// Does nothing, and returns false, if `from` is not there. Without folders a move is a copy,
     /// and `from` is left to be deleted with many others in one request.
     pub async fn place(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
-        if self.needs_copy_in_parts(len) {
-            return self.copy_in_parts(from, to, len).await;
+        if self.needs_client_copy(len) {
+            return self.copy_through_client(from, to, len).await;
         }
         let place = || async {
             found(if self.is_file_system() {

@@ -11,6 +11,7 @@ use super::{DestClient, found};
 use crate::{
     Result,
     multipart::{CONCURRENT_UPLOAD_PARTS, MAX_PARTS},
+    remote::Service,
 };
 
 /// A larger file is uploaded in parts. S3 takes up to 5 GiB at once, but a request must also end in
@@ -24,8 +25,10 @@ impl DestClient {
         len > MAX_PUT_BYTES && !self.is_file_system()
     }
 
-    pub fn needs_copy_in_parts(&self, len: u64) -> bool {
-        len > self.max_server_copy_bytes && !self.is_file_system()
+    /// Azure may acknowledge a copy that it has only begun, and shows an empty blob meanwhile.
+    pub fn needs_client_copy(&self, len: u64) -> bool {
+        let is_too_large = len > self.max_server_copy_bytes && !self.is_file_system();
+        is_too_large || self.location.is_in(Service::Azure)
     }
 
     pub async fn upload_in_parts(&self, key: &Path, bytes: &Bytes) -> Result<()> {
@@ -34,8 +37,13 @@ impl DestClient {
         self.retry("write", key, len, || self.upload(key, len, CONCURRENT_UPLOAD_PARTS, part)).await
     }
 
-    /// The client has no server-side copy in parts, so the bytes pass through this process.
-    pub async fn copy_in_parts(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
+    /// Copies by reading and writing, within the memory for copies. False if `from` is not there.
+    pub async fn copy_through_client(&self, from: &Path, to: &Path, len: u64) -> Result<bool> {
+        if len <= PART_BYTES {
+            let _memory = self.copying.reserve(len).await;
+            let Some(bytes) = self.read(from, len).await? else { return Ok(false) };
+            return self.write(to, bytes).await.map(|()| true);
+        }
         let part_bytes = part_len(len);
         let in_flight = self.copying.fits(part_bytes).min(CONCURRENT_UPLOAD_PARTS);
         let _memory = self.copying.reserve(in_flight as u64 * part_bytes).await;

@@ -1,0 +1,264 @@
+//! The lowest HTTP client, through which every request to a store leaves the process.
+//!
+//! It follows only the redirects that are allowed, adds a web server's credentials after
+//! `object_store` has seen the URL, and lets no part of a response into an error but its code.
+//! Servers quote requests in their error pages, signatures and session tokens included.
+
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use object_store::{
+    ClientConfigKey, ClientOptions,
+    client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+};
+use rand::seq::SliceRandom;
+use reqwest::{Url, dns, redirect};
+
+use super::{Service, options::Options};
+use crate::Location;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A large object may take long to arrive, so only a pause in the transfer times out quickly.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const REQUEST_TIMEOUT: Duration = Duration::from_hours(1);
+const MAX_REDIRECTS: usize = 10;
+/// How much of an error page is searched for its code.
+const MAX_ERROR_BYTES: usize = 4096;
+
+/// A request that would fail in the same way if it were sent again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Unservable(String);
+
+fn unservable(problem: impl Into<String>) -> HttpError {
+    HttpError::new(HttpErrorKind::InvalidRequest, Unservable(problem.into()))
+}
+
+/// What the requests to one store carry, and where they may be redirected.
+pub(super) struct Rules {
+    service: Service,
+    /// A web server's credentials, by the URL that they hold under. The longest URL comes last.
+    credentials: Vec<(Location, WebCredentials)>,
+    /// The only URLs that redirects may lead under. `None` allows any.
+    redirects: Option<Vec<Location>>,
+}
+
+#[derive(Default)]
+struct WebCredentials {
+    /// The query of a signed URL.
+    query: Option<String>,
+    authorization: Option<HeaderValue>,
+}
+
+impl fmt::Debug for Rules {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Rules").finish_non_exhaustive()
+    }
+}
+
+impl Rules {
+    /// The option that lists, with spaces between, where a user's job may be redirected.
+    pub const REDIRECTS: &str = "redirects";
+
+    /// The rules for a store with these `options`, which are by URL.
+    pub fn new(
+        service: Service,
+        options: &BTreeMap<String, Options>,
+        confined: bool,
+    ) -> Result<Self, String> {
+        let parse = |url: &str| url.parse::<Location>().map_err(|error| error.to_string());
+        let listed = options.values().filter_map(|options| options.get(Self::REDIRECTS));
+        let listed = listed.flat_map(|urls| urls.split_whitespace()).map(parse);
+        let redirects = Some(listed.collect::<Result<_, _>>()?).filter(|_| confined);
+        let mut credentials = Vec::new();
+        for (url, options) in options.iter().filter(|_| service == Service::Web) {
+            let mut own = WebCredentials::default();
+            for (name, value) in options {
+                match name.as_str() {
+                    "query" => own.query = Some(value.trim_start_matches('?').into()),
+                    "authorization" => {
+                        let value = value.parse().map_err(|_| "its authorization is no header")?;
+                        own.authorization.insert(value).set_sensitive(true);
+                    }
+                    Self::REDIRECTS => {}
+                    _ => return Err(format!("{name} is not query, authorization or redirects")),
+                }
+            }
+            credentials.push((parse(url)?, own));
+        }
+        Ok(Self { service, credentials, redirects })
+    }
+
+    /// Addresses `request` to `url`, with the credentials for that.
+    fn address(&self, request: &mut HttpRequest, mut url: Url) -> Result<(), HttpError> {
+        let mut known = self.credentials.iter().rev();
+        if let Some((_, own)) = known.find(|(folder, _)| is_under(&url, folder)) {
+            if url.query().is_none() {
+                url.set_query(own.query.as_deref());
+            }
+            let authorization = own.authorization.clone();
+            request.headers_mut().extend(authorization.map(|it| (header::AUTHORIZATION, it)));
+        }
+        *request.uri_mut() = url.as_str().parse().map_err(|_| unservable("the URL is invalid"))?;
+        Ok(())
+    }
+
+    /// Where `response` redirects a request for `from`, if it does. The target may be a signed URL,
+    /// so only its origin is named in an error.
+    fn redirect(&self, from: &Url, response: &HttpResponse) -> Result<Option<Url>, HttpError> {
+        let target = response.headers().get(header::LOCATION);
+        let Some(target) = target.filter(|_| response.status().is_redirection()) else {
+            return Ok(None);
+        };
+        let to = target.to_str().ok().and_then(|target| from.join(target).ok());
+        let to = to.ok_or_else(|| unservable("the server redirects to an invalid URL"))?;
+        let is_listed = |listed: &Vec<_>| listed.iter().any(|folder| is_under(&to, folder));
+        let problem = if ![from.scheme(), "https"].contains(&to.scheme()) {
+            "which is not HTTPS"
+        } else if !self.redirects.as_ref().is_none_or(is_listed) {
+            "which the operator has not listed under redirects in GRIDSHIFT_STORES"
+        } else {
+            return Ok(Some(to));
+        };
+        let origin = to.origin().ascii_serialization();
+        Err(unservable(format!("the server redirects to {origin}, {problem}")))
+    }
+}
+
+fn is_under(url: &Url, folder: &Location) -> bool {
+    let plain = format!("{}{}", url.origin().ascii_serialization(), url.path());
+    plain.parse().is_ok_and(|url: Location| url.is_within(folder))
+}
+
+/// A client that follows [`Rules`]. `object_store`'s own follows every redirect.
+#[derive(Debug)]
+pub(super) struct GuardedClient {
+    inner: reqwest::Client,
+    rules: Arc<Rules>,
+}
+
+impl GuardedClient {
+    pub fn new(options: &ClientOptions, rules: Arc<Rules>) -> reqwest::Result<Self> {
+        let is_set = |key| options.get_config_value(&key).is_some_and(|value| value == "true");
+        let mut builder = reqwest::Client::builder()
+            .user_agent(concat!("gridshift/", env!("CARGO_PKG_VERSION")))
+            .redirect(redirect::Policy::none())
+            .http1_only()
+            .dns_resolver(ShuffledAddresses)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT)
+            .timeout(REQUEST_TIMEOUT)
+            .https_only(!is_set(ClientConfigKey::AllowHttp))
+            .danger_accept_invalid_certs(is_set(ClientConfigKey::AllowInvalidCertificates));
+        if let Some(proxy) = options.get_config_value(&ClientConfigKey::ProxyUrl) {
+            builder = builder.proxy(reqwest::Proxy::all(proxy)?);
+        }
+        Ok(Self { inner: builder.build()?, rules })
+    }
+
+    /// Sends a read, and follows its redirects.
+    async fn read(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let url = Url::parse(&request.uri().to_string());
+        let mut url = url.map_err(|_| unservable("the URL is invalid"))?;
+        for redirects in 0..MAX_REDIRECTS {
+            let mut sent = request.clone();
+            if self.rules.service == Service::Web || redirects > 0 {
+                self.rules.address(&mut sent, url.clone())?;
+            }
+            let response = self.inner.call(sent).await?;
+            let Some(next) = self.rules.redirect(&url, &response)? else { return Ok(response) };
+            // No credential goes along. A bucket's signature holds for one URL anyway.
+            let range = request.headers_mut().remove(header::RANGE);
+            *request.headers_mut() =
+                range.map(|range| (header::RANGE, range)).into_iter().collect();
+            url = next;
+        }
+        Err(unservable("the server redirects in a circle"))
+    }
+
+    /// Reads from a web server, which may do less than a bucket.
+    async fn read_from_web(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut response = self.read(request.clone()).await?;
+        let status = response.status().as_u16();
+        if request.method() == Method::HEAD && [403, 405, 501].contains(&status) {
+            response = self.head_by_get(request).await?;
+        }
+        let has = |name| response.headers().contains_key(name);
+        if response.status() == StatusCode::METHOD_NOT_ALLOWED {
+            // `object_store` would take this for an absent object.
+            return Err(unservable("the server does not allow reading it"));
+        }
+        if response.status().is_success() && !has(header::ETAG) && !has(header::LAST_MODIFIED) {
+            let problem = "the server sends no ETag or Last-Modified, so a change would go unseen";
+            return Err(unservable(problem));
+        }
+        Ok(response)
+    }
+
+    /// The response to a HEAD request, from a GET of one byte. A signed URL holds for one method.
+    async fn head_by_get(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        *request.method_mut() = Method::GET;
+        request.headers_mut().insert(header::RANGE, HeaderValue::from_static("bytes=0-0"));
+        let mut response = self.read(request).await?;
+        if let Some(size) = object_size(response.headers()) {
+            response.headers_mut().insert(header::CONTENT_LENGTH, size.into());
+            *response.status_mut() = StatusCode::OK;
+        }
+        Ok(response)
+    }
+}
+
+fn object_size(headers: &HeaderMap) -> Option<u64> {
+    headers.get(header::CONTENT_RANGE)?.to_str().ok()?.rsplit_once('/')?.1.parse().ok()
+}
+
+#[async_trait]
+impl HttpService for GuardedClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_read = [Method::GET, Method::HEAD].contains(request.method());
+        let response = match (self.rules.service, is_read) {
+            (Service::Web, true) => self.read_from_web(request).await?,
+            (Service::Web, false) => return Err(unservable("a web server cannot list or write")),
+            (_, true) => self.read(request).await?,
+            (_, false) => self.inner.call(request).await?,
+        };
+        match response.status() {
+            StatusCode::NOT_IMPLEMENTED => Err(unservable("the server does not implement this")),
+            status if status.is_success() => Ok(response),
+            _ => Ok(with_error_code_only(response).await),
+        }
+    }
+}
+
+/// `response`, whose body has only the `<Code>` that S3, GCS and Azure all send.
+async fn with_error_code_only(response: HttpResponse) -> HttpResponse {
+    let (parts, body) = response.into_parts();
+    let (mut pieces, mut start) = (body.bytes_stream().fuse(), Vec::new());
+    while start.len() < MAX_ERROR_BYTES
+        && let Ok(Some(piece)) = pieces.try_next().await
+    {
+        start.extend(piece);
+    }
+    let start = String::from_utf8_lossy(&start);
+    let code = start.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+    let code = code.filter(|(code, _)| code.chars().all(|c| c.is_ascii_alphanumeric()));
+    let body = code.map(|(code, _)| format!("<Error><Code>{code}</Code></Error>"));
+    HttpResponse::from_parts(parts, body.unwrap_or_default().into())
+}
+
+/// Resolves a host to its addresses in a random order, which spreads connections over a store's
+/// servers. `object_store`'s own client does the same.
+struct ShuffledAddresses;
+
+impl dns::Resolve for ShuffledAddresses {
+    fn resolve(&self, host: dns::Name) -> dns::Resolving {
+        Box::pin(async move {
+            let mut addresses: Vec<_> =
+                tokio::net::lookup_host((host.as_str(), 0)).await?.collect();
+            addresses.shuffle(&mut rand::rng());
+            Ok(Box::new(addresses.into_iter()) as dns::Addrs)
+        })
+    }
+}
