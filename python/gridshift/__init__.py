@@ -14,9 +14,10 @@ runs. No array data passes through Python until a result is read.
 """
 
 from gridshift.api.computation import Computation, Options
-from gridshift.api.dataset import DataArray, Dataset, Resample, Rolling, source
+from gridshift.api.dataset import DataArray, Dataset, Rolling, source
 from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, merge, where
+from gridshift.api.grouping import GroupBy, Resample
 from gridshift.backend import open
 from gridshift.engine.job import Job
 from gridshift.engine.status import JobStatus
@@ -51,6 +52,7 @@ __all__ = [
     "DestinationInUse",
     "Failure",
     "GridshiftError",
+    "GroupBy",
     "IncompleteResult",
     "Job",
     "JobCancelled",

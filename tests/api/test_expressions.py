@@ -135,6 +135,7 @@ def test_a_comparison_of_float32_has_xarrays_answer(compare, code):
         "ds.a.quantile([0.1, 0.9], 'time') < ds.a",
         "ds.a.resample(time='ME').max() - ds.a.resample(time='ME').min()",
         "ds.a.groupby('time.year').mean().sel(year=2020) - ds.a.mean('time')",
+        "ds.a.resample(time='ME').max().sel(time=slice('2019-12-31', '2020-02-15'))",
         "ds.a.groupby('time.year').max().mean('year')",
         "ds.a.resample(time='D').mean().sel(time='2020-03').max('time')",
         "(ds.a > 4).max('time')",
@@ -167,8 +168,8 @@ def test_the_rest_is_computed_in_float64(compare, code):
         ("ds.a + xr.DataArray([1, 2], dims='x')", "cannot compute with a DataArray"),
         ("ds.a + 2**60", "float64 may round"),
         ("ds.a.sel(time='2019') - ds.a.sel(time='2020')", "does not match"),
-        ("ds.a.resample(time='ME').max() - ds.a.resample(time='MS').max()", "different labels"),
-        ("ds.a.resample(time='ME').max().sel(time='2019-12-31')", "cannot select by label"),
+        ("ds.a.resample(time='ME').max() - ds.a.resample(time='MS').max()", "does not match"),
+        ("ds.a.groupby('time.year').max().sel(year=2019.2, method='nearest')", "by label"),
         ("ds.a + gridshift.source('synth://?years=2019..2019&grid=4x5').t2m", "different sources"),
     ],
 )

@@ -22,7 +22,10 @@ pub mod select;
 mod time;
 
 pub use error::{InvalidRequest, list};
-pub use geometry::{AxisChunks, Input, Region, Shard, Tile};
+pub use geometry::{AxisChunks, GroupKeys, IndexMap, IndexRun, Input, Region, Shard, Tile};
 pub use schema::{Dataset, Dtype, Encoding, Integers, Labels, NumericLabels, Variable};
 pub use select::{Isel, LabelQuery, Sel};
-pub use time::{NumericLabel, PERIOD_UNITS, Period, RawTimes, Times};
+pub use time::{
+    Anchor, DateComponent, Frequency, NumericLabel, Period, PeriodLabels, RawTimes, Resampling,
+    Seconds, Side, TimeOrigin, Times,
+};

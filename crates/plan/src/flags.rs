@@ -14,7 +14,7 @@ use crate::{
             Selector, Write, WriteOutput,
         },
     },
-    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, Grouping, Layout},
+    options::{AbsentChunks, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, Layout},
 };
 
 /// The request flags of `gridshift run`: a shorthand for a [`LogicalPlan`] that is one chain of
@@ -137,6 +137,10 @@ impl RequestFlags {
                     sizes.into_iter().map(|(dim, size)| ChunkRule { dim, size }).collect();
             }
             Operator::Aggregate(aggregate) => {
+                let mut keys = aggregate.grouping.iter().flat_map(|grouping| &grouping.keys);
+                if keys.any(|key| matches!(key, GroupKey::Given { .. })) {
+                    return None;
+                }
                 let reductions = aggregate.functions.iter().map(FunctionCall::resolve);
                 flags.reduce = reductions.collect::<Result<_, _>>().ok()?;
                 flags.by.clone_from(&aggregate.grouping);

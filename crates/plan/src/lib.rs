@@ -47,7 +47,10 @@ pub use bound::{
 pub use flags::RequestFlags;
 pub use fold::Fold;
 pub use logical::{LogicalPlan, operator};
-pub use options::{AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, Grouping, Layout};
+pub use options::{
+    AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, KeyLabels,
+    Layout,
+};
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use sub_shuffle::{Boxes, CommonCells, SubShuffle};

@@ -58,7 +58,7 @@ pub use layout::{
     strided::{Stride, copy_strided},
 };
 pub use output::{MinCount, OutputArray, output_arrays};
-pub use program::{Aggregation, Program, SeriesFunction, TileArray, TileOp};
+pub use program::{Aggregation, Program, SeriesFunction, TileArray, TileOp, Window};
 pub use registry::{
     EXAMPLE_REDUCTION, Finisher, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod,
     REDUCTIONS, Reduction, ReductionSpec, ResultType, StatisticKey,

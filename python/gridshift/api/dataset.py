@@ -12,16 +12,14 @@ from typing import Any, ClassVar, Generic, Literal, NoReturn, Self, TypeVar, ove
 
 import numpy as np
 import xarray as xr
-from xarray.core.resample import DataArrayResample
 
 from gridshift import engine
 from gridshift.api import expressions
 from gridshift.api.computation import Computation
-from gridshift.api.elementwise import Elementwise
+from gridshift.api.grouping import Groupable, GroupBy, Windows
 from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
 from gridshift.api.logical_plan import Node
-from gridshift.api.periods import Period, grouped_by_year, period
-from gridshift.api.reductions import Dims, Reductions, missing_attribute
+from gridshift.api.reductions import Dims, missing_attribute
 from gridshift.api.registry import reductions
 from gridshift.api.schema import ArraySchema
 from gridshift.api.variable import Aggregate, Variable
@@ -75,7 +73,7 @@ def source(
     return Dataset._of(variables, scan)
 
 
-class Lazy(Computation, Elementwise, Reductions):
+class Lazy(Groupable):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     @classmethod
@@ -156,22 +154,6 @@ class Lazy(Computation, Elementwise, Reductions):
             if rules
             else self
         )
-
-    def resample(self, indexer: Mapping[str, Any] | None = None, **by_name: Any) -> Resample:
-        """Groups time into calendar years ("YS", "YE"), months ("MS", "ME") or days ("D").
-
-        What is stored labels a period by its start, whatever the frequency.
-        """
-        match list({**(indexer or {}), **by_name}.items()):
-            case [(dim, frequency)]:
-                return Resample(self, dim, period(frequency))
-        raise RequestRefused(
-            'resample takes one dimension and nothing else, as in resample(time="YS")'
-        )
-
-    def groupby(self, group: str) -> Resample:
-        """Groups by "time.year": as `resample(time="YS")`, but along a dimension `year`."""
-        return Resample(self, grouped_by_year(group), Period("year", "year"))
 
     def ffill(self, dim: str) -> Self:
         """Replaces each missing value by the last valid one before it along `dim`."""
@@ -254,8 +236,8 @@ class Lazy(Computation, Elementwise, Reductions):
         over = self._reduced_dims(dim)
         if not how.functions or not over:
             raise RequestRefused("a reduction needs at least one operation and one dimension")
-        if how.grouped and how.grouped[0] not in over:
-            raise RequestRefused(f"after resample, dim must include {how.grouped[0]!r}")
+        if how.grouped and how.grouped.dim not in over:
+            raise RequestRefused(f"after resample or groupby, dim must include {how.grouped.dim!r}")
         how, kept = replace(how, over=over), self
         having = [name for name, own in self._variables.items() if all(map(own.has, over))]
         if (
@@ -266,7 +248,7 @@ class Lazy(Computation, Elementwise, Reductions):
             warnings.warn(f"leaving out {missing}, which lack some of {over}", stacklevel=3)
             kept = self[having]
         reduced = kept._each(lambda own: own.aggregate(how, isinstance(self, Dataset)), how.node)
-        if any(own.form.periods for own in self._variables.values()):
+        if self._joint is not None and self._joint.is_grouped():
             reduced._joint = None  # What the variables' own nodes read may have been rewritten.
         return Computation(reduced._variables, reduced._joint) if how.functions[1:] else reduced
 
@@ -281,6 +263,9 @@ class Lazy(Computation, Elementwise, Reductions):
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
+            return grouped[0]._apply(function, operands, order, named)
+
         def of_variable(name: str) -> Variable:
             each = [
                 operand._operand(name) if isinstance(operand, Lazy) else operand
@@ -397,20 +382,6 @@ class Dataset(Lazy):
         return self
 
 
-@dataclass(frozen=True)
-class Resample(Reductions):
-    """An array grouped into periods, which a reduction turns into one value each."""
-
-    _in_xarray: ClassVar[type] = DataArrayResample
-    _array: Lazy
-    _dim: str
-    _period: Period
-
-    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
-        how = replace(how, grouped=(self._array._stored(self._dim), self._period))
-        return self._array._reduce(how, self._dim if dim is None else dim)
-
-
 LazyT = TypeVar("LazyT", bound=Lazy)
 
 
@@ -439,6 +410,13 @@ class Rolling(Generic[LazyT]):
     def max(self) -> LazyT:
         """The greatest valid value in each window."""
         return self._reduce("max")
+
+    def construct(self, window_dim: str) -> Windows:
+        """The windows along a new dimension, which only `groupby` and a reduction can follow."""
+        if not isinstance(window_dim, str) or window_dim in self._array.dims:
+            raise RequestRefused("construct takes the name of a new dimension")
+        fields = {"window": self._window, "center": None if self._center else False}
+        return Windows(self._array, self._dim, window_dim, fields)
 
     def __getattr__(self, name: str) -> NoReturn:
         in_xarray = type(xr.DataArray([0], dims="time").rolling(time=1))

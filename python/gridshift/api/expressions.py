@@ -101,10 +101,7 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
     dims = tuple(dict.fromkeys(dim for form in forms for dim in form.dims))
     for dim in dims:
         having = [form for form in forms if dim in form.dims]
-        if (
-            len({form.periods[dim].label if dim in form.periods else "start" for form in having})
-            > 1
-        ):
+        if len({form.shown(dim) for form in having}) > 1:
             raise RequestRefused(
                 f"the operands have different labels along {dim}\n  Resample them alike."
             )
@@ -115,6 +112,7 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         dropped=frozenset().union(*(form.dropped for form in forms)),
         selections=tuple(dict.fromkeys(chosen for form in forms for chosen in form.selections)),
         periods={dim: period for form in forms for dim, period in form.periods.items()},
+        components=frozenset().union(*(form.components for form in forms)),
         bare=all(form.bare for form in forms),
     )
     return combined, drop

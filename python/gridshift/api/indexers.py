@@ -12,7 +12,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from gridshift.api.periods import period
+from gridshift.api.periods import chunk_period
 from gridshift.errors import RequestRefused
 
 Selections: TypeAlias = tuple[tuple[str, Any], ...]
@@ -35,7 +35,7 @@ def chunk_rule(chunk: Any) -> int | str:
             f"cannot make chunks of {chunk!r}\n"
             '  Give one length, -1, or for time "year", "month" or "day".'
         )
-    return "all" if chunk == "all" else period(chunk).name
+    return "all" if chunk == "all" else chunk_period(chunk)
 
 
 def by_label(chosen: Mapping[str, Any], method: str | None) -> Selections:

@@ -31,6 +31,10 @@ class Node:
         """An operator that reads only this one."""
         return Node(op, fields, (self,))
 
+    def is_grouped(self) -> bool:
+        """Whether this operator or an earlier one has a grouping."""
+        return bool(self.fields.get("grouping")) or any(own.is_grouped() for own in self.inputs)
+
     def scanning(self, variables: Sequence[str]) -> Node:
         """The same chain of operators on other variables."""
         if self.op == "scan":

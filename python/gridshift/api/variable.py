@@ -8,12 +8,10 @@ from typing import Any
 
 from gridshift.api.indexers import Nearest
 from gridshift.api.logical_plan import Node
-from gridshift.api.periods import Period
+from gridshift.api.periods import Grouping
 from gridshift.api.registry import reductions
 from gridshift.errors import RequestRefused
 from gridshift.result.xarray_compat import Form
-
-_PERIODS = ("day", "month", "year")
 
 
 @dataclass(frozen=True)
@@ -22,8 +20,7 @@ class Aggregate:
 
     functions: Sequence[Mapping[str, Any]]
     over: tuple[str, ...]
-    grouped: tuple[str, Period] | None = None
-    """The resampled dimension, and its periods."""
+    grouped: Grouping | None = None
     min_count: int | str | None = None
     listed_q: bool = False
     """Whether `q` was a list, which makes `quantile` a dimension even if it has one item."""
@@ -31,7 +28,7 @@ class Aggregate:
     """Whether `keep_attrs` was False."""
 
     def node(self, *inputs: Node) -> Node:
-        grouping = self.grouped and {"dim": self.grouped[0], "period": self.grouped[1].name}
+        grouping = self.grouped and {"dim": self.grouped.dim, **self.grouped.fields}
         fields = {"grouping": grouping, "over": self.over, "functions": self.functions}
         return Node("aggregate", fields | {"min_count": self.min_count}, inputs)
 
@@ -82,29 +79,24 @@ class Variable:
         return replace(self, node=self.node.then("select", dim=dim, by=selector), form=form)
 
     def check_labels(self, dim: str, at: Any) -> None:
-        """Refuses labels that the engine, which labels a period by its start, would misread."""
-        label = self.form.periods.get(dim, Period("day")).label
-        if label == "end" or (label == "year" and isinstance(at, Nearest)):
+        """Refuses labels that the engine, which labels a year by its start, would misread."""
+        if self.form.shown(dim) != dim and isinstance(at, Nearest):
             raise RequestRefused(
                 f"cannot select by label along {self.form.shown(dim)} after this grouping\n"
-                '  Select before it, use isel, or resample with "YS" or "MS".'
+                '  Select before it, use isel, or resample with "YS".'
             )
 
     def aggregate(self, how: Aggregate, in_dataset: bool) -> Variable:
         """The reduced variable. In a Dataset, xarray orders its dimensions otherwise."""
         self._check_periods(how)
-        form, grouped = self.form, [how.grouped[0]] if how.grouped else []
-        kept = [dim for dim in form.dims if dim not in how.over or dim in grouped]
-        levels = ["quantile"] if how.listed_q else []
-        if not grouped:
-            dims = [*levels, *kept]
-        elif in_dataset:
-            dims = [*grouped, *levels, *(dim for dim in kept if dim not in grouped)]
-        else:
-            dims = [*kept, *levels]
-        form = replace(form.without(how.over), dims=tuple(dims), bare=form.bare or how.bare)
-        if how.grouped:
-            form = replace(form, periods={**form.periods, how.grouped[0]: how.grouped[1]})
+        form = replace(
+            self.form.without(how.over),
+            dims=_reduced_dims(self.form.dims, how, in_dataset),
+            bare=self.form.bare or how.bare,
+        )
+        if how.grouped and not how.grouped.keys:
+            shown = how.grouped.shown or how.grouped.dim
+            form = replace(form, periods={**form.periods, how.grouped.dim: shown})
         node, names = (
             how.node(as_operand(self.node)),
             [function["name"] for function in how.functions],
@@ -114,23 +106,49 @@ class Variable:
             node = node.then("map", expr=[{"input": 0}])
         return replace(self, node=node, form=form, is_boolean=is_boolean)
 
+    def look_up(self, dim: str, like: Variable, grouping: Grouping) -> Variable:
+        """For each element of `like`, the element along `dim` that has the label of its group."""
+        if dim not in self.form.dims:
+            return self
+        (key,), along, form = grouping.fields["keys"], grouping.dim, self.form.without([dim])
+        periods = {own: shown for own, shown in like.form.periods.items() if own == along}
+        form = replace(
+            form,
+            dims=tuple(along if own == dim else own for own in self.form.dims),
+            periods={**form.periods, **periods},
+            components=form.components | ({(along, key)} if isinstance(key, str) else set()),
+        )
+        fields = {"on": dim, "dim": along, "key": key}
+        node = Node("lookup", fields, (as_operand(self.node), like.node))
+        return replace(self, node=node, form=form)
+
     def along(self, dim: str, function: str | Mapping[str, Any]) -> Variable:
         """`function`, as a plan spells it, of each series along `dim`."""
         node = as_operand(self.node).then("series", dim=dim, function=function)
         return replace(self, node=node, is_boolean=False)
 
     def _check_periods(self, how: Aggregate) -> None:
-        """Refuses what would depend on how the periods of an earlier grouping are labelled."""
+        """Refuses what would depend on how the years of an earlier `groupby` are labelled."""
         specs = [reductions().get(function["name"]) for function in how.functions]
+        needs_labels = how.grouped or any(spec and spec.gives_label for spec in specs)
         for dim in how.over:
-            earlier = self.form.periods.get(dim, Period("day"))
-            is_finer = how.grouped is not None and (
-                earlier.label == "year"
-                or _PERIODS.index(how.grouped[1].name) < _PERIODS.index(earlier.name)
-            )
-            needs_labels = any(spec and spec.gives_label for spec in specs)
-            if earlier.label != "start" and (is_finer or needs_labels):
+            if self.form.shown(dim) != dim and needs_labels:
                 raise RequestRefused(
                     f"this needs the labels of {self.form.shown(dim)}, which are not those that "
-                    'are stored\n  Resample with "YS" or "MS" before it.'
+                    'are stored\n  Resample with "YS" before it.'
                 )
+
+
+def _reduced_dims(dims: Sequence[str], how: Aggregate, in_dataset: bool) -> tuple[str, ...]:
+    """What `how` leaves of `dims`, in the order that xarray gives them without flox."""
+    kept = [dim for dim in dims if dim not in how.over]
+    levels = ["quantile"] if how.listed_q else []
+    if how.grouped is None:
+        return (*levels, *kept)
+    groups = how.grouped.keys or [how.grouped.dim]
+    if groups[1:]:
+        return (*levels, *kept, *groups) if in_dataset else (*kept, *levels, *groups)
+    if in_dataset:
+        return (*groups, *levels, *kept)
+    in_place = (groups[0] if dim == how.grouped.dim else dim for dim in dims)
+    return (*(dim for dim in in_place if dim in kept or dim in groups), *levels)

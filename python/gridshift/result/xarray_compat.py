@@ -1,7 +1,7 @@
 """Gives a stored result the dimensions that xarray would have given it.
 
 The engine stores one form: the source's order of dimensions, after `quantile` if there are several
-Q, with a dimension of length one where a single label was selected, and with periods labelled by
+Q, with a dimension of length one where a single label was selected, and with years labelled by
 their start. xarray's form also depends on how the request was spelled, which only this side knows.
 """
 
@@ -14,7 +14,6 @@ import numpy as np
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api.periods import Period
 
 
 @dataclass(frozen=True)
@@ -34,14 +33,16 @@ class Form:
     """The dimensions that were selected with `drop=True`."""
     selections: tuple[tuple[str, str], ...] = ()
     """All selections, which tell whether two operands have the same scalar coordinate."""
-    periods: Mapping[str, Period] = field(default_factory=dict)
-    """The periods of each grouped dimension."""
+    periods: Mapping[str, str] = field(default_factory=dict)
+    """xarray's name for each resampled dimension."""
+    components: frozenset[tuple[str, str]] = frozenset()
+    """The parts of a dimension's dates, such as `month`, that arithmetic has made coordinates."""
     bare: bool = False
     """Whether `keep_attrs` was False."""
 
     def shown(self, dim: str) -> str:
         """xarray's name for the stored dimension `dim`."""
-        return "year" if dim in self.periods and self.periods[dim].label == "year" else dim
+        return self.periods.get(dim, dim)
 
     def with_scalar(self, dim: str) -> Form:
         """The form after one element of `dim` was selected."""
@@ -62,6 +63,7 @@ class Form:
             dropped=self.dropped.difference(gone),
             selections=tuple((dim, at) for dim, at in self.selections if dim not in gone),
             periods={dim: period for dim, period in self.periods.items() if dim not in gone},
+            components=frozenset(own for own in self.components if own[0] not in gone),
         )
 
     def apply(self, stored: xr.Dataset, names: Sequence[str], source: str) -> xr.Dataset:
@@ -78,8 +80,10 @@ class Form:
             name: result[name].variable.transpose(*order, missing_dims="ignore") for name in names
         }
         result = result.assign(ordered)
-        for dim, period in self.periods.items():
-            result = _relabel(result, dim, period)
+        for dim, component in sorted(self.components):
+            result = result.assign_coords({component: result[f"{dim}.{component}"].variable})
+        for dim in (dim for dim in self.periods if self.shown(dim) != dim):
+            result = result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
         # The order decides whether a coordinate over two of these dimensions is dropped.
         last_selection = {dim: place for place, (dim, _) in enumerate(self.selections)}
         for dim in sorted({*self.scalars, *self.texts}, key=lambda d: last_selection.get(d, -1)):
@@ -108,15 +112,6 @@ class Form:
         resolution_ns = engine.call("describe", source, "--dates")["dates"][dim]["resolution_ns"]
         times = [time - np.timedelta64(resolution_ns, "ns"), time]
         return bool(xr.DataArray([0, 0], {dim: times}, dims=[dim]).sel({dim: text}).ndim)
-
-
-def _relabel(result: xr.Dataset, dim: str, period: Period) -> xr.Dataset:
-    if period.label == "year":
-        return result.assign_coords({dim: result[dim].dt.year.data}).rename({dim: "year"})
-    if period.label == "end":
-        ends = result.indexes[dim].shift(1, "YE" if period.name == "year" else "ME")
-        return result.assign_coords({dim: (dim, ends, result[dim].attrs, result[dim].encoding)})
-    return result
 
 
 def _without_attributes(result: xr.Dataset) -> xr.Dataset:

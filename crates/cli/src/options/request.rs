@@ -60,9 +60,10 @@ struct FlagArgs {
     chunks: Vec<ChunkRule>,
     #[arg(long, value_name = "OP", help = reduce_help())]
     reduce: Vec<Reduction>,
-    /// Reduce each year, month or day. Among several dimensions of dates, name one: issued=year
-    /// [default: the whole selection]
-    #[arg(long, value_name = "[DIM=]PERIOD")]
+    /// Reduce each period: year, month, day, 6h, 7D, QS-DEC, D:closed=right. Or each group of a
+    /// climatology: season, hour, time.month, time.month,time.hour, dayofyear:window=5. Among several
+    /// dimensions of dates, name one: issued=year [default: the whole selection]
+    #[arg(long, value_name = "[DIM=]GROUPS")]
     by: Option<Grouping>,
     /// The dimensions to reduce [default: time]
     #[arg(long, value_name = "DIM,...", value_delimiter = ',')]

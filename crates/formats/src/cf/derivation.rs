@@ -103,7 +103,7 @@ impl<'a> DerivedAttributes<'a> {
         index: usize,
         written: Option<(&ResultArray, OutputArray)>,
     ) -> Attributes {
-        let Derivation::Reduce { input, name, reduction, dims, reduces_periods, .. } =
+        let Derivation::Reduce { input, name, reduction, dims, period_units, .. } =
             &self.derivations[index]
         else {
             unreachable!("the derivation is a reduction")
@@ -113,8 +113,8 @@ impl<'a> DerivedAttributes<'a> {
             .coordinates()
             .get(&dims[0])
             .map(|coordinate| coordinate.attributes.clone());
-        if let Some(coordinate) = coordinate.as_mut().filter(|_| *reduces_periods) {
-            coordinate.insert("units".into(), gridshift_grid::PERIOD_UNITS.into());
+        if let Some((coordinate, units)) = coordinate.as_mut().zip(period_units.as_deref()) {
+            coordinate.insert("units".into(), units.into());
         }
         let reduced = ReducedArray {
             name,

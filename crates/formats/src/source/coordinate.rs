@@ -1,7 +1,7 @@
 //! Coordinates, in the same terms for every format.
 
 use gridshift_grid::{Dtype, Encoding};
-use zarrs::array::{ArrayBytes, DataType, FillValue, data_type};
+use zarrs::array::{ArrayBytes, DataType, Element, FillValue, data_type};
 
 use crate::Attributes;
 
@@ -54,6 +54,14 @@ impl CoordinateValues {
             Dtype::F64 => (data_type::float64(), f64::NAN.into()),
         };
         Self { data_type, fill_value, bytes: bytes.into() }
+    }
+
+    /// Strings, in an array whose unwritten elements read as empty.
+    pub(crate) fn text(values: &[String]) -> Self {
+        let data_type = data_type::string();
+        let bytes =
+            String::into_array_bytes(&data_type, values.to_vec()).expect("they are strings");
+        Self { data_type, fill_value: "".into(), bytes }
     }
 
     /// 64-bit floats, in an array whose unwritten elements read as NaN.

@@ -1,12 +1,16 @@
 //! Boxes of array indices: regions, input chunks, tiles and shards.
 
 mod axis_chunks;
+mod index_map;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::axis_chunks::AxisChunks;
+pub use self::{
+    axis_chunks::AxisChunks,
+    index_map::{IndexMap, IndexRun},
+};
 use crate::index::{length, product};
 
 /// A box of source indices: one range for each axis.
@@ -59,6 +63,8 @@ pub struct Tile {
     /// consecutive groups that become one element each. They sum to the region's length, and some
     /// may be 0.
     pub groups: Vec<Option<Vec<u64>>>,
+    /// A reduced axis whose groups are not consecutive, and the group of each of its elements.
+    pub keys: Option<(usize, Arc<GroupKeys>)>,
     /// The shape of the tile's result chunk on each source axis, padded as Zarr stores it.
     pub chunk_shape: Vec<u64>,
     /// The tile's other groupings, if its stage aggregates in more than one way. The region of a
@@ -67,10 +73,20 @@ pub struct Tile {
     pub further: Vec<Tile>,
 }
 
+/// The groups along one axis of a tile, where a group is a set of elements, such as all Januaries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupKeys {
+    /// The group of each element, both counted from the tile's first. An element that only the
+    /// windows of others need (a *halo*) has the number of groups.
+    pub groups: IndexMap,
+    /// The number of elements in each group. The halo is counted with the last.
+    pub lengths: Vec<u64>,
+}
+
 impl Tile {
     /// A tile that has one grouping.
     pub fn new(region: Region, groups: Vec<Option<Vec<u64>>>, chunk_shape: Vec<u64>) -> Self {
-        Self { region, groups, chunk_shape, further: Vec::new() }
+        Self { region, groups, keys: None, chunk_shape, further: Vec::new() }
     }
 
     /// The grouping with this `number`. Number 0 is the tile itself.

@@ -3,9 +3,12 @@
 //! <https://cfconventions.org/cf-conventions/cf-conventions.html#time-coordinate>
 
 mod calendar;
+mod component;
 mod epoch;
+mod frequency;
 mod parse;
 mod period;
+mod resample;
 mod rounding;
 pub(crate) mod series;
 
@@ -19,7 +22,10 @@ use self::{
     series::TimeValues,
 };
 pub use self::{
+    component::DateComponent,
+    frequency::{Anchor, Frequency, Seconds},
     period::Period,
+    resample::{PeriodLabels, Resampling, Side, TimeOrigin},
     series::{NumericLabel, RawTimes},
 };
 use crate::{AxisChunks, InvalidRequest, index::bisect, list};
@@ -35,10 +41,6 @@ const DAY: CalendarNanos = 24 * HOUR;
 
 /// A million years. A time further from the epoch is a fill value or a mistake, and is refused.
 const MAX_OFFSET_NANOS: f64 = 366e6 * DAY as f64;
-
-/// The CF units in which periods are labelled and bounded. Every period starts at midnight, so in
-/// these it starts at a small whole number, which every reader decodes exactly.
-pub const PERIOD_UNITS: &str = "days since 1970-01-01";
 
 /// A time coordinate, which may be irregular. It keeps the stored numbers, and computes dates on
 /// demand.
@@ -175,13 +177,6 @@ impl Times {
         self.instant(index) - self.start_of(Period::Year, 1970)
     }
 
-    /// The times of this calendar at these `days`, which are in [`PERIOD_UNITS`].
-    #[must_use]
-    pub fn of_days(&self, days: &[i64]) -> Self {
-        let raw = TimeValues::new(RawTimes::Ints(days.to_vec()));
-        Self { raw, epoch: self.start_of(Period::Year, 1970), unit: DAY, ..*self }
-    }
-
     pub(crate) fn instant(&self, index: u64) -> CalendarNanos {
         self.epoch
             + match self.raw.get(index) {
@@ -199,11 +194,15 @@ impl Times {
     }
 
     /// The numbers of the periods from the first of `indices` to the last, empty ones included.
-    /// `None` if those times ever go backwards.
-    pub fn periods(&self, period: Period, indices: &Range<u64>) -> Option<Range<i64>> {
+    /// Those times must [ascend](Self::ascend).
+    pub fn periods(&self, period: Period, indices: &Range<u64>) -> Range<i64> {
         let number = |index| self.calendar.period_of(period, day_of(self.instant(index)));
-        let ascends = indices.clone().map(|index| self.raw.get(index)).is_sorted();
-        ascends.then(|| number(indices.start)..number(indices.end - 1) + 1)
+        number(indices.start)..number(indices.end - 1) + 1
+    }
+
+    /// Whether the times at `indices` never go backwards.
+    pub fn ascend(&self, indices: &Range<u64>) -> bool {
+        indices.clone().map(|index| self.raw.get(index)).is_sorted()
     }
 
     /// Splits `indices` into one chunk for each of the periods with these `numbers`, which come
@@ -216,13 +215,6 @@ impl Times {
             rest.start = bisect(&rest, |index| self.instant(index) < next);
             rest.start - start
         }))
-    }
-
-    /// The start of each of these periods and the end of the last, in [`PERIOD_UNITS`].
-    pub fn edges(&self, period: Period, numbers: &Range<i64>) -> Vec<i64> {
-        let origin = self.calendar.first_day(Period::Year, 1970);
-        let edge = |number| self.calendar.first_day(period, number) - origin;
-        (numbers.start..=numbers.end).map(edge).collect()
     }
 
     /// How many whole `inner` periods the `outer` period with this `number` holds.

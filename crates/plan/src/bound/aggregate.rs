@@ -1,9 +1,11 @@
 //! Binding an `Aggregate`: the role of each axis, the periods, and the type of each function's result.
 
-use std::{ops::Range, rc::Rc};
+use std::{ops::Range, rc::Rc, slice};
 
 use gridshift_failure::{Flag, Message, message};
-use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Period, Times, list};
+use gridshift_grid::{
+    Dtype, Encoding, InvalidRequest, Labels, NumericLabels, Resampling, Times, list,
+};
 use gridshift_reduce::{Expr, MinCount, OutputArray, Reduction, ResultType};
 
 use super::{
@@ -11,7 +13,7 @@ use super::{
         AggregateNode, Array, Axis, AxisLabels, AxisRole, Derivation, Graph, Node, NodeId,
         NodeKind, Periods, QUANTILE, repeated,
     },
-    map,
+    keys, map,
 };
 use crate::logical::{
     invalid_operator,
@@ -41,6 +43,7 @@ pub(super) fn bind(
     }
     let mut arrays = Vec::new();
     for array in &input {
+        let array = &with_room_for_keys(graph, id, aggregate, array)?;
         let counting = count_of(graph, aggregate, array)?;
         let count = add_reduction(graph, array, counting.clone())?;
         for reduction in &reductions {
@@ -61,6 +64,22 @@ pub(super) fn bind(
         }
     }
     Ok(arrays)
+}
+
+/// `array`, as a map if `aggregate` has several keys. The stage then has an axis of length 1 for each
+/// further key, along which only a map can broadcast its input.
+fn with_room_for_keys(
+    graph: &mut Graph,
+    id: OperatorId,
+    aggregate: &Aggregate,
+    array: &Array,
+) -> Result<Array, InvalidRequest> {
+    let has_several_keys = aggregate.grouping.as_ref().is_some_and(|own| own.keys.len() > 1);
+    if !has_several_keys || matches!(graph.nodes[array.node].kind, NodeKind::Map { .. }) {
+        return Ok(array.clone());
+    }
+    let decoded = map::combine(graph, id, &[slice::from_ref(array)], &[], &[Expr::input(0)])?;
+    Ok(Array { derivation: graph.derive(Derivation::Series(array.derivation)), ..decoded })
 }
 
 /// The reductions of `aggregate`. Refuses an operator that makes no sense for any input.
@@ -90,6 +109,16 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
             "it is given twice, and a result has one array for each reduction",
             &advice,
         );
+    }
+    if aggregate.grouping.as_ref().is_some_and(|grouping| grouping.neighbours().is_some()) {
+        let mut specs = reductions.iter().map(Reduction::spec);
+        if let Some(spec) = specs.find(|spec| spec.uses_position || spec.inputs > 1) {
+            return refuse(spec.name, "it cannot reduce windows", "leave out the window");
+        }
+        if aggregate.min_count == MinCount::All {
+            let (problem, advice) = ("windows always skip missing values", "give a number");
+            return Err(InvalidRequest::option(Flag::MinCount, problem, advice));
+        }
     }
     let given = aggregate.inputs.len();
     if let Some(spec) = reductions.iter().map(Reduction::spec).find(|spec| spec.inputs != given) {
@@ -126,7 +155,7 @@ fn count_of(
         ];
         InvalidRequest::variable(&array.name(), format!("has no {what}"), advice)
     };
-    let (mut roles, mut grouped) = (vec![AxisRole::Kept; axes.len()], None);
+    let (mut roles, mut grouped, mut keyed) = (vec![AxisRole::Kept; axes.len()], None, None);
     for dim in named {
         roles[position(dim).ok_or_else(|| lacks(&format!("dimension `{dim}`")))?] =
             AxisRole::Collapsed;
@@ -145,14 +174,18 @@ fn count_of(
                 advice,
             ));
         }
-        let (axis, period) = (&axes[time], grouping.period);
         roles[time] = AxisRole::Grouped;
-        grouped = Some(graph.grouped(axis, period, |graph| split(graph, axis, period))?);
+        match (grouping.resampling()?, &axes[time]) {
+            (Some(how), axis) => {
+                grouped = Some(graph.grouped(axis, how, |graph| split(graph, axis, how))?);
+            }
+            (None, axis) => keyed = Some(keys::bind(graph, axis, grouping)?),
+        }
     }
     // Plain integers have no value for an empty cell, so their extremes are then `float64`. Masked
     // 64-bit integers are times, which use `NaT` (journal 042).
-    let may_be_empty =
-        has_empty_period(graph, grouped.as_ref()) || matches!(min_count, MinCount::AtLeast(2..));
+    let may_be_empty = has_empty_group(graph, grouped.as_ref(), keyed)
+        || matches!(min_count, MinCount::AtLeast(2..));
     let is_scan = matches!(graph.nodes[array.node].kind, NodeKind::Scan { .. });
     let needs_nan = may_be_empty && is_scan && encoding.missing.is_empty();
     Ok(AggregateNode {
@@ -160,35 +193,41 @@ fn count_of(
         roles,
         time,
         grouped,
+        keyed,
         reduction: Reduction::of("count"),
         min_count: *min_count,
         extreme_type: if needs_nan { Dtype::F64 } else { encoding.extreme_type },
     })
 }
 
-fn has_empty_period(graph: &Graph, grouped: Option<&Axis>) -> bool {
-    grouped
-        .and_then(|axis| graph.periods_of(axis))
-        .is_some_and(|periods| periods.extents.shortest() == 0)
+fn has_empty_group(graph: &Graph, grouped: Option<&Axis>, keyed: Option<usize>) -> bool {
+    let periods = grouped.and_then(|axis| graph.periods_of(axis));
+    periods.is_some_and(|periods| periods.extents.shortest() == 0)
+        || keyed.is_some_and(|id| graph.keyed[id].has_empty_group)
 }
 
-fn split(graph: &Graph, axis: &Axis, period: Period) -> Result<Periods, InvalidRequest> {
-    let option = Flag::By.with(period);
-    let (times, numbers) =
-        period_numbers(&option, &axis.dim, graph.times(axis), period, &axis.range)?;
-    let edges = times.edges(period, &numbers);
-    let labels = Labels::Times(times.of_days(&edges[..edges.len() - 1]));
-    Ok(Periods { period, edges, labels, extents: times.split(period, numbers, &axis.range) })
+fn split(graph: &Graph, axis: &Axis, resampling: Resampling) -> Result<Periods, InvalidRequest> {
+    let option = Flag::By.with(resampling.frequency);
+    let times = ascending_times(&option, &axis.dim, graph.times(axis), &axis.range)?;
+    let refuse = |problem| {
+        InvalidRequest::option(
+            &option,
+            format!("`{}` {problem}", axis.dim),
+            "choose other periods, or select less",
+        )
+    };
+    let (stored, extents) =
+        times.resample(&resampling, &axis.range, MAX_TILES_PER_AXIS).map_err(refuse)?;
+    Ok(Periods { resampling, labels: Labels::Times(times.of_periods(&stored)), stored, extents })
 }
 
-/// The numbers of the periods that the `indices` of `dim` span. A refusal names `option`.
-pub(crate) fn period_numbers<'a>(
+/// The dates of `dim`, if it has any and those at `indices` ascend. A refusal names `option`.
+pub(crate) fn ascending_times<'a>(
     option: &Message,
     dim: &str,
     times: Option<&'a Times>,
-    period: Period,
     indices: &Range<u64>,
-) -> Result<(&'a Times, Range<i64>), InvalidRequest> {
+) -> Result<&'a Times, InvalidRequest> {
     let refuse = |problem, advice: Message| {
         InvalidRequest::option(option, format!("`{dim}` {problem}"), advice)
     };
@@ -198,11 +237,9 @@ pub(crate) fn period_numbers<'a>(
             message!["give a length in ", Flag::Chunks, ", and no ", Flag::By],
         )
     })?;
-    let numbers = times.periods(period, indices).ok_or_else(|| {
+    Some(times).filter(|times| times.ascend(indices)).ok_or_else(|| {
         refuse("has times that go backwards", "select a stretch in which they ascend".into())
-    })?;
-    check_count(dim, "periods", numbers.start.abs_diff(numbers.end))?;
-    Ok((times, numbers))
+    })
 }
 
 /// Refuses more than [`MAX_TILES_PER_AXIS`] of `what` along `dim`.
@@ -255,16 +292,28 @@ fn add_reduction(
     array: &Array,
     aggregate: AggregateNode,
 ) -> Result<(NodeId, usize), InvalidRequest> {
-    let AggregateNode { roles, grouped, reduction, min_count, extreme_type, .. } = &aggregate;
+    let AggregateNode { roles, grouped, keyed, reduction, min_count, extreme_type, .. } =
+        &aggregate;
     let input = &graph.nodes[array.node];
     let (mut kept, mut reduced) = (Vec::new(), Vec::new());
     for (axis, role) in input.axes.iter().zip(roles) {
         match role {
             AxisRole::Kept => kept.push(axis.clone()),
-            AxisRole::Grouped => kept.extend(grouped.clone()),
+            AxisRole::Grouped => {
+                kept.extend(
+                    grouped
+                        .iter()
+                        .chain(keyed.iter().flat_map(|&id| &graph.keyed[id].axes))
+                        .cloned(),
+                );
+            }
             AxisRole::Collapsed => {}
         }
         reduced.extend((*role != AxisRole::Kept).then_some(axis));
+    }
+    if let Some(dim) = repeated(kept.iter().map(|axis| &axis.dim)) {
+        let problem = format!("would have the dimension `{dim}` twice");
+        return Err(InvalidRequest::variable(&array.name(), problem, "group by other keys"));
     }
     if let Some(levels @ [_, _, ..]) = reduction.quantile_levels() {
         if kept.iter().any(|axis| axis.dim == QUANTILE) {
@@ -285,9 +334,9 @@ fn add_reduction(
         name: array.name(),
         reduction: reduction.clone(),
         dims: reduced.iter().map(|axis| axis.dim.clone()).collect(),
-        reduces_periods: reduced.iter().any(|axis| graph.periods_of(axis).is_some()),
+        period_units: reduced.iter().find_map(|axis| Some(graph.periods_of(axis)?.stored.units())),
         may_leave_cells_empty: *min_count != MinCount::default()
-            || has_empty_period(graph, grouped.as_ref()),
+            || has_empty_group(graph, grouped.as_ref(), *keyed),
     };
     let (kind, chunks) = (NodeKind::Aggregate(Box::new(aggregate)), Rc::clone(&array.chunks));
     Ok((graph.add_node(Node { kind, axes: kept, encoding, chunks })?, graph.derive(derivation)))

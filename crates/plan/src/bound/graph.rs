@@ -7,12 +7,14 @@ use std::{
 };
 
 use gridshift_grid::{
-    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, Period, Times, index::length,
+    AxisChunks, Dataset, Dtype, Encoding, InvalidRequest, Labels, PeriodLabels, Resampling, Times,
+    index::length,
 };
 use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
-use crate::options::{AbsentChunks, ChunkSize};
+use super::keys::KeyedGroups;
+use crate::options::{AbsentChunks, ChunkSize, KeyLabels};
 
 /// The most nodes in a graph, and the most arrays that all operators yield together. Both multiply
 /// with the number of variables, and selections can double the nodes at each operator.
@@ -46,16 +48,17 @@ pub(crate) enum AxisLabels {
     Source,
     /// The periods in this entry of [`Graph::periods`].
     Periods(usize),
+    /// The groups in this entry of [`Graph::key_labels`].
+    Keys(usize),
     /// The labels are these quantile levels.
     Quantiles(Vec<f64>),
 }
 
 /// The periods into which an aggregate groups an axis, from the first with a time step to the last.
 pub(crate) struct Periods {
-    pub period: Period,
-    /// The start of each period and then the end of the last, in [`gridshift_grid::PERIOD_UNITS`].
-    pub edges: Vec<i64>,
-    /// The start of each period.
+    pub resampling: Resampling,
+    pub stored: PeriodLabels,
+    /// The date of each period.
     pub labels: Labels,
     /// How many elements of the grouped axis each period holds.
     pub extents: AxisChunks,
@@ -122,8 +125,10 @@ pub(crate) struct AggregateNode {
     pub roles: Vec<AxisRole>,
     /// The input's time axis, if it has one.
     pub time: Option<usize>,
-    /// What the time axis becomes, if it is grouped.
+    /// What the time axis becomes, if it is grouped into periods.
     pub grouped: Option<Axis>,
+    /// The entry of [`Graph::keyed`], if the time axis is grouped by keys.
+    pub keyed: Option<usize>,
     pub reduction: Reduction,
     pub min_count: MinCount,
     /// The type in which `min` and `max` of the input are written.
@@ -158,8 +163,8 @@ pub enum Derivation {
         reduction: Reduction,
         /// The reduced dimensions.
         dims: Vec<String>,
-        /// Whether one of the reduced dimensions is labelled by the periods of an earlier reduction.
-        reduces_periods: bool,
+        /// The CF units of a reduced dimension that is labelled by the periods of an earlier reduction.
+        period_units: Option<String>,
         /// Whether `min_count`, or a period without time steps, may leave a cell without a result.
         may_leave_cells_empty: bool,
     },
@@ -214,9 +219,13 @@ pub(crate) struct Graph<'a> {
     pub dataset: &'a Dataset,
     pub nodes: Vec<Node>,
     pub periods: Vec<Periods>,
+    pub keyed: Vec<KeyedGroups>,
+    /// Distinct lists of labels, each as a result stores it and as selections read it.
+    pub key_labels: Vec<(KeyLabels, Labels)>,
     pub derivations: Vec<Derivation>,
     node_ids: BTreeMap<String, NodeId>,
-    period_ids: BTreeMap<String, usize>,
+    /// The index in `periods` or `keyed` of each way to group an axis.
+    pub(super) group_ids: BTreeMap<String, usize>,
 }
 
 impl<'a> Graph<'a> {
@@ -225,9 +234,11 @@ impl<'a> Graph<'a> {
             dataset,
             nodes: Vec::new(),
             periods: Vec::new(),
+            keyed: Vec::new(),
+            key_labels: Vec::new(),
             derivations: Vec::new(),
             node_ids: BTreeMap::new(),
-            period_ids: BTreeMap::new(),
+            group_ids: BTreeMap::new(),
         }
     }
 
@@ -255,21 +266,30 @@ impl<'a> Graph<'a> {
         self.derivations.len() - 1
     }
 
-    /// What `axis` becomes when it is grouped by `period`. `split` is called the first time.
+    /// What `axis` becomes when it is grouped by `resampling`. `split` is called the first time.
     pub fn grouped(
         &mut self,
         axis: &Axis,
-        period: Period,
+        resampling: Resampling,
         split: impl FnOnce(&Self) -> Result<Periods, InvalidRequest>,
     ) -> Result<Axis, InvalidRequest> {
-        let key = key(&(axis, period));
-        if !self.period_ids.contains_key(&key) {
+        let key = key(&(axis, resampling));
+        if !self.group_ids.contains_key(&key) {
             self.periods.push(split(self)?);
-            self.period_ids.insert(key.clone(), self.periods.len() - 1);
+            self.group_ids.insert(key.clone(), self.periods.len() - 1);
         }
-        let id = self.period_ids[&key];
+        let id = self.group_ids[&key];
         let range = 0..self.periods[id].extents.count();
         Ok(Axis { dim: axis.dim.clone(), range, labels: AxisLabels::Periods(id) })
+    }
+
+    /// The index of `labels` in [`Self::key_labels`], to which they are added unless they are there.
+    pub fn add_key_labels(&mut self, labels: KeyLabels) -> usize {
+        self.key_labels.iter().position(|(known, _)| *known == labels).unwrap_or_else(|| {
+            let selectable = labels.to_labels();
+            self.key_labels.push((labels, selectable));
+            self.key_labels.len() - 1
+        })
     }
 
     /// The periods that label `axis`, if any do.
@@ -282,6 +302,7 @@ impl<'a> Graph<'a> {
         match axis.labels {
             AxisLabels::Source => self.dataset.labels.get(&axis.dim),
             AxisLabels::Periods(id) => Some(&self.periods[id].labels),
+            AxisLabels::Keys(id) => Some(&self.key_labels[id].1),
             AxisLabels::Quantiles(_) => None,
         }
     }

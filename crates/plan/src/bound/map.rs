@@ -115,6 +115,9 @@ fn have_same_labels(graph: &Graph, a: &Axis, b: &Axis) -> bool {
         (AxisLabels::Quantiles(ours), AxisLabels::Quantiles(theirs), ..) => {
             ours[range(a)] == theirs[range(b)]
         }
+        (&AxisLabels::Keys(ours), &AxisLabels::Keys(theirs), ..) => {
+            graph.key_labels[ours].0.window(&a.range) == graph.key_labels[theirs].0.window(&b.range)
+        }
         (.., Some(ours), Some(theirs)) => ours.are_same(&a.range, theirs, &b.range),
         _ => false,
     }

@@ -8,6 +8,7 @@
 
 pub(crate) mod aggregate;
 pub(crate) mod graph;
+pub(crate) mod keys;
 mod map;
 pub(crate) mod scan;
 mod select;

@@ -93,7 +93,7 @@ impl Pushdown<'_, '_> {
     }
 
     /// `aggregate`, over only the input that its `narrowed` result needs. `None` for a selection of
-    /// quantiles, and for one that begins or ends with an empty period: no input stands for those.
+    /// quantiles or keys, and for one that begins or ends with an empty period: no input stands for those.
     fn through(
         &mut self,
         mut aggregate: AggregateNode,
@@ -102,7 +102,10 @@ impl Pushdown<'_, '_> {
     ) -> Result<Option<NodeId>, InvalidRequest> {
         let axis = narrowed.axis(self.dim).expect("the node has been narrowed along it");
         let mut positions = positions.clone();
-        if matches!(axis.labels, AxisLabels::Quantiles(_)) {
+        let is_key = aggregate
+            .keyed
+            .is_some_and(|id| self.graph.keyed[id].axes.iter().any(|key| key.dim == self.dim));
+        if is_key || matches!(axis.labels, AxisLabels::Quantiles(_)) {
             return Ok(None);
         }
         if let Some(grouped) = aggregate.grouped.as_mut().filter(|grouped| grouped.dim == self.dim)

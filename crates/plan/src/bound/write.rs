@@ -9,15 +9,18 @@ use std::{
     rc::Rc,
 };
 
-use gridshift_grid::InvalidRequest;
+use gridshift_grid::{InvalidRequest, PeriodLabels};
 use serde::{Deserialize, Serialize};
 
 use super::graph::{
     Array, AxisLabels, Graph, NodeId, QUANTILE, TileLengths, check_array_count, repeated,
 };
-use crate::logical::{
-    invalid_operator,
-    operator::{OperatorId, Write},
+use crate::{
+    logical::{
+        invalid_operator,
+        operator::{OperatorId, Write},
+    },
+    options::KeyLabels,
 };
 
 /// The longest name that a plan may give: that of a folder on common file systems.
@@ -28,9 +31,10 @@ const MAX_NAME_BYTES: usize = 255;
 pub enum ResultLabels {
     /// The source's labels at these indices.
     Source(Range<u64>),
-    /// The start of each period and then the end of the last, in [`gridshift_grid::PERIOD_UNITS`].
-    /// Periods without times are included, as in xarray's `resample`.
-    Periods(Vec<i64>),
+    /// Consecutive periods. Those without times are included, as in xarray's `resample`.
+    Periods(PeriodLabels),
+    /// The groups of one key.
+    Keys(KeyLabels),
     /// The levels of quantiles.
     Quantiles(Vec<f64>),
     /// The level of one quantile, which is a scalar coordinate and no dimension.
@@ -169,7 +173,10 @@ fn labels_by_group<'a>(
             let labels = match &axis.labels {
                 AxisLabels::Source => ResultLabels::Source(axis.range.clone()),
                 AxisLabels::Periods(id) => {
-                    ResultLabels::Periods(graph.periods[*id].edges[start..=end].to_vec())
+                    ResultLabels::Periods(graph.periods[*id].stored.window(&axis.range))
+                }
+                AxisLabels::Keys(id) => {
+                    ResultLabels::Keys(graph.key_labels[*id].0.window(&axis.range))
                 }
                 AxisLabels::Quantiles(levels) => {
                     ResultLabels::Quantiles(levels[start..end].to_vec())

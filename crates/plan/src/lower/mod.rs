@@ -24,7 +24,7 @@ use gridshift_reduce::{Expr, Program};
 
 use self::placement::{Placements, Shuffle};
 pub(crate) use self::{
-    placement::rank,
+    placement::mean_seconds,
     program::{Grouping, Target},
 };
 use crate::{
@@ -44,6 +44,9 @@ pub(crate) struct LoweredStage {
     pub is_reduced: Vec<bool>,
     /// The stage's time axis, if it has one.
     pub time: Option<usize>,
+    /// The entry of [`Graph::keyed`] by which the stage groups that axis. An axis of length 1 and
+    /// without a name follows it for each further key.
+    pub keyed: Option<usize>,
     pub inputs: Vec<LoweredInput>,
     /// `None` if the stored bits of the stage's one input are shuffled.
     pub map: Option<Vec<Expr>>,
@@ -95,6 +98,7 @@ impl LoweredStage {
             axes: node.axes.clone(),
             is_reduced: vec![false; node.axes.len()],
             time: graph.time_axis(&node.axes, &chunks, &[]),
+            keyed: None,
             inputs: vec![LoweredInput {
                 operand,
                 stored: target.node,
@@ -184,6 +188,7 @@ impl Draft {
             inputs: inputs_of(graph, placements, &shuffle),
             is_reduced: shuffle.is_reduced,
             time: shuffle.time,
+            keyed: shuffle.keyed,
             map: if let NodeKind::Map { exprs, .. } = &reader.kind {
                 Some(exprs.clone())
             } else {
@@ -194,9 +199,16 @@ impl Draft {
             targets,
             chunks,
         };
+        let unnamed = Axis { dim: String::new(), range: 0..1, labels: AxisLabels::Source };
+        if let Some((time, keyed)) = stage.time.zip(stage.keyed) {
+            for _ in 1..graph.keyed[keyed].axes.len() {
+                stage.axes.insert(time + 1, unnamed.clone());
+                stage.is_reduced.insert(time + 1, true);
+            }
+        }
         if stage.axes.is_empty() {
             // A tile needs an axis. The output of a map of scalars does not have this one.
-            stage.axes.push(Axis { dim: String::new(), range: 0..1, labels: AxisLabels::Source });
+            stage.axes.push(unnamed);
             stage.is_reduced.push(false);
         }
         Ok(stage)

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use gridshift_grid::{Dtype, Period};
+use gridshift_grid::Dtype;
 use serde::Serialize;
 
 use crate::bound::graph::{
@@ -21,6 +21,11 @@ pub(super) struct Shuffle {
     pub series_axis: Option<usize>,
     pub time: Option<usize>,
     pub extreme_type: Dtype,
+    /// The entry of [`Graph::keyed`] by which all the stage's branches group.
+    pub keyed: Option<usize>,
+    /// The groupings of the stage's one chain of aggregates, if any is not by plain years, months or
+    /// days. Those fit into one another, so only they can share tiles.
+    pub chain: Vec<Option<Axis>>,
 }
 
 impl Shuffle {
@@ -33,6 +38,8 @@ impl Shuffle {
             series_axis: None,
             time: graph.time_axis(axes, chunks, &[]),
             extreme_type: graph.nodes[node].encoding.extreme_type,
+            keyed: None,
+            chain: Vec::new(),
         }
     }
 }
@@ -136,7 +143,7 @@ impl<'a> Placements<'a> {
     /// reduce any other axis there, a tile would have to be whole along that too, and a few owners
     /// would get all the input. So every other aggregate is a branch of a shuffle of its own.
     fn place_aggregate(&self, aggregate: &AggregateNode) -> OnTile {
-        let AggregateNode { input, roles, time, grouped, extreme_type, .. } = aggregate;
+        let AggregateNode { input, roles, time, grouped, keyed, extreme_type, .. } = aggregate;
         let is_reduced: Vec<_> = roles.iter().map(|role| *role != AxisRole::Kept).collect();
         let axes = self.graph.nodes[*input].axes.iter().zip(&is_reduced);
         let reduced: Vec<_> =
@@ -144,41 +151,50 @@ impl<'a> Placements<'a> {
         if let Some(earlier) = self.readable(*input)
             && let Some(Some(periods)) = earlier.groupings.last()
             && reduced == [periods]
-            && self.rank(grouped.as_ref()) >= self.rank(Some(periods))
+            && keyed.is_none()
+            && self.joins(grouped.as_ref(), periods)
         {
             let groupings = earlier.groupings.iter().chain([grouped]).cloned().collect();
-            return OnTile { shuffle: earlier.shuffle.clone(), groupings };
+            return self.on_tile(earlier.shuffle.clone(), groupings);
         }
-        let reader = self.resolve(*input);
         let shuffle = Shuffle {
-            reader,
+            reader: self.resolve(*input),
             is_reduced,
             series_axis: None,
             time: *time,
             extreme_type: *extreme_type,
+            keyed: *keyed,
+            chain: Vec::new(),
         };
-        OnTile { shuffle, groupings: vec![grouped.clone()] }
+        self.on_tile(shuffle, vec![grouped.clone()])
     }
 
-    fn rank(&self, grouped: Option<&Axis>) -> u8 {
-        rank(grouped.and_then(|axis| self.graph.periods_of(axis)).map(|periods| periods.period))
+    fn on_tile(&self, mut shuffle: Shuffle, groupings: Vec<Option<Axis>>) -> OnTile {
+        let mut periods = groupings.iter().flatten().filter_map(|axis| self.graph.periods_of(axis));
+        if periods.any(|periods| periods.resampling.period().is_none()) {
+            shuffle.chain.clone_from(&groupings);
+        }
+        OnTile { shuffle, groupings }
+    }
+
+    /// Whether each of the `outer` groups is one or more of the `inner` periods.
+    fn joins(&self, outer: Option<&Axis>, inner: &Axis) -> bool {
+        let periods = outer.and_then(|axis| self.graph.periods_of(axis));
+        mean_seconds(self.graph, outer) >= mean_seconds(self.graph, Some(inner))
+            && periods.is_none_or(|periods| periods.extents.shortest() > 0)
     }
 }
 
-/// Orders periods by their length. `None` is the whole selection. Each holds whole shorter ones.
-pub(crate) fn rank(period: Option<Period>) -> u8 {
-    match period {
-        Some(Period::Day) => 0,
-        Some(Period::Month) => 1,
-        Some(Period::Year) => 2,
-        None => 3,
-    }
+/// The mean length of the periods of a `grouped` axis. `None` is the whole selection, and the longest.
+pub(crate) fn mean_seconds(graph: &Graph, grouped: Option<&Axis>) -> i64 {
+    let periods = grouped.and_then(|axis| graph.periods_of(axis));
+    periods.map_or(i64::MAX, |periods| periods.resampling.frequency.mean_seconds())
 }
 
 /// Equal for the aggregates that make the same groups of the same input.
 fn groups_key(graph: &Graph, node: NodeId) -> Option<String> {
     let NodeKind::Aggregate(aggregate) = &graph.nodes[node].kind else { return None };
-    Some(key(&(aggregate.input, &aggregate.roles, &aggregate.grouped)))
+    Some(key(&(aggregate.input, &aggregate.roles, &aggregate.grouped, aggregate.keyed)))
 }
 
 /// The [`groups_key`] of each aggregate that `written` needs, if selections are pushed down.

@@ -136,8 +136,9 @@ impl Builder<'_> {
                 self.program.tile_ops.push(TileOp::Series { inputs: vec![0], axis, function });
             }
             NodeKind::Aggregate(_) if self.is_branch(node) => {
+                let window = shuffle.keyed.and_then(|id| self.graph.keyed[id].window);
                 let aggregation = self.fuse(node, peers, None);
-                self.program.branches.push(aggregation);
+                self.program.branches.push(Aggregation { window, ..aggregation });
             }
             _ => {
                 let aggregation = self.fuse(node, peers, shuffle.time);
@@ -188,6 +189,6 @@ impl Builder<'_> {
         let known = self.groupings.iter().position(|known| *known == path);
         let grouping = known.unwrap_or(self.groupings.len());
         self.groupings.extend(known.is_none().then_some(path));
-        Aggregation { grouping, reductions, min_count }
+        Aggregation { grouping, reductions, min_count, window: None }
     }
 }

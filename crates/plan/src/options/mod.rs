@@ -9,7 +9,7 @@ use gridshift_grid::keyword_enum;
 pub use self::{
     chunks::{ChunkRule, ChunkSize},
     codec::{BloscCompressor, Codec},
-    grouping::Grouping,
+    grouping::{GroupKey, Grouping, KeyLabels},
 };
 
 keyword_enum! {

@@ -114,6 +114,8 @@ impl AxisPlan {
             extents: groups.extents.window(&groups.of_tiles(tiles.clone())),
             per_tile: groups.per_tile,
         });
+        let sections =
+            self.tiling.sections.iter().take(tiles.end as usize).skip(tiles.start as usize);
         AxisSlice {
             indices: self.indices_of(slice),
             inputs: self.inputs.window(&inputs),
@@ -122,6 +124,7 @@ impl AxisPlan {
             tiles: self.tiling.tiles.window(&tiles),
             groups,
             groupings: self.groupings.iter().map(|grouping| grouping.window(&tiles)).collect(),
+            keys: sections.map(|section| section.keys.clone()).collect(),
             tiles_per_shard: self.tiles_per_shard,
             first_shard: if self.tiling.has_group_per_tile {
                 0

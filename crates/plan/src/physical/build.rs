@@ -1,17 +1,18 @@
 //! Makes a [`Stage`] of a lowered one: finds its inputs' chunks, and cuts it into tiles and slices.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
-use gridshift_grid::{AxisChunks, InvalidRequest, Period, Region, index::length};
+use gridshift_grid::{AxisChunks, Frequency, InvalidRequest, Period, Region};
 use gridshift_reduce::Expr;
 
 use super::{
     axis::AxisPlan,
     boxes,
+    groupings::Groupings,
     output::Output,
     push_down, sharding,
     stage::{Stage, in_source_order},
-    tiling::{self, AxisRequest, TileRules, Tiling},
+    tiling::{self, AxisRequest, Groups, TileRules, Tiling},
 };
 use crate::{
     bound::{
@@ -19,7 +20,7 @@ use crate::{
         write::Written,
     },
     logical::operator::Write,
-    lower::{Grouping, LoweredInput, LoweredStage, Target, rank},
+    lower::{LoweredInput, LoweredStage, Target, mean_seconds},
     options::{AbsentChunks, ChunkSize, Layout},
     pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader},
     sub_shuffle::TimeGrouping,
@@ -75,12 +76,10 @@ impl<'a> StageBuilder<'a> {
         let (lowered, grid, reader) = self.reader(lowered)?;
         let lowered = &lowered;
         let pipeline = Pipeline { reader, program: lowered.program.clone() };
-        let periods: Vec<_> =
-            lowered.groupings.iter().map(|grouping| self.period(grouping)).collect();
+        let groupings = Groupings::new(self.graph, lowered);
         let mut order: Vec<_> = (0..lowered.axes.len()).collect();
         order.sort_by_key(|axis| lowered.time != Some(*axis));
-        let by = periods.iter().copied().max_by_key(|period| rank(*period)).flatten();
-        let requests = self.requests(lowered, &pipeline, &grid, by);
+        let requests = self.requests(lowered, &pipeline, &grid);
         let axes = self.cut(lowered, &pipeline, &requests, &grid, &order)?;
 
         let variable =
@@ -91,13 +90,14 @@ impl<'a> StageBuilder<'a> {
         let mut stage = Stage {
             name: variable.cloned().unwrap_or_else(|| format!("stage {}", self.stages.len())),
             dims: lowered.axes.iter().map(|axis| axis.dim.clone()).collect(),
+            output_dims: groupings.output_dims(),
             selection: Region(lowered.axes.iter().map(|axis| axis.range.clone()).collect()),
             pipeline,
             roles: requests.iter().map(|request| request.role).collect(),
             outputs: Vec::new(),
             codec: self.write.codec,
             ascending: lowered.axes.iter().map(ascends).collect(),
-            periods,
+            by: groupings.descriptions(),
             times: requests[order[0]].times.cloned(),
             axes,
             order,
@@ -139,10 +139,6 @@ impl<'a> StageBuilder<'a> {
         Ok((stage.clone(), grids.remove(0), Reader::Stored(inputs.remove(0))))
     }
 
-    fn period(&self, grouping: &Grouping) -> Option<Period> {
-        Some(self.graph.periods_of(grouping.periods.as_ref()?)?.period)
-    }
-
     /// `input` as a stage with these `axes` reads it, and all its chunks along each of its own axes.
     fn input(&self, axes: &[Axis], input: &LoweredInput) -> (PipelineInput, Vec<AxisChunks>) {
         let LoweredInput { operand, stored, encoding } = input;
@@ -174,38 +170,53 @@ impl<'a> StageBuilder<'a> {
         (PipelineInput { origin, encoding: encoding.clone(), absent_chunks, axes: own }, grid)
     }
 
-    /// What is asked of each axis of `lowered`, whose longest groups are periods of `by`.
+    /// What is asked of each axis of `lowered`.
     fn requests<'b>(
         &'b self,
         lowered: &'b LoweredStage,
         pipeline: &Pipeline,
         grid: &[AxisChunks],
-        by: Option<Period>,
     ) -> Vec<AxisRequest<'b>> {
         let is_intermediate = lowered.targets.iter().all(|target| target.written.is_none());
+        let groupings = Groupings::new(self.graph, lowered);
+        let by = groupings.longest();
+        let (seconds, day) =
+            (mean_seconds(self.graph, by), Frequency::from(Period::Day).mean_seconds());
         let request = |(at, axis): (usize, &'b Axis)| {
             let is_time = lowered.time == Some(at);
-            let role = match by.filter(|_| is_time) {
+            let groups = groupings.groups_of(at);
+            let role = match groups {
                 Some(_) => AxisRole::Grouped,
                 None if lowered.is_reduced[at] => AxisRole::Collapsed,
                 None => AxisRole::Kept,
             };
+            let has_periods = matches!(groups, Some(Groups::Periods(..)));
             let (mut size, mut groups_per_tile) = (None, None);
             match lowered.chunks.get(&axis.dim) {
                 // The length counts the periods of a result, and not the elements that are read.
                 Some((ChunkSize::Length(len), counted)) if *counted != axis.labels => {
-                    let is_by = matches!(counted, AxisLabels::Periods(id) if Some(self.graph.periods[*id].period) == by);
+                    let resampling = |labels: &AxisLabels| {
+                        let &AxisLabels::Periods(id) = labels else { return None };
+                        Some(self.graph.periods[id].resampling)
+                    };
+                    let is_by = by.is_some_and(|by| resampling(&by.labels) == resampling(counted));
                     groups_per_tile = is_by.then_some(*len);
                 }
                 Some((asked, _)) => size = Some(*asked),
+                None if !has_periods => {}
                 // Nobody sees these chunks, and a sub-shuffle for each day would be slow.
-                None if is_intermediate && role == AxisRole::Grouped => {
-                    size = Some(ChunkSize::Period(Period::Year));
+                None if is_intermediate => {
+                    size = Some(ChunkSize::Period(if seconds < day {
+                        Period::Month
+                    } else {
+                        Period::Year
+                    }));
                 }
                 // Its sub-shuffles hold several days anyway, and a file for each would cost most.
-                None if pipeline.is_dependent() && is_time && by == Some(Period::Day) => {
+                None if pipeline.is_dependent() && seconds <= day => {
                     size = Some(ChunkSize::Period(Period::Month));
                 }
+                None if seconds < day => size = Some(ChunkSize::Period(Period::Day)),
                 None => {}
             }
             let read = grid[at].window(&grid[at].chunks_in(axis.range.clone()));
@@ -215,7 +226,7 @@ impl<'a> StageBuilder<'a> {
                 dim: &axis.dim,
                 selection: axis.range.clone(),
                 role,
-                by,
+                groups,
                 size,
                 groups_per_tile,
                 times: self.graph.times(axis).filter(|_| is_time),
@@ -242,16 +253,12 @@ impl<'a> StageBuilder<'a> {
         order: &[usize],
     ) -> Result<Vec<AxisPlan>, InvalidRequest> {
         let is_intermediate = lowered.targets.iter().all(|target| target.written.is_none());
-        let groupings = |tiling: &Tiling| match &lowered.groupings[..] {
-            [] | [_] => Vec::new(),
-            all => all
-                .iter()
-                .map(|grouping| self.time_grouping(grouping, &requests[order[0]].selection, tiling))
-                .collect(),
-        };
+        let groupings = |tiling: &Tiling| Groupings::new(self.graph, lowered).on_tiles(tiling);
         let groups_in_tile = |tiling: &Tiling| {
+            let keyed = tiling.sections.first().map(|section| section.keys.lengths.len() as u64);
             let own =
                 tiling.groups.as_ref().filter(|_| is_intermediate).map(|groups| groups.per_tile);
+            let own = keyed.or(own);
             groupings(tiling).iter().map(|grouping| grouping.in_tiles.longest()).max().or(own)
         };
         let mut reductions = lowered.program.branches.iter().flat_map(|branch| &branch.reductions);
@@ -260,14 +267,19 @@ impl<'a> StageBuilder<'a> {
         // The owner then holds several copies of each element of a tile.
         let holds_copies =
             matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
+        let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
         let rules = TileRules {
             computes: reduces || has_tile_ops,
             keeps_values: holds_copies
+                || has_window
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
             element_bytes: if holds_copies {
                 boxes::JOINED_ELEMENT_BYTES
+            } else if has_window {
+                // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
+                4 * pipeline.element_bytes()
             } else {
                 pipeline.element_bytes()
             },
@@ -305,62 +317,27 @@ impl<'a> StageBuilder<'a> {
         Ok(axes)
     }
 
-    /// `grouping` on the tiles of `tiling`, which cover `selection` and hold whole groups of it.
-    fn time_grouping(
-        &self,
-        grouping: &Grouping,
-        selection: &Range<u64>,
-        tiling: &Tiling,
-    ) -> TimeGrouping {
-        let reduced = grouping.of_cells.as_ref().map_or(selection, |cells| &cells.range);
-        let periods = grouping
-            .periods
-            .as_ref()
-            .and_then(|axis| Some((&axis.range, self.graph.periods_of(axis)?)));
-        let (extents, in_tiles) = match periods {
-            Some((range, periods)) => {
-                let starts = &periods.edges[range.start as usize..range.end as usize];
-                (periods.extents.window(range), tiling.periods_in_tiles(starts))
-            }
-            None => (AxisChunks::from_lengths([length(reduced)]), AxisChunks::regular(1, 1)),
-        };
-        TimeGrouping {
-            reduces_cells: grouping.of_cells.is_some(),
-            first: reduced.start,
-            extents,
-            in_tiles,
-        }
-    }
-
     /// Gives `stage` its outputs. A result that [`needs_copy`] becomes an intermediate output, and the
     /// stage that copies it into the result is returned.
     fn add_outputs(&mut self, stage: &mut Stage, lowered: &LoweredStage) -> Vec<LoweredStage> {
         let (mut copies, time) = (Vec::new(), stage.outer_axis());
         for (target, (_, grouping)) in lowered.targets.iter().zip(stage.pipeline.outputs()) {
             let Target { node, mut written } = *target;
-            let own_axis = |dim: &String| self.graph.nodes[node].axis(dim);
-            let kept: Vec<_> = lowered.axes.iter().zip(&lowered.is_reduced).collect();
+            let own_axis = |at: usize| self.graph.nodes[node].axis(&stage.output_dims[at]);
             let has_axis = |&at: &usize| {
-                let (axis, is_reduced) = kept[at];
-                let is_grouped = at == time
-                    && lowered
-                        .groupings
-                        .get(grouping)
-                        .is_some_and(|grouping| grouping.periods.is_some());
-                is_grouped || !is_reduced && own_axis(&axis.dim).is_some()
+                let has_groups = lowered.keyed.is_some()
+                    || lowered.groupings.get(grouping).is_some_and(|own| own.periods.is_some());
+                let is_grouped = has_groups && (at == time || stage.roles[at] == AxisRole::Grouped);
+                is_grouped || !lowered.is_reduced[at] && own_axis(at).is_some()
             };
-            let axes: Vec<_> = (0..kept.len()).filter(has_axis).collect();
-            let origin = |at| {
-                own_axis(&stage.dims[at])
-                    .filter(|_| axes.contains(&at))
-                    .map_or(0, |axis| axis.range.start)
-            };
+            let axes: Vec<_> = (0..stage.dims.len()).filter(has_axis).collect();
+            let origin =
+                |at| own_axis(at).filter(|_| axes.contains(&at)).map_or(0, |axis| axis.range.start);
             let tiles: Vec<_> = stage.axes.iter().map(|axis| axis.tile_cells(grouping)).collect();
             if written.is_some() && stage.axes[time].groupings.get(grouping).is_some_and(needs_copy)
             {
                 let mut chunks = (*lowered.chunks).clone();
-                let labels =
-                    own_axis(&stage.dims[time]).expect("its tiles have periods").labels.clone();
+                let labels = own_axis(time).expect("its tiles have periods").labels.clone();
                 chunks.insert(
                     stage.dims[time].clone(),
                     (ChunkSize::Length(tiles[time].longest()), labels),
@@ -371,7 +348,8 @@ impl<'a> StageBuilder<'a> {
             if written.is_none() {
                 self.intermediates.insert(node, (self.stages.len(), stage.outputs.len()));
             }
-            let (origin, parts) = ((0..kept.len()).map(origin).collect(), stage.parts(grouping));
+            let (origin, parts) =
+                ((0..stage.dims.len()).map(origin).collect(), stage.parts(grouping));
             let result = written.map(|index| self.written[index].array.clone());
             stage.outputs.push(Output { result, axes, parts, origin, tiles });
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use gridshift_grid::{AxisChunks, Period, index::length};
+use gridshift_grid::{AxisChunks, index::length};
 use gridshift_reduce::{Aggregation, ExchangeOptions, TileOp};
 use serde::Serialize;
 
@@ -69,7 +69,7 @@ struct StepSummary {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Operation {
-    Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<&'static str> },
+    Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<String> },
     Map(String),
     Series { function: String, along: String },
 }
@@ -154,11 +154,12 @@ fn scan(stage: &Stage, input: &PipelineInput) -> ScanSummary {
 /// The branches and the tile operations of `stage`.
 fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
     let reduced = stage.dims.iter().zip(&stage.roles).filter(|(_, role)| **role != AxisRole::Kept);
-    let reduced: Vec<_> = reduced.map(|(dim, _)| dim.clone()).collect();
+    let reduced: Vec<_> =
+        reduced.map(|(dim, _)| dim.clone()).filter(|dim| !dim.is_empty()).collect();
     let aggregate = |aggregation: &Aggregation, over: &[String]| {
         let functions: Vec<_> = aggregation.reductions.iter().map(ToString::to_string).collect();
         let arrays = functions.iter().filter(|function| *function != "count").count() + 1;
-        let by = stage.periods[aggregation.grouping].map(Period::name);
+        let by = stage.by[aggregation.grouping].clone();
         (Operation::Aggregate { functions, over: over.to_vec(), by }, arrays)
     };
     // Without a branch, the gathered elements are the first array.
@@ -243,7 +244,7 @@ impl fmt::Display for StepSummary {
             Operation::Map(expr) => f.write_str(expr)?,
             Operation::Series { function, along } => write!(f, "{function} along={along}")?,
             Operation::Aggregate { functions, over, by } => {
-                let by = by.map(|period| format!(" by={period}")).unwrap_or_default();
+                let by = by.as_ref().map(|period| format!(" by={period}")).unwrap_or_default();
                 write!(f, "{} over=[{}]{by}", functions.join(" "), over.join(", "))?;
             }
         }

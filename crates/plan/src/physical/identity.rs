@@ -28,7 +28,7 @@ pub(super) fn of_stages(stages: &[Stage], derivations: &[Derivation]) -> impl Se
         let results = outputs.iter_mut().filter_map(|output| output.result.as_mut());
         let lineages: Vec<_> =
             results.map(|result| lineages[std::mem::take(&mut result.derivation)]).collect();
-        (pipeline, outputs, lineages, stage.dims.clone(), stage.codec)
+        (pipeline, outputs, lineages, stage.output_dims.clone(), stage.codec)
     };
     stages.iter().map(|stage| (of_stage(stage), stage.geometry())).collect::<Vec<_>>()
 }
@@ -56,8 +56,10 @@ pub(super) fn history(logical: &LogicalPlan, stages: &[Stage]) -> String {
     let Some(flags) = RequestFlags::spelling(logical) else { return format!("--plan {logical}") };
     let dims_where = |matches: fn(AxisRole) -> bool| {
         let axes = stages.iter().flat_map(|stage| stage.dims.iter().zip(&stage.roles));
-        let dims: BTreeSet<_> =
-            axes.filter(|(_, role)| matches(**role)).map(|(dim, _)| dim).collect();
+        let dims: BTreeSet<_> = axes
+            .filter(|(dim, role)| !dim.is_empty() && matches(**role))
+            .map(|(dim, _)| dim)
+            .collect();
         dims.into_iter().cloned().collect::<Vec<_>>()
     };
     let mut grouped = dims_where(|role| role == AxisRole::Grouped);

@@ -1,7 +1,7 @@
 //! The physical plan: stages that are cut into tiles and sub-shuffles.
 //!
 //! `build` makes each stage. `boxes` chooses its input chunks if it has a map, `tiling` cuts its
-//! selection into tiles, `axis` groups the tiles into slices, `sharding` groups them into files, and
+//! selection into tiles, `groupings` fits its periods into those, `axis` groups the tiles into slices, `sharding` groups them into files, and
 //! `stage` forms the product of the axes. `dependencies`, `identity` and `explain` describe the
 //! finished plan.
 
@@ -10,6 +10,7 @@ mod boxes;
 mod build;
 mod dependencies;
 mod explain;
+mod groupings;
 mod identity;
 mod output;
 mod push_down;

@@ -38,7 +38,12 @@ pub(super) fn fold(
         steps: grid[0].clone(),
     };
     let reduces_only_first = stage.time == Some(0) && !stage.is_reduced[1..].contains(&true);
-    if !reduces_only_first || fold.periods.longest() < 2 {
+    let is_empty = |period| fold.periods.range(period).is_empty();
+    if !reduces_only_first
+        || fold.periods.longest() < 2
+        || is_empty(0)
+        || is_empty(fold.periods.count() - 1)
+    {
         return None;
     }
     let element_bytes = total(inputs.iter().map(|input| input.encoding.dtype.bytes() as u64));

@@ -39,7 +39,9 @@ impl Stage {
     /// [`ResultPeriod`]s describe it.
     pub fn has_result_periods(&self) -> bool {
         let (output, time) = (&self.outputs[0], self.outer_axis());
-        output.result.is_some() && output.tiles[time] == self.axes[time].tiling.cells()
+        self.dims == self.output_dims
+            && output.result.is_some()
+            && output.tiles[time] == self.axes[time].tiling.cells()
     }
 
     /// The axis that has dates, if there is one.

@@ -149,7 +149,8 @@ impl ShardSide {
         };
         side.grow();
         // The tiles of a shard have chunks of one shape, which groupings along this axis may not give.
-        side.next = side.next.filter(|_| axis.groupings.is_empty());
+        side.next =
+            side.next.filter(|_| axis.groupings.is_empty() && axis.tiling.sections.is_empty());
         side
     }
 

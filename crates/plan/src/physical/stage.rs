@@ -4,7 +4,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use gridshift_failure::{Flag, message};
 use gridshift_grid::{
-    AxisChunks, InvalidRequest, Period, Region, Times,
+    AxisChunks, InvalidRequest, Region, Times,
     index::{length, product, ravel, total, unravel},
 };
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct Stage {
     pub name: String,
     /// The dimensions of the elements that the stage shuffles.
     pub dims: Vec<String>,
+    /// The name that each dimension has in an output, which is a key's if the stage groups by keys.
+    pub output_dims: Vec<String>,
     /// The selected elements.
     pub selection: Region,
     /// What the stage computes.
@@ -40,8 +42,8 @@ pub struct Stage {
     pub codec: Codec,
     /// Whether the labels of each axis are numbers that rise.
     pub ascending: Vec<bool>,
-    /// The period of each of the stage's groupings that has one.
-    pub(super) periods: Vec<Option<Period>>,
+    /// The period or the keys of each of the stage's groupings that has any.
+    pub(super) by: Vec<Option<String>>,
     pub(super) axes: Vec<AxisPlan>,
     /// The axes from slowest to fastest in the numbering of sub-shuffles: time first, and then
     /// the others in their own order.
@@ -238,10 +240,19 @@ impl Stage {
         words.collect::<Vec<_>>().join(" ")
     }
 
-    /// The dates from index `first` to `last`, such as `2019..2020`. `None` if there are none, or
-    /// if the time before `first` is the same one, so that dates would not tell two slices apart.
+    /// The dates from index `first` to `last`, such as `2019..2020`, or their keys. `None` if there
+    /// are none, or if the time before `first` is the same one, so that dates would not tell two slices apart.
     pub(super) fn dates(&self, first: u64, last: u64) -> Option<String> {
-        let (times, axis) = (self.times.as_ref()?, &self.axes[self.outer_axis()]);
+        let axis = &self.axes[self.outer_axis()];
+        if let sections @ [_, ..] = &axis.tiling.sections[..] {
+            let tiles = axis
+                .tiling
+                .tiles
+                .chunks_in(first - axis.selection.start..last + 1 - axis.selection.start);
+            let labels: Vec<_> = tiles.map(|tile| sections[tile as usize].label.as_str()).collect();
+            return Some(labels.join(" "));
+        }
+        let times = self.times.as_ref()?;
         if first > axis.selection.start && times.are_equal(first - 1, first) {
             return None;
         }

@@ -7,15 +7,16 @@ use std::ops::Range;
 
 use gridshift_failure::Flag;
 use gridshift_grid::{
-    AxisChunks, InvalidRequest, Period, Times,
+    AxisChunks, Frequency, InvalidRequest, Period, Resampling, Times,
     index::{length, product},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     bound::{
-        aggregate::{check_count, period_numbers},
-        graph::AxisRole,
+        aggregate::{ascending_times, check_count},
+        graph::{Axis, AxisRole},
+        keys::{KeyedGroups, Section},
     },
     options::ChunkSize,
     sub_shuffle::AxisGroups,
@@ -46,13 +47,21 @@ pub(super) struct TileRules {
     pub element_bytes: u64,
 }
 
+/// The groups of one axis of a stage.
+pub(super) enum Groups<'a> {
+    /// The stage's longest periods, and the elements of each.
+    Periods(Resampling, AxisChunks),
+    /// The groups of one key, by its place among the keys.
+    Key(&'a KeyedGroups, usize),
+}
+
 /// What a stage asks of one axis.
 pub(super) struct AxisRequest<'a> {
     pub dim: &'a str,
     pub selection: Range<u64>,
     pub role: AxisRole,
-    /// The longest period by which the stage groups its time axis.
-    pub by: Option<Period>,
+    /// The groups of the axis, if its role is to be grouped.
+    pub groups: Option<Groups<'a>>,
     pub size: Option<ChunkSize>,
     /// The length of a tile in those periods, if it is asked for in place of `size`.
     pub groups_per_tile: Option<u64>,
@@ -70,8 +79,8 @@ pub(super) struct Tiling {
     pub groups: Option<AxisGroups>,
     /// The calendar period that the groups follow, or on a kept axis the tiles.
     pub period: Option<Period>,
-    /// The start of each group and the end of the last, if they are periods.
-    pub period_edges: Option<Vec<i64>>,
+    /// The groups of each tile, if the axis is grouped by keys. `groups` then has only their number.
+    pub sections: Vec<Section>,
     /// Whether each tile goes to a Zarr group of its own.
     pub has_group_per_tile: bool,
     /// The number of result chunks in a tile: 1, unless tiles are coalesced.
@@ -159,8 +168,9 @@ fn lengthen_series(requests: &[AxisRequest], tilings: &mut [Tiling], element_byt
 impl AxisRequest<'_> {
     fn tile(&self, rules: &TileRules) -> Result<Tiling, InvalidRequest> {
         let len = length(&self.selection);
-        match (self.role, self.by, self.size) {
-            (AxisRole::Grouped, Some(by), _) => self.grouped(by),
+        match (self.role, &self.groups, self.size) {
+            (_, Some(Groups::Periods(by, extents)), _) => self.grouped(by, extents.clone()),
+            (_, Some(Groups::Key(keyed, place)), _) => Ok(Tiling::keyed(keyed, *place)),
             (AxisRole::Kept, _, Some(ChunkSize::Period(period))) => self.in_periods(period, rules),
             (AxisRole::Kept, _, size) => {
                 let step = match size {
@@ -197,34 +207,36 @@ impl AxisRequest<'_> {
     }
 
     /// A group for each period. Every tile holds as many groups, so that the result is regular.
-    fn grouped(&self, by: Period) -> Result<Tiling, InvalidRequest> {
-        let (times, numbers) = self.periods(by)?;
-        let extents = times.split(by, numbers.clone(), &self.selection);
-        let per_tile = match self.size {
-            None => self.groups_per_tile.unwrap_or(1),
-            Some(ChunkSize::All) => extents.count(),
-            Some(ChunkSize::Length(step)) => max_whole_groups(&extents, step),
-            Some(ChunkSize::Period(outer)) => {
-                let outers = self.periods(outer)?.1;
+    fn grouped(&self, by: &Resampling, extents: AxisChunks) -> Result<Tiling, InvalidRequest> {
+        let per_tile = match (self.size, by.period()) {
+            (None, _) => self.groups_per_tile.unwrap_or(1),
+            (Some(ChunkSize::All), _) => extents.count(),
+            (Some(ChunkSize::Length(step)), _) => max_whole_groups(&extents, step),
+            (Some(ChunkSize::Period(outer)), Some(by)) => {
+                let (times, outers) = self.periods(outer)?;
                 outers.map(|number| times.periods_within(outer, number, by)).max().unwrap_or(1)
+            }
+            (Some(ChunkSize::Period(outer)), None) => {
+                let seconds = |frequency: Frequency| frequency.mean_seconds().cast_unsigned();
+                seconds(outer.into()).div_ceil(seconds(by.frequency))
             }
         };
         let per_tile = per_tile.clamp(1, extents.count());
-        Ok(Tiling {
-            period: Some(by),
-            period_edges: Some(times.edges(by, &numbers)),
-            ..Tiling::reduced(AxisGroups { extents, per_tile })
-        })
+        Ok(Tiling { period: by.period(), ..Tiling::reduced(AxisGroups { extents, per_tile }) })
     }
 
+    /// The dates of the axis, and the numbers of the periods that its selection spans.
     fn periods(&self, period: Period) -> Result<(&Times, Range<i64>), InvalidRequest> {
         let option = Flag::Chunks.with(format_args!("{}={period}", self.dim));
-        period_numbers(&option, self.dim, self.times, period, &self.selection)
+        let times = ascending_times(&option, self.dim, self.times, &self.selection)?;
+        let numbers = times.periods(period, &self.selection);
+        check_count(self.dim, "periods", numbers.start.abs_diff(numbers.end))?;
+        Ok((times, numbers))
     }
 }
 
 /// `chunks` as a regular grid if only the last is shorter, as a selection's last day may be.
-fn regular_if_possible(chunks: AxisChunks) -> AxisChunks {
+pub(super) fn regular_if_possible(chunks: AxisChunks) -> AxisChunks {
     let regular = AxisChunks::regular(chunks.extent(), chunks.longest());
     let is_regular = regular.count() == chunks.count()
         && (0..regular.count())
@@ -243,19 +255,19 @@ fn max_whole_groups(groups: &AxisChunks, step: u64) -> u64 {
 }
 
 impl Tiling {
-    /// How many of the periods with these `starts` lie in each tile. They must be no longer than the
-    /// tiling's own. The result is a regular grid if only the last tile has fewer.
-    pub fn periods_in_tiles(&self, starts: &[i64]) -> AxisChunks {
-        let count = starts.len() as u64;
-        let (Some(edges), Some(groups)) = (&self.period_edges, &self.groups) else {
-            return AxisChunks::regular(count, count);
-        };
-        let before =
-            |group: u64| starts.partition_point(|start| *start < edges[group as usize]) as u64;
-        let lengths = (0..self.tiles.count()).map(|tile| groups.of_tiles(tile..tile + 1));
-        regular_if_possible(AxisChunks::from_lengths(
-            lengths.map(|held| before(held.end) - before(held.start)),
-        ))
+    /// The tiles of the key with this `place`. The first has a tile for each section. Each further key
+    /// has one element, which its first group is said to hold.
+    fn keyed(keyed: &KeyedGroups, place: usize) -> Self {
+        let labels = keyed.axes[place].len();
+        if place > 0 {
+            let extents = AxisChunks::from_lengths((0..labels).map(|label| (label == 0).into()));
+            return Self::reduced(AxisGroups { extents, per_tile: labels });
+        }
+        let inner = product(keyed.axes[1..].iter().map(Axis::len)) as usize;
+        let lengths = keyed.sections.iter().flat_map(|section| section.keys.lengths.chunks(inner));
+        let extents = AxisChunks::from_lengths(lengths.map(|lengths| lengths.iter().sum()));
+        let groups = AxisGroups { extents, per_tile: keyed.per_section };
+        Self { sections: keyed.sections.clone(), ..Self::reduced(groups) }
     }
 
     fn kept(tiles: AxisChunks) -> Self {
@@ -263,7 +275,7 @@ impl Tiling {
             tiles,
             groups: None,
             period: None,
-            period_edges: None,
+            sections: Vec::new(),
             has_group_per_tile: false,
             chunks_per_tile: 1,
         }

@@ -1,8 +1,8 @@
 //! One axis of one sub-shuffle.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{AxisChunks, index::length};
+use gridshift_grid::{AxisChunks, GroupKeys, index::length};
 use serde::{Deserialize, Serialize};
 
 use super::time_grouping::TimeGrouping;
@@ -25,6 +25,8 @@ pub(crate) struct AxisSlice {
     pub groups: Option<AxisGroups>,
     /// The stage's groupings, if it has several and this is its time axis. `groups` has the longest.
     pub groupings: Vec<TimeGrouping>,
+    /// The groups of each tile, if the axis is grouped by keys.
+    pub keys: Vec<Arc<GroupKeys>>,
     /// The length of a shard on this axis, in tiles.
     pub tiles_per_shard: u64,
     /// The number of the first shard on the result array's axis.

@@ -115,7 +115,7 @@ pub(crate) fn joined(slices: &[AxisSlice], inputs: &[PipelineInput]) -> Vec<Vec<
     let chunks = |input: &PipelineInput| -> Vec<Vec<u64>> {
         let along = |(axis, slice): (usize, &AxisSlice)| {
             let mut axes = input.axes.iter().chain(inputs.iter().flat_map(|other| &other.axes));
-            let own = axes.find(|own| own.along == Some(axis)).expect("an input has the axis");
+            let Some(own) = axes.find(|own| own.along == Some(axis)) else { return vec![1] };
             let wanted = own.shifted(&slice.indices);
             let clipped = |chunk| {
                 let stored = own.stored(&(chunk..chunk + 1));

@@ -6,10 +6,10 @@ mod cells;
 mod time_grouping;
 mod widen;
 
-use std::{mem, ops::Range, slice};
+use std::{mem, ops::Range, slice, sync::Arc};
 
 use gridshift_grid::{
-    Input, Region, Shard, Tile,
+    GroupKeys, IndexMap, Input, Region, Shard, Tile,
     index::{BoxPoints, length, product, ravel, unravel},
 };
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,12 @@ impl SubShuffle {
                 add(&[slice.tile(tile).end, slice.chunk_length(tile)]);
                 add(&slice.group_lengths(tile).unwrap_or_default());
             }
+            for keys in &slice.keys {
+                add(&keys.lengths);
+                keys.groups
+                    .runs_in(0..keys.groups.len())
+                    .for_each(|run| add(&[run.first, run.step, run.len]));
+            }
             for TimeGrouping { reduces_cells, first: _, extents, in_tiles } in &slice.groupings {
                 add(&[u64::from(*reduces_cells)]);
                 add(&extents.lengths().collect::<Vec<_>>());
@@ -131,7 +137,32 @@ impl SubShuffle {
             self.along(&point, AxisSlice::group_lengths).collect(),
             self.along(&point, AxisSlice::chunk_length).collect(),
         );
+        if let Some(axis) = self.keyed_axis() {
+            return self.with_keys(
+                tile,
+                axis,
+                Arc::clone(&self.slices[axis].keys[point[axis] as usize]),
+            );
+        }
         self.with_groupings(tile, |grouping, tile, axis| grouping.apply(tile, axis, point[axis]))
+    }
+
+    /// The axis that is grouped by keys, if there is one. Its groups are no ranges of the source.
+    pub fn keyed_axis(&self) -> Option<usize> {
+        self.slices.iter().position(|slice| !slice.keys.is_empty())
+    }
+
+    /// `tile`, with these `keys` along `axis`. The groups of all keys become those of that one axis,
+    /// which leaves the bytes of a chunk as they are.
+    fn with_keys(&self, mut tile: Tile, axis: usize, keys: Arc<GroupKeys>) -> Tile {
+        for further in (axis + 1..self.slices.len()).filter(|&at| self.slices[at].groups.is_some())
+        {
+            tile.chunk_shape[axis] *= mem::replace(&mut tile.chunk_shape[further], 1);
+            tile.groups[further] = Some(vec![length(&tile.region.0[further])]);
+        }
+        tile.region.0[axis].end = tile.region.0[axis].start + keys.lengths.iter().sum::<u64>();
+        tile.groups[axis] = Some(keys.lengths.clone());
+        Tile { keys: Some((axis, keys)), ..tile }
     }
 
     /// `tile`, or if the stage has several groupings, what `apply` makes of it for each.
@@ -244,6 +275,16 @@ impl SubShuffle {
             groups,
             self.slices.iter().map(|slice| slice.chunk_length(slice.longest_tile())).collect(),
         );
+        if let Some(axis) = self.keyed_axis() {
+            let all = &self.slices[axis].keys;
+            let longest = |at| all.iter().filter_map(|keys| keys.lengths.get(at).copied()).max();
+            let lengths = (0..all[0].lengths.len()).filter_map(longest).collect();
+            return self.with_keys(
+                tile,
+                axis,
+                Arc::new(GroupKeys { groups: IndexMap::default(), lengths }),
+            );
+        }
         self.with_groupings(tile, TimeGrouping::apply_to_largest)
     }
 

@@ -48,7 +48,7 @@ impl PhysicalPlan {
                 && label(first) != label(end)
         };
         let reduced_axes = slices.iter().filter(|slice| slice.groups.is_some()).count();
-        if reduced_axes > 1 || !(0..extents.count()).any(is_whole) {
+        if reduced_axes > 1 || !time.keys.is_empty() || !(0..extents.count()).any(is_whole) {
             return None;
         }
         let mut slices: Vec<_> =

@@ -148,7 +148,7 @@ fn what_this_version_does_not_know_is_refused_and_never_ignored() {
         (json!({"op": "join", "input": 0}), "operator 1: unknown variant `join`"),
         (json!({"op": "rechunk", "input": 0, "chunks": {}, "halo": 2}), "unknown field `halo`"),
         (json!({"op": "rechunk", "input": 0, "chunks": {"x": 0}}), "at least 1"),
-        (aggregate(0, "mean", "season"), "unknown variant `season`"),
+        (aggregate(0, "mean", "decade"), "there is no period `decade`"),
         (aggregate(0, "mode", "year"), "no reduction `mode`"),
         (aggregate(0, "quantile:0.5", "year"), "`quantile:0.5`"),
         (aggregate(0, "quantile", "year"), "between 0 and 1"),

@@ -75,8 +75,8 @@ pub fn points(ranges: &[Range<u64>]) -> Vec<Vec<u64>> {
 
 /// The edges of the periods along `time` in the root of the result.
 pub fn period_edges(plan: &PhysicalPlan) -> &[i64] {
-    let ResultLabels::Periods(edges) = &plan.groups()[""]["time"] else {
+    let ResultLabels::Periods(periods) = &plan.groups()[""]["time"] else {
         panic!("time is not grouped")
     };
-    edges
+    &periods.edges
 }

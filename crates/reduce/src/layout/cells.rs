@@ -2,15 +2,16 @@
 //!
 //! A *cell* is one value of the result, and its *rows* are the input elements that it reduces. A
 //! *piece* is the part of an input chunk that lies in the tile. A *group* is a range of a reduced
-//! axis that becomes one value, such as a year.
+//! axis that becomes one value, such as a year, or with [`GroupKeys`] several ranges, such as all
+//! Januaries.
 //!
 //! Cells are numbered group by group, and inside a group in C order of the kept axes. Whatever the
-//! axes are, a piece then falls into one [`GroupSlice`] for each group that it touches, which is a
+//! axes are, a piece then falls into one [`GroupSlice`] for each such range that it touches, which is a
 //! plain table of rows and cells. So the inner loops need know only that table's [`Direction`].
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use gridshift_grid::{Region, Tile};
+use gridshift_grid::{GroupKeys, Region, Tile};
 use smallvec::SmallVec;
 
 use crate::{
@@ -27,8 +28,10 @@ struct CellAxis {
     /// The source index at which the tile starts.
     start: u64,
     len: usize,
-    /// Where each group ends, if the axis is reduced.
+    /// If the axis is reduced, where each group would end if the groups were consecutive.
     ends: Option<SmallVec<[usize; 2]>>,
+    /// The group of each element, if the groups are not consecutive.
+    keys: Option<Arc<GroupKeys>>,
     /// What one step along the axis adds to the number of a cell.
     cell_stride: usize,
     /// What one step along the axis adds to an index in the result chunk.
@@ -44,6 +47,11 @@ impl CellAxis {
     /// The coordinate of the cell that holds the element `index`, and where its group ends.
     /// A kept axis counts as one group.
     fn locate(&self, index: usize) -> (usize, usize) {
+        if let Some(keys) = &self.keys {
+            let run = keys.groups.run_at(index as u64);
+            let end = if run.step == 0 { run.end() as usize } else { index + 1 };
+            return (run.get(index as u64) as usize, end);
+        }
         self.ends.as_ref().map_or((index, self.len), |ends| {
             let group = ends.partition_point(|&end| end <= index);
             (group, ends[group])
@@ -101,10 +109,13 @@ impl Cells {
             };
             let ends = groups.as_ref().map(|groups| groups.iter().map(running_total).collect());
             let len = (range.end - range.start) as usize;
-            CellAxis { start: range.start, len, ends, cell_stride: 0, chunk_stride: 0 }
+            CellAxis { start: range.start, len, ends, keys: None, cell_stride: 0, chunk_stride: 0 }
         };
         let axes = tile.region.0.iter().zip(&tile.groups).map(describe).collect();
         let mut cells = Cells { axes, count: 1, chunk_len: 1 };
+        if let Some((axis, keys)) = &tile.keys {
+            cells.axes[*axis].keys = Some(Arc::clone(keys));
+        }
         for (axis, &len) in cells.axes.iter_mut().zip(&tile.chunk_shape).rev() {
             axis.chunk_stride = cells.chunk_len;
             cells.chunk_len *= len as usize;

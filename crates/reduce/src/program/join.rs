@@ -13,7 +13,10 @@ use std::sync::Arc;
 
 use gridshift_grid::{Encoding, InvalidRequest, Tile};
 
-use super::{Program, local};
+use super::{
+    Program,
+    local::{self, unreduced},
+};
 use crate::{
     BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error,
     Evaluator, Exchange, ExchangeOptions, Expr, Received, Store, TileCosts, TileCounts,
@@ -60,11 +63,6 @@ impl Join {
     fn mapped_bytes(&self, tile: &Tile) -> u64 {
         tile.region.elements() * (self.arguments * self.evaluator.result().dtype.bytes()) as u64
     }
-}
-
-/// `tile` with all its elements kept, and no padding.
-fn unreduced(tile: &Tile) -> Tile {
-    Tile::new(tile.region.clone(), vec![None; tile.groups.len()], tile.region.shape())
 }
 
 impl Exchange for Join {

@@ -40,3 +40,8 @@ pub(super) fn run(
     };
     exchange.receiver(tile).finish(received, &BlockSet::from_iter([0]), out).map(drop)
 }
+
+/// `tile` with all its elements kept, and no padding.
+pub(super) fn unreduced(tile: &Tile) -> Tile {
+    Tile::new(tile.region.clone(), vec![None; tile.groups.len()], tile.region.shape())
+}

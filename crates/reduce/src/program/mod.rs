@@ -14,14 +14,18 @@ mod join;
 mod local;
 mod ops;
 mod tile_ops;
+mod window;
 
 use std::sync::Arc;
 
 use gridshift_grid::Encoding;
 use serde::{Deserialize, Serialize};
 
-pub use self::ops::{SeriesFunction, TileOp};
-use self::{branches::Branches, tile_ops::WithTileOps};
+use self::{branches::Branches, tile_ops::WithTileOps, window::Windowed};
+pub use self::{
+    ops::{SeriesFunction, TileOp},
+    window::Window,
+};
 use crate::{
     Computation, Exchange, ExchangeOptions, MinCount, OutputArray, Reduction, output_arrays,
 };
@@ -51,6 +55,8 @@ pub struct Aggregation {
     pub reductions: Vec<Reduction>,
     /// How many valid values a cell needs to have a result.
     pub min_count: MinCount,
+    /// The neighbours that each element of a group stands for, along the tile's keyed axis.
+    pub window: Option<Window>,
 }
 
 impl Aggregation {
@@ -61,7 +67,11 @@ impl Aggregation {
 
     fn exchange(&self, encoding: &Encoding, options: ExchangeOptions) -> Arc<dyn Exchange> {
         let computation = Computation::new(encoding, &self.reductions);
-        Computation { min_count: self.min_count, ..computation }.exchange(options)
+        let computation = Computation { min_count: self.min_count, ..computation };
+        match self.window {
+            Some(window) => Arc::new(Windowed::new(window, &computation)),
+            None => computation.exchange(options),
+        }
     }
 }
 
@@ -70,9 +80,9 @@ impl Program {
     pub fn new(reductions: Vec<Reduction>, min_count: MinCount) -> Self {
         let any_encoding = Encoding::plain(gridshift_grid::Dtype::F64);
         let outputs = (0..output_arrays(&reductions, &any_encoding).len()).collect();
-        let branch =
-            (!reductions.is_empty()).then_some(Aggregation { grouping: 0, reductions, min_count });
-        Self { branches: branch.into_iter().collect(), tile_ops: Vec::new(), outputs }
+        let branch = Some(Aggregation { grouping: 0, reductions, min_count, window: None });
+        let branches = branch.into_iter().filter(|branch| !branch.reductions.is_empty()).collect();
+        Self { branches, tile_ops: Vec::new(), outputs }
     }
 
     /// How many variables each input chunk holds, one after the other: two for a covariance.

@@ -72,6 +72,7 @@ fn branches_tile_operations_and_a_join_stay_within_their_costs() {
     let further = vec![grouping(hours, vec![hours]), grouping(60, vec![30, 30])];
     let tile = Tile { further, ..grouping(hours, vec![24; 60]) };
     let aggregation = |grouping, reduction| Aggregation {
+        window: None,
         grouping,
         reductions: vec![Reduction::of(reduction)],
         min_count: MinCount::All,

@@ -62,7 +62,7 @@ impl<'a> ZarrOutput<'a> {
             "fill_value": self.fill_value(&attributes),
             "codecs": self.codecs(),
             "attributes": Value::Object(attributes),
-            "dimension_names": self.each_axis(QUANTILE, |axis| &self.stage.dims[axis]),
+            "dimension_names": self.each_axis(QUANTILE, |axis| &self.stage.output_dims[axis]),
         })
     }
 

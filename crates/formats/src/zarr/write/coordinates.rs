@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridshift_grid::{InvalidRequest, Region};
+use gridshift_plan::KeyLabels;
 use serde_json::{Value, json};
 use zarrs::{
     array::{
@@ -104,6 +105,16 @@ pub(crate) fn floats(
 ) -> Result<EncodedCoordinate, ArrayError> {
     let shape = vec![values.len() as u64; dims.len()];
     encode(dims, &shape, CoordinateValues::floats(values), attributes)
+}
+
+/// The coordinate `dim` of the groups of a key.
+pub(crate) fn of_keys(dim: &str, labels: &KeyLabels) -> Result<EncodedCoordinate, ArrayError> {
+    let (len, values) = match labels {
+        KeyLabels::Integers(values) => (values.len(), CoordinateValues::integers(values, i64::MIN)),
+        KeyLabels::Floats(values) => (values.len(), CoordinateValues::floats(values)),
+        KeyLabels::Text(values) => (values.len(), CoordinateValues::text(values)),
+    };
+    encode(&[dim.into()], &[len as u64], values, Attributes::new())
 }
 
 fn ranges_of(coordinate: &Coordinate, extent: &DimRanges) -> Vec<Range<u64>> {

@@ -161,6 +161,7 @@ impl<'a> ResultGroup<'a, '_> {
             .flat_map(attributes::references)
             .collect();
         carried.extend(others.into_iter().filter(|(name, _)| named.contains(name)));
+        carried.retain(|name, _| !matches!(self.labels.get(*name), Some(ResultLabels::Keys(_))));
         if self.quantiles().is_some() {
             // The source may itself be a result, with a quantile of its own.
             carried.remove(QUANTILE);
@@ -172,9 +173,16 @@ impl<'a> ResultGroup<'a, '_> {
     fn add_periods(&self, hierarchy: &mut Hierarchy) -> Result<Vec<String>> {
         let mut bounds = Vec::new();
         for (dim, labels) in self.labels {
-            if let ResultLabels::Periods(edges) = labels {
-                let source = &self.catalog.coordinates()[dim].attributes;
-                bounds.push(periods::add(hierarchy, self.name, dim, source, edges)?);
+            match labels {
+                ResultLabels::Periods(own) => {
+                    let source = &self.catalog.coordinates()[dim].attributes;
+                    bounds.push(periods::add(hierarchy, self.name, dim, source, own)?);
+                }
+                ResultLabels::Keys(own) => {
+                    let keys = coordinates::of_keys(dim, own).map_err(failed(dim))?;
+                    hierarchy.add_coordinate(self.name, dim, keys)?;
+                }
+                _ => {}
             }
         }
         Ok(bounds)

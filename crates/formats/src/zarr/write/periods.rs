@@ -1,10 +1,9 @@
 //! The time coordinate of a reduction by periods, and its bounds (CF conventions, section 7.1).
 //!
-//! A period is labelled by its start, and bounded by that and the start of the next. The first and
-//! the last are no exception, even if the selection covers only a part of them: the count says how
-//! many values there were.
+//! A period is bounded by its start and the start of the next. The first and the last are no exception,
+//! even if the selection covers only a part of them: the count says how many values there were.
 
-use gridshift_grid::PERIOD_UNITS;
+use gridshift_grid::PeriodLabels;
 
 use super::{
     coordinates::{failed, integers},
@@ -12,7 +11,7 @@ use super::{
 };
 use crate::{Attributes, Result, cf::attributes};
 
-/// Adds to `group` the coordinate `dim` for the periods between `edges`, and its bounds, whose name
+/// Adds to `group` the coordinate `dim` for the `periods`, and its bounds, whose name
 /// is returned. `source` has the attributes of the source's coordinate.
 ///
 /// The group's other arrays must be there already, so that the bounds can avoid their names.
@@ -21,7 +20,7 @@ pub(crate) fn add(
     group: &str,
     dim: &str,
     source: &Attributes,
-    edges: &[i64],
+    periods: &PeriodLabels,
 ) -> Result<String> {
     let name = unused(format!("{dim}_bounds"), |name| {
         hierarchy.has_array(group, name) || hierarchy.lengths_along(group, name).next().is_some()
@@ -30,19 +29,18 @@ pub(crate) fn add(
         hierarchy.has_array(group, side)
             || hierarchy.lengths_along(group, side).any(|length| length != 2)
     });
-    let starts = &edges[..edges.len() - 1];
-    let count = starts.len() as u64;
+    let count = periods.labels.len() as u64;
 
     let mut of_labels = attributes::derived(source);
     of_labels.remove("climatology");
-    of_labels.insert("units".into(), PERIOD_UNITS.into());
+    of_labels.insert("units".into(), periods.units().into());
     of_labels.insert("bounds".into(), name.as_str().into());
     let mut of_bounds = of_labels.clone();
     of_bounds.retain(|key, _| key == "units" || key == "calendar");
 
-    let labels = integers(&[dim.into()], &[count], starts, of_labels);
+    let labels = integers(&[dim.into()], &[count], &periods.labels, of_labels);
     hierarchy.add_coordinate(group, dim, labels.map_err(failed(dim))?)?;
-    let pairs: Vec<_> = edges.windows(2).flatten().copied().collect();
+    let pairs: Vec<_> = periods.edges.windows(2).flatten().copied().collect();
     let bounds = integers(&[dim.into(), side], &[count, 2], &pairs, of_bounds);
     hierarchy.add_coordinate(group, &name, bounds.map_err(failed(&name))?)?;
     Ok(name)

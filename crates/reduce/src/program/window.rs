@@ -1,0 +1,196 @@
+//! Reductions of groups in which each element stands for a window of its neighbours, such as the
+//! five days around each day of the year (journal 130).
+//!
+//! ```text
+//!   elements    . . a b c . . | . . a b c . .      a, b, c: groups     .: the halo
+//!   group b       ─────────       ─────────
+//! ```
+//!
+//! Each element is sent once. The owner gathers the tile, and then reduces the windows of one group
+//! after another with an ordinary exchange.
+
+use std::{ops::Range, sync::Arc};
+
+use gridshift_grid::{Tile, index::product};
+use serde::{Deserialize, Serialize};
+
+use super::local::{self, unreduced};
+use crate::{
+    BlockCodec, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error, Exchange,
+    ExchangeOptions, OutputArray, Received, TileCosts, TileCounts, block::check::CHECK_BYTES,
+    output::fill, output_arrays,
+};
+
+/// The elements around one element. A window is cut short at the ends of its tile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    /// The number of neighbours before the element.
+    pub before: u64,
+    /// The number of neighbours after the element.
+    pub after: u64,
+}
+
+impl Window {
+    /// The number of elements in a whole window.
+    pub fn elements(self) -> u64 {
+        self.before + 1 + self.after
+    }
+
+    /// The window around the element `at`, on an axis of `len`.
+    pub fn around(self, at: u64, len: u64) -> Range<u64> {
+        at.saturating_sub(self.before)..len.min(at + self.after + 1)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Windowed {
+    window: Window,
+    gather: Arc<dyn Exchange>,
+    /// Reduces the windows of one group.
+    reduce: Arc<dyn Exchange>,
+    arrays: Vec<OutputArray>,
+    element_bytes: u64,
+}
+
+impl Windowed {
+    pub fn new(window: Window, computation: &Computation) -> Self {
+        let Computation { encoding, reductions, .. } = computation;
+        Self {
+            window,
+            gather: Computation::new(encoding, &[]).exchange(ExchangeOptions::default()),
+            reduce: computation.exchange(ExchangeOptions::default()),
+            arrays: output_arrays(reductions, encoding),
+            element_bytes: encoding.dtype.bytes() as u64,
+        }
+    }
+
+    /// The tile of one group that has as many rows as any group of `tile` may have.
+    fn largest_group(&self, tile: &Tile) -> Tile {
+        let axis = keyed_axis(tile);
+        let longest = tile.groups[axis].iter().flatten().max().copied().unwrap_or(0);
+        one_group(tile, axis, longest.saturating_mul(self.window.elements()))
+    }
+
+    /// The memory for the gathered tile, for the elements of each group, and for one group's rows
+    /// and results.
+    fn held_bytes(&self, tile: &Tile) -> u64 {
+        let group = self.largest_group(tile);
+        let elements = tile.region.elements().saturating_add(group.region.elements());
+        let lists =
+            (tile.region.shape()[keyed_axis(tile)] + tile.chunk_shape[keyed_axis(tile)]) * 32;
+        let results: u64 = self.arrays.iter().map(|array| array.chunk_bytes(&group)).sum();
+        elements.saturating_mul(self.element_bytes).saturating_add(lists + results)
+    }
+
+    /// Writes the results of each group of `tile`, from its `gathered` elements.
+    fn reduce_groups(
+        &self,
+        tile: &Tile,
+        gathered: &[u8],
+        work_bytes: u64,
+        out: &mut [&mut [u8]],
+    ) -> Result<(), Error> {
+        let (axis, keys) = tile.keys.as_ref().expect("a window comes with keys");
+        let (len, inner) = (keys.groups.len(), &tile.region.shape()[axis + 1..]);
+        let row_bytes = (product(inner.iter().copied()) * self.element_bytes) as usize;
+        let mut members = vec![Vec::new(); keys.lengths.len() + 1];
+        (0..).zip(keys.groups.iter()).for_each(|(at, group)| members[group as usize].push(at));
+        members.pop();
+
+        let largest = self.largest_group(tile);
+        let mut rows =
+            Vec::with_capacity((largest.region.elements() * self.element_bytes) as usize);
+        let mut results: Vec<_> =
+            self.arrays.iter().map(|array| vec![0; array.chunk_bytes(&largest) as usize]).collect();
+        for (array, chunk) in self.arrays.iter().zip(&mut *out) {
+            fill(chunk, array.dtype.bytes(), array.fill);
+        }
+        for (number, members) in members.iter().enumerate() {
+            let windows = || members.iter().map(|&at| self.window.around(at, len));
+            rows.clear();
+            for series in gathered.chunks(len as usize * row_bytes) {
+                for Range { start, end } in windows() {
+                    rows.extend(&series[start as usize * row_bytes..end as usize * row_bytes]);
+                }
+            }
+            let group = one_group(tile, *axis, windows().map(|own| own.end - own.start).sum());
+            let chunk = Chunk { region: &group.region, bytes: &rows };
+            let mut own: Vec<_> = results.iter_mut().map(Vec::as_mut_slice).collect();
+            local::run(&self.reduce, &group, chunk, work_bytes, &mut own)?;
+            for ((array, from), to) in self.arrays.iter().zip(&results).zip(&mut *out) {
+                let cells = product(tile.chunk_shape[axis + 1..].iter().copied());
+                let bytes = cells as usize * array.dtype.bytes();
+                let all_groups = to.chunks_mut(bytes * tile.chunk_shape[*axis] as usize);
+                for (from, to) in from.chunks(bytes).zip(all_groups) {
+                    to[number * bytes..][..bytes].copy_from_slice(from);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn keyed_axis(tile: &Tile) -> usize {
+    tile.keys.as_ref().expect("a window comes with keys").0
+}
+
+/// `tile` with one group of so many `rows` along `axis`.
+fn one_group(tile: &Tile, axis: usize, rows: u64) -> Tile {
+    let mut own = Tile::new(tile.region.clone(), tile.groups.clone(), tile.chunk_shape.clone());
+    (own.region.0[axis], own.groups[axis], own.chunk_shape[axis]) = (0..rows, Some(vec![rows]), 1);
+    own
+}
+
+impl Exchange for Windowed {
+    fn name(&self) -> String {
+        format!("gather, then {} of each window at the owners", self.reduce.name())
+    }
+
+    fn costs(&self, tile: &Tile) -> TileCosts {
+        let held_bytes = self.held_bytes(tile);
+        let group = local::work_bytes(&*self.reduce, &self.largest_group(tile));
+        let work_bytes = held_bytes.saturating_add(group.start.max(CHECK_BYTES))
+            ..held_bytes.saturating_add(group.end.max(CHECK_BYTES));
+        TileCosts {
+            values: self.gather.costs(tile).values,
+            resident_work_bytes: work_bytes.clone(),
+            streamed_work_bytes: work_bytes,
+            ..TileCosts::default()
+        }
+    }
+
+    fn codec(&self) -> &dyn BlockCodec {
+        self.gather.codec()
+    }
+
+    fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
+        self.gather.clone().sender(&unreduced(tile))
+    }
+
+    fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
+        Box::new(Receiver { exchange: self, tile: tile.clone() })
+    }
+}
+
+struct Receiver<'a> {
+    exchange: &'a Windowed,
+    tile: Tile,
+}
+
+impl BlockReceiver for Receiver<'_> {
+    fn finish(
+        &self,
+        received: Received,
+        expected: &BlockSet,
+        out: &mut [&mut [u8]],
+    ) -> Result<TileCounts, Error> {
+        let Self { exchange, tile } = self;
+        let work_bytes = received.work_bytes.saturating_sub(exchange.held_bytes(tile));
+        let mut gathered = vec![0; (tile.region.elements() * exchange.element_bytes) as usize];
+        let received = Received { work_bytes: CHECK_BYTES, ..received };
+        let gather = exchange.gather.receiver(&unreduced(tile));
+        let counts = gather.finish(received, expected, &mut [&mut gathered])?;
+        exchange.reduce_groups(tile, &gathered, work_bytes, out)?;
+        Ok(counts)
+    }
+}

@@ -1,0 +1,201 @@
+"""`resample` and `groupby`: arrays that are grouped, and wait for a reduction or an operand."""
+
+from __future__ import annotations
+
+import copy
+from abc import abstractmethod
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, ClassVar, NoReturn
+
+import numpy as np
+import xarray as xr
+from xarray.core.groupby import DataArrayGroupBy
+from xarray.core.resample import DataArrayResample
+
+from gridshift.api.computation import Computation
+from gridshift.api.elementwise import Elementwise
+from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
+from gridshift.api.reductions import Dims, Reductions, missing_attribute
+from gridshift.api.variable import Aggregate
+from gridshift.errors import RequestRefused
+
+
+class Groupable(Computation, Elementwise, Reductions):
+    """The methods that group a lazy array."""
+
+    def resample(
+        self,
+        indexer: Mapping[str, Any] | None = None,
+        *,
+        closed: str | None = None,
+        label: str | None = None,
+        offset: Any = None,
+        origin: str = "start_day",
+        **by_name: Any,
+    ) -> Resample:
+        """Groups time into consecutive periods, such as "6h", "D", "7D", "ME" or "QS-DEC".
+
+        `closed` is the end of a period that belongs to it, and `label` the end that names it.
+        Periods of a fixed length count from `origin` plus `offset`. For sums whose 00:00 closes the
+        day before, as in ERA5, use `resample(time="D", closed="right")`.
+        """
+        match list({**(indexer or {}), **by_name}.items()):
+            case [(dim, frequency)]:
+                options = {"closed": closed, "label": label, "offset": offset, "origin": origin}
+                grouping = Grouping(self._stored(dim), resampling(frequency, **options))
+                return Resample(self, dim, grouping)
+        raise RequestRefused('resample takes one dimension, as in resample(time="YS")')
+
+    def groupby(self, group: Any = None, **groupers: Any) -> GroupBy:
+        """Groups one dimension by a key, or by each of a list of keys.
+
+        A key is a part of a date, such as "time.month", "time.season", "time.dayofyear" or
+        "time.hour". It may also be a coordinate's name, or a named `xarray.DataArray`.
+        """
+        if groupers or group is None:
+            raise RequestRefused(
+                'groupby takes no Grouper objects\n  Name its keys, as in groupby("time.month"), '
+                "or give it a DataArray of labels. For a TimeResampler, use resample."
+            )
+        keys = [self._key(own) for own in (group if isinstance(group, list | tuple) else [group])]
+        dims = {dim for dim, _ in keys}
+        if len(dims) != 1:
+            raise RequestRefused("the keys of a groupby must lie along one dimension")
+        (dim,) = dims
+        return GroupBy(self, dim, Grouping(self._stored(dim), {"keys": [key for _, key in keys]}))
+
+    def _key(self, group: Any) -> tuple[str, Any]:
+        """The dimension along which `group` lies, and the key that stands for it in a plan."""
+        if isinstance(group, str):
+            dim, _, component = group.rpartition(".")
+            if component in COMPONENTS and dim in self.dims:
+                return dim, component
+            try:
+                group = self._coordinate(group)
+            except (KeyError, AttributeError) as error:
+                raise RequestRefused(f"there is no coordinate {group!r} to group by") from error
+        if not isinstance(group, xr.DataArray) or group.ndim != 1 or group.name is None:
+            raise RequestRefused(
+                "cannot group by this\n  Give a name, or a named DataArray that has one dimension."
+            )
+        dim, name = str(group.dims[0]), str(group.name)
+        own = self._coordinate(dim) if dim in self.dims else None
+        if own is None or not np.array_equal(group[dim], own):
+            raise RequestRefused(f"{name!r} does not have the array's labels along {dim!r}")
+        is_component = name in COMPONENTS and own.dtype.kind in "MO" and hasattr(own, "dt")
+        if is_component and np.array_equal(group, getattr(own.dt, name)):
+            return dim, name
+        return dim, given_key(group)
+
+    @property
+    @abstractmethod
+    def dims(self) -> tuple[str, ...]:
+        """The dimensions."""
+
+    @abstractmethod
+    def _stored(self, shown: str) -> str:
+        """The engine's name for the dimension that xarray calls `shown`."""
+
+    def _looked_up(self, grouped: Groupable, grouping: Grouping) -> Groupable:
+        """This array's value for the group of each element of `grouped`."""
+        (key,) = grouping.keys
+        if key not in self.dims:
+            raise RequestRefused(f"the other operand of a groupby needs the dimension {key!r}")
+        like = next(own for own in grouped._variables.values() if own.has(grouping.dim))
+        looked_up = copy.copy(self)
+        looked_up._joint = None
+        looked_up._variables = {
+            name: own.look_up(self._stored(key), like, grouping)
+            for name, own in self._variables.items()
+        }
+        return looked_up
+
+
+@dataclass(frozen=True, eq=False)
+class Resample(Reductions):
+    """An array grouped into periods, which a reduction turns into one value each."""
+
+    _in_xarray: ClassVar[type] = DataArrayResample
+    _array: Groupable
+    _dim: str
+    _grouping: Grouping
+
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        how = replace(how, grouped=self._grouping)
+        return self._array._reduce(how, self._dim if dim is None else dim)
+
+
+@dataclass(frozen=True, eq=False)
+class GroupBy(Resample, Elementwise):
+    """An array grouped by keys. In arithmetic, each element meets the operand of its group."""
+
+    _in_xarray: ClassVar[type] = DataArrayGroupBy
+
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        if self._grouping.fields == {"keys": ["year"]}:
+            steps = np.diff(self._array._coordinate(f"{self._dim}.year"))
+            # Years without a gap are periods, whose results all requests for a year share.
+            if np.isin(steps, (0, 1)).all():
+                years = Grouping(self._grouping.dim, {"period": "year"}, shown="year")
+                return Resample(self._array, self._dim, years)._reduce(how, dim)
+        return super()._reduce(how, dim)
+
+    def _apply(
+        self,
+        function: str,
+        operands: Sequence[Any],
+        order: Sequence[int] | None = None,
+        named: str = "first",
+    ) -> Any:
+        if self._grouping.keys[1:] or sum(isinstance(own, GroupBy) for own in operands) > 1:
+            raise RequestRefused("arithmetic takes one grouped operand, which has one key")
+
+        def aligned(operand: Any) -> Any:
+            if isinstance(operand, Groupable):
+                return operand._looked_up(self._array, self._grouping)
+            return self._array if operand is self else operand
+
+        return self._array._apply(function, [*map(aligned, operands)], order, named)
+
+    def fillna(self, value: Any) -> Any:
+        """The elements, with the `value` of their group in place of NaN."""
+        return self._array.fillna(self._apply("positive", [value]))
+
+
+@dataclass(frozen=True, eq=False)
+class Windows:
+    """An array with a further dimension, along which each element has its rolling window."""
+
+    _array: Groupable
+    _dim: str
+    _window_dim: str
+    _fields: Mapping[str, Any]
+
+    def groupby(self, group: Any) -> GroupedWindows:
+        """Groups the windows by keys of their elements, as in `groupby("time.dayofyear")`."""
+        grouped = self._array.groupby(group)
+        if grouped._dim != self._dim:
+            raise RequestRefused(f"the windows lie along {self._dim!r}, so group that dimension")
+        grouping = replace(grouped._grouping, fields={**grouped._grouping.fields, **self._fields})
+        return GroupedWindows(self._array, self._dim, grouping, self._window_dim)
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise missing_attribute(self, name, xr.DataArray)
+
+
+@dataclass(frozen=True, eq=False)
+class GroupedWindows(Resample):
+    """Windows in groups. A reduction takes all the values in all the windows of a group."""
+
+    _in_xarray: ClassVar[type] = DataArrayGroupBy
+    _window_dim: str
+
+    def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
+        if dim is not ...:
+            dim = [dim] if isinstance(dim, str) else list(dim or ())
+            if self._window_dim not in dim:
+                both = [self._dim, self._window_dim]
+                raise RequestRefused(f"the windows must be reduced too\n  Give dim={both}.")
+            dim.remove(self._window_dim)
+        return super()._reduce(how, dim)
