@@ -104,6 +104,7 @@ Entries up to 051 use words that have since been replaced: see the
 - [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
 - [105](105-joining-files.md) Joining files that differ in packing, chunks and times
 - [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
+- [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [107](107-test-time.md) The time of the whole test suite
 - [109](109-the-table-again.md) The table again, with Dask's fastest sort
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed

@@ -66,11 +66,11 @@ def environment() -> dict[str, str] | None:
     return os.environ | {_VARIABLE: json.dumps(_all_options())} if _given else None
 
 
-def zarr_store(location: str) -> Store:
-    """A store that reads `location` with the credentials that the engine would use."""
+def zarr_store(location: str, read_only: bool = True) -> Store:
+    """The store at `location`, with the credentials that the engine would use."""
     if "://" not in location:
-        return LocalStore(location, read_only=True)
-    return ObjectStore(_open(location), read_only=True)
+        return LocalStore(location, read_only=read_only)
+    return ObjectStore(_open(location), read_only=read_only)
 
 
 def remove(location: str) -> None:

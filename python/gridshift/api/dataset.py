@@ -7,8 +7,20 @@ import copy
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from types import MappingProxyType
-from typing import Any, ClassVar, Generic, Literal, NoReturn, Self, TypeVar, overload
+from typing import (
+    Any,
+    ClassVar,
+    Generic,
+    Literal,
+    NoReturn,
+    Self,
+    TypedDict,
+    TypeVar,
+    Unpack,
+    overload,
+)
 
 import numpy as np
 import xarray as xr
@@ -16,6 +28,7 @@ import xarray as xr
 from gridshift import engine
 from gridshift.api import expressions
 from gridshift.api.computation import Computation
+from gridshift.api.from_xarray import from_xarray
 from gridshift.api.grouping import Groupable, GroupBy, Windows
 from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
 from gridshift.api.logical_plan import Node
@@ -30,13 +43,25 @@ from gridshift.result.xarray_compat import Form
 from gridshift.stores import StorageOptions, register
 
 
+class _SourceOptions(TypedDict, total=False):
+    group: str | None
+    absent_chunks: Literal["error", "fill"]
+    storage_options: StorageOptions
+    temp_store: Location | None
+
+
+@overload
+def source(location: xr.DataArray, **options: Unpack[_SourceOptions]) -> DataArray: ...
+@overload
+def source(location: Any, **options: Unpack[_SourceOptions]) -> Dataset: ...
 def source(
-    location: Location | Iterable[Location],
+    location: Location | Iterable[Location] | xr.Dataset | xr.DataArray,
     *,
     group: str | None = None,
     absent_chunks: Literal["error", "fill"] = "error",
     storage_options: StorageOptions = None,
-) -> Dataset:
+    temp_store: Location | None = None,
+) -> Dataset | DataArray:
     """Describes a Zarr archive or NetCDF files, from their metadata alone.
 
     Parameters
@@ -45,6 +70,8 @@ def source(
         A path, a URL of `s3://`, `gs://`, `az://` or `https://`, which may be signed, or
         `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF files
         are named as one file, a folder, a glob or a list, and are joined along time.
+        An xarray object is read from its files if it was only opened and sliced. Otherwise its
+        values are copied to a temporary store, which lasts as long as this process.
     group
         The path of a group inside a Zarr archive.
     absent_chunks
@@ -52,7 +79,11 @@ def source(
     storage_options
         `{"anon": True}` for a public bucket, or the bucket's credentials and endpoint. Only nodes
         that this call's job starts get the latter: those of a running cluster have their own.
+    temp_store
+        A folder or bucket for that copy, which the nodes can read. By default the system's own.
     """
+    if isinstance(location, xr.Dataset | xr.DataArray):
+        return from_xarray(location, partial(source, absent_chunks=absent_chunks), temp_store)  # type: ignore[no-any-return]
     location = as_one(location, lambda file: register(file, storage_options))
     address = absolute(f"{location}/{group.strip('/')}" if group else location)
     described = engine.call("describe", address)

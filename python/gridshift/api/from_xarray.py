@@ -1,0 +1,231 @@
+"""An xarray object as a source: its files if it is shown to hold their values, or else a copy."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import functools
+import itertools
+import math
+import os
+import posixpath
+import warnings
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from typing import Any
+
+import xarray as xr
+from zarr.storage import FsspecStore, LocalStore
+
+from gridshift import stores
+from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
+from gridshift.engine.units import size
+from gridshift.errors import GridshiftError, RequestRefused
+from gridshift.locations import Location
+from gridshift.result.temporary import temporary_store
+
+_MAX_COMPUTED_BYTES = 1 << 30
+"""Lazy values that cannot be read from files are computed here and copied, up to this size."""
+_COPY_CHUNK_BYTES = 8 << 20
+_UNNAMED = "data"
+_VALID_RANGE = ("valid_range", "valid_min", "valid_max")
+_DECODING = (
+    "_FillValue",
+    "missing_value",
+    "scale_factor",
+    "add_offset",
+    "_Unsigned",
+    *_VALID_RANGE,
+)
+
+_copies = contextlib.ExitStack()
+atexit.register(_copies.close)
+
+
+def from_xarray(
+    given: xr.Dataset | xr.DataArray, source: Callable[..., Any], temp_store: Location | None
+) -> Any:
+    """The lazy counterpart of `given`. `source` is `gridshift.source`, for locations."""
+    name = isinstance(given, xr.DataArray) and str(_UNNAMED if given.name is None else given.name)
+    data = given.to_dataset(name=name) if isinstance(given, xr.DataArray) else given
+    try:
+        lazy = _from_files({key: data[key] for key in _data_names(data)}, source)
+    except (NotFromFiles, GridshiftError) as reason:
+        lazy_bytes = sum(it.nbytes for it in data.variables.values() if not it._in_memory)
+        if lazy_bytes > _MAX_COMPUTED_BYTES:
+            raise RequestRefused(
+                f"this {type(given).__name__} of {size(lazy_bytes)} cannot be read from its files: "
+                f"{str(reason).splitlines()[0]}\n"
+                "  Pass it as it was opened, and change it afterwards. Or load it, or store it."
+            ) from None
+        lazy = source(_copy(data, temp_store))
+    return lazy[name] if name else lazy
+
+
+def _data_names(data: xr.Dataset) -> list[Hashable]:
+    """Without the bounds and grid mappings, which the engine carries along as coordinates."""
+    described = [it.attrs | it.encoding for it in data.variables.values()]
+    auxiliary = {str(it.get(key)) for it in described for key in ("bounds", "grid_mapping")}
+    return [name for name, it in data.data_vars.items() if it.ndim and name not in auxiliary]
+
+
+def _copy(data: xr.Dataset, folder: Location | None) -> str:
+    """Writes `data` to a store that lasts as long as this process."""
+    data, encoding = data.compute().drop_encoding(), {}
+    for name in _data_names(data):
+        array = data.variables[name]
+        # The values are final. With these attributes they would be masked or scaled once more.
+        array.attrs = {key: it for key, it in array.attrs.items() if key not in _DECODING}
+        chunks, room = [], _COPY_CHUNK_BYTES // array.dtype.itemsize
+        for length in reversed(array.shape):
+            chunks.append(max(1, min(length, room)))
+            room //= chunks[-1]
+        encoding[name] = {"chunks": chunks[::-1]}
+    location = _copies.enter_context(temporary_store(folder, is_local=True))
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # Zarr warns of types outside its specification.
+        store = stores.zarr_store(location, read_only=False)
+        data.to_zarr(store, encoding=encoding, consolidated=False, write_empty_chunks=True)
+    return location
+
+
+def _from_files(arrays: dict[Hashable, xr.DataArray], source: Callable[..., Any]) -> Any:
+    opened = functools.cache(_open_again)
+    found = {name: _Selection(array, opened) for name, array in arrays.items()}
+    places = list({id(it.place): it.place for own in found.values() for it in own.parts}.values())
+    if not places or (places[1:] and any(place.is_zarr for place in places)):
+        raise NotFromFiles("it lies in several Zarr stores" if places else "it has no variables")
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # About variables that were not asked for.
+        first, locations = places[0], [place.location for place in places]
+        stored = source(locations if places[1:] else locations[0], **first.options)
+    return type(stored)({name: it.of(stored) for name, it in found.items()})
+
+
+@dataclass(frozen=True, eq=False)
+class _Place:
+    """A file or a Zarr group."""
+
+    location: Any
+    options: dict[str, Any]
+    """For `gridshift.source`."""
+    as_stored: xr.Dataset
+    """What xarray makes of it by default."""
+    is_zarr: bool
+
+
+class _Handle:
+    """xarray's handle of a file or a Zarr group, by which the leaves of one share a `_Place`."""
+
+    def __init__(self, leaf: Leaf) -> None:
+        backend = leaf.backend
+        if type(backend).__name__ == "ZarrArrayWrapper":
+            self.store = backend.get_array().store
+            self.group, self.variable = posixpath.split(backend.get_array().path)
+        elif type(backend).__name__ in ("NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper"):
+            self.store, self.group, self.variable = backend.datastore, None, backend.variable_name
+        else:
+            raise NotFromFiles(f"it is read by a {type(backend).__name__}")
+
+    def __hash__(self) -> int:
+        return hash((id(self.store), self.group))
+
+    def __eq__(self, other: Any) -> bool:
+        return self.store is other.store and bool(self.group == other.group)
+
+
+def _open_again(handle: _Handle) -> _Place:
+    store, group = handle.store, handle.group
+    if group is None:
+        if store._group or not os.path.isfile(store._filename):
+            raise NotFromFiles("it is not the root group of a local file")
+        return _Place(store._filename, {}, xr.open_dataset(store, engine="store"), is_zarr=False)
+    options: dict[str, Any] = {"group": group}
+    if isinstance(store, LocalStore):
+        location = store.root
+    elif isinstance(store, FsspecStore):
+        location = store.fs.unstrip_protocol(store.path).replace("s3a://", "s3://")
+        given = store.fs.storage_options.items()
+        options["storage_options"] = {key: it for key, it in given if key != "asynchronous"}
+    else:
+        raise NotFromFiles(f"it lies in a {type(store).__name__}")
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        as_stored = xr.open_zarr(store, group=group or None, chunks=None)
+    return _Place(location, options, as_stored, is_zarr=True)
+
+
+@dataclass(frozen=True)
+class _Part:
+    """One leaf of an array."""
+
+    place: _Place
+    stored: xr.DataArray
+    shifts: tuple[int, ...]
+    """Along each stored axis, the index that the array's first element would have."""
+
+
+class _Selection:
+    """An array that is a box of one variable, in one place or in consecutive files."""
+
+    def __init__(self, array: xr.DataArray, opened: Callable[[_Handle], _Place]) -> None:
+        self._array, found = array, pieces(array.variable)
+        if not found or sum(math.prod(map(len, it.ranges)) for it in found) != array.size:
+            raise NotFromFiles("it is empty")
+        self._is_kept = [isinstance(it, range) for it in found[0].index]
+        shifts = {(piece.leaf, self._shifts(piece)) for piece in found}
+        parts = [self._part(leaf, own, opened) for leaf, own in shifts]
+        self.parts = sorted(parts, key=lambda part: part.shifts, reverse=True)
+        self._sizes = dict(self.parts[0].stored.sizes)
+        for earlier, later in itertools.pairwise(self.parts):
+            self._append(earlier, later)
+
+    def _shifts(self, piece: Piece) -> tuple[int, ...]:
+        if [isinstance(it, range) for it in piece.index] != self._is_kept:
+            raise NotFromFiles("its parts have different dimensions")
+        positions = iter(piece.position)
+        return tuple(it if isinstance(it, int) else it[0] - next(positions) for it in piece.index)
+
+    def _part(self, leaf: Leaf, shifts: tuple[int, ...], opened: Callable[..., _Place]) -> _Part:
+        place = opened(handle := _Handle(leaf))
+        stored = place.as_stored.data_vars.get(handle.variable)
+        if stored is None or stored.shape != leaf.backend.shape:
+            raise NotFromFiles(f"{handle.variable} is not the data variable that it was")
+        ranges = [[str(it.attrs.get(key)) for key in _VALID_RANGE] for it in (stored, self._array)]
+        if pieces(stored.variable)[0].leaf.decoding != leaf.decoding or ranges[0] != ranges[1]:
+            raise NotFromFiles("it is not decoded as it is by default")
+        if tuple(itertools.compress(stored.dims, self._is_kept)) != self._array.dims:
+            raise NotFromFiles("its dimensions are renamed")
+        return _Part(place, stored, shifts)
+
+    def _append(self, earlier: _Part, later: _Part) -> None:
+        """Checks that `later` follows `earlier` where the engine, which sorts by date, puts it."""
+        moves = zip(earlier.stored.dims, earlier.shifts, later.shifts, strict=True)
+        moved = {dim: before - after for dim, before, after in moves if before != after}
+        dim = next(iter(moved), None)
+        if (
+            later.stored.name != earlier.stored.name
+            or moved != {dim: earlier.stored.sizes.get(dim)}
+            or dim not in earlier.stored.indexes
+            or not earlier.stored.indexes[dim][-1] < later.stored.indexes[dim][0]
+        ):
+            raise NotFromFiles("its files are not joined whole, in the order of their dates")
+        self._sizes[dim] += later.stored.sizes[dim]
+
+    def of(self, source: Any) -> Any:
+        """The same box of the lazy Dataset `source`, once the labels are found to be equal."""
+        first = self.parts[0]
+        lazy = source[first.stored.name]
+        if list(lazy.sizes.items()) != list(self._sizes.items()):
+            raise NotFromFiles("its files do not all have the same variables")
+        for dim, start, is_kept in zip(self._sizes, first.shifts, self._is_kept, strict=True):
+            at = slice(start, start + self._array.sizes[dim]) if is_kept else start
+            if at != slice(0, self._sizes[dim]):
+                lazy = lazy.isel({dim: at})
+        labels = lazy.coords
+        for name, own in self._array.coords.items():
+            if name not in labels or not own.variable.equals(labels[name].variable):
+                raise NotFromFiles(f"its coordinate {name} is not that of its files")
+        if str(self._array.attrs) != str(first.stored.attrs):
+            warnings.warn(f"{self._array.name} gets the attributes of its files", stacklevel=2)
+        return lazy

@@ -1,0 +1,162 @@
+"""`gridshift.source` of an xarray object holds its values, and copies them only if it must."""
+
+import subprocess
+import sys
+import uuid
+
+import dask.array
+import numpy as np
+import pytest
+import xarray as xr
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import gridshift
+from gridshift.api import from_xarray
+from support.data import netcdf
+from support.data.archives import weather, write
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+OPENERS = {
+    "zarr": lambda home: xr.open_zarr(home / "zarr"),
+    "zarr without dask": lambda home: xr.open_zarr(home / "zarr", chunks=None),
+    "zarr group": lambda home: xr.open_zarr(home / "tree", group="ocean"),
+    "file": lambda home: xr.open_dataset(home / "files/2019-02.nc"),
+    "files": lambda home: xr.open_mfdataset(sorted(home.glob("files/*.nc"))),
+}
+MOVES = {
+    "as opened": lambda it: it,
+    "sliced": lambda it: it.isel(time=slice(3, -4), lon=slice(2, None)),
+    "one latitude": lambda it: it.isel(lat=2) if "lat" in it.dims else it,
+    "rechunked": lambda it: it.chunk(time=7, lon=3),
+    "renamed": lambda it: it.rename("tas"),
+}
+
+
+def edited(array: xr.DataArray) -> xr.DataArray:
+    array = array.copy()
+    array[{"time": 1}] = 0
+    return array
+
+
+def disguised(array: xr.DataArray) -> xr.DataArray:
+    values = dask.array.map_blocks(
+        np.negative, array.chunk().data, name=f"getitem-{uuid.uuid4().hex}"
+    )
+    return array.copy(data=values)
+
+
+CHANGES = {
+    "arithmetic": lambda it: it.copy(data=(it - 273.15).data),
+    "edited": edited,
+    "disguised": disguised,
+    "masked": lambda it: it.where(it.lon < 100),
+    "rolled": lambda it: it.roll(lon=2),
+    "shifted": lambda it: it.shift(time=1),
+    "reversed": lambda it: it.isel(lon=slice(None, None, -1)).assign_coords(lon=it.lon),
+    "reordered": lambda it: it.isel(time=np.r_[1, 0, 2 : it.sizes["time"]]).assign_coords(
+        time=it.time
+    ),
+    "later": lambda it: it.isel(time=slice(1, None)).assign_coords(time=it.time[:-1].values),
+    "relabelled": lambda it: it.assign_coords(lon=it.lon - 180),
+    "transposed": lambda it: it.transpose(*reversed(it.dims)),
+    "narrowed": lambda it: it.astype("f2"),
+}
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory):
+    home, data = tmp_path_factory.mktemp("sources"), weather(90, (6, 6))
+    write(data, home / "zarr", {"time": 5})
+    data.to_zarr(home / "tree", group="ocean")
+    netcdf.monthly(home / "files", data, is_packed=True)
+    return home
+
+
+@pytest.fixture
+def copies(monkeypatch):
+    """The copies that are made."""
+    made, copy = [], from_xarray._copy
+    monkeypatch.setattr(from_xarray, "_copy", lambda *it: made.append(it) or copy(*it))
+    return made
+
+
+def assert_same(given, cluster):
+    found = gridshift.source(given).compute(cluster=cluster.location, temp_store=cluster.home)
+    xr.testing.assert_equal(found, given.compute())
+
+
+@pytest.mark.parametrize("opener", OPENERS)
+def test_what_was_only_selected_is_read_from_its_files(home, cluster, copies, opener):
+    assert_same(OPENERS[opener](home), cluster)
+    array = OPENERS[opener](home)["t2m"]
+    for move in MOVES.values():
+        assert_same(array := move(array), cluster)
+    assert not copies
+
+
+@pytest.mark.parametrize("opener", ["zarr", "file", "files"])
+def test_what_was_changed_is_not(home, cluster, copies, opener):
+    for number, change in enumerate(CHANGES.values(), 1):
+        assert_same(change(OPENERS[opener](home)["t2m"]), cluster)
+        assert len(copies) == number, list(CHANGES)[number - 1]
+
+
+@settings(max_examples=25)
+@given(st.sampled_from(list(OPENERS)), st.lists(st.sampled_from([*MOVES, *CHANGES]), max_size=3))
+def test_any_steps(home, cluster, opener, steps):
+    array = OPENERS[opener](home)["t2m"]
+    for step in steps:
+        array = (MOVES | CHANGES)[step](array)
+    assert_same(array, cluster)
+
+
+def test_files_that_are_decoded_or_joined_otherwise(home, cluster, copies):
+    january, _, march = paths = sorted(home.glob("files/*.nc"))
+    raw = xr.open_dataset(january, mask_and_scale=False)
+    rescaled = raw.copy()
+    rescaled["t2m"].attrs["scale_factor"] = 2.0
+    swapped = xr.open_mfdataset([march, january], combine="nested", concat_dim="time")
+    swapped["time"] = np.sort(swapped["time"])
+    mixed = xr.open_mfdataset(paths).assign(d2m=lambda it: it["t2m"] - 3)
+    square = xr.open_zarr(home / "zarr").drop_vars(["lat", "lon"]).rename(lat="lon", lon="lat")
+    for number, data in enumerate([raw, xr.decode_cf(rescaled), swapped, mixed, square], 1):
+        assert_same(data, cluster)
+        assert len(copies) == number
+
+
+def test_in_memory(cluster):
+    data = weather(40, calendar="noleap").assign_coords(height=2.0)
+    data["t2m"].attrs["valid_range"] = [0, 1]
+    data["land"] = data["t2m"].isel(time=0, drop=True) > 280
+    data["zeros"] = xr.zeros_like(data["t2m"], "i2")
+    assert_same(data, cluster)
+    assert_same(xr.DataArray(np.arange(6.0).reshape(2, 3)), cluster)
+    assert data["t2m"].attrs["valid_range"] == [0, 1]
+
+
+def test_a_copy_ends_with_its_process(tmp_path):
+    script = f"""if True:
+        import glob, gridshift, xarray
+        gridshift.source(xarray.DataArray([1.0]), temp_store={str(tmp_path)!r})
+        assert glob.glob("{tmp_path}/.*.zarr")"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_large_changed_array_is_refused(home, monkeypatch):
+    monkeypatch.setattr(from_xarray, "_MAX_COMPUTED_BYTES", 1000)
+    with pytest.raises(gridshift.RequestRefused, match="its values are computed"):
+        gridshift.source(OPENERS["zarr"](home) - 273.15)
+
+
+def test_a_bucket_keeps_its_options(home, s3, copies, monkeypatch):
+    monkeypatch.setattr(gridshift.stores, "_given", {})
+    s3.upload(home / "zarr", url := f"{s3.bucket()}/in")
+    keys = {"key": s3.env["AWS_ACCESS_KEY_ID"], "secret": s3.env["AWS_SECRET_ACCESS_KEY"]}
+    data = xr.open_zarr(url, storage_options=keys | {"endpoint_url": s3.endpoint})
+    xr.testing.assert_equal(
+        gridshift.source(data).max("time").compute(), data.max("time").compute()
+    )
+    assert not copies
