@@ -35,7 +35,7 @@ OTHER_TESTS := $(filter-out $(DIFFERENTIAL_TESTS),$(sort $(patsubst %/,%,$(dir $
 SERVERS := .tools/bin/versitygw .tools/bin/fake-gcs-server .tools/bin/azurite-blob
 PYENV_PATH = $(shell printf ':%s' "$$(pyenv root 2>/dev/null)"/versions/3.*/bin)
 
-.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium cdo clang clean
+.PHONY: build build-both demo test lint test-rust test-python pytest-oldest pytest-recent simulate mutants fuzz bench bench-stores bench-scenarios bench-shapes bench-wind probes tools slurm chromium cdo strace clang clean
 
 build: .venv/.synced
 	$(call install-gridshift,.venv)
@@ -43,7 +43,7 @@ build: .venv/.synced
 demo: build
 	.venv/bin/python examples/demo.py
 
-test: tools slurm chromium cdo lint
+test: tools slurm chromium cdo strace lint
 	$(SIDE_BY_SIDE) test-rust pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
@@ -59,7 +59,7 @@ lint: .venv/.tested .tools/bin/cargo-deny
 test-rust: .tools/bin/versitygw
 	cargo test --locked --workspace --no-fail-fast
 
-test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo
+test-python: .venv/.tested $(RECENT)/.synced $(SERVERS) slurm chromium cdo strace
 	$(SIDE_BY_SIDE) pytest-oldest pytest-recent
 	.venv/bin/pytest -m alone
 
@@ -128,7 +128,7 @@ probes:
 
 tools: .venv/.tested $(RECENT)/.synced $(SERVERS) .tools/bin/cargo-deny
 
-# Four things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
+# Five things cannot go in the clone. Only root can run Slurm's daemons, so for anybody
 # else, and where there is no apt, nothing is installed and the Slurm tests say why they skip.
 slurm:
 	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
@@ -136,25 +136,26 @@ slurm:
 		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
 		apt-get install -qq --no-install-recommends $(SLURM_PACKAGES); fi
 
+# Installs the packages $(2), unless the program $(1) is there.
+apt-install = @if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null && ! command -v $(1) >/dev/null; then \
+	apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(2); fi
+
 # The status page's tests take the browser from the PATH or from CHROMIUM, or say why they skip.
 chromium:
-	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
-		&& ! command -v "$${CHROMIUM:-chromium}" >/dev/null; then \
-		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --no-install-recommends chromium fonts-inter; fi
+	$(call apt-install,"$${CHROMIUM:-chromium}",chromium fonts-inter)
 
 # Tests compare with CDO, and read NetCDF results with it and with ncdump.
 cdo:
-	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null \
-		&& ! { command -v cdo && command -v ncdump; } >/dev/null; then \
-		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --no-install-recommends cdo netcdf-bin; fi
+	$(call apt-install,cdo,cdo)
+	$(call apt-install,ncdump,netcdf-bin)
+
+# The tests of overwriting kill a command at each of its system calls.
+strace:
+	$(call apt-install,strace,strace)
 
 # Only `make fuzz` needs it: GCC cannot instrument C for libFuzzer.
 clang:
-	@if [ "$$(id -u)" = 0 ] && command -v apt-get >/dev/null && ! command -v clang >/dev/null; then \
-		apt-get update -qq && DEBIAN_FRONTEND=noninteractive \
-		apt-get install -qq --no-install-recommends clang libclang-rt-dev llvm; fi
+	$(call apt-install,clang,clang libclang-rt-dev llvm)
 
 clean:
 	rm -rf .venv .tools target demo

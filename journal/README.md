@@ -108,3 +108,6 @@ Entries up to 051 use words that have since been replaced: see the
 - [107](107-test-time.md) The time of the whole test suite
 - [109](109-the-table-again.md) The table again, with Dask's fastest sort
 - [108](108-a-newcomer-adds-an-operation.md) A newcomer adds `cumsum` and `rolling`: the files it took, and where the guide failed
+- [145](145-lazy-schema.md) The schema of a lazy array is its result's metadata
+- [146](146-overwriting.md) Overwriting by an exchange of folders
+- [147](147-netcdf-results.md) NetCDF results are copied from Zarr by the client

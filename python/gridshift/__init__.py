@@ -19,6 +19,7 @@ from gridshift.api.estimate import Plan
 from gridshift.api.functions import DataTree, corr, cov, merge, where
 from gridshift.api.grouping import GroupBy, Resample
 from gridshift.backend import open
+from gridshift.client import Client
 from gridshift.engine.job import Job
 from gridshift.engine.status import JobStatus
 from gridshift.errors import (
@@ -35,6 +36,7 @@ from gridshift.errors import (
     MissingInput,
     NodesLost,
     RequestRefused,
+    ResultReplaced,
     SourceChanged,
     StoreFailed,
     UnknownName,
@@ -42,6 +44,7 @@ from gridshift.errors import (
 
 __all__ = [
     "AccessDenied",
+    "Client",
     "ClusterBusy",
     "ClusterTooSmall",
     "Computation",
@@ -64,6 +67,7 @@ __all__ = [
     "Plan",
     "RequestRefused",
     "Resample",
+    "ResultReplaced",
     "Rolling",
     "SourceChanged",
     "StoreFailed",

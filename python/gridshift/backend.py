@@ -13,7 +13,7 @@ from xarray.backends import BackendEntrypoint, StoreBackendEntrypoint
 from gridshift import engine
 from gridshift.errors import IncompleteResult
 from gridshift.locations import Location, absolute
-from gridshift.result.store import StoredResult
+from gridshift.result.store import StoredResult, default_chunks
 from gridshift.stores import StorageOptions, register
 
 
@@ -39,7 +39,8 @@ def open(
     storage_options
         The bucket's credentials and endpoint, as for `gridshift.source`.
     **options
-        For `xarray.open_dataset`, such as `chunks={}`, `decode_times=False` or `group="yearly"`.
+        For `xarray.open_dataset`, such as `decode_times=False` or `group="yearly"`. The variables
+        are Dask arrays if Dask is installed, unless `chunks=None`.
 
     Raises
     ------
@@ -47,6 +48,7 @@ def open(
         If chunks are missing, and `partial` is False.
     """
     location = register(store, storage_options)
+    options.setdefault("chunks", default_chunks())
 
     def dataset(**group: Any) -> xr.Dataset:
         return xr.open_dataset(
@@ -105,5 +107,5 @@ def _check(location: str, partial: bool) -> None:
     missing = missing or [f"a sound {finding['key']}" for finding in report["findings"]]
     raise IncompleteResult(
         f"{location} lacks {textwrap.shorten(', '.join(missing), 200) or 'some metadata'}\n"
-        "  Pass partial=True to read what is there. `gridshift verify` says how to complete it."
+        "  Run the same request again to complete it, or pass partial=True to read what is there."
     )

@@ -6,22 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from gridshift.escape import escape
-
-# The engine's messages name the options of a request by these keys (crates/failure).
-_OPTION_WORDS = {
-    "var": "ds[...]",
-    "sel": "sel",
-    "isel": "isel",
-    "chunks": "chunk",
-    "by": "resample",
-    "over": "dim",
-    "reduce": "reduction",
-    "ddof": "ddof",
-    "min_count": "min_count",
-    "codec": "codec",
-    "layout": "layout",
-    "absent_chunks_fill": 'absent_chunks="fill" to gridshift.source',
-}
+from gridshift.wording import OPTION_WORDS, in_pythons_words
 
 
 @dataclass(frozen=True)
@@ -47,15 +32,15 @@ class Failure:
         if (failure := report.get("failure")) is None:
             return cls("other", report["error"]) if report.get("error") else None
         parts = (
-            part["text"] if "text" in part else _OPTION_WORDS[part["option"]]
+            part["text"] if "text" in part else OPTION_WORDS[part["option"]]
             for part in failure["message"]
         )
         return cls(
             kind=failure["kind"],
-            message="".join(parts),
+            message=in_pythons_words("".join(parts)),
             objects=tuple(failure["objects"]),
             name=failure["name"],
-            option=_OPTION_WORDS.get(failure["option"]),
+            option=OPTION_WORDS.get(failure["option"]),
             min_memory_bytes=failure["min_memory_bytes"],
         )
 
@@ -91,7 +76,7 @@ class AccessDenied(RequestRefused):
 
 
 class DestinationInUse(RequestRefused):
-    """The store holds something else, which is never overwritten."""
+    """The store holds something else. `mode="w"` replaces only a result of Gridshift."""
 
 
 class ClusterTooSmall(RequestRefused):
@@ -128,6 +113,10 @@ class NodesLost(JobFailed):
 
 class JobCancelled(GridshiftError):
     """The job was cancelled. What it committed is kept, and the same request resumes it."""
+
+
+class ResultReplaced(GridshiftError):
+    """A result was overwritten or removed after it was opened."""
 
 
 class IncompleteResult(GridshiftError):

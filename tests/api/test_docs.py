@@ -16,6 +16,7 @@ from support import BINARY, ROOT, gridshift
 REFERENCE = (ROOT / "docs/reference.md").read_text()
 BLOCK = re.compile(r"^```(sh|python)\n(.*?)^```\n(?:```text\n(.*?)^```\n)?", re.M | re.S)
 LINK = re.compile(r"\[([^]]*)\]\((?!https?:)([^)#]*)#?([^)]*)\)")
+HIDDEN_OPTIONS = {"--sink", "--no-cutoffs", "--no-reuse"}
 END_OF_BLOCK = "-- end of block --"
 
 
@@ -86,7 +87,21 @@ def test_the_reference_has_every_command_and_option_and_no_other():
 
     assert "run" in commands
     assert {command for command in commands if not re.search(f"`{command}[ `]", REFERENCE)} == set()
-    assert set(re.findall(r"--[a-z][a-z-]+", REFERENCE)) == options
+    assert set(re.findall(r"--[a-z][a-z-]+", REFERENCE)) == options | HIDDEN_OPTIONS
+
+
+def test_the_help_of_run_starts_with_examples_that_work_and_hides_the_benchmark_switches(tmp_path):
+    text = help_of("run")
+    examples = re.findall(r"^    (gridshift run .*)", text.partition("Arguments:")[0], re.M)
+    prepare = """
+gridshift synth era.zarr --years 2019..2020 --grid 2x3 --chunks time=1000
+mkdir era5 && gridshift run era.zarr 'era5/{year}.nc'
+"""
+    follow([("sh", prepare + "\n".join(examples), "")], tmp_path)
+
+    assert len(examples) == 3
+    assert text.index("--reduce <") < text.index("--cluster <") < text.index("--memory <")
+    assert [option for option in HIDDEN_OPTIONS if option in text] == []
 
 
 def test_the_reference_has_every_field(cluster, tmp_path):

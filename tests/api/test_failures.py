@@ -6,7 +6,8 @@ import re
 import pytest
 
 import gridshift as gs
-from gridshift.errors import _CLASS_OF_KIND, _OPTION_WORDS
+from gridshift.errors import _CLASS_OF_KIND
+from gridshift.wording import OPTION_WORDS
 from support.binary import ROOT
 from support.data.archives import chunk_path, weather, write
 
@@ -57,7 +58,7 @@ def test_a_failed_job_raises_the_class_of_its_kind(cluster, source, tmp_path, er
 
 def test_a_refusal_is_in_pythons_words(cluster, source, tmp_path):
     t2m, where = gs.source(source)["t2m"], {"cluster": cluster.location}
-    with pytest.raises(gs.RequestRefused, match=r"^sel time=1900") as raised:
+    with pytest.raises(gs.RequestRefused, match=r'^sel\(time="1900"') as raised:
         t2m.sel(time="1900").mean("time").submit(tmp_path / "out", **where)
     assert raised.value.failure.option == "sel"
 
@@ -74,7 +75,7 @@ def variants(file: str, enum: str) -> set[str]:
 
 
 def test_python_and_the_reference_know_every_option_and_kind():
-    assert variants("crates/failure/src/message.rs", "Flag") == set(_OPTION_WORDS)
+    assert variants("crates/failure/src/message.rs", "Flag") == set(OPTION_WORDS)
     kinds = variants("crates/failure/src/lib.rs", "FailureKind")
     assert kinds >= set(_CLASS_OF_KIND)
     reference = (ROOT / "docs/reference.md").read_text()

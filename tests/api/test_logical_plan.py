@@ -1,6 +1,7 @@
 """Logical plans from end to end: saved, edited, run, explained and refused."""
 
 import json
+import re
 import subprocess
 
 import numpy as np
@@ -93,15 +94,15 @@ def test_python_can_use_names_and_labels_that_flags_cannot_spell(cluster, tmp_pa
 @pytest.mark.parametrize(
     ("build", "words"),
     [
-        (lambda t2m: t2m.sel(time="2030"), "sel time=2030"),
-        (lambda t2m: t2m.isel(lat=slice(9, None)), "isel lat=9:"),
+        (lambda t2m: t2m.sel(time="2030"), 'sel(time="2030")'),
+        (lambda t2m: t2m.isel(lat=slice(9, None)), "isel(lat=slice(9, None))"),
         (lambda t2m: t2m.isel(lat=0.5), "Give integers"),
-        (lambda t2m: t2m.chunk(lat="year"), "chunk lat=year"),
+        (lambda t2m: t2m.chunk(lat="year"), 'chunk(lat="year")'),
         (lambda t2m: t2m.mean("time", ddof=np.int64(1)), "ddof: there is no variance"),
         (lambda t2m: t2m.quantile(float("nan"), "time"), "between 0 and 1"),
     ],
 )
 def test_errors_in_python_name_no_flag(build, words):
-    with pytest.raises(gridshift.RequestRefused, match=words) as refusal:
+    with pytest.raises(gridshift.RequestRefused, match=re.escape(words)) as refusal:
         build(gridshift.source(SOURCE).t2m).plan()
     assert "--" not in str(refusal.value)

@@ -182,7 +182,7 @@ REFUSED = {
     "Give one length": lambda a: a.chunk(lat=(2, 4)),
     "method='pad'": lambda a: a.sel(lat=55.1, method="pad"),
     "no variance": lambda a: a.resample(time="YS").mean(ddof=1),
-    "never overwritten": lambda a: a.plan(mode="w"),
+    "no option `mode`": lambda a: a.plan(mode="w"),
 }
 
 

@@ -120,3 +120,8 @@ def test_a_change_of_attributes_is_not_lost_silently(ds):
     with pytest.raises(gridshift.RequestRefused, match="cannot be changed"):
         ds.t2m.attrs["units"] = "degC"
     copy.deepcopy(ds.t2m.attrs)["units"] = "degC"
+
+
+def test_assign_does_not_add_labels_which_xarray_would_drop(ds):
+    with pytest.raises(gridshift.RequestRefused, match="labels along lat"):
+        ds.isel(lat=slice(2)).assign(whole=ds.t2m)

@@ -60,6 +60,9 @@ def test_the_page_follows_jobs_nodes_and_faults(new_cluster, tab, tmp_path):
     expect(card.locator("figcaption .clipped")).to_have_text(["2019", "2020"])
     colours = "it => new Set(it.getContext('2d').getImageData(0, 0, 60, 30).data).size"
     assert card.locator("canvas").first.evaluate(colours) > 50
+    p90 = open_zarr(tmp_path / "p90.zarr").t2m
+    ends = [f"{float(end):.4g}" for end in (p90.min(), p90.max())]
+    expect(card.locator(".colour-bar span")).to_have_text(["t2m (K)", *ends])
     expect(card.locator(".limit")).to_contain_text(f"Limited by {done['limit']['description']}")
     expect(card.locator(".limit")).to_contain_text(done["limit"]["advice"])
 

@@ -61,7 +61,7 @@ def test_large_integers_select_exactly(cluster, tmp_path, dtype, first):
 
     for method in (None, "nearest"):
         one = gridshift.source(source)["x"].sel(cell=cells[3], method=method)
-        assert one.to_zarr(tmp_path / str(method), cluster=cluster.location)["x"].item() == 3
+        assert one.to_zarr(tmp_path / str(method), cluster=cluster.location)["x"] == 3
 
 
 def test_the_nearest_unsigned_label_may_be_the_lesser(cluster, tmp_path, dest):

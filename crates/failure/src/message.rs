@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// An option of a request. It is displayed as the command line spells it. Python has its own word for
-/// each, in `python/gridshift/errors.py`.
+/// each, in `python/gridshift/wording.py`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is the flag of its name")]

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-import base64
+import copy
 import os
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any, Literal, TypedDict, Unpack
 
 import xarray as xr
@@ -13,16 +14,19 @@ from gridshift import engine, stores
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
+from gridshift.api.plot import Plot
 from gridshift.api.schema import Schema, merge_templates, without_values
 from gridshift.api.variable import Variable
-from gridshift.engine.clusters import Cluster, cluster_folder
+from gridshift.engine.clusters import Cluster, NamedCluster, cluster_folder, or_default
 from gridshift.engine.job import AttachedJob, DetachedJob, Job
 from gridshift.errors import RequestRefused
-from gridshift.locations import Location
-from gridshift.result.store import StoredResult
+from gridshift.locations import Location, absolute
+from gridshift.netcdf.export import NetCdfExport
+from gridshift.result.store import StoredResult, default_chunks, planned_objects
 from gridshift.result.temporary import check_fits_memory, temporary_store
 from gridshift.stores import StorageOptions
 
+Mode = Literal["w", "w-"]
 Merge = Callable[[Mapping[str, xr.Dataset]], xr.Dataset]
 """Makes one Dataset of some, which each hold one variable and are given by its path."""
 
@@ -84,15 +88,62 @@ class Computation(Schema):
             By default the system's temporary folder, or with a `cluster` the current one.
         """
         check_fits_memory(self.nbytes)
+        if isinstance(cluster := or_default(cluster), NamedCluster):
+            temp_store = temp_store or cluster.temp_store
         with temporary_store(temp_store, is_local=cluster is None) as dest:
-            self._start(dest, cluster, options, None, detach=False).wait(progress)
+            self._start(dest, cluster, options).wait(progress)
             parts = self._parts(_open_groups(dest), only_requested=True)
             return self._unwrap(self._combine(parts, _merge).load())
+
+    @property
+    def plot(self) -> Plot:
+        """Computes the result and draws it, as xarray's `.plot()` and `.plot.contourf()` do."""
+        return Plot(self)
+
+    def to_netcdf(
+        self,
+        path: Location,
+        mode: Mode = "w",
+        *,
+        cluster: Cluster = None,
+        progress: bool | None = None,
+        **options: Unpack[Options],
+    ) -> list[str]:
+        """Runs the job, writes its result as CF NetCDF4, and returns the paths of the files.
+
+        A file appears only once it is complete. Time is its first dimension, as CDO expects.
+
+        Parameters
+        ----------
+        path
+            With `{year}`, `{month}` or `{day}` in the name, there is a file for each period.
+        mode
+            "w" replaces a file that Gridshift has written, and "w-" refuses to. Any other file
+            is never replaced.
+        """
+        overwrite, (plan, _) = _overwrites(mode), self._split(options)
+        # The stored values cannot be read without their attributes.
+        with_attrs = copy.copy(self)
+        with_attrs._variables = {
+            name: replace(own, form=replace(own.form, bare=False))
+            for name, own in self._variables.items()
+        }
+        with NetCdfExport(
+            absolute(path),
+            self._source,
+            plan,
+            shape=lambda stored: self._combine(with_attrs._parts(stored), _merge),
+            overwrite=overwrite,
+            memory=options.get("memory"),
+        ) as export:
+            self._start(export.staging, cluster, options, staging=True).wait(progress)
+            return export.write()
 
     def to_zarr(
         self,
         store: Location,
         *,
+        mode: Mode = "w-",
         cluster: Cluster = None,
         progress: bool | None = None,
         trace: str | os.PathLike[str] | None = None,
@@ -107,9 +158,11 @@ class Computation(Schema):
         ----------
         store
             Where the result goes: a path, or a URL in a bucket.
+        mode
+            "w" replaces an earlier result of Gridshift at a path, once the new one is complete.
         cluster
-            The folder of a running cluster, or a Dask `Client`, whose workers each get a node.
-            None starts nodes here, and stops them afterwards.
+            A `gridshift.Client` or its folder, or a Dask `Client`, whose workers each get a node.
+            None uses the latest `gridshift.Client`, or else starts nodes here for this job.
         progress
             Whether to show progress. By default, in a terminal and in a notebook.
         trace
@@ -119,12 +172,14 @@ class Computation(Schema):
         ------
         RequestRefused, JobFailed, JobCancelled
         """
-        return self._start(store, cluster, options, trace, detach=False).result(progress)
+        job = self._start(store, cluster, options, trace, overwrite=_overwrites(mode))
+        return job.result(progress)
 
     def submit(
         self,
         store: Location,
         *,
+        mode: Mode = "w-",
         cluster: Cluster = None,
         trace: str | os.PathLike[str] | None = None,
         **options: Unpack[Options],
@@ -132,31 +187,35 @@ class Computation(Schema):
         """Starts the job of `to_zarr`, and returns once it is recorded.
 
         On a cluster the job goes on when Python ends. With `cluster=None` it ends with Python.
-        So does a job with a `trace`, since this process writes the file.
+        So does one with a `trace` or with `mode="w"`, since this process has work to do at its end.
         """
-        return self._start(store, cluster, options, trace, detach=True)
+        return self._start(store, cluster, options, trace, detach=True, overwrite=_overwrites(mode))
 
     def _start(
         self,
         store: Location,
         cluster: Cluster,
         options: Options,
-        trace: str | os.PathLike[str] | None,
-        detach: bool,
+        trace: str | os.PathLike[str] | None = None,
+        detach: bool = False,
+        **switches: bool,
     ) -> Job:
         dest = stores.register(store, options.pop("storage_options", None))
+        if dest.lower().endswith((".nc", ".nc4")):
+            raise RequestRefused(f"{dest} is no name for a Zarr store\n  Use to_netcdf.")
         plan, node_flags = self._split(options)
-        run = ["run", self._source, dest, *node_flags]
+        run = ["run", self._source, dest, *node_flags, *engine.flags(switches)]
         folder = cluster_folder(cluster, dest)
         run += engine.flags(
             {"cluster": folder, "trace": trace and os.path.abspath(os.path.expanduser(trace))}
         )
 
         def open_result() -> Any:
-            return self._combine(self._parts(_open_groups(dest)), _merge)
+            return self._combine(self._parts(_open_groups(dest, default_chunks())), _merge)
 
-        if detach and folder is not None and trace is None:
-            return DetachedJob(run, plan, folder, open_result)
+        if detach and folder is not None and trace is None and not any(switches.values()):
+            recorded = engine.call(*run, "--detach", plan=plan)
+            return DetachedJob(folder, recorded["id"], recorded["submission"], open_result)
         return AttachedJob(run, plan, folder, open_result)
 
     def _outputs(self) -> list[tuple[Node, dict[str, Any]]]:
@@ -175,8 +234,7 @@ class Computation(Schema):
         # A copy of this object with other variables inherits the cache, and must not use it.
         if self._cached_template is None or self._cached_template[0] is not self._variables:
             plan = logical_plan.to_json(self._outputs(), layout="rectilinear")
-            encoded = engine.call("schema", self._source, plan=plan)["objects"]
-            objects = {key: base64.b64decode(text) for key, text in encoded.items()}
+            objects = planned_objects(self._source, plan)
             stored = {name: without_values(own) for name, own in _open_groups(objects).items()}
             template = self._combine(self._parts(stored, only_requested=True), merge_templates)
             self._cached_template = self._variables, template
@@ -224,19 +282,24 @@ class Computation(Schema):
 
     def _split(self, options: Options) -> tuple[str, list[str]]:
         """The logical plan, with the options of the write, and the other options as flags."""
-        if "mode" in options:
-            raise RequestRefused(
-                "there is no mode: a result is never overwritten\n"
-                "  The same request resumes it. For another, remove the store or choose a new one."
-            )
         layout, codec = options.get("layout"), options.get("codec")
         for_nodes = {name: it for name, it in options.items() if name not in ("layout", "codec")}
         plan = logical_plan.to_json(self._outputs(), layout=layout, codec=codec)
         return plan, engine.flags(for_nodes)
 
 
-def _open_groups(result: str | Mapping[str, bytes]) -> dict[str, xr.Dataset]:
-    return {name: xr.open_dataset(own) for name, own in StoredResult.groups(result).items()}
+def _overwrites(mode: str) -> bool:
+    if mode not in ("w", "w-"):
+        raise RequestRefused(
+            f"there is no mode {mode!r}: a result cannot be appended to or edited\n"
+            '  Use "w" to replace a result, or "w-" to make or resume one.'
+        )
+    return mode == "w"
+
+
+def _open_groups(result: str | Mapping[str, bytes], chunks: Any = None) -> dict[str, xr.Dataset]:
+    groups = StoredResult.groups(result)
+    return {name: xr.open_dataset(own, chunks=chunks) for name, own in groups.items()}
 
 
 def _merge(parts: Mapping[str, xr.Dataset]) -> xr.Dataset:

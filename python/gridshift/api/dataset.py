@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, ItemsView, Iterable, Iterator, KeysView, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from types import MappingProxyType
@@ -128,8 +128,11 @@ class Lazy(Groupable):
         if not name.startswith("_") and name not in reductions():
             if isinstance(self, Dataset) and name in self._variables:
                 return self[name]
-            if not hasattr(self._in_xarray, name) and name in {*self.coords, *self.sizes}:
-                return self._coordinate(name)
+            if not hasattr(self._in_xarray, name):
+                if name in {*self._template().coords, *self.sizes}:
+                    return self._coordinate(name)
+                if name in self.attrs:
+                    return self.attrs[name]
         return super().__getattr__(name)
 
     def sel(
@@ -353,6 +356,11 @@ class DataArray(Lazy, ArraySchema):
         array.name = self.name
         return array
 
+    def __float__(self) -> NoReturn:
+        raise RequestRefused("a lazy array has no value yet\n  Call compute() first.")
+
+    __int__ = __float__
+
     def __bool__(self) -> NoReturn:
         raise RequestRefused(
             "a lazy array is neither true nor false\n"
@@ -379,6 +387,17 @@ class Dataset(Lazy):
 
     def __dir__(self) -> list[str]:
         return [*super().__dir__(), *self._variables]
+
+    def __len__(self) -> int:
+        return len(self._variables)
+
+    def keys(self) -> KeysView[str]:
+        """The names of the variables."""
+        return self._variables.keys()
+
+    def items(self) -> ItemsView[str, DataArray]:
+        """The variables with their names."""
+        return self.data_vars.items()
 
     @property
     def data_vars(self) -> Mapping[str, DataArray]:
@@ -409,8 +428,21 @@ class Dataset(Lazy):
         """The Dataset with more variables. Each is a DataArray, or a function of the Dataset."""
         for name, given in {**(variables or {}), **by_name}.items():
             added = Dataset({name: given(self) if callable(given) else given})
+            self._check_keeps_labels(added)
             self = Dataset._of(self._variables | added._variables)
         return self
+
+    def _check_keeps_labels(self, added: Dataset) -> None:
+        """xarray's `assign` drops the labels that the Dataset lacks, and a job would keep them."""
+        (variable,) = added._variables.values()
+        if any(own.form == variable.form for own in self._variables.values()):
+            return
+        for dim in self.indexes.keys() & added.indexes.keys():
+            if not added.indexes[dim].isin(self.indexes[dim]).all():
+                raise RequestRefused(
+                    f"the new variable has labels along {dim} that the Dataset lacks\n"
+                    "  Select the same labels first, or keep them all with gridshift.merge."
+                )
 
 
 LazyT = TypeVar("LazyT", bound=Lazy)

@@ -42,7 +42,7 @@ def missing_attribute(lazy: object, name: str, in_xarray: type) -> AttributeErro
     if not name.startswith("_") and hasattr(in_xarray, name):
         return NotSupported(
             f"xarray's {name} is not supported on a lazy {type(lazy).__name__}\n"
-            f"  Call compute().{name} for a result that fits in memory, or else to_zarr first."
+            "  Call compute() or to_zarr() on what comes before it, and go on with that in xarray."
         )
     return AttributeError(f"{type(lazy).__name__!r} object has no attribute {name!r}")
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, ClassVar, TypeAlias
 
 from gridshift.errors import RequestRefused
 from gridshift.locations import Location, absolute
@@ -12,14 +12,31 @@ from gridshift.locations import Location, absolute
 if TYPE_CHECKING:
     from distributed import Client
 
-Cluster: TypeAlias = "Location | Client | None"
-"""The folder of a running cluster, a Dask client, or None for nodes of the job's own."""
+Cluster: TypeAlias = "NamedCluster | Location | Client | None"
+"""A `gridshift.Client` or its folder, a Dask client, or None for the default."""
+
+
+class NamedCluster:
+    """What a job needs to know of a `gridshift.Client`."""
+
+    defaults: ClassVar[list[NamedCluster]] = []
+    """The open clients. Jobs run on the last, or else on nodes of their own."""
+
+    def __init__(self, folder: str, temp_store: Location | None) -> None:
+        self.folder, self.temp_store = folder, temp_store
+
+
+def or_default(cluster: Cluster) -> Cluster:
+    """`cluster`, or for None the default client if there is one."""
+    return NamedCluster.defaults[-1] if cluster is None and NamedCluster.defaults else cluster
 
 
 def cluster_folder(cluster: Cluster, dest: Location) -> str | None:
     """The CLUSTER of the command line that `cluster` stands for, in a job that writes `dest`."""
-    if cluster is None:
+    if (cluster := or_default(cluster)) is None:
         return None
+    if isinstance(cluster, NamedCluster):
+        return cluster.folder
     if isinstance(cluster, str | os.PathLike):
         return absolute(cluster)
     # Dask is optional, and whoever holds a client has imported it.
@@ -29,5 +46,5 @@ def cluster_folder(cluster: Cluster, dest: Location) -> str | None:
         return folder_for(cluster, absolute(dest))
     raise RequestRefused(
         f"cannot run on a {type(cluster).__name__}\n"
-        "  Pass a Dask Client, the folder of a cluster that `gridshift up` started, or None."
+        "  Pass a gridshift.Client, a Dask Client, the folder of a cluster, or None."
     )

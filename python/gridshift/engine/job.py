@@ -112,7 +112,10 @@ class AttachedJob(Job):
 
     def _query_status(self) -> JobStatus:
         progress = None if self._run.ended() else self._run.progress
-        return JobStatus.from_report(progress or self._run.report())
+        # A result that overwrites another is in its place only once the command has ended.
+        if progress is None or progress["state"] == "committed":
+            return JobStatus.from_report(self._run.report())
+        return JobStatus.from_report(progress)
 
     def cancel(self) -> JobStatus:
         # On a cluster, closing stdin would leave the job to any request that has joined it.
@@ -132,10 +135,10 @@ class DetachedJob(Job):
     """A job that a cluster has recorded, and finishes whether or not anybody waits."""
 
     def __init__(
-        self, run: Sequence[str], plan: str, cluster: str, open_result: Callable[[], xr.Dataset]
+        self, cluster: str, id: str, submission: str | None, open_result: Callable[[], xr.Dataset]
     ) -> None:
-        recorded = engine.call(*run, "--detach", plan=plan)
-        self._job, self._submission = (cluster, recorded["id"]), recorded["submission"]
+        """Without a `submission`, the job is only watched, and an interrupt leaves it running."""
+        self._job, self._submission = (cluster, id), submission
         super().__init__(open_result)
 
     def _query_status(self) -> JobStatus:
@@ -146,6 +149,8 @@ class DetachedJob(Job):
         return JobStatus.from_report(self._watcher().report())
 
     def _withdraw(self) -> JobStatus:
+        if self._submission is None:
+            return self._query_status()
         report = engine.call("cancel", *self._job, f"--submission={self._submission}")
         return JobStatus.from_report(report)
 

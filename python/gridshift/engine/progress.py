@@ -30,7 +30,8 @@ def progress_bar(wanted: bool | None) -> Iterator[Callable[[JobStatus], None]]:
         yield lambda _status: None
 
 
-def _caption(status: JobStatus) -> str:
+def caption(status: JobStatus) -> str:
+    """How far a job is, in one line."""
     if status.state == "queued":
         place = f", in place {status.queue_place}" if status.queue_place else ""
         cause = f", waiting for {status.waiting_for}" if status.waiting_for else ""
@@ -52,7 +53,7 @@ def _caption(status: JobStatus) -> str:
 def _draw_in_terminal(status: JobStatus) -> None:
     bar = ("#" * int(status.fraction_done * _BAR_WIDTH)).ljust(_BAR_WIDTH, "-")
     width = shutil.get_terminal_size().columns - 1
-    line = f"[{bar}] {_caption(status)}"
+    line = f"[{bar}] {caption(status)}"
     print(f"\r{line:<{width}.{width}}", end="", file=sys.stderr, flush=True)
 
 
@@ -68,9 +69,9 @@ class _NotebookBar:
         self._output: Any = None
 
     def draw(self, status: JobStatus) -> None:
-        caption = _caption(status)
-        bar = f'<progress value="{status.fraction_done:.3f}"></progress> {html.escape(caption)}'
-        bundle = {"text/html": bar, "text/plain": caption}
+        text = caption(status)
+        bar = f'<progress value="{status.fraction_done:.3f}"></progress> {html.escape(text)}'
+        bundle = {"text/html": bar, "text/plain": text}
         if self._output is None:
             display = sys.modules["IPython"].display.display
             self._output = display(bundle, raw=True, display_id=True)

@@ -7,6 +7,7 @@ from typing import Literal, Self
 
 from gridshift.engine import Report
 from gridshift.errors import Failure
+from gridshift.wording import in_pythons_words
 
 
 @dataclass(frozen=True)
@@ -24,11 +25,14 @@ class Limit:
         return f"Limited by {self.description} ({self.share:.0%} of the time). {self.advice}"
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class JobStatus:
     """A job at one moment, with the names of `gridshift run --json`."""
 
     id: str
+    user: str
+    source: str
+    dest: str
     state: Literal["queued", "running", "committed", "failed", "cancelled"]
     queue_place: int | None
     waiting_for: str | None
@@ -59,12 +63,18 @@ class JobStatus:
     error: str | None
     failure: Failure | None
 
+    def __repr__(self) -> str:
+        return (
+            f"<gridshift.JobStatus {self.id} {self.state} {self.fraction_done:.0%} {self.dest!r}>"
+        )
+
     @classmethod
     def from_report(cls, report: Report) -> Self:
         """Builds a status from the output of `gridshift status --json`."""
         values: Report = {field.name: report.get(field.name) for field in fields(cls)}
         values["failure"] = Failure.from_report(report)
-        values["limit"] = report["limit"] and Limit(**report["limit"])
+        if limit := report["limit"]:
+            values["limit"] = Limit(**limit | {"advice": in_pythons_words(limit["advice"])})
         return cls(**values)
 
     @property

@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import base64
+import importlib.util
 import json
+import math
 import re
 import struct
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -21,7 +24,8 @@ from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import MemoryStore, StorePath
 
-from gridshift.errors import IncompleteResult
+from gridshift import engine
+from gridshift.errors import IncompleteResult, ResultReplaced
 from gridshift.result.concat import ConcatArray, ConcatPart, Presence, Readable
 from gridshift.result.dates import CFTIME_FILL, CftimeDates
 from gridshift.stores import zarr_store
@@ -30,6 +34,19 @@ _SPLIT = "split_into_groups"
 """The root's attribute that names the dimensions along which its groups join."""
 _DATE_KEYS = (CFTIME_FILL, "units", "calendar")
 """The attributes that say how such dates are stored."""
+_CLAIM = "__gridshift/claim.json"
+"""The record that tells a result from any other that has been at its location."""
+
+
+def planned_objects(source: str, plan: str) -> dict[str, bytes]:
+    """The metadata and coordinates that `plan` would write, by key."""
+    encoded = engine.call("schema", source, plan=plan)["objects"]
+    return {key: base64.b64decode(text) for key, text in encoded.items()}
+
+
+def default_chunks() -> dict[str, Any] | None:
+    """The `chunks` of `xarray.open_dataset` that give Dask arrays, if Dask is installed."""
+    return {} if importlib.util.find_spec("dask") else None
 
 
 class StoredResult(AbstractDataStore):
@@ -54,10 +71,11 @@ class StoredResult(AbstractDataStore):
         In place of a location, the result's objects may be given by their keys.
         """
         root = StorePath(_store(location))
-        document = sync((root / "zarr.json").get(default_buffer_prototype()))
+        claim = _Claim(root, _read(root / _CLAIM))
+        document = _read(root / "zarr.json")
         if document is None:
             raise IncompleteResult(f"{location} holds no result yet")
-        metadata = json.loads(document.to_bytes())
+        metadata = json.loads(document)
         nodes = metadata["consolidated_metadata"]["metadata"]
         groups = {"": cls(metadata["attributes"], presence, decode_times)}
         for path, node in nodes.items():
@@ -66,8 +84,30 @@ class StoredResult(AbstractDataStore):
                 group = "" if groups[""]._split else group
                 if group not in groups:
                     groups[group] = cls(nodes[group]["attributes"], presence, decode_times)
-                groups[group]._arrays[name].append(_Array(root / path, node))
+                groups[group]._arrays[name].append(_Array(root / path, node, claim))
         return groups
+
+    def __dask_tokenize__(self) -> str:
+        """Dask must never take the chunks of a result for those of one that it has replaced."""
+        return uuid.uuid4().hex
+
+    def undecoded(self, max_block_bytes: int | None) -> xr.Dataset:
+        """The result with decoded coordinates, and the job's stored values in Dask arrays.
+
+        A block is a file. A shard is cut down to `max_block_bytes`, which a chunk cannot be.
+        """
+        written = {name: own[0] for name, own in self._arrays.items() if own[0].is_written_by_job()}
+        raw = dict.fromkeys(written, False)
+        dataset = xr.open_dataset(
+            self, mask_and_scale=raw, decode_times=raw, decode_timedelta=False, cache=False
+        )
+        for name, array in written.items():
+            variable = dataset[name].variable
+            blocks = dict(variable.encoding["preferred_chunks"])
+            if max_block_bytes and array.metadata["codecs"][0]["name"] == "sharding_indexed":
+                blocks = _halved(blocks, max_block_bytes // variable.dtype.itemsize)
+            dataset[name] = variable.chunk(blocks, name=f"{name}-{uuid.uuid4().hex}")
+        return dataset
 
     def get_attrs(self) -> dict[str, Any]:
         return self._attrs
@@ -96,6 +136,35 @@ class StoredResult(AbstractDataStore):
         return variables
 
 
+def _halved(blocks: dict[str, tuple[int, ...]], max_elements: int) -> dict[str, tuple[int, ...]]:
+    """The lengths of `blocks` along each dimension, halved until a block has `max_elements`."""
+    while math.prod(map(max, blocks.values())) > max(max_elements, 1):
+        longest = max(blocks, key=lambda dim: max(blocks[dim]))
+        halves = (half for length in blocks[longest] for half in (-(-length // 2), length // 2))
+        blocks = blocks | {longest: tuple(filter(None, halves))}
+    return blocks
+
+
+def _read(path: StorePath) -> bytes | None:
+    found = sync(path.get(default_buffer_prototype()))
+    return None if found is None else found.to_bytes()
+
+
+@dataclass(frozen=True)
+class _Claim:
+    """The claim that a result had when it was opened."""
+
+    root: StorePath
+    record: bytes | None
+
+    def check(self) -> None:
+        """Raises if chunks that have just been read may belong to other metadata, or be absent."""
+        if _read(self.root / _CLAIM) != self.record:
+            raise ResultReplaced(
+                f"{self.root} was overwritten or removed after it was opened\n  Open it again."
+            )
+
+
 def _store(location: str | Mapping[str, bytes]) -> Store:
     if isinstance(location, str):
         return zarr_store(location)
@@ -115,7 +184,7 @@ class _GroupedArray:
         arrays, axis = [read(part) for part in self.parts], self._axis
         if axis is not None:
             arrays = [ConcatArray([ConcatPart(it, range(it.shape[axis])) for it in arrays], axis)]
-        return indexing.LazilyIndexedArray(_LazyBackendArray(arrays[0]))
+        return indexing.LazilyIndexedArray(_LazyBackendArray(arrays[0], self.parts[0].claim))
 
     def chunk_lengths(self) -> dict[str, tuple[int, ...]]:
         """One Dask chunk for each file, for those who pass `chunks={}`."""
@@ -133,6 +202,7 @@ class _Array:
 
     path: StorePath
     metadata: dict[str, Any]
+    claim: _Claim
 
     @property
     def dims(self) -> list[str]:
@@ -202,8 +272,8 @@ class _Array:
 
 
 class _LazyBackendArray(BackendArray):
-    def __init__(self, array: Readable) -> None:
-        self._array, self.shape, self.dtype = array, array.shape, array.dtype
+    def __init__(self, array: Readable, claim: _Claim) -> None:
+        self._array, self._claim, self.shape, self.dtype = array, claim, array.shape, array.dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         support = indexing.IndexingSupport.BASIC
@@ -218,4 +288,7 @@ class _LazyBackendArray(BackendArray):
             for run in runs
         )
         kept = [len(run) for run in runs if isinstance(run, range)]
-        return np.asarray(self._array[slices], self.dtype).reshape(kept)
+        try:
+            return np.asarray(self._array[slices], self.dtype).reshape(kept)
+        finally:
+            self._claim.check()

@@ -62,7 +62,10 @@ async fn relay_notes(stderr: ChildStderr, output: Output) -> std::io::Result<Str
 }
 
 /// The Python of the environment that this program was installed in, or else the one in PATH.
-fn interpreter() -> PathBuf {
-    let beside = env::current_exe().map(|program| program.with_file_name("python3"));
-    beside.ok().filter(|python| python.exists()).unwrap_or_else(|| "python3".into())
+pub fn interpreter() -> PathBuf {
+    // The program may have been started through a link that lies in the environment.
+    let as_started = env::args_os().next().map(PathBuf::from).filter(|path| path.is_absolute());
+    let programs = env::current_exe().into_iter().chain(as_started);
+    let mut beside = programs.map(|program| program.with_file_name("python3"));
+    beside.find(|python| python.exists()).unwrap_or_else(|| "python3".into())
 }

@@ -1,7 +1,7 @@
 //! `gridshift up` and `down`. Getting machines and starting processes on them is left to Slurm
 //! and Dask; all that they are given is the command `gridshift node`.
 
-mod dask;
+pub mod dask;
 mod host_name;
 mod local;
 pub mod logs;

@@ -139,7 +139,7 @@ pub fn explain(error: &anyhow::Error) -> String {
 }
 
 /// `error` as a typed value. `message` is its [explanation](explain).
-fn failure_of(error: &anyhow::Error, message: &str) -> Failure {
+pub fn failure_of(error: &anyhow::Error, message: &str) -> Failure {
     fn typed<E: std::error::Error + 'static>(
         cause: &(dyn std::error::Error + 'static),
     ) -> Option<Failure>

@@ -220,7 +220,8 @@ impl Destination {
             return Ok(claim_record.id);
         }
         Err(self.occupied(format!(
-            "holds the result of another request, or of a source that has changed since ({})",
+            "holds the result of another request, or of a source that has changed since ({}), \
+             which --overwrite would replace",
             claim_record.description
         )))
     }

@@ -16,13 +16,16 @@ pub struct JobOutput<'a> {
     /// The id that `cancel --submission` takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     submission: Option<JobId>,
+    /// The NetCDF files that were written.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    files: Option<&'a [String]>,
     #[serde(flatten)]
     status: &'a JobStatus,
 }
 
 impl<'a> JobOutput<'a> {
     pub fn of(status: &'a JobStatus) -> Self {
-        Self { job: status.id, submission: None, status }
+        Self { job: status.id, submission: None, files: None, status }
     }
 
     pub fn of_submission(status: &'a JobStatus, submission: JobId) -> Self {
@@ -30,10 +33,26 @@ impl<'a> JobOutput<'a> {
     }
 }
 
-pub fn print_job(status: &JobStatus, output: Output) {
+/// Prints a committed job whose result is in these NetCDF `files`.
+pub fn print_files(status: &JobStatus, files: &[String], output: Output) {
+    print_warnings(status);
+    let opening = match files {
+        [one] => format!("xarray.open_dataset({one:?})"),
+        _ => format!("{}, with xarray.open_mfdataset", count(files.len() as u64, "file")),
+    };
+    let (wall, costs) = (time(status.wall_s), costs(status, vec![("open", opening)]));
+    let answer = JobOutput { files: Some(files), ..JobOutput::of(status) };
+    output.answer(&answer, format!("computed in {wall}, and wrote {}\n{costs}", status.dest));
+}
+
+fn print_warnings(status: &JobStatus) {
     for warning in &status.warnings {
         print_stderr(format_args!("warning: {warning}"));
     }
+}
+
+pub fn print_job(status: &JobStatus, output: Output) {
+    print_warnings(status);
     if let (JobState::Failed, Some(error)) = (status.state, &status.error) {
         print_stderr(format_args!("{ERROR_PREFIX}{error}"));
     }
@@ -59,9 +78,15 @@ fn summary(status: &JobStatus) -> String {
             format!("filled in {wall}: {all} with statistics, of which this job made {made}")
         }
         JobState::Committed if status.sink => {
-            format!("computed in {wall}, and stored nothing (--sink)\n{}", costs(status))
+            format!(
+                "computed in {wall}, and stored nothing (--sink)\n{}",
+                costs(status, Vec::new())
+            )
         }
-        JobState::Committed => format!("committed {} in {wall}\n{}", status.dest, costs(status)),
+        JobState::Committed => {
+            let costs = costs(status, opening(&status.dest, &status.groups));
+            format!("committed {} in {wall}\n{costs}", status.dest)
+        }
         JobState::Queued | JobState::Running => {
             format!("job {} has been {state} for {wall}: {}", status.id, progress_text(status))
         }
@@ -73,7 +98,7 @@ fn summary(status: &JobStatus) -> String {
     }
 }
 
-fn costs(status: &JobStatus) -> String {
+fn costs(status: &JobStatus, last_rows: Vec<(&'static str, String)>) -> String {
     let valid = share(status.valid_elements, status.elements);
     let reused = match status.sub_shuffles_reused {
         0 => String::new(),
@@ -108,9 +133,7 @@ fn costs(status: &JobStatus) -> String {
         (if status.sink { "discarded" } else { "written" }, size(status.bytes_written).to_string()),
     ]);
     rows.extend(time_breakdown(status));
-    if !status.sink {
-        rows.extend(opening(&status.dest, &status.groups));
-    }
+    rows.extend(last_rows);
     table(rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }
 

@@ -11,12 +11,13 @@ const COLOUR_RAMP = [
   [238, 214, 140],
   [253, 244, 214],
 ];
+const COLOUR_BAR_STEPS = 128;
 
 /** Maps are fetched one after another, which leaves the browser a connection for the status. */
 let queue = Promise.resolve();
 
 export class Gallery {
-  element = element("div.maps");
+  element = element("div");
   #maps = new Map();
   #committed = 0;
 
@@ -47,27 +48,37 @@ export class Gallery {
     }
   }
 
-  /** The maps of one array share a scale, so that its periods can be compared. */
+  /** The maps of one array share a scale and a colour bar, so that its periods can be compared. */
   #draw() {
     const maps = [...this.#maps.values()].sort((a, b) => a.number - b.number);
-    const figures = maps.map((map) => {
-      const sameArray = maps.filter((other) => other.name === map.name);
-      const low = Math.min(...sameArray.map((other) => other.low));
-      const high = Math.max(...sameArray.map((other) => other.high));
-      const label =
-        sameArray.length === maps.length && map.label ? map.label : `${map.name} ${map.label}`;
-      const range = map.low <= map.high ? `${number(map.low)} to ${number(map.high)}` : "no values";
-      const caption = [element("span.clipped", label), element("span.faint.figure", range)];
-      const title = `${map.name} ${map.label}: ${range}`;
-      return element(
-        "figure",
-        { title },
-        paint(map, low, high),
-        element("figcaption.spread.small", caption),
-      );
+    const arrays = [...new Set(maps.map((map) => map.name))].flatMap((name) => {
+      const periods = maps.filter((map) => map.name === name);
+      const low = Math.min(...periods.map((map) => map.low));
+      const high = Math.max(...periods.map((map) => map.high));
+      const figures = periods.map((map) => figure(map, low, high));
+      return [element("div.maps", figures), colourBar(periods[0], low, high)];
     });
-    this.element.replaceChildren(...figures);
+    this.element.replaceChildren(...arrays);
   }
+}
+
+function figure(map, low, high) {
+  const range = map.low <= map.high ? `${number(map.low)} to ${number(map.high)}` : "no values";
+  const caption = [element("span.clipped", map.label), element("span.faint.figure", range)];
+  return element(
+    "figure",
+    { title: `${map.name} ${map.label}: ${range} ${map.units ?? ""}` },
+    paint(map, low, high),
+    element("figcaption.spread.small", caption),
+  );
+}
+
+function colourBar({ name, units }, low, high) {
+  const steps = Array.from({ length: COLOUR_BAR_STEPS }, (_, step) => step);
+  const bar = paint({ columns: steps.length, values: steps }, 0, steps.length - 1);
+  const scale = [element("span.figure", number(low, 4)), bar, element("span.figure", number(high, 4))];
+  const title = element("span.clipped", units ? `${name} (${units})` : name);
+  return element("div.colour-bar.small", title, low <= high ? scale : []);
 }
 
 function paint({ columns, values }, low, high) {

@@ -24,6 +24,7 @@ pub(super) struct Thumbnail {
     columns: usize,
     /// Row by row. The row with the greatest coordinate comes first, which puts north at the top.
     values: Vec<f32>,
+    units: Option<String>,
 }
 
 /// The source axes of the rows and the columns of a stage's thumbnails: its last two dimensions of
@@ -160,7 +161,8 @@ impl ThumbnailLayout {
         if self.is_upside_down {
             picture.reverse();
         }
-        Ok(Thumbnail { columns: columns.cells, values: picture.concat() })
+        let units = tokio::runtime::Handle::current().block_on(self.array.units());
+        Ok(Thumbnail { columns: columns.cells, values: picture.concat(), units })
     }
 }
 

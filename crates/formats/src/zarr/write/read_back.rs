@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use gridshift_grid::{AxisChunks, Encoding};
 use gridshift_plan::{AbsentChunks, PhysicalPlan};
-use gridshift_storage::{Location, OsStores};
+use gridshift_storage::{ByteSpan, Location, ObjectReader, OsStores};
 
 use super::array::ZarrOutput;
 use crate::{
     ArrayDescriptor, Attributes, Result, Source, cf::decode::masked_value, zarr::ZarrArray,
 };
+
+/// The largest metadata document in which units are looked for.
+const MAX_DOCUMENT_BYTES: u64 = 64 << 10;
+/// The most characters of the units that are returned.
+const MAX_UNITS_CHARS: usize = 40;
 
 /// How to read one array of a result. It is made from the plan, and never from the metadata in DEST,
 /// which its user may have rewritten.
@@ -22,6 +27,8 @@ pub struct ResultReader {
     /// The stage's axis that each of the array's axes stands for. `None` for one that a reduction adds.
     pub source_axes: Vec<Option<usize>>,
     array: ZarrArray,
+    /// The key of the array's metadata in DEST.
+    document_key: String,
     encoding: Encoding,
 }
 
@@ -37,6 +44,7 @@ impl ResultReader {
             name: array.name.clone(),
             chunks: array.each_axis(added_axis, |axis| array.part.chunks[axis].clone()),
             source_axes: array.each_axis(None, Some),
+            document_key: format!("{}/zarr.json", array.path()),
             array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
             encoding: if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced },
         }
@@ -50,6 +58,15 @@ impl ResultReader {
     /// The value of one stored `element`, or NaN if it is missing.
     pub fn value(&self, element: &[u8]) -> f64 {
         masked_value(&self.encoding, element)
+    }
+
+    /// The array's `units`, only for display: they alone are read from the metadata in DEST.
+    pub async fn units(&self) -> Option<String> {
+        let reader = ObjectReader::at(&self.array.location).ok()?;
+        let body = reader.get(&self.document_key, ByteSpan::Whole).await.ok()??;
+        let bytes = Some(body).filter(|body| body.len <= MAX_DOCUMENT_BYTES)?.read().await.ok()?;
+        let document: serde_json::Value = serde_json::from_slice(&bytes).ok()?;
+        Some(format!("{:.MAX_UNITS_CHARS$}", document["attributes"]["units"].as_str()?))
     }
 
     /// Opens the array's chunks. Reading one that is not published yet is an error.

@@ -87,6 +87,12 @@ impl ResultContents {
 }
 
 impl Destination {
+    /// The keys of the metadata and coordinates that DEST's job writes. Empty if DEST is unclaimed.
+    pub async fn metadata_keys(&self) -> Result<Vec<String>> {
+        let Some(claim_record) = self.claim_record().await? else { return Ok(Vec::new()) };
+        Ok(self.contents(claim_record.id).await?.unwrap_or_default().objects.into_keys().collect())
+    }
+
     /// The contents of the result of the claim `id`, unless they have yet to be recorded.
     pub(crate) async fn contents(&self, id: u64) -> Result<Option<ResultContents>> {
         let key = layout::contents(id);

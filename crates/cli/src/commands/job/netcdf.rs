@@ -1,0 +1,102 @@
+//! `run` into a NetCDF file. The job writes a hidden Zarr result, which the Python package then
+//! copies into the file with the NetCDF library (journal 147).
+//!
+//! `python/gridshift/netcdf/__main__.py` describes the exchange of lines with the child process.
+
+use std::{path::Path, process::Stdio};
+
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use gridshift_plan::LogicalPlan;
+use gridshift_storage::Location;
+use serde::Deserialize;
+use serde_json::json;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    process::{Child, ChildStdin, ChildStdout, Command},
+};
+
+use crate::{launch::dask::interpreter, output::UsageError};
+
+/// Whether `dest` is named as a NetCDF file.
+pub fn is_netcdf(dest: &Location) -> bool {
+    let name = dest.to_string().to_lowercase();
+    Path::new(&name).extension().is_some_and(|ending| ending == "nc" || ending == "nc4")
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Reply {
+    /// The location for the job's Zarr result.
+    Staging(Location),
+    /// The files that have been written.
+    Files(Vec<String>),
+    Refused(String),
+    Failed(String),
+}
+
+/// The child process that writes the files. It ends when this is dropped, or when this process dies.
+pub struct NetCdfWriter {
+    _child: Child,
+    requests: ChildStdin,
+    replies: Lines<BufReader<ChildStdout>>,
+}
+
+impl NetCdfWriter {
+    /// Starts the writer, which refuses a result that it could not write. Also returns the location
+    /// to which the job must write.
+    pub async fn begin(
+        source: &Location,
+        dest: &Location,
+        plan: &LogicalPlan,
+        overwrite: bool,
+        memory: Option<ByteSize>,
+    ) -> Result<(Self, Location)> {
+        let mut child = Command::new(interpreter())
+            .args(["-P", "-m", "gridshift.netcdf"])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            // Ctrl-C is for this process, which then closes the pipe.
+            .process_group(0)
+            .spawn()
+            .map_err(|_| no_python())?;
+        let requests = child.stdin.take().expect("it is piped");
+        let replies = BufReader::new(child.stdout.take().expect("it is piped")).lines();
+        let mut writer = Self { _child: child, requests, replies };
+        let memory = memory.map(|size| size.0);
+        let request = json!({
+            "source": source, "dest": dest, "plan": plan, "overwrite": overwrite, "memory": memory
+        });
+        match writer.ask(&request.to_string()).await? {
+            Some(Reply::Staging(staging)) => Ok((writer, staging)),
+            _ => bail!(no_python()),
+        }
+    }
+
+    /// Copies the committed result into its files, and returns their paths.
+    pub async fn finish(mut self) -> Result<Vec<String>> {
+        match self.ask("write").await? {
+            Some(Reply::Files(files)) => Ok(files),
+            _ => bail!("the NetCDF writer died\n  The result is kept: run the same command again."),
+        }
+    }
+
+    /// The reply to `line`, or `None` if the child has ended.
+    async fn ask(&mut self, line: &str) -> Result<Option<Reply>> {
+        let _ = self.requests.write_all(format!("{line}\n").as_bytes()).await;
+        let Some(reply) = self.replies.next_line().await? else { return Ok(None) };
+        match serde_json::from_str(&reply).context("cannot understand the NetCDF writer")? {
+            Reply::Refused(message) => bail!(UsageError(message)),
+            Reply::Failed(message) => bail!("{message}"),
+            reply => Ok(Some(reply)),
+        }
+    }
+}
+
+fn no_python() -> UsageError {
+    UsageError(format!(
+        "NetCDF is written by the Python package, which {} cannot run\n  \
+         Install it with `pip install 'gridshift[netcdf]'`, and use its command.",
+        interpreter().display()
+    ))
+}

@@ -1,0 +1,285 @@
+//! `gridshift run`
+
+use std::{num::NonZeroUsize, path::PathBuf, time::Duration};
+
+use anyhow::{Result, anyhow, bail};
+use clap::Args;
+use gridshift_cluster::{Client, JobId, JobState, JobStatus, Submission, Submitted, estimate};
+use gridshift_failure::FailureKind;
+use gridshift_storage::{Location, OsStores};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    conclude, explain_lost_job, follow,
+    netcdf::{NetCdfWriter, is_netcdf},
+    overwrite::{Overwrite, discard, location_of},
+    summary::{JobOutput, print_files},
+    trace::{self, TraceFile},
+};
+use crate::{
+    launch::PrivateCluster,
+    options::{ClientArgs, NodeArgs, RequestArgs},
+    output::{ExitState, Output, UsageError, failure_of},
+    signals::stop_requested,
+};
+
+/// The timeout for looking up the status page's address, which is optional and must not add a whole
+/// `--patience` to a wait.
+const PAGE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+const HELP_TEMPLATE: &str = "\
+{about}
+
+{usage-heading} gridshift run SOURCE DEST [OPTIONS]
+
+Examples:
+  The 90th percentile of each of two years:
+    gridshift run era.zarr p90.zarr --var t2m --sel time=2019..2020 --by year --reduce quantile:0.9
+  Monthly means of NetCDF files, as a NetCDF file for each year:
+    gridshift run 'era5/*.nc' 'mean_{year}.nc' --var t2m --by month --reduce mean
+  A copy that is quick to read as time series:
+    gridshift run era.zarr series.zarr --var t2m --chunks time=all,lat=10,lon=10
+
+{all-args}";
+
+#[derive(Args)]
+#[command(help_template = HELP_TEMPLATE)]
+pub struct RunCommand {
+    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or synthetic data: `synth://?years=1980..2024&grid=300x600&seed=7`
+    source: Location,
+    /// Where the result goes: a Zarr folder, or a NetCDF file if it ends in .nc. With {year},
+    /// {year}-{month} or {year}-{month}-{day} in that name, there is a file for each period
+    dest: Location,
+    #[command(flatten)]
+    request: RequestArgs,
+    #[command(flatten)]
+    running: RunningArgs,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Running")]
+#[allow(clippy::struct_excessive_bools, reason = "they are flags")]
+struct RunningArgs {
+    /// Replace an earlier result at DEST, once the new one is complete
+    #[arg(long, conflicts_with_all = ["detach", "sink"])]
+    overwrite: bool,
+    /// Run on this cluster [default: on local nodes, which are started and stopped]
+    #[arg(long)]
+    cluster: Option<Location>,
+    /// How many local nodes to start, which share this machine [default: 1]
+    #[arg(long, value_name = "N", conflicts_with = "cluster")]
+    nodes: Option<NonZeroUsize>,
+    /// Return as soon as the job is recorded
+    #[arg(long, requires = "cluster")]
+    detach: bool,
+    /// Write a timeline of all nodes, to open at <https://ui.perfetto.dev>
+    #[arg(long, value_name = "FILE", conflicts_with = "detach")]
+    trace: Option<PathBuf>,
+    /// Whose share of the cluster to use; only whoever started the cluster may choose
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+    /// Cancel when stdin closes, so as not to outlive the parent process
+    #[arg(long)]
+    exit_with_stdin: bool,
+    /// For the Python package: DEST is a hidden staging folder, whose earlier result may be deleted
+    #[arg(long, hide = true)]
+    staging: bool,
+    /// For benchmarks: compute the result and throw it away. DEST is neither read nor written
+    #[arg(long, hide = true)]
+    sink: bool,
+    /// For benchmarks: send every value of a quantile, and not only those that can matter
+    #[arg(long = "no-cutoffs", hide = true)]
+    no_feedback: bool,
+    /// For benchmarks: compute all of it, and keep nothing for other jobs
+    #[arg(long, hide = true)]
+    no_reuse: bool,
+    #[command(flatten)]
+    node: NodeArgs,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+impl RunCommand {
+    pub async fn execute(self, output: Output) -> Result<ExitState> {
+        let Self { source, dest, request, running: args } = self;
+        let stop = stop_requested(args.exit_with_stdin)?;
+        if args.cluster.is_some() && args.node != NodeArgs::default() {
+            bail!(UsageError(
+                "the nodes of --cluster have their options already; give them to `up` or `node`"
+                    .into()
+            ));
+        }
+        let submission = Submission {
+            source,
+            dest,
+            request: request.into_plan()?,
+            user: args.user.clone(),
+            sink: args.sink,
+            allows_feedback: !args.no_feedback,
+            // Local nodes end with the job, and their cache with them.
+            reuse: !args.no_reuse && args.cluster.is_some(),
+            trace: args.trace.is_some(),
+            fill: false,
+        };
+        let runner = Runner { args, stop, output };
+        if is_netcdf(&submission.dest) && !runner.args.sink {
+            runner.write_netcdf(submission).await
+        } else if let (true, Some(cluster)) = (runner.args.detach, &runner.args.cluster) {
+            runner.detach(submission, cluster).await
+        } else if runner.args.overwrite {
+            runner.overwrite(submission).await
+        } else if runner.args.staging {
+            Ok(conclude(&runner.run_in_staging(submission).await?, output))
+        } else {
+            Ok(conclude(&runner.run(submission).await?, output))
+        }
+    }
+}
+
+/// The ways to run a submission.
+struct Runner {
+    args: RunningArgs,
+    stop: CancellationToken,
+    output: Output,
+}
+
+impl Runner {
+    async fn detach(&self, submission: Submission, cluster: &Location) -> Result<ExitState> {
+        let (client, Submitted { job, submission }) = self.submit(submission, cluster).await?;
+        let status = client.watch(job).await?;
+        let advice = format!("job {job} is recorded\n  gridshift wait {cluster} {job}");
+        self.output.answer(&JobOutput::of_submission(&status, submission), advice);
+        Ok(ExitState::Done)
+    }
+
+    async fn overwrite(&self, submission: Submission) -> Result<ExitState> {
+        let dest = submission.dest.to_string();
+        let overwrite = Overwrite::begin(&submission.dest).await?;
+        let staged = Submission { dest: location_of(&overwrite.staging())?, ..submission };
+        let status = self.run_in_staging(staged).await?;
+        if status.state == JobState::Committed {
+            overwrite.finish().await?;
+        }
+        Ok(conclude(&JobStatus { dest, ..status }, self.output))
+    }
+
+    async fn write_netcdf(&self, submission: Submission) -> Result<ExitState> {
+        let Self { args, stop, output } = self;
+        if args.detach {
+            bail!(UsageError("this command writes the NetCDF file, so it cannot --detach".into()));
+        }
+        let Submission { source, dest, request, .. } = &submission;
+        let writer = NetCdfWriter::begin(source, dest, request, args.overwrite, args.node.memory);
+        let ((writer, staging), dest) = (unless_stopped(stop, writer).await?, dest.to_string());
+        let status = self.run_in_staging(Submission { dest: staging, ..submission }).await?;
+        let status = JobStatus { dest, ..status };
+        if status.state != JobState::Committed {
+            return Ok(conclude(&status, *output));
+        }
+        output.note("writing NetCDF");
+        let stopped = || anyhow!("stopped while writing NetCDF; the same request resumes");
+        let files = stop.run_until_cancelled(writer.finish()).await.ok_or_else(stopped)??;
+        print_files(&status, &files, *output);
+        Ok(ExitState::Done)
+    }
+
+    /// Runs into a hidden folder. What an earlier command left there is resumed if it can be, and
+    /// is otherwise deleted.
+    async fn run_in_staging(&self, submission: Submission) -> Result<JobStatus> {
+        use FailureKind::{DamagedResult, DestConflict, SourceChanged};
+        if let Some(left) = submission.dest.as_path().filter(|folder| folder.exists()) {
+            let ending = self.run(submission.clone()).await;
+            let kind = match &ending {
+                Ok(status) => status.failure.as_ref().map(|failure| failure.kind),
+                Err(error) => Some(failure_of(error, "").kind),
+            };
+            if !matches!(kind, Some(DamagedResult | DestConflict | SourceChanged)) {
+                return ending;
+            }
+            discard(left).await?;
+        }
+        self.run(submission).await
+    }
+
+    /// Follows the job to its end.
+    async fn run(&self, submission: Submission) -> Result<JobStatus> {
+        let trace_file = self.args.trace.as_deref().map(trace::create).transpose()?;
+        let dest = submission.dest.clone();
+        let ending = if let Some(cluster) = &self.args.cluster {
+            let (client, submitted) = self.submit(submission, cluster).await?;
+            let following = follow(&client, submitted, &self.stop, self.output);
+            trace::record(trace_file, &client, submitted.job, Box::pin(following)).await
+        } else {
+            Box::pin(self.run_locally(submission, trace_file)).await?
+        };
+        explain_lost_job(ending, &dest).await
+    }
+
+    async fn submit(
+        &self,
+        submission: Submission,
+        cluster: &Location,
+    ) -> Result<(Client, Submitted)> {
+        let client = unless_stopped(&self.stop, self.args.client.connect_for_job(cluster)).await?;
+        // `stop` does not interrupt this: a job that was recorded without our knowing its id could
+        // not be cancelled.
+        let submitted = client.submit(submission).await?;
+        announce(&client, submitted.job, self.output).await;
+        Ok((client, submitted))
+    }
+
+    /// The outer error is from before there was a job, the inner one from after.
+    async fn run_locally(
+        &self,
+        submission: Submission,
+        trace_file: Option<TraceFile>,
+    ) -> Result<Result<JobStatus>> {
+        let Self { args, stop, output } = self;
+        let start = async {
+            // A request that would be refused is refused before any node is started.
+            let nodes = args.nodes.map_or(1, usize::from);
+            let options = args.node.resolve(nodes);
+            estimate(&OsStores, &submission.source, &submission.request, Some((nodes, &options)))
+                .await?;
+            PrivateCluster::start(nodes, &args.node).await
+        };
+        let (mut cluster, client) = unless_stopped(stop, start).await?;
+        let ended = async {
+            let submitted @ Submitted { job, .. } = tokio::select! {
+                submitted = client.submit(submission) => submitted?,
+                error = cluster.all_nodes_lost() => return Ok(Err(error)),
+            };
+            let following = async {
+                announce(&client, job, *output).await;
+                follow(&client, submitted, stop, *output).await
+            };
+            // This runs inside `trace::record`, so that the trace is completed even if every node is
+            // lost.
+            let following = async {
+                tokio::select! {
+                    ending = following => ending,
+                    error = cluster.all_nodes_lost() => Err(error),
+                }
+            };
+            Ok(trace::record(trace_file, &client, job, Box::pin(following)).await)
+        }
+        .await;
+        cluster.stop().await;
+        ended
+    }
+}
+
+async fn announce(client: &Client, job: JobId, output: Output) {
+    let status = tokio::time::timeout(PAGE_LOOKUP_TIMEOUT, client.status()).await;
+    if let Some(page) = status.ok().and_then(|status| status.ok()?.page) {
+        output.note(format_args!("job {job}; status page: {page}"));
+    }
+}
+
+async fn unless_stopped<T>(
+    stop: &CancellationToken,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let done = stop.run_until_cancelled(work).await;
+    done.unwrap_or_else(|| Err(anyhow!("stopped before the job was submitted")))
+}

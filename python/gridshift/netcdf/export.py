@@ -1,0 +1,189 @@
+"""One export: which files it makes, whether it may, and how they get their names atomically."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import hashlib
+import importlib.util
+import json
+import os
+import re
+import shutil
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, Self
+
+import xarray as xr
+
+from gridshift.engine.units import size
+from gridshift.errors import DestinationInUse, GridshiftError, RequestRefused
+from gridshift.netcdf import writer
+from gridshift.result.store import StoredResult, planned_objects
+
+_PERIOD_FIELD = re.compile(r"\{(year|month|day)\}")
+_REQUEST_ATTRIBUTE = "gridshift_request"
+"""The global attribute that marks a file as Gridshift's. It holds a hash of the request."""
+_COPIES_OF_A_BLOCK = 5
+"""A block is held compressed, decoded, joined, transposed, and in the NetCDF library."""
+
+
+class NetCdfExport:
+    """A context in which a job may write to `staging`, and `write` then makes the files.
+
+    Entering it refuses whatever would stop the export later. If anything fails, `staging` is kept,
+    and the same request resumes from it.
+    """
+
+    def __init__(
+        self,
+        path: str,
+        source: str,
+        plan: str,
+        *,
+        shape: Callable[[Mapping[str, xr.Dataset]], Any],
+        overwrite: bool,
+        memory: int | str | None,
+    ) -> None:
+        """`shape` makes what is written from the groups that the job stores."""
+        if "://" in path:
+            raise RequestRefused(f"cannot write NetCDF to {path}\n  Give a path, or write Zarr.")
+        if not all(map(importlib.util.find_spec, ("netCDF4", "dask"))):
+            raise RequestRefused("NetCDF needs more packages\n  pip install 'gridshift[netcdf]'")
+        from dask.utils import parse_bytes
+
+        self._path, self._source, self._plan = Path(os.path.realpath(path)), source, plan
+        self._shape, self._overwrite = shape, overwrite
+        self._memory_bytes = None if memory is None else parse_bytes(memory)
+        self._request = hashlib.sha256(f"{source} {plan}".encode()).hexdigest()[:32]
+        self._exits = contextlib.ExitStack()
+        self.staging = str(self._hidden("new"))
+
+    def __enter__(self) -> Self:
+        planned = planned_objects(self._source, self._plan)
+        for file in self._files(self._open(planned)):
+            self._check_may_replace(file)
+        self._exits.enter_context(self._locked())
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._exits.close()
+
+    def write(self) -> list[str]:
+        """Copies the committed result into its files, removes `staging`, and lists the files."""
+        files, folder = self._files(self._open(self.staging)), self._hidden("files")
+        is_compressed = json.loads(self._plan)["operators"][-1].get("codec") != "none"
+        try:
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir()
+            for file, dataset in files.items():
+                marked = dataset.assign_attrs({_REQUEST_ATTRIBUTE: self._request})
+                writer.write(marked, folder / file.name, is_compressed)
+                _sync(folder / file.name)
+            for file in files:
+                self._check_may_replace(file)
+            for file in files:
+                os.replace(folder / file.name, file)
+            _sync(self._path.parent)
+            # After this rename no half-deleted result can be resumed.
+            os.rename(self.staging, folder / "staging")
+        except (OSError, RuntimeError) as error:
+            raise GridshiftError(
+                f"cannot write {self._path}: {error}\n"
+                f"  The result is kept in {self.staging}, and the same request resumes from it."
+            ) from error
+        finally:
+            shutil.rmtree(folder, ignore_errors=True)
+        return list(map(str, files))
+
+    def _open(self, result: str | Mapping[str, bytes]) -> xr.Dataset:
+        """The result with its stored values, in blocks that fit the memory budget."""
+        limit_bytes = self._memory_bytes and self._memory_bytes // _COPIES_OF_A_BLOCK
+        groups = StoredResult.groups(result, decode_times=False)
+        dataset = self._shape({name: own.undecoded(limit_bytes) for name, own in groups.items()})
+        if not isinstance(dataset, xr.Dataset):
+            raise RequestRefused(
+                "results with different labels cannot share a NetCDF file\n  Write one for each."
+            )
+        block_bytes = writer.largest_block_bytes(dataset)
+        if limit_bytes and block_bytes > limit_bytes:
+            raise RequestRefused(
+                f"copying chunks of {size(block_bytes)} to NetCDF takes "
+                f"{size(_COPIES_OF_A_BLOCK * block_bytes)} of memory\n"
+                "  Allow that much, or ask for smaller chunks."
+            )
+        return dataset
+
+    def _files(self, dataset: xr.Dataset) -> dict[Path, xr.Dataset]:
+        """The part of `dataset` that each file holds."""
+        fields = _PERIOD_FIELD.findall(self._path.name)
+        if _PERIOD_FIELD.search(str(self._path.parent)):
+            raise RequestRefused("a period may be part of a file's name, but not of its folder's")
+        if not fields:
+            return {self._path: dataset}
+        if (time := writer.time_dim(dataset)) is None:
+            raise RequestRefused(f"the result has no dates to put in {self._path.name}")
+        steps = defaultdict(list)
+        periods = zip(*(getattr(dataset.indexes[time], field) for field in fields), strict=True)
+        for step, period in enumerate(periods):
+            steps[period].append(step)
+        files = {}
+        for period, own in steps.items():
+            name = self._path.name
+            for field, number in zip(fields, period, strict=True):
+                name = name.replace(f"{{{field}}}", f"{number:0{4 if field == 'year' else 2}d}")
+            is_run = own[-1] - own[0] + 1 == len(own)
+            files[self._path.with_name(name)] = dataset.isel(
+                {time: slice(own[0], own[-1] + 1) if is_run else own}
+            )
+        return files
+
+    def _check_may_replace(self, file: Path) -> None:
+        if not os.path.lexists(file):
+            return
+        request = writer.global_attribute(file, _REQUEST_ATTRIBUTE)
+        if request is None:
+            raise DestinationInUse(
+                f"{file} is not overwritten: Gridshift did not write it\n"
+                "  Choose another name, or remove this one."
+            )
+        if request != self._request and not self._overwrite:
+            raise DestinationInUse(
+                f"{file} holds the result of another request\n"
+                '  Choose another name, or replace it: --overwrite, or in Python mode="w".'
+            )
+
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        """Holds a lock that the kernel releases however this process ends."""
+        path = self._hidden("lock")
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            lock = path.open("a")
+        except OSError as error:
+            raise RequestRefused(f"cannot write beside {self._path}: {error}") from error
+        with lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # The last holder may have removed the file after it was opened here.
+                is_ours = os.path.samestat(path.stat(), os.fstat(lock.fileno()))
+            except (BlockingIOError, FileNotFoundError):
+                is_ours = False
+            if not is_ours:
+                raise DestinationInUse(f"{self._path} is being written by another command")
+            try:
+                yield
+            finally:
+                path.unlink(missing_ok=True)
+
+    def _hidden(self, purpose: str) -> Path:
+        return self._path.with_name(f".{self._path.name}.gridshift-{purpose}")
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,102 @@
+"""`gridshift.Client`, plots, results with Dask, and errors in Python's words."""
+
+import re
+
+import dask.array
+import matplotlib.figure
+import numpy as np
+import pytest
+
+import gridshift
+from support.clients.page import ask
+from support.data.archives import synthetic, weather, write
+from support.multi_user import MEAN, MultiUserCluster
+
+
+@pytest.fixture
+def t2m():
+    return gridshift.source(synthetic("2019..2019", "40x60")).t2m
+
+
+def test_a_user_sees_their_own_jobs_and_computes_on_their_cluster(
+    new_cluster, tmp_path, monkeypatch
+):
+    site = MultiUserCluster(new_cluster(1), tmp_path)
+    site.run("bo", site.era, site.bo / "secret-plan.zarr")
+    earlier = site.run("ada", site.era, site.ada / "<b>.zarr", *MEAN)["id"]
+    monkeypatch.setenv("GRIDSHIFT_TOKEN", site.tokens["ada"])
+    monkeypatch.chdir(site.vault)
+    largest = gridshift.source(site.era).t2m.max()
+
+    with pytest.raises(gridshift.AccessDenied, match="temp_store="):
+        largest.compute(cluster=site.folder)
+    with gridshift.Client(site.folder, temp_store=site.ada) as client:
+        assert largest.compute() == weather().t2m.max()
+    assert largest.compute() == weather().t2m.max()  # On nodes of its own again.
+
+    assert [(job.user, job.state) for job in client.jobs()] == [("ada", "committed")] * 2
+    assert {job.user for job in client.jobs(everyone=True)} == {"ada", "bo"}
+    assert client.job(earlier).result().t2m.sizes["time"] == 3
+    assert ask(client.dashboard_link, "/status")["viewer"] == "ada"
+    for shown in (repr(client), client._repr_html_()):
+        assert client.dashboard_link in shown
+        assert earlier in shown
+        assert "secret-plan" not in shown
+    assert "&lt;b&gt;.zarr" in client._repr_html_()
+
+
+def test_a_client_of_no_cluster_is_refused_and_is_not_the_default(tmp_path, t2m):
+    with pytest.raises(gridshift.RequestRefused, match="no cluster"):
+        gridshift.Client(tmp_path)
+    assert t2m.isel(time=0).compute().shape == (40, 60)
+
+
+def test_a_plot_shows_the_computed_values(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    t2m = gridshift.source(write(weather(), tmp_path / "in.zarr", {"time": 99})).t2m
+    left, right = matplotlib.figure.Figure().subplots(1, 2)
+
+    mesh = t2m.max("time").plot(ax=left, cluster=cluster.location)
+    (line,) = t2m.max(["lat", "lon"]).plot.line(ax=right, cluster=cluster.location)
+
+    np.testing.assert_array_equal(mesh.get_array(), weather().t2m.max("time"))
+    np.testing.assert_array_equal(line.get_ydata(), weather().t2m.max(["lat", "lon"]))
+    assert "[K]" in right.get_ylabel()
+    with pytest.raises(gridshift.RequestRefused, match="Select or reduce first"):
+        gridshift.source(synthetic("2019..2019", "300x600")).t2m.plot()
+
+
+def test_results_are_dask_arrays_with_a_block_for_each_file(t2m, cluster, tmp_path):
+    dest = tmp_path / "out.zarr"
+    written = (
+        t2m.isel(time=slice(48)).chunk(time=-1, lat=25).to_zarr(dest, cluster=cluster.location)
+    )
+
+    for result in (written, gridshift.open(dest)):
+        assert isinstance(result.t2m.mean("time").data, dask.array.Array)
+        assert result.t2m.chunks == ((48,), (25, 15), (60,))
+    assert gridshift.open(dest, chunks=None).t2m.chunks is None
+
+
+MISTAKES = {
+    "sel(lat=slice(-30, 30)): this selects nothing": lambda a: a.sel(lat=slice(-30, 30)).plan(),
+    'sel(time="1990"): there is no label': lambda a: a.sel(time="1990").plan(),
+    "isel(lon=slice(5, 5))": lambda a: a.isel(lon=slice(5, 5)).plan(),
+    "between 0 and 1": lambda a: a.quantile(90, "time").plan(),
+    'memory="40MiB"': lambda a: a.plan(memory="1MiB"),
+    "there is no option `consolidated`": lambda a: a.to_zarr("x", consolidated=True),
+    "`scratch_budget`": lambda a: a.chunk(-1).plan(memory="40MiB", scratch_budget=0),
+    "Choose another store": lambda a: a.to_zarr(__file__),
+    "Use to_netcdf": lambda a: a.to_zarr("x.nc"),
+    "there is no mode 'a'": lambda a: a.to_zarr("x", mode="a"),
+    "Call compute() or to_zarr()": lambda a: a.interp(lat=3),
+    "Call compute() first": lambda a: float(a.mean()),
+    "neither true nor false": lambda a: bool(a == 0),
+}
+
+
+@pytest.mark.parametrize("words", MISTAKES)
+def test_an_error_says_in_pythons_words_what_to_do(t2m, words):
+    with pytest.raises(gridshift.RequestRefused, match=re.escape(words)) as refused:
+        MISTAKES[words](t2m)
+    assert not re.search(r"--[a-z]|\b(DEST|FIRST|START)\b|quantile:0", str(refused.value))

@@ -1,0 +1,168 @@
+"""`--overwrite` leaves the old result or the new one, and deletes nothing but a result."""
+
+import itertools
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+import xarray as xr
+
+import gridshift as package
+from support import BINARY, gridshift, start, tree_hashes, wait_until
+from support.data.archives import chunk_path, weather, write
+from support.faults import Held
+
+OLD, NEW = ("--by=year", "--reduce=min"), ("--by=month", "--reduce=max")
+EXPECTED = {
+    OLD: weather().t2m.resample(time="YS").min(),
+    NEW: weather().t2m.resample(time="MS").max(),
+}
+WITHOUT_EXCHANGE = "--inject=renameat2:error=EINVAL"
+
+
+@pytest.fixture
+def source(tmp_path):
+    return write(weather(), tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def dest(tmp_path, source, cluster):
+    """The old result, alone in its folder."""
+    cluster.run(source, tmp_path / "results/out.zarr", *OLD)
+    return tmp_path / "results/out.zarr"
+
+
+def held_request(dest):
+    """The request whose whole result is at `dest`."""
+    assert gridshift("verify", dest)["complete"]
+    found = xr.open_zarr(dest).t2m
+    (request,) = (request for request, expected in EXPECTED.items() if found.equals(expected))
+    return request
+
+
+def assert_is_replaced(dest):
+    assert held_request(dest) == NEW
+    assert os.listdir(dest.parent) == [dest.name]
+
+
+def test_a_result_is_replaced_only_on_request(cluster, source, dest):
+    assert "--overwrite" in cluster.run(source, dest, *NEW, status=2)["error"]
+    assert cluster.run(source, dest, *NEW, "--overwrite")["dest"] == str(dest)
+    assert_is_replaced(dest)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("can_exchange", [True, False])
+def test_a_kill_at_any_rename_or_removal_leaves_a_whole_result(cluster, source, dest, can_exchange):
+    if not shutil.which("strace"):
+        pytest.skip("strace is not installed: run `make strace` as root")
+    command = [BINARY, "run", source, dest, f"--cluster={cluster.location}", *NEW, "--overwrite"]
+    seen = set()
+    # Deleting the old result is some fifty removals of one kind, so most of those are skipped.
+    for calls, step in {
+        "renameat2": 1,
+        "?rename,?renameat": 1,
+        "unlinkat": 13,
+        "?unlink": 1,
+    }.items():
+        for nth in itertools.count(1, step):
+            kill = f"--inject={calls}:signal=KILL:when={nth}"
+            strace = ["strace", "-o/dev/null", kill, *([] if can_exchange else [WITHOUT_EXCHANGE])]
+            ended = subprocess.run([*strace, *command], capture_output=True, text=True)
+            if ended.returncode == 0:
+                cluster.run(source, dest, *OLD, "--overwrite")
+                break
+            assert ended.returncode == -signal.SIGKILL, ended.stderr
+            if dest.exists() or can_exchange:
+                seen.add(held_request(dest))
+            else:
+                seen.add("moved aside")
+                cluster.run(source, dest, "--var=typo", "--overwrite", status=2)
+                assert held_request(dest) == OLD
+            # Another request must not take what was left behind for its own result.
+            cluster.run(source, dest, *OLD, "--overwrite")
+            assert (held_request(dest), os.listdir(dest.parent)) == (OLD, [dest.name])
+    assert seen == {OLD, NEW} | (set() if can_exchange else {"moved aside"})
+
+
+def test_a_job_that_fails_leaves_the_old_result_and_is_resumed(cluster, source, dest, tmp_path):
+    before, last = tree_hashes(dest), chunk_path(source, 10)
+    last.rename(tmp_path / "aside")
+    failed = cluster.run(source, dest, *NEW, "--overwrite", status=1)
+    assert tree_hashes(dest) == before
+
+    (tmp_path / "aside").rename(last)
+    resumed = cluster.run(source, dest, *NEW, "--overwrite")
+    assert resumed["sub_shuffles_reused"] >= failed["sub_shuffles_committed"]
+    assert_is_replaced(dest)
+
+
+def test_a_killed_client_whose_job_goes_on_and_a_killed_node(new_cluster, source, dest):
+    cluster, before = new_cluster(3), tree_hashes(dest)
+    run = ("run", source, dest, f"--cluster={cluster.location}", "--overwrite")
+    with Held(chunk_path(source, 10)):
+        client = start(*run, "--reduce=mean", stdout=subprocess.DEVNULL)
+        wait_until(lambda: cluster.status()["jobs"], "the job")
+        assert "another command" in gridshift(*run, *NEW, status=2)["error"]
+        client.kill()
+        client.communicate()
+        assert tree_hashes(dest) == before
+
+        client = start(*run, *NEW, stdout=subprocess.DEVNULL)
+        wait_until(lambda: len(cluster.status()["jobs"]) == 2, "the second job")
+        cluster.nodes[-1].kill()
+    assert client.wait() == 0
+    client.stdin.close()
+    assert held_request(dest) == NEW
+
+
+@pytest.mark.parametrize("foreign", ["notes.txt", "t2m/notes.txt", "mine/zarr.json", None])
+def test_nothing_but_a_result_is_deleted(cluster, source, dest, foreign):
+    if foreign:
+        (dest / foreign).parent.mkdir(exist_ok=True)
+        (dest / foreign).write_text("the only copy")
+    else:
+        shutil.rmtree(dest / "__gridshift")  # What is left is anybody's Zarr store.
+    before = tree_hashes(dest)
+
+    refused = cluster.run(source, dest, *NEW, "--overwrite", status=2)
+    assert "no Gridshift job wrote" in refused["error"]
+    assert (tree_hashes(dest), os.listdir(dest.parent)) == (before, [dest.name])
+
+
+def test_a_file_that_is_added_while_the_job_runs_is_not_deleted(cluster, source, dest):
+    run = ("run", source, dest, f"--cluster={cluster.location}", *NEW, "--overwrite")
+    with Held(chunk_path(source, 10)):
+        client = start(*run, stdout=subprocess.DEVNULL)
+        wait_until(dest.with_name(".out.zarr.gridshift-new").exists, "the job")
+        (dest / "notes.txt").write_text("the only copy")
+    assert client.wait() != 0
+    client.stdin.close()
+    assert (dest / "notes.txt").exists()
+    assert held_request(dest) == OLD
+
+
+def test_a_link_stays_a_link_and_a_result_may_replace_its_own_source(cluster, dest, tmp_path):
+    (link := tmp_path / "link").symlink_to(dest)
+    cluster.run(link, link, "--var=t2m", "--reduce=min", "--overwrite")
+    assert link.is_symlink()
+    assert xr.open_zarr(dest).t2m.equals(weather().t2m.min("time"))
+
+
+def test_an_object_store_is_refused(source):
+    refused = gridshift("run", source, "s3://bucket/out.zarr", "--overwrite", status=2)
+    assert "cannot overwrite" in refused["error"]
+
+
+def test_python_overwrites_and_a_dataset_of_the_old_result_says_so(cluster, source, dest):
+    old, monthly = package.open(dest), package.source(source).t2m.resample(time="MS").max()
+    with pytest.raises(package.DestinationInUse, match='mode="w"'):
+        monthly.to_zarr(dest, cluster=cluster.location)
+
+    new = monthly.submit(dest, mode="w", cluster=cluster.location).result()
+    assert new.t2m.equals(EXPECTED[NEW])
+    assert_is_replaced(dest)
+    with pytest.raises(package.ResultReplaced):
+        old.t2m.compute()

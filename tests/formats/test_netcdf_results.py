@@ -1,0 +1,177 @@
+"""A result as NetCDF: xarray, CDO and ncdump read it, it appears whole, and it fits the budget."""
+
+import os
+import subprocess
+import sys
+
+import netCDF4
+import numpy as np
+import psutil
+import pytest
+import xarray as xr
+
+import gridshift as package
+from support import gridshift, start, wait_until
+from support.clients.cdo import cdo, ncdump
+from support.data.archives import chunk_path, synthetic, weather, write
+from support.data.cf_archive import write_cf_archive
+from support.faults import Held
+
+MAXIMA = ("--var=t2m", "--by=year", "--reduce=max")
+
+
+@pytest.fixture(scope="module", params=["standard", "360_day"])
+def archive(request, tmp_path_factory):
+    return write_cf_archive(tmp_path_factory.mktemp("cf") / "in.zarr", calendar=request.param)
+
+
+@pytest.fixture
+def source(tmp_path):
+    dataset = weather()
+    dataset.lat.attrs["units"], dataset.lon.attrs["units"] = "degrees_north", "degrees_east"
+    dataset.attrs |= {"nested": {"a": [1]}, "flag": True, "nothing": None, "names": ["a", "b"]}
+    return write(dataset, tmp_path / "in.zarr", {"time": 73})
+
+
+@pytest.fixture
+def out(tmp_path):
+    (tmp_path / "out").mkdir()
+    return tmp_path / "out"
+
+
+EXPRESSIONS = {
+    "a rechunk": lambda ds: ds[["t2m", "rain"]].chunk(time="year", lat=4),
+    "year ends": lambda ds: ds.t2m.resample(time="YE").quantile([0.1, 0.9]),
+    "one quantile": lambda ds: ds.rain.sel(lat=55.0).groupby("time.year").quantile(0.9),
+    "one number": lambda ds: ds.rain.max(keep_attrs=False),
+    "packed": lambda ds: ds.rain.isel(time=3),
+    "booleans": lambda ds: ds.t2m > 280,
+    "dates": lambda ds: ds.t2m.idxmax("time", keep_attrs=False),
+}
+
+
+@pytest.mark.parametrize("name", EXPRESSIONS)
+def test_a_file_holds_what_to_zarr_returns(archive, cluster, out, name):
+    lazy = EXPRESSIONS[name](package.source(archive))
+
+    assert lazy.to_netcdf(out / "out.nc", cluster=cluster.location) == [str(out / "out.nc")]
+
+    assert os.listdir(out) == ["out.nc"]
+    assert ncdump("-k", out / "out.nc").strip() == "netCDF-4"
+    expected = lazy.to_zarr(out / "out.zarr", cluster=cluster.location).load()
+    found = xr.load_dataset(out / "out.nc")
+    xr.testing.assert_equal(found.reset_coords(), expected.reset_coords())
+    for variable in ("t2m", "rain"):
+        if variable in expected:
+            assert found[variable].dtype == expected[variable].dtype
+            assert expected[variable].attrs.items() <= found[variable].attrs.items()
+            assert set(found[variable].coords) == set(expected[variable].coords)
+
+
+def test_a_rechunk_keeps_its_stored_bits(archive, cluster, out):
+    cluster.run(archive, out / "rain.nc", "--var=rain", "--chunks=time=all,lat=2")
+
+    with netCDF4.Dataset(out / "rain.nc") as file:
+        file.set_auto_maskandscale(False)
+        stored = xr.open_zarr(archive, decode_cf=False).rain
+        np.testing.assert_array_equal(file["rain"][:], stored, strict=True)
+        assert file["rain"].chunking() == [835, 2, 7]
+
+
+def test_cdo_reads_the_grid_the_dates_the_levels_and_the_gaps(source, cluster, out):
+    request = ("--by=month", "--reduce=quantile:0.1,0.9", "--min-count=all")
+    done = cluster.run(source, out / "q.nc", *request)
+    expected = weather().t2m.resample(time="MS").quantile([0.1, 0.9], skipna=False)
+
+    assert (done["state"], done["files"]) == ("committed", [str(out / "q.nc")])
+    assert "gridtype  = lonlat" in cdo("griddes", out / "q.nc")
+    assert cdo("showdate", out / "q.nc").split() == list(expected.time.dt.strftime("%F").values)
+    assert "time = UNLIMITED" in ncdump("-h", out / "q.nc")
+    cdo("timmean", "-sellevel,0.9", "-selname,t2m", out / "q.nc", out / "mean.nc")
+    found = xr.load_dataset(out / "mean.nc").t2m.squeeze()
+    assert expected.isnull().any()
+    np.testing.assert_allclose(found, expected.sel(quantile=0.9).mean("time"), rtol=1e-12)
+
+
+def test_a_file_for_each_period(source, out):
+    done = gridshift("run", source, out / "t_{year}-{month}.nc", "--sel=time=2019-11..2020-02-09")
+    names = [f"t_{month}.nc" for month in ("2019-11", "2019-12", "2020-01", "2020-02")]
+
+    assert (sorted(os.listdir(out)), done["files"]) == (names, [str(out / name) for name in names])
+    expected = weather().t2m.sel(time=slice("2019-11", "2020-02-09"))
+    for name in names:
+        assert xr.load_dataset(out / name).t2m.equals(expected.sel(time=name[2:-3]))
+    cdo("mergetime", *done["files"], out / "merged.nc")
+    np.testing.assert_array_equal(xr.load_dataset(out / "merged.nc").t2m, expected)
+
+
+def test_only_gridshifts_own_files_are_replaced(source, cluster, out):
+    cluster.run(source, out / "a.nc", *MAXIMA)
+    cluster.run(source, out / "a.nc", *MAXIMA)
+    assert "--overwrite" in cluster.run(source, out / "a.nc", status=2)["error"]
+    cluster.run(source, out / "a.nc", "--overwrite")
+    assert xr.load_dataset(out / "a.nc").t2m.equals(weather().t2m)
+
+    weather().to_netcdf(out / "b_2020.nc")
+    refused = cluster.run(source, out / "b_{year}.nc", *MAXIMA, "--overwrite", status=2)
+    assert "Gridshift did not write it" in refused["error"]
+    assert sorted(os.listdir(out)) == ["a.nc", "b_2020.nc"]
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "words"),
+    [
+        ("{year}.nc", "--reduce=max", "no dates"),
+        ("{year}/a.nc", "", "folder"),
+        ("a.nc", "--chunks=time=all --memory=64MiB", "smaller chunks"),
+        ("a.nc", "--var=typo", "typo"),
+    ],
+)
+def test_what_cannot_be_written_is_refused_before_the_job(out, name, options, words):
+    source = synthetic("2019..2019", "30x60")
+    assert words in gridshift("run", source, out / name, *options.split(), status=2)["error"]
+    assert os.listdir(out) == []
+
+
+def test_a_lost_node_and_a_killed_writer_leave_the_old_file_and_the_job_is_not_repeated(
+    new_cluster, source, out
+):
+    cluster, file = new_cluster(3), out / "a.nc"
+    cluster.run(source, file, *MAXIMA)
+    before = file.read_bytes()
+    run = ("run", source, file, f"--cluster={cluster.location}", "--overwrite")
+    with Held(chunk_path(source, 10)):
+        client = start(*run, stdout=subprocess.DEVNULL)
+        wait_until(lambda: len(cluster.status()["jobs"]) == 2, "the job")
+        cluster.nodes[-1].kill()
+        # The writer opens the old file once more, when the new one is complete.
+        old_file = Held(file)
+    with old_file:
+        wait_until((out / ".a.nc.gridshift-files/a.nc").exists, "the writer")
+        (writer,) = psutil.Process(client.pid).children()
+        writer.kill()
+        assert client.wait() == 1
+        client.stdin.close()
+    assert file.read_bytes() == before
+
+    assert gridshift(*run)["bytes_read"] == 0
+    assert xr.load_dataset(file).t2m.equals(weather().t2m)
+    assert os.listdir(out) == ["a.nc"]
+
+
+MEASURE_THE_COPY = """
+import re, sys, gridshift
+def status(field):
+    return int(re.search(field + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+t2m = gridshift.source(sys.argv[1]).t2m.chunk(time="year", lat=20, lon=20)
+t2m.isel(time=slice(9)).to_netcdf(sys.argv[2])
+idle = status("VmRSS")
+t2m.to_netcdf(sys.argv[2], memory="80MiB", codec="none")
+print(status("VmHWM") - idle)
+"""
+
+
+def test_a_result_of_five_times_the_budget_is_copied_within_it(out):
+    command = [sys.executable, "-c", MEASURE_THE_COPY, synthetic("2019..2020", "60x100")]
+    assert int(subprocess.check_output([*command, out / "a.nc"])) <= 80 << 20
+    assert (out / "a.nc").stat().st_size > 400 << 20
