@@ -13,6 +13,7 @@ runs. No array data passes through Python until a result is read.
      └──── xarray.Dataset ◄── result ◄─────────────────────────────┘
 """
 
+from gridshift.api.apply_ufunc import apply_ufunc
 from gridshift.api.computation import Computation, Options
 from gridshift.api.dataset import DataArray, Dataset, Rolling, source
 from gridshift.api.estimate import Plan
@@ -29,6 +30,7 @@ from gridshift.errors import (
     CorruptInput,
     DestinationInUse,
     Failure,
+    FunctionFailed,
     GridshiftError,
     IncompleteResult,
     JobCancelled,
@@ -41,6 +43,7 @@ from gridshift.errors import (
     StoreFailed,
     UnknownName,
 )
+from gridshift.udf.function import function
 
 __all__ = [
     "AccessDenied",
@@ -54,6 +57,7 @@ __all__ = [
     "Dataset",
     "DestinationInUse",
     "Failure",
+    "FunctionFailed",
     "GridshiftError",
     "GroupBy",
     "IncompleteResult",
@@ -72,8 +76,10 @@ __all__ = [
     "SourceChanged",
     "StoreFailed",
     "UnknownName",
+    "apply_ufunc",
     "corr",
     "cov",
+    "function",
     "merge",
     "open",
     "source",

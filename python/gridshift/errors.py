@@ -111,6 +111,10 @@ class NodesLost(JobFailed):
     """Nodes kept dying, or could not reach each other."""
 
 
+class FunctionFailed(JobFailed):
+    """The user's function `failure.name` raised an exception, crashed, or exceeded its limits."""
+
+
 class JobCancelled(GridshiftError):
     """The job was cancelled. What it committed is kept, and the same request resumes it."""
 
@@ -135,4 +139,5 @@ _CLASS_OF_KIND: dict[str, type[GridshiftError]] = {
     "source_changed": SourceChanged,
     "store_failed": StoreFailed,
     "nodes_lost": NodesLost,
+    "function_failed": FunctionFailed,
 }

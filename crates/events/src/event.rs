@@ -259,6 +259,26 @@ define_events! {
         bytes: usize,
     } => DEBUG, "tile_compacted", "a tile's blocks were merged";
 
+    /// A user's function has returned the results of one tile.
+    FunctionCalled {
+        /// The function's name.
+        function: String,
+        /// The time from the node's request to the child's response, with the child's start if it is new.
+        call_s: f64,
+        /// The part of that time that was spent inside the function.
+        function_s: f64,
+        /// How often the function ran out of memory, and was given smaller blocks.
+        splits: u32,
+    } => DEBUG, "function_called", "a function returned a tile's results";
+
+    /// The child process of a user's function has ended during a call.
+    FunctionCrashed {
+        /// The function's name.
+        function: String,
+        /// The child's exit status or signal.
+        status: String,
+    } => WARN, "function_crashed", "a function's process crashed";
+
     /// An owner has dropped a shard, whose input must be read again.
     ShardLost {
         /// The shard's index.

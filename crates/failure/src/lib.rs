@@ -89,6 +89,8 @@ pub enum FailureKind {
     Internal,
     /// Anything else. Only the message says what.
     Other,
+    /// A user's function raised an exception, crashed, or exceeded its memory or its time.
+    FunctionFailed,
 }
 
 impl Failure {

@@ -41,6 +41,7 @@ mod pipeline;
 mod sub_shuffle;
 
 pub use bound::{
+    function::GivenLabels,
     graph::{AxisRole, Derivation, QUANTILE},
     write::{GroupLabels, ResultArray, ResultLabels},
 };

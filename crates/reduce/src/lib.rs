@@ -58,7 +58,10 @@ pub use layout::{
     strided::{Stride, copy_strided},
 };
 pub use output::{MinCount, OutputArray, output_arrays};
-pub use program::{Aggregation, Program, SeriesFunction, TileArray, TileOp, Window};
+pub use program::{
+    Aggregation, FunctionAxis, FunctionCode, Program, SeriesFunction, TileArray, TileFunction,
+    TileOp, Window,
+};
 pub use registry::{
     EXAMPLE_REDUCTION, Finisher, ParameterKind, ParameterSpec, ParameterValue, QuantileMethod,
     REDUCTIONS, Reduction, ReductionSpec, ResultType, StatisticKey,

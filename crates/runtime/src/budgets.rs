@@ -72,6 +72,8 @@ pub(crate) struct UnbufferedMemory {
     pub subprocess_headroom_bytes: u64,
     /// What subprocesses have reserved from the pool.
     pub subprocess_pool_bytes: u64,
+    /// The part of that which this process maps too, and so has in its RSS.
+    pub shared_bytes: u64,
 }
 
 impl Budgets {
@@ -112,7 +114,9 @@ impl Budgets {
     /// Records that the process's RSS is `resident_bytes` above an idle node's.
     pub fn record_rss(&self, resident_bytes: u64) {
         let untracked_bytes = resident_bytes.saturating_sub(self.buffer_pool.resident_bytes());
-        self.update_unbuffered(|memory| memory.untracked_bytes = untracked_bytes);
+        self.update_unbuffered(|memory| {
+            memory.untracked_bytes = untracked_bytes.saturating_sub(memory.shared_bytes);
+        });
     }
 
     /// Applies `change`, and withholds from both pools whatever has then outgrown the headroom.

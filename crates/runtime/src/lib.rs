@@ -26,6 +26,7 @@ mod cpu;
 mod host;
 mod ids;
 mod memory;
+mod python;
 mod rpc;
 mod sandbox;
 mod scope;
@@ -41,6 +42,7 @@ pub use memory::{
     Buffer, BufferPool, MemoryPool, MemoryQueue, Reservation, ScratchPool, SubPool, monitor_rss,
     size_class,
 };
+pub use python::{ChildError, ChildSpec, PooledChild, PythonChild, PythonPool};
 pub use rpc::{LongPolls, PROTOCOL_VERSION, Probe, Rpc};
 pub use sandbox::{ProcessLimits, Sandbox, SandboxCall, SandboxError, subprocess};
 pub use scope::Scope;

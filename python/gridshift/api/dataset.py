@@ -26,12 +26,13 @@ import numpy as np
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api import expressions
+from gridshift.api import expressions, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.grouping import Groupable, GroupBy, Windows
 from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
 from gridshift.api.logical_plan import Node
+from gridshift.api.map_blocks import MapBlocks
 from gridshift.api.reductions import Dims, missing_attribute
 from gridshift.api.registry import reductions
 from gridshift.api.schema import ArraySchema
@@ -224,6 +225,42 @@ class Lazy(Groupable):
             if not isinstance(count, int | np.integer) or count < 1:
                 raise RequestRefused(f"rolling: {name} must be a positive integer, not {count!r}")
         return Rolling(self, shown, int(window), bool(center), int(min_periods))
+
+    def reduce(
+        self,
+        func: Callable[..., Any],
+        dim: Dims = None,
+        *,
+        keep_attrs: bool | None = None,
+        **kwargs: Any,
+    ) -> Self:
+        """Reduces `dim` with `func(values, axis=..., **kwargs)`, which runs at the nodes.
+
+        It gets NumPy arrays that are whole along `dim`, and may have any part of the others.
+        `gridshift.function` sets limits on its memory and time.
+        """
+        mean: Self = self.mean(dim, keep_attrs=keep_attrs)
+        return user_functions.reduce(self, mean, func, kwargs, passes_axis=dim not in (None, ...))
+
+    def map_blocks(
+        self,
+        func: Callable[..., Any],
+        args: Sequence[Any] = (),
+        kwargs: Mapping[str, Any] | None = None,
+        template: Any = None,
+    ) -> Any:
+        """Calls `func(block, *args, **kwargs)` at the nodes, on each chunk as an xarray object.
+
+        The chunks are those that `chunk` has set, and are whole along all other dimensions.
+        `template`, an xarray object or a lazy one, has the shape, the labels and the attributes of
+        the result. Without it, `func` is first called here on an empty block.
+        """
+        call = MapBlocks(func, [self, *args], kwargs or {}, template)
+        if isinstance(call.template, xr.Dataset):
+            return Dataset._of(call.variables())
+        array = DataArray._of(call.variables())
+        array._is_named = call.template.name is not None
+        return array
 
     def _along(self, shown: str, function: str | Mapping[str, Any]) -> Self:
         """Applies one of the engine's functions of a whole series."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 from abc import abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, ClassVar, NoReturn
 
@@ -13,6 +13,7 @@ import xarray as xr
 from xarray.core.groupby import DataArrayGroupBy
 from xarray.core.resample import DataArrayResample
 
+from gridshift.api import user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
@@ -120,6 +121,18 @@ class Resample(Reductions):
     _array: Groupable
     _dim: str
     _grouping: Grouping
+
+    def reduce(
+        self,
+        func: Callable[..., Any],
+        dim: Dims = None,
+        *,
+        keep_attrs: bool | None = None,
+        **kwargs: Any,
+    ) -> Any:
+        """Reduces each group with `func(values, axis=..., **kwargs)`, which runs at the nodes."""
+        mean = self.mean(dim, keep_attrs=keep_attrs)
+        return user_functions.reduce(self._array, mean, func, kwargs)
 
     def _reduce(self, how: Aggregate, dim: Dims) -> Computation:
         how = replace(how, grouped=self._grouping)

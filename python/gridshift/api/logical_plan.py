@@ -52,7 +52,7 @@ def operators(nodes: Sequence[Node]) -> tuple[list[dict[str, Any]], list[int]]:
             inputs = [index(earlier) for earlier in node.inputs]
             operator = _operator(node.op, node.fields)
             if inputs:
-                is_unary = node.op in ("select", "rechunk", "series")
+                is_unary = node.op in ("select", "rechunk", "series", "pick")
                 operator |= {"input": inputs[0]} if is_unary else {"inputs": inputs}
             text = json.dumps(operator, default=_plain_value)
             by_node[node] = by_text.setdefault(text, len(by_text))

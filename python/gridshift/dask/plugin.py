@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import os
 import socket
+import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -89,6 +91,8 @@ class NodePlugin(WorkerPlugin):
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
+            # Users' functions run in the worker's environment, and not in the client's.
+            env={"GRIDSHIFT_PYTHON": sys.executable, **os.environ},
             start_new_session=True,
             limit=_MAX_LOG_LINE_BYTES,
         )

@@ -2,7 +2,7 @@
 //! in CLUSTER, which the nodes read afresh.
 
 use anyhow::{Result, bail};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use gridshift_cluster::{Policy, Tokens};
 use gridshift_storage::Location;
 use serde_json::json;
@@ -61,6 +61,7 @@ impl TokenCommand {
 }
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("personal").multiple(true)))]
 pub struct AllowCommand {
     /// The cluster's folder. With no option, what is allowed is listed
     cluster: Location,
@@ -68,10 +69,14 @@ pub struct AllowCommand {
     #[arg(long, value_name = "FOLDER")]
     read: Vec<Location>,
     /// Let one user write and read all that is under this folder; repeatable
-    #[arg(long, value_name = "FOLDER", requires = "user")]
+    #[arg(long, value_name = "FOLDER", requires = "user", group = "personal")]
     write: Vec<Location>,
-    /// Who may --write
-    #[arg(long, value_name = "NAME", requires = "write")]
+    /// Let one user run Python functions. That user can then read and change all that the nodes can,
+    /// the cluster's keys and other users' data included
+    #[arg(long, requires = "user", group = "personal")]
+    functions: bool,
+    /// Who may --write, or run --functions
+    #[arg(long, value_name = "NAME", requires = "personal")]
     user: Option<String>,
     /// Take these back instead
     #[arg(long)]
@@ -86,10 +91,16 @@ impl AllowCommand {
         for (writer, folder) in reads.chain(writes) {
             self.change(&mut policy, writer, folder).await?;
         }
-        if !(self.read.is_empty() && self.write.is_empty()) {
+        if let Some(user) = self.user.as_deref().filter(|_| self.functions)
+            && !policy.allow_functions(user, !self.withdraw)?
+            && self.withdraw
+        {
+            bail!(UsageError(format!("{user} has no grant for functions")));
+        }
+        if self.functions || !(self.read.is_empty() && self.write.is_empty()) {
             policy.save().await?;
         }
-        let grants = json!({ "read": policy.readable(), "write": policy.writable() });
+        let grants = json!({ "read": policy.readable(), "write": policy.writable(), "functions": policy.function_users() });
         output.answer(&grants, listing(&policy));
         Ok(ExitState::Done)
     }
@@ -124,5 +135,11 @@ fn listing(policy: &Policy) -> String {
         .writable()
         .iter()
         .flat_map(|(user, folders)| folders.iter().map(move |folder| row(user, "writes", folder)));
-    format!("Users with a token may read synthetic data.\n{}", table(reads.chain(writes)))
+    let functions = policy.function_users().iter();
+    let functions =
+        functions.map(|user| [user, "runs", "functions, with the nodes' rights"].map(String::from));
+    format!(
+        "Users with a token may read synthetic data.\n{}",
+        table(reads.chain(writes).chain(functions))
+    )
 }

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridshift_failure::FailureKind;
+use gridshift_plan::LogicalPlan;
 use gridshift_storage::{Location, OsStores, ReadAccess, StoreProvider};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,9 @@ pub struct Policy {
 pub(crate) struct Grants {
     read: BTreeSet<Location>,
     write: BTreeMap<String, BTreeSet<Location>>,
+    /// The users who may run their own functions, and so can do all that the nodes can.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    functions: BTreeSet<String>,
 }
 
 impl Grants {
@@ -42,7 +47,7 @@ impl Grants {
     fn parse(json: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json)?;
         let format = fields.remove("format").unwrap_or(1.into());
-        if format != POLICY_FORMAT {
+        if !format.as_u64().is_some_and(|format| (1..=POLICY_FORMAT.into()).contains(&format)) {
             return Err(
                 format!("it has format {format}, which gridshift {RELEASE} cannot read").into()
             );
@@ -125,6 +130,35 @@ impl Policy {
         let withdrawn = withdraw(own, folder).await?;
         self.grants.write.retain(|_, folders| !folders.is_empty());
         Ok(withdrawn)
+    }
+
+    /// The users who may run their own functions.
+    pub fn function_users(&self) -> &BTreeSet<String> {
+        &self.grants.functions
+    }
+
+    /// Lets `user` run their own functions or stops them, and says whether that is a change.
+    pub fn allow_functions(&mut self, user: &str, is_allowed: bool) -> Result<bool, Error> {
+        check_user_name(user)?;
+        let users = &mut self.grants.functions;
+        Ok(if is_allowed { users.insert(user.to_owned()) } else { users.remove(user) })
+    }
+
+    /// Refuses a `request` that runs a function of a user who has no grant for that.
+    pub fn permit_functions(&self, caller: &Caller, request: &LogicalPlan) -> Result<(), Error> {
+        match caller {
+            Caller::User(user)
+                if request.has_functions() && !self.grants.functions.contains(user) =>
+            {
+                let problem = format!(
+                    "{user} may not run Python functions on this cluster\n  A function has all the \
+                     rights of the nodes. Run it on a cluster of your own, or ask the operator for \
+                     `gridshift allow CLUSTER --user {user} --functions`."
+                );
+                Err(Error::refused(FailureKind::AccessDenied, problem))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Decides whether `caller` may run a job from `source` to `dest`. Call it before either is

@@ -18,13 +18,13 @@ pub(crate) const JOB_FORMAT: u32 = 4;
 pub(crate) const LEASE_FORMAT: u32 = 2;
 
 /// Covers `closing/JOB`. Older formats are still read.
-pub(crate) const CLOSING_FORMAT: u32 = 3;
+pub(crate) const CLOSING_FORMAT: u32 = 4;
 
 /// Covers `ended/JOB`. Older formats are still read, and the fields that they lack get defaults.
-pub(crate) const ENDING_FORMAT: u32 = 5;
+pub(crate) const ENDING_FORMAT: u32 = 6;
 
 /// Covers `declarations/NUMBER`.
 pub(crate) const DECLARATIONS_FORMAT: u32 = 1;
 
-/// Covers `policy.json`. With another version, users may do nothing.
-pub(crate) const POLICY_FORMAT: u32 = 1;
+/// Covers `policy.json`. Older formats are still read. With a newer one, users may do nothing.
+pub(crate) const POLICY_FORMAT: u32 = 2;

@@ -106,6 +106,23 @@ pub(crate) fn of_map(operands: &[&Attributes], given: &Attributes) -> Attributes
     attributes
 }
 
+/// The attributes of what a user's function returns: the `given` ones, or else as in xarray those of
+/// the first of its `arguments`. It has the auxiliary coordinates of all.
+pub(crate) fn of_function(
+    arguments: &[&Attributes],
+    given: Option<&str>,
+) -> Result<Attributes, InvalidRequest> {
+    if arguments.iter().any(|argument| holds_times(argument)) {
+        let problem = "an argument of a function holds dates or durations, which is not supported";
+        return Err(InvalidRequest::Plan(problem.into()));
+    }
+    let given = given.map(|text| serde_json::from_str(text).unwrap_or_default());
+    let mut attributes = derived(given.as_ref().unwrap_or(arguments[0]));
+    attributes.remove("ancillary_variables");
+    add_coordinates(&mut attributes, arguments.iter().copied().flat_map(coordinates));
+    Ok(attributes)
+}
+
 /// Whether xarray decodes an array with these `attributes` as dates.
 pub(crate) fn holds_dates(attributes: &Attributes) -> bool {
     attributes.get("units").and_then(Value::as_str).is_some_and(|units| units.contains(" since "))

@@ -40,6 +40,10 @@ impl<'a> DerivedAttributes<'a> {
                         operands.iter().any(|&at| all.derived[at].1),
                     )
                 }
+                Derivation::Function { operands, attributes } => {
+                    let sources: Vec<_> = operands.iter().map(|&at| &all.derived[at].0).collect();
+                    (attributes::of_function(&sources, attributes.as_deref())?, false)
+                }
                 Derivation::Series(input) => {
                     let (source, has_empty_cells) = &all.derived[*input];
                     (attributes::derived(source), *has_empty_cells)
@@ -65,7 +69,7 @@ impl<'a> DerivedAttributes<'a> {
         let (derived, may_have_empty_cells) = &self.derived[result.derivation];
         let (mut attributes, has_no_other_mask) = match &self.derivations[result.derivation] {
             Derivation::Variable(_) => return derived.clone(),
-            Derivation::Map { .. } | Derivation::Series(_) => {
+            Derivation::Map { .. } | Derivation::Series(_) | Derivation::Function { .. } => {
                 (derived.clone(), output.numpy_type.is_some())
             }
             Derivation::Reduce { input, reduction, .. } => (

@@ -79,7 +79,7 @@ impl IntermediateArray {
                 .axes
                 .iter()
                 .position(|axis| *axis == at)
-                .map(|place| place + usize::from(array.layers > 1)),
+                .map(|place| place + stored.layer_axes.len()),
             origin: stored.origin[at],
             tiles: stored.tiles[at].clone(),
             tiles_per_file,

@@ -133,7 +133,7 @@ fn resolve(id: OperatorId, aggregate: &Aggregate) -> Result<Vec<Reduction>, Inva
 }
 
 /// The node that counts the valid values in each of the groups that `aggregate` makes of `array`.
-fn count_of(
+pub(super) fn count_of(
     graph: &mut Graph,
     aggregate: &Aggregate,
     array: &Array,
@@ -200,7 +200,7 @@ fn count_of(
     })
 }
 
-fn has_empty_group(graph: &Graph, grouped: Option<&Axis>, keyed: Option<usize>) -> bool {
+pub(super) fn has_empty_group(graph: &Graph, grouped: Option<&Axis>, keyed: Option<usize>) -> bool {
     let periods = grouped.and_then(|axis| graph.periods_of(axis));
     periods.is_some_and(|periods| periods.extents.shortest() == 0)
         || keyed.is_some_and(|id| graph.keyed[id].has_empty_group)

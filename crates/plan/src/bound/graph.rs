@@ -13,7 +13,10 @@ use gridshift_grid::{
 use gridshift_reduce::{Expr, MinCount, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
-use super::keys::KeyedGroups;
+use super::{
+    function::{FunctionNode, GivenLabels},
+    keys::KeyedGroups,
+};
 use crate::options::{AbsentChunks, ChunkSize, KeyLabels};
 
 /// The most nodes in a graph, and the most arrays that all operators yield together. Both multiply
@@ -52,6 +55,8 @@ pub(crate) enum AxisLabels {
     Keys(usize),
     /// The labels are these quantile levels.
     Quantiles(Vec<f64>),
+    /// The labels in this entry of [`Graph::given`].
+    Given(usize),
 }
 
 /// The periods into which an aggregate groups an axis, from the first with a time step to the last.
@@ -104,6 +109,8 @@ pub(crate) enum NodeKind {
     Aggregate(Box<AggregateNode>),
     /// A function of each series along `axis` of `input`, which is a map.
     Series { input: NodeId, axis: usize, function: SeriesFunction },
+    /// One of the arrays that a user's function returns.
+    Function { call: Rc<FunctionNode>, output: usize },
     /// A selection from the result `whole`. `pushed_down` computes the same from less input, if
     /// that is possible. Lowering chooses between the two.
     Slice { whole: NodeId, pushed_down: Option<NodeId> },
@@ -153,6 +160,13 @@ pub enum Derivation {
     /// The array is a function of each series of another. It keeps that one's attributes, units
     /// included, as in xarray.
     Series(usize),
+    /// The array is what a user's function returns.
+    Function {
+        /// The derivations of the arguments.
+        operands: Vec<usize>,
+        /// The array's attributes, as a JSON object. If `None`, it keeps the first argument's.
+        attributes: Option<String>,
+    },
     /// The array is a reduction of another.
     Reduce {
         /// The derivation of the reduced array.
@@ -222,6 +236,8 @@ pub(crate) struct Graph<'a> {
     pub keyed: Vec<KeyedGroups>,
     /// Distinct lists of labels, each as a result stores it and as selections read it.
     pub key_labels: Vec<(KeyLabels, Labels)>,
+    /// The coordinates that the plan spells out, each with its decoded values.
+    pub given: Vec<(GivenLabels, Option<Labels>)>,
     pub derivations: Vec<Derivation>,
     node_ids: BTreeMap<String, NodeId>,
     /// The index in `periods` or `keyed` of each way to group an axis.
@@ -236,6 +252,7 @@ impl<'a> Graph<'a> {
             periods: Vec::new(),
             keyed: Vec::new(),
             key_labels: Vec::new(),
+            given: Vec::new(),
             derivations: Vec::new(),
             node_ids: BTreeMap::new(),
             group_ids: BTreeMap::new(),
@@ -303,6 +320,7 @@ impl<'a> Graph<'a> {
             AxisLabels::Source => self.dataset.labels.get(&axis.dim),
             AxisLabels::Periods(id) => Some(&self.periods[id].labels),
             AxisLabels::Keys(id) => Some(&self.key_labels[id].1),
+            AxisLabels::Given(id) => self.given[id].1.as_ref(),
             AxisLabels::Quantiles(_) => None,
         }
     }

@@ -7,6 +7,7 @@
 //! equal nodes are merged (common subexpression elimination).
 
 pub(crate) mod aggregate;
+pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
 mod map;
@@ -24,7 +25,7 @@ use self::{
     write::BoundResult,
 };
 use crate::logical::{
-    LogicalPlan,
+    LogicalPlan, invalid_operator,
     operator::{Operator, Rechunk},
 };
 
@@ -44,6 +45,11 @@ pub(crate) fn bind<'a>(
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,
             Operator::Series(series) => series::bind(&mut graph, id, series, inputs[0])?,
+            Operator::Function(function) => function::bind(&mut graph, id, function, &inputs)?,
+            Operator::Pick(pick) => {
+                let lacks = || invalid_operator(id, "its input has no array with that `index`");
+                vec![inputs[0].get(pick.index).ok_or_else(lacks)?.clone()]
+            }
             Operator::Write(write) => {
                 return write::bind(&graph, id, write, &inputs).map(|result| (graph, result));
             }

@@ -1,6 +1,6 @@
 //! Binding a `Select`: finds its indices, and pushes it down to the scans.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, rc::Rc};
 
 use gridshift_grid::{InvalidRequest, Labels, select};
 
@@ -81,6 +81,13 @@ impl Pushdown<'_, '_> {
                 node.kind = NodeKind::Slice { whole: id, pushed_down: None };
             }
             NodeKind::Series { input, .. } => *input = self.narrow(*input, positions)?,
+            NodeKind::Function { call, .. } if call.is_independent_along(self.dim) => {
+                let input = self.narrow(call.input, positions)?;
+                Rc::make_mut(call).input = input;
+            }
+            NodeKind::Function { .. } => {
+                node.kind = NodeKind::Slice { whole: id, pushed_down: None }
+            }
             NodeKind::Aggregate(aggregate) => {
                 let aggregate = (**aggregate).clone();
                 let pushed_down = self.through(aggregate, &node, positions)?;

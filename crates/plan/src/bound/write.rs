@@ -16,6 +16,7 @@ use super::graph::{
     Array, AxisLabels, Graph, NodeId, QUANTILE, TileLengths, check_array_count, repeated,
 };
 use crate::{
+    GivenLabels,
     logical::{
         invalid_operator,
         operator::{OperatorId, Write},
@@ -39,6 +40,8 @@ pub enum ResultLabels {
     Quantiles(Vec<f64>),
     /// The level of one quantile, which is a scalar coordinate and no dimension.
     Quantile(f64),
+    /// Labels that the plan spells out, and their number.
+    Given(GivenLabels, u64),
 }
 
 /// The labels of each dimension of one Zarr group.
@@ -177,6 +180,9 @@ fn labels_by_group<'a>(
                 }
                 AxisLabels::Keys(id) => {
                     ResultLabels::Keys(graph.key_labels[*id].0.window(&axis.range))
+                }
+                AxisLabels::Given(id) => {
+                    ResultLabels::Given(graph.given[*id].0.window(&axis.range), axis.len())
                 }
                 AxisLabels::Quantiles(levels) => {
                     ResultLabels::Quantiles(levels[start..end].to_vec())

@@ -8,7 +8,9 @@ pub mod operator;
 
 use gridshift_grid::InvalidRequest;
 
-use self::operator::{Aggregate, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write};
+use self::operator::{
+    Aggregate, Function, Operator, OperatorId, Rechunk, Scan, Select, Selector, Write,
+};
 use crate::options::ChunkSize;
 
 /// What a request computes: a directed acyclic graph of operators, which ends in one `Write`.
@@ -84,6 +86,24 @@ impl LogicalPlan {
         write
     }
 
+    /// Whether the plan runs a user's code.
+    pub fn has_functions(&self) -> bool {
+        self.operators.iter().any(|operator| matches!(operator, Operator::Function(_)))
+    }
+
+    /// The plan without its functions' pickles and limits, for a history or a log. A pickle is long, may
+    /// hold secrets, and differs from one Python process to the next.
+    #[must_use]
+    pub fn without_pickles(&self) -> Self {
+        let mut plan = self.clone();
+        for operator in &mut plan.operators {
+            if let Operator::Function(function) = operator {
+                function.code = function.code.identity();
+            }
+        }
+        plan
+    }
+
     /// The variables that the plan scans. `None` if it leaves the choice to the source.
     pub fn variables(&self) -> Option<Vec<&str>> {
         let mut names = Vec::new();
@@ -108,6 +128,8 @@ impl LogicalPlan {
                 | Operator::Scan(_)
                 | Operator::Map(_)
                 | Operator::Series(_)
+                | Operator::Function(Function { grouping: None, .. })
+                | Operator::Pick(_)
                 | Operator::Write(_) => {}
                 Operator::Select(Select { dim, .. }) => dims.push(dim.as_str()),
                 Operator::Rechunk(Rechunk { chunks, .. }) => {
@@ -115,7 +137,8 @@ impl LogicalPlan {
                         chunks.iter().filter(|(_, size)| matches!(size, ChunkSize::Period(_)));
                     dims.extend(periods.map(|(dim, _)| dim.as_str()));
                 }
-                Operator::Aggregate(Aggregate { grouping: Some(grouping), .. }) => {
+                Operator::Aggregate(Aggregate { grouping: Some(grouping), .. })
+                | Operator::Function(Function { grouping: Some(grouping), .. }) => {
                     dims.push(grouping.dim.as_deref()?);
                 }
             }

@@ -4,11 +4,14 @@
 use std::collections::BTreeMap;
 
 use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
-use gridshift_reduce::{Expr, MinCount, ParameterValue, Reduction, SeriesFunction};
+use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
 use super::json_scalar::{scalar, scalar_map};
-use crate::options::{AbsentChunks, ChunkSize, Codec, Grouping, Layout};
+use crate::{
+    KeyLabels,
+    options::{AbsentChunks, ChunkSize, Codec, Grouping, Layout},
+};
 
 /// An operator's index in its plan.
 pub type OperatorId = usize;
@@ -29,6 +32,10 @@ pub enum Operator {
     Aggregate(Aggregate),
     /// Applies a function to each series along one dimension.
     Series(Series),
+    /// Calls a user's Python function on each tile.
+    Function(Function),
+    /// Keeps one of an operator's arrays.
+    Pick(Pick),
     /// Stores its inputs as the result.
     Write(Write),
 }
@@ -40,12 +47,13 @@ impl Operator {
             Self::Scan(_) => Vec::new(),
             Self::Select(Select { input, .. })
             | Self::Rechunk(Rechunk { input, .. })
+            | Self::Pick(Pick { input, .. })
             | Self::Series(Series { input, .. }) => {
                 vec![*input]
             }
-            Self::Map(Map { inputs, .. }) | Self::Aggregate(Aggregate { inputs, .. }) => {
-                inputs.clone()
-            }
+            Self::Map(Map { inputs, .. })
+            | Self::Function(Function { inputs, .. })
+            | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
             Self::Write(write) => write.outputs.iter().map(|output| output.input).collect(),
         }
     }
@@ -197,6 +205,75 @@ pub struct Series {
     pub dim: String,
     /// What to compute.
     pub function: SeriesFunction,
+}
+
+/// Calls a user's Python function on each tile, and yields what it returns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Function {
+    /// The arguments, which are broadcast as a [`Map`]'s operands are. Each must yield one array.
+    pub inputs: Vec<OperatorId>,
+    /// For each argument, dimensions of length 1 that it loses before it is broadcast.
+    #[serde(default)]
+    pub drop: Vec<Vec<String>>,
+    /// The core dimensions that the function reduces.
+    #[serde(default)]
+    pub over: Vec<String>,
+    /// The periods that the function reduces one by one. If `None`, it reduces all at once.
+    #[serde(default)]
+    pub grouping: Option<Grouping>,
+    /// The core dimensions that every output keeps.
+    #[serde(default)]
+    pub whole: Vec<String>,
+    /// Whether the function must get exactly its input's chunks, and is whole where they are not set.
+    #[serde(default)]
+    pub needs_exact_blocks: bool,
+    /// The arrays that the function returns.
+    pub outputs: Vec<FunctionOutput>,
+    /// The function.
+    pub code: FunctionCode,
+}
+
+/// One array that a [`Function`] returns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FunctionOutput {
+    /// The array's name.
+    pub name: String,
+    /// NumPy's name for the type of its numbers, or `bool`.
+    pub dtype: String,
+    /// The dimensions that the function makes. They come before those that it keeps.
+    #[serde(default)]
+    pub new_dims: Vec<NewDimension>,
+    /// The array's attributes. If `None`, those of the first argument.
+    #[serde(default)]
+    pub attributes: Option<serde_json::Map<String, serde_json::Value>>,
+}
+
+/// A dimension that a [`Function`] makes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewDimension {
+    /// The dimension's name.
+    pub dim: String,
+    /// The dimension's length.
+    pub size: u64,
+    /// The values of its coordinate, if it has one.
+    #[serde(default)]
+    pub labels: Option<KeyLabels>,
+    /// The attributes of its coordinate.
+    #[serde(default)]
+    pub attributes: serde_json::Map<String, serde_json::Value>,
+}
+
+/// Keeps one of an operator's arrays.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pick {
+    /// The operator.
+    pub input: OperatorId,
+    /// The array's place among those that the operator yields, from 0.
+    pub index: usize,
 }
 
 /// Stores arrays in DEST.

@@ -182,6 +182,9 @@ impl Draft {
         if let Some(Axis { dim, labels, .. }) = shuffle.series_axis.map(|axis| &reader.axes[axis]) {
             Rc::make_mut(&mut chunks).insert(dim.clone(), (ChunkSize::All, labels.clone()));
         }
+        if let Some(call) = &shuffle.function {
+            Rc::make_mut(&mut chunks).extend(call.chunks.clone());
+        }
         let (program, groupings) = program::build(graph, placements, &shuffle, &mut targets)?;
         let mut stage = LoweredStage {
             axes: reader.axes.clone(),

@@ -1,13 +1,14 @@
 //! Decides where each node of a bound plan is computed: in which shuffle, and on which of a tile's
 //! groupings.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, rc::Rc};
 
 use gridshift_grid::Dtype;
 use serde::Serialize;
 
-use crate::bound::graph::{
-    AggregateNode, Axis, AxisRole, Graph, NodeId, NodeKind, Operand, TileLengths, key,
+use crate::bound::{
+    function::FunctionNode,
+    graph::{AggregateNode, Axis, AxisRole, Graph, NodeId, NodeKind, Operand, TileLengths, key},
 };
 
 /// The elements that a stage shuffles, and the axes along which its tiles must be whole. Aggregates
@@ -19,6 +20,8 @@ pub(super) struct Shuffle {
     pub is_reduced: Vec<bool>,
     /// The axis along which the shuffle gathers whole series, if it reduces nothing.
     pub series_axis: Option<usize>,
+    /// The user's function that takes the gathered elements, if one does.
+    pub function: Option<Rc<FunctionNode>>,
     pub time: Option<usize>,
     pub extreme_type: Dtype,
     /// The entry of [`Graph::keyed`] by which all the stage's branches group.
@@ -36,6 +39,7 @@ impl Shuffle {
             reader: node,
             is_reduced: vec![false; axes.len()],
             series_axis: None,
+            function: None,
             time: graph.time_axis(axes, chunks, &[]),
             extreme_type: graph.nodes[node].encoding.extreme_type,
             keyed: None,
@@ -88,6 +92,17 @@ impl<'a> Placements<'a> {
                     on_tile = Some(OnTile { shuffle, groupings: Vec::new() });
                     placements.depth(*input) + 1
                 }
+                NodeKind::Function { call, .. } => {
+                    let shuffle = Shuffle {
+                        is_reduced: call.roles.iter().map(|role| *role != AxisRole::Kept).collect(),
+                        function: Some(Rc::clone(call)),
+                        time: call.time,
+                        keyed: call.keyed,
+                        ..Shuffle::gather(graph, placements.resolve(call.input), &node.chunks)
+                    };
+                    on_tile = Some(placements.on_tile(shuffle, vec![call.grouped.clone()]));
+                    placements.depth(call.input) + 1
+                }
                 NodeKind::Slice { whole, pushed_down } => {
                     // A part of what is computed anyway is read from there, and not computed again.
                     let is_shared =
@@ -123,12 +138,15 @@ impl<'a> Placements<'a> {
         self.on_tile[node].as_ref().map_or(&[], |on_tile| &on_tile.groupings)
     }
 
-    /// The placement of `node`, if a tile operation can read it: it has one value for each cell.
+    /// The placement of `node`, if a tile operation can read it: it has one value for each cell, and
+    /// comes from no user's function.
     fn readable(&self, node: NodeId) -> Option<&OnTile> {
         let node = self.resolve(node);
         let has_layers = matches!(&self.graph.nodes[node].kind, NodeKind::Aggregate(aggregate)
             if aggregate.reduction.quantile_levels().is_some_and(|levels| levels.len() > 1));
-        self.on_tile[node].as_ref().filter(|_| !has_layers)
+        self.on_tile[node]
+            .as_ref()
+            .filter(|on_tile| !has_layers && on_tile.shuffle.function.is_none())
     }
 
     /// A map is a tile operation if all its operands have the same cells of the same tiles.
@@ -161,6 +179,7 @@ impl<'a> Placements<'a> {
             reader: self.resolve(*input),
             is_reduced,
             series_axis: None,
+            function: None,
             time: *time,
             extreme_type: *extreme_type,
             keyed: *keyed,
@@ -209,6 +228,7 @@ fn computed_groups(graph: &Graph, written: impl Iterator<Item = NodeId>) -> BTre
                 needed.extend(operands.iter().map(|operand| operand.node));
             }
             NodeKind::Series { input, .. } => needed.extend([*input]),
+            NodeKind::Function { call, .. } => needed.extend([call.input]),
             NodeKind::Aggregate(aggregate) => needed.extend([aggregate.input]),
             NodeKind::Slice { whole, pushed_down } => {
                 needed.extend([pushed_down.unwrap_or(*whole)]);

@@ -47,10 +47,22 @@ pub(super) fn build(
     if placements.shuffle_of(targets[0].node).is_none() {
         return Ok((gather(), Vec::new()));
     }
+    if let Some(call) = &shuffle.function {
+        check_limit(call.function.outputs.len().max(targets.len()), MAX_TILE_ARRAYS, "arrays")?;
+        let number = |target: &Target| match graph.nodes[target.node].kind {
+            NodeKind::Function { output, .. } => output,
+            _ => unreachable!("only a function's own outputs are computed on its tiles"),
+        };
+        targets.sort_by_key(number);
+        let (function, outputs) =
+            (Some(call.function.clone()), targets.iter().map(number).collect());
+        let grouping = Grouping { of_cells: None, periods: call.grouped.clone() };
+        return Ok((Program { function, outputs, ..Program::default() }, vec![grouping]));
+    }
     let mut builder = Builder {
         graph,
         placements,
-        program: Program { branches: Vec::new(), tile_ops: Vec::new(), outputs: Vec::new() },
+        program: Program::default(),
         groupings: Vec::new(),
         numbers: BTreeMap::new(),
         // Gathered elements are the first array.

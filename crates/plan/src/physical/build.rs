@@ -34,6 +34,9 @@ const MAX_READ_AMPLIFICATION: f64 = 1.05;
 /// stage may have to look at all of an earlier one, so their numbers multiply (journal 093).
 const MAX_LINKED_SUB_SHUFFLES: u64 = 64;
 
+/// A function's tiles are this many times smaller than others, since each child holds one whole.
+const FUNCTION_TILE_DIVISOR: u64 = 4;
+
 /// Builds the stages of one plan, in order.
 pub(super) struct StageBuilder<'a> {
     graph: &'a Graph<'a>,
@@ -57,7 +60,7 @@ impl<'a> StageBuilder<'a> {
         let mut writers = lowered
             .iter()
             .filter(|stage| stage.targets.iter().any(|target| target.written.is_some()));
-        let may_split = writers.all(|stage| stage.program.branches.is_empty())
+        let may_split = writers.all(|stage| !stage.is_reduced.contains(&true))
             && written
                 .iter()
                 .all(|array| array.array.group.is_empty() && array.chunks == written[0].chunks);
@@ -268,10 +271,12 @@ impl<'a> StageBuilder<'a> {
         let holds_copies =
             matches!(pipeline.reader, Reader::Joined { .. }) || has_tile_ops && !reduces;
         let has_window = lowered.program.branches.iter().any(|branch| branch.window.is_some());
+        let function = lowered.program.function.as_ref();
         let rules = TileRules {
-            computes: reduces || has_tile_ops,
+            computes: reduces || has_tile_ops || function.is_some(),
             keeps_values: holds_copies
                 || has_window
+                || function.is_some()
                 || reductions.any(|reduction| reduction.spec().is_order_statistic()),
             is_rectilinear: self.write.layout == Layout::Rectilinear,
             may_split: self.may_split && !is_intermediate,
@@ -280,11 +285,17 @@ impl<'a> StageBuilder<'a> {
             } else if has_window {
                 // The owner holds the blocks, the gathered tile, and two copies of a group's windows.
                 4 * pipeline.element_bytes()
+            } else if function.is_some() {
+                FUNCTION_TILE_DIVISOR * pipeline.element_bytes()
             } else {
                 pipeline.element_bytes()
             },
         };
         let tilings = tiling::tile(requests, &rules, order[0], groups_in_tile)?;
+        let exact = function.filter(|function| function.needs_exact_blocks);
+        if let Some(function) = exact {
+            tiling::check_periods_are_tiles(requests, &tilings, &function.code.name)?;
+        }
 
         // Intermediate files are small, so a sub-shuffle for each would cost more than its work.
         let reads_source =
@@ -313,7 +324,8 @@ impl<'a> StageBuilder<'a> {
         };
         let mut axes = in_source_order(order.iter().map(cut).collect(), order);
         axes[order[0]].groupings = time_groupings;
-        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), rules.element_bytes);
+        let element_bytes = exact.is_none().then_some(rules.element_bytes);
+        sharding::choose_shards(&mut axes, order[0], &pipeline.outputs(), element_bytes);
         Ok(axes)
     }
 
@@ -351,7 +363,10 @@ impl<'a> StageBuilder<'a> {
             let (origin, parts) =
                 ((0..stage.dims.len()).map(origin).collect(), stage.parts(grouping));
             let result = written.map(|index| self.written[index].array.clone());
-            stage.outputs.push(Output { result, axes, parts, origin, tiles });
+            let of_node = &self.graph.nodes[node].axes;
+            let layer_axes = of_node[..of_node.len() - axes.len()].iter();
+            let layer_axes = layer_axes.map(|axis| (axis.dim.clone(), axis.len())).collect();
+            stage.outputs.push(Output { result, layer_axes, axes, parts, origin, tiles });
         }
         copies
     }

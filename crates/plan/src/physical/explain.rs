@@ -72,6 +72,7 @@ enum Operation {
     Aggregate { functions: Vec<String>, over: Vec<String>, by: Option<String> },
     Map(String),
     Series { function: String, along: String },
+    Function { name: String, core_dims: Vec<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -179,7 +180,18 @@ fn steps(stage: &Stage) -> (Vec<StepSummary>, Vec<StepSummary>) {
             step(inputs, (Operation::Series { function: function.to_string(), along }, 1))
         }
     });
-    (branches, tile_ops.collect())
+    let function = program.function.iter().map(|function| {
+        let core_axes = function.axes.iter().filter(|axis| axis.is_core);
+        let (name, core_dims) =
+            (function.code.name.clone(), core_axes.map(|axis| axis.dim.clone()).collect());
+        let arrays = (0..function.outputs.len()).collect();
+        StepSummary {
+            inputs: Vec::new(),
+            operation: Operation::Function { name, core_dims },
+            arrays,
+        }
+    });
+    (branches, tile_ops.chain(function).collect())
 }
 
 fn writes(index: usize, stage: &Stage) -> Vec<WriteSummary> {
@@ -243,6 +255,9 @@ impl fmt::Display for StepSummary {
         match &self.operation {
             Operation::Map(expr) => f.write_str(expr)?,
             Operation::Series { function, along } => write!(f, "{function} along={along}")?,
+            Operation::Function { name, core_dims } => {
+                write!(f, "python {name} core_dims=[{}]", core_dims.join(", "))?;
+            }
             Operation::Aggregate { functions, over, by } => {
                 let by = by.as_ref().map(|period| format!(" by={period}")).unwrap_or_default();
                 write!(f, "{} over=[{}]{by}", functions.join(" "), over.join(", "))?;

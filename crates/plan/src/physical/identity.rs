@@ -24,6 +24,9 @@ pub(super) fn of_stages(stages: &[Stage], derivations: &[Derivation]) -> impl Se
         for input in pipeline.inputs_mut() {
             input.absent_chunks = AbsentChunks::Error;
         }
+        if let Some(function) = &mut pipeline.program.function {
+            function.code = function.code.identity();
+        }
         let mut outputs = stage.outputs.clone();
         let results = outputs.iter_mut().filter_map(|output| output.result.as_mut());
         let lineages: Vec<_> =
@@ -41,6 +44,9 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
         let (inputs, own) = match derivation {
             Derivation::Variable(name) => (&[][..], name.as_str()),
             Derivation::Map { operands, attributes } => (&operands[..], attributes.as_str()),
+            Derivation::Function { operands, attributes } => {
+                (&operands[..], attributes.as_deref().unwrap_or_default())
+            }
             Derivation::Series(input) => (std::slice::from_ref(input), ""),
             Derivation::Reduce { input, name, .. } => (std::slice::from_ref(input), name.as_str()),
         };
@@ -53,7 +59,9 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
 /// The flags that write `logical`, with the variables and dimensions that they leave to the source
 /// written out. If there are none, the plan itself.
 pub(super) fn history(logical: &LogicalPlan, stages: &[Stage]) -> String {
-    let Some(flags) = RequestFlags::spelling(logical) else { return format!("--plan {logical}") };
+    let Some(flags) = RequestFlags::spelling(logical) else {
+        return format!("--plan {}", logical.without_pickles());
+    };
     let dims_where = |matches: fn(AxisRole) -> bool| {
         let axes = stages.iter().flat_map(|stage| stage.dims.iter().zip(&stage.roles));
         let dims: BTreeSet<_> = axes

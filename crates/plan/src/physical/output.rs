@@ -10,8 +10,10 @@ use crate::bound::write::ResultArray;
 pub struct Output {
     /// What users see the output as. `None` for an intermediate output, which only later stages read.
     pub result: Option<ResultArray>,
-    /// The stage's axes that the output has. With several layers it has an axis of quantiles before
-    /// them.
+    /// The name and the length of each axis that the output's layers form, such as that of several
+    /// quantiles. These axes come first, and each is one chunk.
+    pub layer_axes: Vec<(String, u64)>,
+    /// The stage's axes that the output has.
     pub axes: Vec<usize>,
     /// The output's part in each Zarr group. It has several only if the groups layout splits time.
     pub parts: Vec<OutputPart>,

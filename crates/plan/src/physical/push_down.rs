@@ -113,5 +113,9 @@ fn without_first_aggregate(program: &Program) -> Option<(Store, Expr, Program)> 
     for number in ops.iter_mut().flat_map(TileOp::inputs_mut).chain(&mut outputs) {
         *number = number.checked_sub(removed)?;
     }
-    (!branches.is_empty()).then_some((store, then, Program { branches, tile_ops: ops, outputs }))
+    (!branches.is_empty()).then_some((
+        store,
+        then,
+        Program { branches, tile_ops: ops, function: None, outputs },
+    ))
 }

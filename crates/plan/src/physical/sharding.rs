@@ -37,12 +37,12 @@ const MAX_UNCOALESCED_TILES: u64 = 1 << 14;
 const MAX_COALESCED_TILE_BYTES: u64 = 4 << 20;
 
 /// Chooses the shard shape. It grows along its shortest side until no slice of the `time` axis has
-/// too many files.
+/// too many files. Without `element_bytes`, tiles must stay as they are, and are not coalesced.
 pub(super) fn choose_shards(
     axes: &mut [AxisPlan],
     time: usize,
     arrays: &[(OutputArray, usize)],
-    element_bytes: u64,
+    element_bytes: Option<u64>,
 ) {
     let chunks: Vec<_> = axes.iter().map(|axis| axis.tiling.result_chunks()).collect();
     let is_rectilinear = axes
@@ -55,6 +55,7 @@ pub(super) fn choose_shards(
     };
     let chunk_bytes = arrays.iter().map(chunk_bytes).max().unwrap_or(0);
     let sides = axes.iter().enumerate().map(|(at, axis)| ShardSide::new(axis, at == time));
+    let (may_coalesce, element_bytes) = (element_bytes.is_some(), element_bytes.unwrap_or(1));
     let mut shard = ShardDimensions { sides: sides.collect(), chunk_bytes, element_bytes };
     let has_many_files = |shard: &ShardDimensions| {
         shard.volume(ShardSide::shards) > MAX_FILES_PER_PERIOD / arrays.len() as u64
@@ -65,7 +66,8 @@ pub(super) fn choose_shards(
 
     let has_small_pieces = |shard: &ShardDimensions| shard.piece_bytes() < SMALL_PIECE_BYTES;
     let pieces = shard.volume(|side| side.tiles.max(side.inputs).saturating_mul(side.slices));
-    if has_small_pieces(&shard)
+    if may_coalesce
+        && has_small_pieces(&shard)
         && (pieces > MAX_UNCOALESCED_PIECES
             || shard.volume(ShardSide::shards) > MAX_UNCOALESCED_TILES)
     {

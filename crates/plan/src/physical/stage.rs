@@ -69,8 +69,7 @@ impl Stage {
     /// The input chunks of a later stage that reads `output`: its files, along each of its own axes.
     /// What lies before its first cell is one chunk, which is never read.
     pub(super) fn files_of(&self, output: usize) -> Vec<AxisChunks> {
-        let (Output { axes, origin, tiles, .. }, layers) =
-            (&self.outputs[output], self.layers_of(output));
+        let Output { layer_axes, axes, origin, tiles, .. } = &self.outputs[output];
         let files = |&at: &usize| {
             let (tiles, step) = (&tiles[at], self.axes[at].tiles_per_shard);
             let lengths = (0..tiles.count()).step_by(step as usize).map(|first| {
@@ -81,8 +80,8 @@ impl Stage {
                 Some(origin[at]).filter(|cells| *cells > 0).into_iter().chain(lengths),
             )
         };
-        let of_layers = (layers > 1).then(|| AxisChunks::regular(layers, layers));
-        of_layers.into_iter().chain(axes.iter().map(files)).collect()
+        let of_layers = layer_axes.iter().map(|&(_, len)| AxisChunks::regular(len, len));
+        of_layers.chain(axes.iter().map(files)).collect()
     }
 
     /// The parts of an output that has this `grouping`.
@@ -127,10 +126,6 @@ impl Stage {
             }))
         };
         number(|cells| cells.start)..number(|cells| cells.end - 1) + 1
-    }
-
-    fn layers_of(&self, output: usize) -> u64 {
-        self.pipeline.outputs()[output].0.layers
     }
 
     /// What the resume hash covers of the stage: which input chunks are read, and how their

@@ -109,6 +109,22 @@ pub(super) fn tile(
     Ok(tilings)
 }
 
+/// Refuses calendar periods that the tiles only approximate, for a `function` that needs its blocks.
+pub(super) fn check_periods_are_tiles(
+    requests: &[AxisRequest],
+    tilings: &[Tiling],
+    function: &str,
+) -> Result<(), InvalidRequest> {
+    let is_approximate = |(request, tiling): (&AxisRequest, &Tiling)| {
+        matches!(request.size, Some(ChunkSize::Period(_))) && tiling.period.is_none()
+    };
+    if !requests.iter().zip(tilings).any(is_approximate) {
+        return Ok(());
+    }
+    let problem = format!("`{function}` cannot get periods of unequal length in this request");
+    Err(InvalidRequest::option(Flag::Chunks, problem, "give it all of time as one chunk"))
+}
+
 /// Cuts large tiles to about 75 x 75 cells, along the axes for which the request gives no length.
 /// Otherwise a year of the whole globe would be one tile, with one owner. No such tile gets more
 /// than `cell_limit` cells.

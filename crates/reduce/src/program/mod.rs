@@ -10,6 +10,7 @@
 //! shuffle a whole program is one [`Exchange`].
 
 mod branches;
+mod function;
 mod join;
 mod local;
 mod ops;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{branches::Branches, tile_ops::WithTileOps, window::Windowed};
 pub use self::{
+    function::{FunctionAxis, FunctionCode, TileFunction},
     ops::{SeriesFunction, TileOp},
     window::Window,
 };
@@ -35,13 +37,15 @@ use crate::{
 pub type TileArray = (OutputArray, usize);
 
 /// The exchange of a task, the operations on each tile after it, and the arrays that are written.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Program {
     /// The aggregations of the elements, which all take the same number of arguments. With none,
     /// the elements are gathered, and each argument is an array.
     pub branches: Vec<Aggregation>,
     /// The operations on the tile at its owner, in order.
     pub tile_ops: Vec<TileOp>,
+    /// A user's function, which takes the place of branches and tile operations, and makes all arrays.
+    pub function: Option<TileFunction>,
     /// The numbers of the arrays that become files.
     pub outputs: Vec<usize>,
 }
@@ -82,17 +86,21 @@ impl Program {
         let outputs = (0..output_arrays(&reductions, &any_encoding).len()).collect();
         let branch = Some(Aggregation { grouping: 0, reductions, min_count, window: None });
         let branches = branch.into_iter().filter(|branch| !branch.reductions.is_empty()).collect();
-        Self { branches, tile_ops: Vec::new(), outputs }
+        Self { branches, outputs, ..Self::default() }
     }
 
     /// How many variables each input chunk holds, one after the other: two for a covariance.
     pub fn arguments(&self) -> usize {
         let reductions = self.branches.iter().flat_map(|branch| &branch.reductions);
-        reductions.map(|reduction| reduction.spec().inputs).max().unwrap_or(1)
+        let of_function = self.function.iter().map(|function| function.arguments.len());
+        reductions.map(|reduction| reduction.spec().inputs).chain(of_function).max().unwrap_or(1)
     }
 
     /// All arrays of a tile, for elements of this `encoding`. Panics if the types of a map are wrong.
     pub fn arrays(&self, encoding: &Encoding) -> Vec<TileArray> {
+        if let Some(function) = &self.function {
+            return function.arrays().map(|array| (array, 0)).collect();
+        }
         let mut arrays = self.exchanged_arrays(encoding);
         for op in &self.tile_ops {
             arrays.extend(op.bind(&arrays).arrays());
@@ -106,8 +114,12 @@ impl Program {
         self.outputs.iter().map(|&number| arrays[number]).collect()
     }
 
-    /// The exchange that sends least within `options`, and whose receivers write the outputs.
+    /// The exchange that sends least within `options`, and whose receivers write the outputs, or
+    /// the arguments of the program's function.
     pub fn exchange(&self, encoding: &Encoding, options: ExchangeOptions) -> Arc<dyn Exchange> {
+        if let Some(function) = &self.function {
+            return function.exchange(encoding);
+        }
         let exchange = match &self.branches[..] {
             [] => Computation::new(encoding, &[]).exchange(options),
             [only] if only.grouping == 0 => only.exchange(encoding, options),

@@ -79,6 +79,7 @@ fn branches_tile_operations_and_a_join_stay_within_their_costs() {
     };
     let sum = Expr::call("add", &[Expr::input(0), Expr::input(1)]).unwrap();
     let program = Program {
+        function: None,
         branches: vec![aggregation(0, "var"), aggregation(1, "median")],
         tile_ops: vec![
             TileOp::Map { inputs: vec![0, 1], expr: sum.clone() },

@@ -20,7 +20,7 @@ const EXIT_OUT_OF_MEMORY: i32 = 12;
 /// The exit status of any other panic, as usual in Rust.
 const EXIT_PANICKED: i32 = 101;
 /// How much of the end of a subprocess's stderr is kept.
-const MAX_STDERR_BYTES: usize = 1000;
+pub(super) const MAX_STDERR_BYTES: usize = 1000;
 
 /// In the subprocess: makes a panic on any thread end the process, with a status that tells the cause.
 /// One that a boundary will catch goes on, unless it follows a failed allocation.
@@ -61,10 +61,13 @@ fn allocation_has_failed() -> bool {
 }
 
 /// In the parent: reads a subprocess's stderr to its end, and returns the last of it.
-pub(super) async fn read_tail(mut stderr: impl AsyncRead + Unpin) -> io::Result<String> {
-    let mut tail = Vec::with_capacity(2 * MAX_STDERR_BYTES);
+pub(crate) async fn read_tail(
+    mut stderr: impl AsyncRead + Unpin,
+    max_bytes: usize,
+) -> io::Result<String> {
+    let mut tail = Vec::with_capacity(2 * max_bytes);
     while stderr.read_buf(&mut tail).await? > 0 {
-        tail.drain(..tail.len().saturating_sub(MAX_STDERR_BYTES));
+        tail.drain(..tail.len().saturating_sub(max_bytes));
     }
     Ok(String::from_utf8_lossy(&tail).into_owned())
 }

@@ -13,7 +13,7 @@
 //! This limits memory and CPU time only. The subprocess has the node's account and environment, so
 //! it is no place for a user's code.
 
-mod crash;
+pub(crate) mod crash;
 mod memory;
 pub mod subprocess;
 

@@ -32,7 +32,8 @@ pub async fn call(request: Bytes, limits: ProcessLimits) -> io::Result<Bytes> {
     let input = input.map_err(io::Error::other)?;
     let output = tokio::time::timeout(SUBPROCESS_TIMEOUT, async {
         child.stdin.take().expect("it was piped").write_all(&input).await?;
-        let stderr = crash::read_tail(child.stderr.take().expect("it was piped"));
+        let stderr =
+            crash::read_tail(child.stderr.take().expect("it was piped"), crash::MAX_STDERR_BYTES);
         tokio::try_join!(child.wait_with_output(), stderr)
     });
     let (output, stderr) = output.await??;

@@ -72,7 +72,9 @@ impl Cacheability {
         let result_bytes = task.max_result_bytes();
         let max_bytes = max_disk_bytes(task, description);
         // Whoever owns DEST decides what an intermediate input holds, so no other job may rely on it.
+        // The same goes for what a function returns.
         if task.pipeline.is_dependent()
+            || task.pipeline.program.function.is_some()
             || result_bytes > worthwhile_bytes
             || max_bytes > limit_bytes
         {

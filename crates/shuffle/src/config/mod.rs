@@ -153,6 +153,7 @@ impl Sizing {
             + self.reader.reading_bytes
             + 2 * self.frame_reservation_bytes()
             + self.owner.finishing_bytes
+            + self.owner.function_bytes
             + self.owner.bookkeeping_bytes
     }
 

@@ -8,7 +8,7 @@ use super::{
     sizer::{Flow, Sizer},
     stream_memory::StreamMemory,
 };
-use crate::shard_buffers::ShardBuffers;
+use crate::{owner::child_bytes, shard_buffers::ShardBuffers};
 
 /// Tiles are compacted only if they then need less than this share of the room.
 const MAX_COMPACTED_SHARE: f64 = 0.75;
@@ -44,6 +44,8 @@ pub struct OwnerSizing {
     pub run_bytes: u64,
     /// The reservation for finishing one shard, compacting one tile or making its feedback.
     pub finishing_bytes: u64,
+    /// The reservation for one child that runs a user's function.
+    pub function_bytes: u64,
     /// The reservation for what an owner knows about its tiles, their feedback included.
     pub bookkeeping_bytes: u64,
 }
@@ -80,6 +82,7 @@ impl OwnerSizing {
             compaction: tile.compaction,
             run_bytes: tile.run_bytes,
             finishing_bytes: finishing_bytes(sizer, flow, &tile, memory_bytes),
+            function_bytes: child_bytes(sizer.task, &sizer.largest_tile),
             bookkeeping_bytes: bookkeeping_bytes(sizer, flow, &tile),
         }
     }

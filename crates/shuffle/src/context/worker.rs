@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use gridshift_formats::{Source, SourceOpener};
 use gridshift_local_cache::{LocalCache, LocalCacheGrant};
-use gridshift_runtime::{Budgets, Capacity, NodeId, Peer, Scope};
+use gridshift_runtime::{Budgets, Capacity, NodeId, Peer, PythonPool, Scope};
 use gridshift_storage::{CrashMarkers, RecentSince, RecordBudget};
 use gridshift_timing::{Recorder, Timer};
 use gridshift_tuning::Timeouts;
@@ -35,6 +35,8 @@ pub struct WorkerContext {
     pub(crate) links: Links,
     pub(crate) throughput: ThroughputEstimate,
     pub(crate) recorder: Recorder,
+    /// The idle children that run users' functions.
+    pub(crate) python: Arc<PythonPool>,
     /// The cluster's cache of results.
     pub(crate) cache: Arc<dyn ResultCache>,
     /// The cache of input chunks on the nodes' disks.
@@ -65,6 +67,7 @@ impl WorkerContext {
         let budgets = Arc::new(Budgets::new(capacity));
         Self {
             local_cache: LocalCache::start(scope, me.id, timeouts, budgets.clone(), local_cache),
+            python: PythonPool::new(budgets.clone()),
             me,
             timeouts,
             budgets,

@@ -34,6 +34,8 @@ pub(super) struct OwnerMemory {
     pub inbound: SubPool,
     /// For compacting and finishing tiles, and for a shard's files until they are staged.
     pub finishing: SubPool,
+    /// For the children that run a user's function. A shard takes its child before it takes `finishing`.
+    pub function: SubPool,
 }
 
 impl OwnerContext {
@@ -53,6 +55,8 @@ impl OwnerContext {
                 inbound: sub_pool(sizing.frame_reservation_bytes()),
                 finishing: sub_pool(sizing.owner.finishing_bytes)
                     .leaving_free(capacity.short_job_bytes()),
+                function: sub_pool(sizing.owner.function_bytes)
+                    .leaving_free(sizing.owner.finishing_bytes + capacity.short_job_bytes()),
             },
             streams_tiles: StreamMemory::suits(task, &**exchange, &attempt.tuning),
             open_streams: Semaphore::new((STREAMS_PER_PERMIT * capacity.cpu_permits()) as usize),

@@ -12,6 +12,9 @@ pub(super) enum ShardError {
     Exchange(#[from] gridshift_reduce::Error),
     #[error(transparent)]
     Store(#[from] gridshift_formats::Error),
+    /// The message is left out, since the log is not only its user's.
+    #[error("a user's function failed")]
+    Function(gridshift_failure::Failure),
 }
 
 impl From<gridshift_storage::Error> for ShardError {
@@ -29,6 +32,7 @@ impl ShardError {
             Self::Spill(_) => ShardLossCause::SpillFailed,
             Self::Exchange(FeedbackFailed) => ShardLossCause::FeedbackFailed,
             Self::Exchange(Inexact { .. } | IntegerRange | DateOutOfRange { .. })
+            | Self::Function(_)
             | Self::Store(_) => ShardLossCause::ResultFailed,
             Self::Exchange(_) => ShardLossCause::InvalidBlocks,
         }

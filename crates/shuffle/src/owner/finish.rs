@@ -7,7 +7,9 @@ use gridshift_runtime::Reservation;
 use gridshift_storage::{Claim, ResultFile, Staged};
 use gridshift_timing::Activity;
 
-use super::{OwnedShard, context::OwnerContext, error::ShardError, staging::StagingWrites, stream};
+use super::{
+    OwnedShard, context::OwnerContext, error::ShardError, function, staging::StagingWrites, stream,
+};
 use crate::{Reuse, Wait, receipts::Receipt, shard_buffers::ShardBuffers};
 
 /// Finishes every tile of a complete shard, and stages its files.
@@ -15,7 +17,12 @@ pub(super) async fn stage(
     context: &Arc<OwnerContext>,
     shard: Arc<OwnedShard>,
 ) -> Result<Receipt, ShardError> {
-    let permit = context.cpu_permit().await;
+    let (permit, ownership) = (context.cpu_permit().await, shard.ownership);
+    if let Some(function) = &context.attempt.task.pipeline.program.function {
+        let finished = function::finish(context, function, shard).await?;
+        drop(permit);
+        return store(context, ownership, finished).await;
+    }
     let (at, held) = (context.clone(), shard.clone());
     let wanted_bytes = context.scope.blocking(move || wanted_bytes(&at, &held)).await;
     let finishing = &context.memory.finishing;
@@ -32,11 +39,19 @@ pub(super) async fn stage(
     } else {
         context.timer.wait(Activity::Memory, finishing.reserve_up_to(wanted_bytes)).await
     };
-    let (at, ownership) = (context.clone(), shard.ownership);
-    let (mut receipt, files) =
+    let at = context.clone();
+    let finished =
         context.compute(Activity::Finishing, move || finish(&at, &shard, reservation)).await?;
     drop(permit);
+    store(context, ownership, finished).await
+}
 
+/// Stages the files of a finished shard, or gives them to the cache, and lists them in its receipt.
+async fn store(
+    context: &OwnerContext,
+    ownership: u64,
+    (mut receipt, files): (Receipt, Vec<ResultFile>),
+) -> Result<Receipt, ShardError> {
     let written_bytes: u64 = files.iter().map(|file| file.bytes.len() as u64).sum();
     let is_precomputing = matches!(context.attempt.reuse, Reuse::Precompute(_));
     if let Some(claim) = context.attempt.claim.filter(|_| !is_precomputing) {
@@ -88,7 +103,7 @@ async fn keep(context: &OwnerContext, shard: u32, files: &[ResultFile]) {
     }
 }
 
-fn wanted_bytes(context: &OwnerContext, shard: &OwnedShard) -> u64 {
+pub(super) fn wanted_bytes(context: &OwnerContext, shard: &OwnedShard) -> u64 {
     let workspaces = shard.tiles.iter().map(|tile| tile.lock().workspace_bytes(context));
     let first = context.sub_shuffle().tile(shard.shard.tiles[0].0);
     ShardBuffers::bytes(&context.attempt.task.encoder, &context.fields, &first, shard.tiles.len())

@@ -13,6 +13,7 @@
 mod context;
 mod error;
 mod finish;
+mod function;
 mod receive;
 mod spill;
 mod staging;
@@ -36,10 +37,10 @@ use gridshift_timing::blocked;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
-pub(crate) use self::context::OwnerContext;
 pub use self::staging::StagingWrites;
 #[cfg(test)]
 pub(crate) use self::tile_buffer::records;
+pub(crate) use self::{context::OwnerContext, function::child_bytes};
 use self::{
     error::ShardError,
     spill::{Spill, SpillError},
@@ -224,7 +225,9 @@ impl Owner {
     }
 
     async fn stage(self: Arc<Self>, held: Arc<OwnedShard>) {
-        let _owning = self.context.report_state.begin_owning(Work::Task);
+        // A user's function may take far longer on some tiles, which says nothing about their owner.
+        let has_function = self.context.attempt.task.pipeline.program.function.is_some();
+        let _owning = (!has_function).then(|| self.context.report_state.begin_owning(Work::Task));
         match finish::stage(&self.context, held.clone()).await {
             // Remove the shard and add its receipt under one lock: an inventory must find either
             // the shard or its receipt.
@@ -274,6 +277,9 @@ impl Owner {
                 let message = format!("the blocks of shard {} are wrong: {error}", held.index);
                 let failure = Failure::new(FailureKind::Internal, message);
                 context.report_state.fail(MemberError { failure, local: true });
+            }
+            ShardError::Function(failure) => {
+                context.report_state.fail(MemberError { failure, local: false });
             }
             ShardError::Store(error) => context.report_state.fail(error),
         }

@@ -113,6 +113,8 @@ pub enum Wait {
     Network,
     /// Inputs are being fetched, or results stored.
     Store,
+    /// A user's function is running.
+    Function,
 }
 
 impl fmt::Display for Wait {
@@ -124,6 +126,7 @@ impl fmt::Display for Wait {
             Self::OtherJobs => "jobs that go first",
             Self::Network => "the network",
             Self::Store => "the store",
+            Self::Function => "the function",
         })
     }
 }

@@ -128,6 +128,7 @@ impl SubmissionPipeline {
         let is_known = self.directory.find(id).map_ok(|job| job.is_some());
         let (policy, is_known) = futures::join!(self.load_policy(&caller), is_known);
         let policy = policy?;
+        policy.permit_functions(&caller, &submission.request)?;
         let Permitted { source, dest, real_dest } = policy
             .permit(
                 &caller,
@@ -238,7 +239,7 @@ impl SubmissionPipeline {
             user: record.user.clone(),
             source: record.submission.source.to_string(),
             dest: record.submission.dest.to_string(),
-            request: record.submission.request.to_string(),
+            request: record.submission.request.without_pickles().to_string(),
             sub_shuffles: job.plan().physical.sub_shuffles(),
         }
         .emit();
@@ -262,6 +263,8 @@ impl SubmissionPipeline {
             let identical = active.filter(|record| {
                 record.real_dest.as_ref().unwrap_or(&record.submission.dest) == real_dest
                     && record.request_hash == request_hash
+                    // Only its user vouches for a function's fingerprint.
+                    && (record.user == user || !record.submission.request.has_functions())
             });
             identical.filter_map(|record| Some((record.id, record.claim?))).collect::<Vec<_>>()
         });

@@ -1,7 +1,7 @@
 //! The arrays that a job writes: their names, shapes, chunk grids and codecs.
 
 use gridshift_grid::Dtype;
-use gridshift_plan::{Derivation, Output, OutputPart, PhysicalPlan, QUANTILE, Stage};
+use gridshift_plan::{Derivation, Output, OutputPart, PhysicalPlan, Stage};
 use gridshift_reduce::OutputArray;
 use gridshift_storage::{INTERMEDIATES, key_in};
 use serde_json::{Value, json};
@@ -55,32 +55,39 @@ impl<'a> ZarrOutput<'a> {
         json!({
             "zarr_format": 3,
             "node_type": "array",
-            "shape": self.each_axis(self.field.layers, |axis| self.part.shape[axis]),
+            "shape": self.each_axis(|_, len| len, |axis| self.part.shape[axis]),
             "data_type": self.field.dtype.to_string(),
             "chunk_grid": self.chunk_grid(),
             "chunk_key_encoding": { "name": "default", "configuration": { "separator": "/" } },
             "fill_value": self.fill_value(&attributes),
             "codecs": self.codecs(),
             "attributes": Value::Object(attributes),
-            "dimension_names": self.each_axis(QUANTILE, |axis| &self.stage.output_dims[axis]),
+            "dimension_names": self.each_axis(|dim, _| dim.to_owned(), |axis| self.stage.output_dims[axis].clone()),
         })
     }
 
-    /// One item for each axis of the array, which starts with the quantiles if there are several.
-    pub fn each_axis<T>(&self, quantiles: T, of_stage_axis: impl Fn(usize) -> T) -> Vec<T> {
-        let quantiles = (self.field.layers > 1).then_some(quantiles);
-        quantiles.into_iter().chain(self.output.axes.iter().copied().map(of_stage_axis)).collect()
+    /// One item for each axis of the array, which starts with the axes of its layers.
+    pub fn each_axis<T>(
+        &self,
+        of_layer_axis: impl Fn(&str, u64) -> T,
+        of_stage_axis: impl Fn(usize) -> T,
+    ) -> Vec<T> {
+        let layers = self.output.layer_axes.iter().map(|(dim, len)| of_layer_axis(dim, *len));
+        layers.chain(self.output.axes.iter().copied().map(of_stage_axis)).collect()
     }
 
     /// The array's chunk grid, which has a cell for each file.
     fn chunk_grid(&self) -> Value {
-        let edges = self.each_axis(json!(self.field.layers), |axis| {
-            let cuts = &self.part.chunks[axis];
-            match cuts.step() {
-                Some(step) => json!(step * self.part.chunks_per_shard[axis]),
-                None => cuts.lengths().collect(),
-            }
-        });
+        let edges = self.each_axis(
+            |_, len| json!(len),
+            |axis| {
+                let cuts = &self.part.chunks[axis];
+                match cuts.step() {
+                    Some(step) => json!(step * self.part.chunks_per_shard[axis]),
+                    None => cuts.lengths().collect(),
+                }
+            },
+        );
         if edges.iter().all(Value::is_number) {
             return json!({ "name": "regular", "configuration": { "chunk_shape": edges } });
         }
@@ -96,7 +103,7 @@ impl<'a> ZarrOutput<'a> {
         if !self.is_sharded() {
             return of_a_chunk;
         }
-        let chunk = self.each_axis(self.field.layers, |axis| self.part.chunks[axis].longest());
+        let chunk = self.each_axis(|_, len| len, |axis| self.part.chunks[axis].longest());
         json!([{
             "name": "sharding_indexed",
             "configuration": {
@@ -119,8 +126,8 @@ impl<'a> ZarrOutput<'a> {
         };
         let (is_rechunk, encoding) = (self.is_rechunk, self.stage.pipeline.encoding());
         if dtype.is_float() {
-            let number =
-                Some(f64::from_bits(fill)).filter(|number| !is_rechunk && !number.is_nan());
+            let number = Some(f64::from_bits(fill))
+                .filter(|number| dtype == Dtype::F64 && !is_rechunk && !number.is_nan());
             return number.map_or(json!("NaN"), |number| json!(number));
         }
         let masks = encoding.missing.iter().filter(|_| is_rechunk);

@@ -107,14 +107,18 @@ pub(crate) fn floats(
     encode(dims, &shape, CoordinateValues::floats(values), attributes)
 }
 
-/// The coordinate `dim` of the groups of a key.
-pub(crate) fn of_keys(dim: &str, labels: &KeyLabels) -> Result<EncodedCoordinate, ArrayError> {
+/// The coordinate `dim` whose `labels` the plan has: the groups of a key, or what a function makes.
+pub(crate) fn of_keys(
+    dim: &str,
+    labels: &KeyLabels,
+    attributes: Attributes,
+) -> Result<EncodedCoordinate, ArrayError> {
     let (len, values) = match labels {
         KeyLabels::Integers(values) => (values.len(), CoordinateValues::integers(values, i64::MIN)),
         KeyLabels::Floats(values) => (values.len(), CoordinateValues::floats(values)),
         KeyLabels::Text(values) => (values.len(), CoordinateValues::text(values)),
     };
-    encode(&[dim.into()], &[len as u64], values, Attributes::new())
+    encode(&[dim.into()], &[len as u64], values, attributes)
 }
 
 fn ranges_of(coordinate: &Coordinate, extent: &DimRanges) -> Vec<Range<u64>> {

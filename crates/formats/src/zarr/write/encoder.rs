@@ -35,6 +35,8 @@ struct EncoderTarget {
     path: String,
     dtype: Dtype,
     layers: u64,
+    /// The number of axes that the layers form.
+    layer_axes: usize,
     /// The stage's axes that the array has.
     axes: Vec<usize>,
 }
@@ -48,6 +50,7 @@ impl ZarrEncoder {
             axes: array.output.axes.clone(),
             dtype: array.field.dtype,
             layers: array.field.layers,
+            layer_axes: array.output.layer_axes.len(),
         };
         let shape = ShardShape(arrays[0].part.chunks_per_shard.clone());
         Self {
@@ -69,6 +72,7 @@ impl ZarrEncoder {
             axes: (0..shape.len()).collect(),
             dtype: array.dtype,
             layers: array.layers,
+            layer_axes: usize::from(array.layers > 1),
         };
         Self {
             codec: Codec::Zstd(1),
@@ -168,8 +172,8 @@ impl TileEncoder for ZarrEncoder {
 
     fn key(&self, field: usize, shard: &Shard) -> String {
         let target = &self.targets[field];
-        let quantiles = (target.layers > 1).then_some(0);
-        let index = quantiles.into_iter().chain(target.axes.iter().map(|&axis| shard.index[axis]));
+        let layers = std::iter::repeat_n(0, target.layer_axes);
+        let index = layers.chain(target.axes.iter().map(|&axis| shard.index[axis]));
         index.fold(format!("{}/c", target.path), |key, at| format!("{key}/{at}"))
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use bytes::Bytes;
 use gridshift_plan::{
-    GroupLabels, Origin, PhysicalPlan, PipelineInput, QUANTILE, Reader, ResultLabels,
+    GivenLabels, GroupLabels, Origin, PhysicalPlan, PipelineInput, QUANTILE, Reader, ResultLabels,
 };
 
 use super::{
@@ -161,7 +161,9 @@ impl<'a> ResultGroup<'a, '_> {
             .flat_map(attributes::references)
             .collect();
         carried.extend(others.into_iter().filter(|(name, _)| named.contains(name)));
-        carried.retain(|name, _| !matches!(self.labels.get(*name), Some(ResultLabels::Keys(_))));
+        carried.retain(|name, _| {
+            !matches!(self.labels.get(*name), Some(ResultLabels::Keys(_) | ResultLabels::Given(..)))
+        });
         if self.quantiles().is_some() {
             // The source may itself be a result, with a quantile of its own.
             carried.remove(QUANTILE);
@@ -179,8 +181,14 @@ impl<'a> ResultGroup<'a, '_> {
                     bounds.push(periods::add(hierarchy, self.name, dim, source, own)?);
                 }
                 ResultLabels::Keys(own) => {
-                    let keys = coordinates::of_keys(dim, own).map_err(failed(dim))?;
+                    let keys =
+                        coordinates::of_keys(dim, own, Attributes::new()).map_err(failed(dim))?;
                     hierarchy.add_coordinate(self.name, dim, keys)?;
+                }
+                ResultLabels::Given(GivenLabels { values: Some(own), attributes }, _) => {
+                    let attributes = serde_json::from_str(attributes).unwrap_or_default();
+                    let given = coordinates::of_keys(dim, own, attributes::derived(&attributes));
+                    hierarchy.add_coordinate(self.name, dim, given.map_err(failed(dim))?)?;
                 }
                 _ => {}
             }

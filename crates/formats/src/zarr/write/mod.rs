@@ -52,9 +52,12 @@ impl ResultSink for ZarrSink {
         metadata::objects(catalog, plan).await
     }
 
-    /// A chunk's key has its array's folder, and a number for each axis and for the quantile.
+    /// A chunk's key has its array's folder, and a number for each axis.
     fn max_key_bytes(&self, plan: &PhysicalPlan, metadata: &[(String, Bytes)]) -> u64 {
-        let axes = plan.stages().iter().map(|stage| stage.dims.len() as u64 + 1).max().unwrap_or(0);
+        let axes = plan.stages().iter().flat_map(|stage| {
+            stage.outputs.iter().map(|output| stage.dims.len() + output.layer_axes.len().max(1))
+        });
+        let axes = axes.max().unwrap_or(0) as u64;
         let index_bytes = axes * (plan.result_files().to_string().len() as u64 + 1);
         let intermediate =
             plan.has_intermediates().then(|| format!("{INTERMEDIATES}/{0}.{0}/c", u32::MAX));

@@ -37,13 +37,13 @@ impl ResultReader {
     /// `dest`.
     pub fn first_array(plan: &PhysicalPlan, stage: usize, part: usize, dest: &Location) -> Self {
         let array = ZarrOutput::all(plan, stage, part).swap_remove(0);
-        let (layers, dtype) = (array.field.layers, array.field.dtype);
+        let dtype = array.field.dtype;
         let reduced = Encoding { missing: vec![array.field.fill], ..Encoding::plain(dtype) };
-        let added_axis = AxisChunks::regular(layers, layers);
+        let added_axis = |_: &str, len| AxisChunks::regular(len, len);
         Self {
             name: array.name.clone(),
             chunks: array.each_axis(added_axis, |axis| array.part.chunks[axis].clone()),
-            source_axes: array.each_axis(None, Some),
+            source_axes: array.each_axis(|_, _| None, Some),
             document_key: format!("{}/zarr.json", array.path()),
             array: ZarrArray::new(dest, array.path(), &array.metadata(Attributes::new())),
             encoding: if array.is_rechunk { array.stage.pipeline.encoding() } else { reduced },

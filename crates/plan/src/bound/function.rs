@@ -1,0 +1,285 @@
+//! Binding a `Function`: its arguments are broadcast together, and each output has its new dimensions
+//! first and then those of the arguments that the function keeps (journal 140).
+
+use std::{ops::Range, rc::Rc};
+
+use gridshift_grid::{Dtype, Encoding, InvalidRequest, Labels, RawTimes, Times};
+use gridshift_reduce::{Expr, FunctionAxis, MinCount, TileFunction};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    aggregate::{count_of, has_empty_group},
+    graph::{
+        Array, Axis, AxisLabels, AxisRole, Derivation, Graph, Node, NodeId, NodeKind, TileLengths,
+        repeated,
+    },
+    map,
+    write::check_name,
+};
+use crate::{
+    logical::{
+        invalid_operator,
+        operator::{Aggregate, Function, FunctionOutput, NewDimension, OperatorId},
+    },
+    options::{ChunkSize, KeyLabels},
+};
+
+/// The most values that a function returns for one cell of one output.
+const MAX_LAYERS: u64 = 1 << 32;
+/// The most memory that a plan may ask for, which keeps sums of it from overflowing.
+const MAX_MEMORY_BYTES: u64 = 1 << 48;
+/// The most memory that a plan may ask for with each element.
+const MAX_BYTES_PER_ELEMENT: u64 = 1 << 10;
+
+/// One call of a function on each tile. All its outputs share this.
+#[derive(Clone, PartialEq, Serialize)]
+pub(crate) struct FunctionNode {
+    /// A node with an expression for each argument, or else the only argument.
+    pub input: NodeId,
+    /// The role of each of the input's axes.
+    pub roles: Vec<AxisRole>,
+    /// The input's time axis, if it has one.
+    pub time: Option<usize>,
+    /// What the time axis becomes, if it is grouped.
+    pub grouped: Option<Axis>,
+    /// The entry of [`Graph::keyed`] by which that axis is grouped instead.
+    pub keyed: Option<usize>,
+    /// The tile lengths that the function needs, whatever is asked for later.
+    pub chunks: TileLengths,
+    pub function: TileFunction,
+}
+
+impl FunctionNode {
+    /// Whether a part of the results along `dim` can be computed from that part of the arguments.
+    pub fn is_independent_along(&self, dim: &str) -> bool {
+        let TileFunction { axes, needs_exact_blocks, .. } = &self.function;
+        !needs_exact_blocks && axes.iter().any(|axis| axis.dim == dim && !axis.is_core)
+    }
+}
+
+/// A coordinate that the plan spells out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GivenLabels {
+    /// The coordinate's values. `None` if the dimension has no coordinate.
+    pub values: Option<KeyLabels>,
+    /// The coordinate's attributes, as a JSON object. CF `units` and `calendar` make it one of dates.
+    pub attributes: String,
+}
+
+impl GivenLabels {
+    /// The same coordinate, with only the values in `range`.
+    pub(super) fn window(&self, range: &Range<u64>) -> Self {
+        let values = self.values.as_ref().map(|values| values.window(range));
+        Self { values, attributes: self.attributes.clone() }
+    }
+
+    /// The values as selections and groupings see them.
+    fn decode(&self) -> Result<Option<Labels>, InvalidRequest> {
+        let attributes: serde_json::Value =
+            serde_json::from_str(&self.attributes).unwrap_or_default();
+        let units = attributes["units"].as_str().filter(|units| units.contains(" since "));
+        let (raw, units) = match (self.values.clone(), units) {
+            (Some(KeyLabels::Integers(values)), Some(units)) => (RawTimes::Ints(values), units),
+            (Some(KeyLabels::Floats(values)), Some(units)) => (RawTimes::Floats(values), units),
+            (values, _) => return Ok(values.as_ref().map(KeyLabels::to_labels)),
+        };
+        let calendar = attributes["calendar"].as_str().unwrap_or("standard");
+        Ok(Some(Labels::Times(Times::decode(raw, units, calendar)?)))
+    }
+}
+
+/// An array for each output of `function`.
+pub(super) fn bind(
+    graph: &mut Graph,
+    id: OperatorId,
+    function: &Function,
+    inputs: &[&[Array]],
+) -> Result<Vec<Array>, InvalidRequest> {
+    let Function { code, outputs, .. } = function;
+    if code.memory_bytes > MAX_MEMORY_BYTES || code.bytes_per_element > MAX_BYTES_PER_ELEMENT {
+        return Err(invalid_operator(id, "its function asks for more memory than any node has"));
+    }
+    let input = arguments(graph, id, function, inputs)?;
+    let call = Rc::new(call(graph, id, function, inputs, &input)?);
+    let mut kept = Vec::new();
+    for (axis, role) in graph.nodes[input.node].axes.iter().zip(&call.roles) {
+        match role {
+            AxisRole::Kept => kept.push(axis.clone()),
+            AxisRole::Grouped => {
+                let keys = call.keyed.iter().flat_map(|&id| &graph.keyed[id].axes);
+                kept.extend(call.grouped.iter().chain(keys).cloned());
+            }
+            AxisRole::Collapsed => {}
+        }
+    }
+    let operands: Vec<_> = inputs.iter().map(|input| input[0].derivation).collect();
+    let bind_output = |(number, (output, array)): (usize, (&FunctionOutput, _))| {
+        check_name(id, &output.name)?;
+        let new_axes = output.new_dims.iter().map(|new| new_axis(graph, id, new));
+        let axes = [new_axes.collect::<Result<_, _>>()?, kept.clone()].concat();
+        if let Some(dim) = repeated(axes.iter().map(|axis| &axis.dim)) {
+            return Err(invalid_operator(id, format!("an output has the dimension `{dim}` twice")));
+        }
+        let mut chunks = (*input.chunks).clone();
+        chunks.retain(|dim, _| kept.iter().any(|axis| axis.dim == *dim));
+        let chunks = Rc::new(chunks);
+        // A function returns no missing integers, so its fill value masks nothing.
+        let encoding = gridshift_reduce::OutputArray::encoding(&array);
+        let node = graph.add_node(Node {
+            kind: NodeKind::Function { call: Rc::clone(&call), output: number },
+            axes,
+            encoding: Encoding { missing: Vec::new(), ..encoding },
+            chunks: Rc::clone(&chunks),
+        })?;
+        let attributes = output.attributes.as_ref().map(|own| serde_json::json!(own).to_string());
+        let derivation =
+            graph.derive(Derivation::Function { operands: operands.clone(), attributes });
+        let has_own_quantile = output.new_dims.iter().any(|new| new.dim == super::graph::QUANTILE);
+        let quantile = input.quantile.filter(|_| !has_own_quantile);
+        Ok(Array { quantile, chunks, ..Array::new(&output.name, node, derivation) })
+    };
+    outputs.iter().zip(call.function.arrays()).enumerate().map(bind_output).collect()
+}
+
+/// The array whose elements are shuffled. A lone argument that needs no decoding keeps its bits.
+fn arguments(
+    graph: &mut Graph,
+    id: OperatorId,
+    function: &Function,
+    inputs: &[&[Array]],
+) -> Result<Array, InvalidRequest> {
+    if let [[only]] = inputs
+        && function.drop.iter().all(Vec::is_empty)
+        && needs_no_decoding(&graph.nodes[only.node].encoding)
+    {
+        return Ok(only.clone());
+    }
+    let exprs: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
+    map::combine(graph, id, inputs, &function.drop, &exprs)
+}
+
+fn needs_no_decoding(encoding: &Encoding) -> bool {
+    let Encoding { dtype, missing, valid_min, valid_max, scale, offset, decoded, .. } = encoding;
+    let is_nan = |bits: &u64| match dtype {
+        Dtype::F32 => f32::from_bits(*bits as u32).is_nan(),
+        Dtype::F64 => f64::from_bits(*bits).is_nan(),
+        _ => false,
+    };
+    dtype == decoded
+        && missing.iter().all(is_nan)
+        && [valid_min, valid_max, scale, offset].iter().all(|number| number.is_none())
+}
+
+fn call(
+    graph: &mut Graph,
+    id: OperatorId,
+    function: &Function,
+    inputs: &[&[Array]],
+    input: &Array,
+) -> Result<FunctionNode, InvalidRequest> {
+    let Function { over, whole, grouping, needs_exact_blocks, .. } = function;
+    for dim in over.iter().chain(whole) {
+        graph.check_dim(std::slice::from_ref(input), dim)?;
+    }
+    if grouping.as_ref().is_some_and(|own| own.keys.len() > 1 || own.neighbours().is_some()) {
+        return Err(InvalidRequest::Plan(
+            "a function reduces groups of one key, and no windows".into(),
+        ));
+    }
+    // The function reduces and groups its axes as an aggregate would.
+    let aggregate = Aggregate {
+        inputs: Vec::new(),
+        grouping: grouping.clone(),
+        over: Some(over.clone()),
+        functions: Vec::new(),
+        min_count: MinCount::default(),
+    };
+    let groups = count_of(graph, &aggregate, input)?;
+    let needs_nan = has_empty_group(graph, groups.grouped.as_ref(), groups.keyed);
+    let outputs = function.outputs.iter().map(|output| output_type(id, output, needs_nan));
+    let numpy_type = |input: &&[Array]| {
+        let encoding = &graph.nodes[input[0].node].encoding;
+        (!encoding.is_boolean).then_some(encoding.decoded)
+    };
+    let axes = &graph.nodes[input.node].axes;
+    let function_axis = |Axis { dim, range, .. }: &Axis| FunctionAxis {
+        dim: dim.clone(),
+        origin: range.start,
+        is_core: over.contains(dim) || whole.contains(dim),
+    };
+    Ok(FunctionNode {
+        input: input.node,
+        roles: groups.roles,
+        time: groups.time,
+        grouped: groups.grouped,
+        keyed: groups.keyed,
+        chunks: tile_lengths(function, input, axes)?,
+        function: TileFunction {
+            code: function.code.clone(),
+            axes: axes.iter().map(function_axis).collect(),
+            arguments: inputs.iter().map(numpy_type).collect(),
+            outputs: outputs.collect::<Result<_, _>>()?,
+            needs_exact_blocks: *needs_exact_blocks,
+        },
+    })
+}
+
+/// The tile lengths that `function` needs along the `axes` of `input`.
+fn tile_lengths(
+    function: &Function,
+    input: &Array,
+    axes: &[Axis],
+) -> Result<TileLengths, InvalidRequest> {
+    let mut chunks = TileLengths::new();
+    for axis @ Axis { dim, labels, .. } in axes {
+        let asked = input.chunks.get(dim).filter(|(_, counted)| counted == labels);
+        let size = match asked.map_or(ChunkSize::All, |(size, _)| *size) {
+            _ if function.whole.contains(dim) => ChunkSize::All,
+            _ if !function.needs_exact_blocks => continue,
+            ChunkSize::Length(len) if len >= axis.len() => ChunkSize::All,
+            size => size,
+        };
+        if size != ChunkSize::All && function.over.contains(dim) {
+            let problem = format!("is cut along `{dim}`, which `{}` changes", function.code.name);
+            return Err(InvalidRequest::variable(&input.name(), problem, "make it one chunk"));
+        }
+        chunks.insert(dim.clone(), (size, labels.clone()));
+    }
+    Ok(chunks)
+}
+
+/// The type and the layers of `output`. As in xarray, an empty period turns integers into floats.
+fn output_type(
+    id: OperatorId,
+    output: &FunctionOutput,
+    needs_nan: bool,
+) -> Result<(Option<Dtype>, u64), InvalidRequest> {
+    let dtype = (output.dtype != "bool").then(|| output.dtype.parse()).transpose()?;
+    let layers = gridshift_grid::index::product(output.new_dims.iter().map(|new| new.size));
+    if !(1..=MAX_LAYERS).contains(&layers) {
+        let problem = format!("an output must have 1 to {MAX_LAYERS} values for each cell");
+        return Err(invalid_operator(id, problem));
+    }
+    let holds_nan = dtype.is_some_and(Dtype::is_float);
+    Ok((if needs_nan && !holds_nan { Some(Dtype::F64) } else { dtype }, layers))
+}
+
+fn new_axis(graph: &mut Graph, id: OperatorId, new: &NewDimension) -> Result<Axis, InvalidRequest> {
+    let NewDimension { dim, size, labels, attributes } = new;
+    check_name(id, dim)?;
+    let attributes = serde_json::json!(attributes).to_string();
+    let given = GivenLabels { values: labels.clone(), attributes };
+    let decoded = given.decode()?;
+    if decoded.as_ref().is_some_and(|labels| labels.count() != *size) {
+        return Err(invalid_operator(id, format!("`{dim}` does not have {size} labels")));
+    }
+    // The coordinate of a later grouping takes its calendar from the source.
+    let is_in_source =
+        |times: &Times| graph.dataset.times(dim).is_some_and(|own| own.has_calendar_of(times));
+    let decoded =
+        decoded.filter(|labels| !matches!(labels, Labels::Times(times) if !is_in_source(times)));
+    let known = graph.given.iter().position(|(known, _)| *known == given);
+    let number = known.unwrap_or(graph.given.len());
+    graph.given.extend(known.is_none().then_some((given, decoded)));
+    Ok(Axis { dim: dim.clone(), range: 0..*size, labels: AxisLabels::Given(number) })
+}

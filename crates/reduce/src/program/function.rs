@@ -1,0 +1,205 @@
+//! A user's function of whole tiles (journal 140).
+//!
+//! ```text
+//!   argument 0 ═══ gather ═══► tile of it ─┐
+//!   argument 1 ═══ gather ═══► tile of it ─┴─► the function, in a child process ─► outputs
+//! ```
+//!
+//! This crate does no I/O, so its exchange ends with the gathered arguments. The owner calls the
+//! function on them.
+
+use std::sync::Arc;
+
+use gridshift_grid::{Dtype, Encoding, Tile, index::product};
+use serde::{Deserialize, Serialize};
+
+use super::local::unreduced;
+use crate::{
+    BlockCodec, BlockInputs, BlockReceiver, BlockSender, BlockSet, Chunk, Computation, Error,
+    Exchange, ExchangeOptions, OutputArray, Received, TileCosts, TileCounts, WrittenBlock,
+    block::{bitpack::BitPacking, writer::OUTPUT_FITS},
+    exchange::container::ContainerFormat,
+    values::decode::ValueDecoder,
+};
+
+/// The most elements that a function is called with at once, if it can take part of a tile. Its
+/// temporary arrays then stay small, and a call still costs far more than Python's overhead.
+const MAX_BLOCK_ELEMENTS: u64 = 1 << 20;
+
+/// A pickled Python function, and the limits of the process that runs it. No node unpickles it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FunctionCode {
+    /// What messages call the function.
+    pub name: String,
+    /// The client's hash of the function's code and of all that it refers to. Unlike the pickle, it is
+    /// the same in every Python process.
+    pub fingerprint: String,
+    /// The pickle, compressed with zlib and written in Base64.
+    pub pickle: String,
+    /// The path of the client's Python.
+    pub python: String,
+    /// The private memory that the process may have, before [`Self::bytes_per_element`] is added.
+    pub memory_bytes: u64,
+    /// The further memory for each element that the function is called with.
+    pub bytes_per_element: u64,
+    /// How long the function may take for one tile.
+    pub timeout_s: u32,
+}
+
+impl FunctionCode {
+    /// Only what decides the function's results. So a job can resume with more memory or time.
+    #[must_use]
+    pub fn identity(&self) -> Self {
+        Self { name: self.name.clone(), fingerprint: self.fingerprint.clone(), ..Self::default() }
+    }
+}
+
+/// A function that a stage calls on each of its tiles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TileFunction {
+    /// The function.
+    pub code: FunctionCode,
+    /// The axes of the stage.
+    pub axes: Vec<FunctionAxis>,
+    /// The type that xarray would give each argument. `None` for booleans.
+    pub arguments: Vec<Option<Dtype>>,
+    /// The type of each array that the function returns, as in `arguments`, and its layers.
+    pub outputs: Vec<(Option<Dtype>, u64)>,
+    /// Whether the function's results may depend on how its input is cut into blocks. It then gets
+    /// exactly the chunks that the plan asks for.
+    pub needs_exact_blocks: bool,
+}
+
+/// One axis of a [`TileFunction`]'s arguments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FunctionAxis {
+    /// The dimension's name.
+    pub dim: String,
+    /// The index of the element that the function knows as the first.
+    pub origin: u64,
+    /// Whether this is a core dimension, which the function needs whole.
+    pub is_core: bool,
+}
+
+impl TileFunction {
+    /// The arrays that the function returns.
+    pub fn arrays(&self) -> impl Iterator<Item = OutputArray> {
+        self.outputs.iter().map(|&(numpy_type, layers)| {
+            let dtype = numpy_type.unwrap_or(Dtype::I8);
+            let all_bits = u64::MAX >> (64 - 8 * dtype.bytes());
+            let fill = match numpy_type {
+                None | Some(Dtype::U8 | Dtype::U16 | Dtype::U32 | Dtype::U64) => all_bits,
+                Some(float) if float.is_float() => Encoding::plain(float).fill,
+                Some(_) => all_bits / 2 + 1,
+            };
+            OutputArray { suffix: "", dtype, layers, fill, numpy_type }
+        })
+    }
+
+    /// The most elements of each argument that the function is called with at once, in `tile`.
+    pub fn block_elements(&self, tile: &Tile) -> u64 {
+        if self.needs_exact_blocks {
+            return tile.region.elements();
+        }
+        let axes = self.axes.iter().zip(tile.region.shape());
+        let cell = product(axes.filter(|(axis, _)| axis.is_core).map(|(_, len)| len));
+        (MAX_BLOCK_ELEMENTS / self.arguments.len() as u64).min(tile.region.elements()).max(cell)
+    }
+
+    /// The private memory that the function's process may have for `tile`.
+    pub fn memory_bytes(&self, tile: &Tile) -> u64 {
+        let FunctionCode { memory_bytes, bytes_per_element, .. } = self.code;
+        let arguments = self.arguments.len() as u64;
+        memory_bytes + product([self.block_elements(tile), arguments, bytes_per_element])
+    }
+
+    /// The exchange whose receivers write each argument, in C order and without padding.
+    pub(super) fn exchange(&self, encoding: &Encoding) -> Arc<dyn Exchange> {
+        let codec = BitPacking(ValueDecoder::new(encoding, false));
+        Arc::new(GatherArguments {
+            gather: Computation::new(encoding, &[]).exchange(ExchangeOptions::default()),
+            format: ContainerFormat { parts: self.arguments.len(), codec },
+            element_bytes: encoding.dtype.bytes(),
+        })
+    }
+}
+
+/// Gathers each argument by itself. The counts are those of the first.
+#[derive(Debug)]
+struct GatherArguments {
+    gather: Arc<dyn Exchange>,
+    format: ContainerFormat,
+    element_bytes: usize,
+}
+
+struct ArgumentsTile<G> {
+    exchange: G,
+    tile: Tile,
+}
+
+impl Exchange for GatherArguments {
+    fn name(&self) -> String {
+        self.gather.name()
+    }
+
+    fn costs(&self, tile: &Tile) -> TileCosts {
+        let (costs, arguments) = (self.gather.costs(tile), self.format.parts);
+        let all = costs.values.iter().cycle().take(arguments).copied().reduce(|a, b| a + b);
+        let values = all.map(|all| all.plus(self.format.table_bytes() as u64));
+        TileCosts { values, is_single_pass: arguments == 1, ..costs }
+    }
+
+    fn codec(&self) -> &dyn BlockCodec {
+        &self.format
+    }
+
+    fn sender(self: Arc<Self>, tile: &Tile) -> Box<dyn BlockSender> {
+        Box::new(ArgumentsTile { exchange: self, tile: unreduced(tile) })
+    }
+
+    fn receiver(&self, tile: &Tile) -> Box<dyn BlockReceiver + '_> {
+        Box::new(ArgumentsTile { exchange: self, tile: unreduced(tile) })
+    }
+}
+
+impl BlockSender for ArgumentsTile<Arc<GatherArguments>> {
+    fn write(&mut self, round: &BlockInputs, scratch: &mut [u8], out: &mut [u8]) -> WrittenBlock {
+        let GatherArguments { gather, format, element_bytes } = &*self.exchange;
+        let (mut container, mut first) = (format.writer(out).expect(OUTPUT_FITS), None);
+        for argument in 0..format.parts {
+            let chunks = round.chunks.iter().map(|&Chunk { region, bytes }| {
+                let len = region.elements() as usize * element_bytes;
+                Chunk { region, bytes: &bytes[argument * len..][..len] }
+            });
+            let own = BlockInputs { chunks: &chunks.collect::<Vec<_>>(), ..*round };
+            let written = gather.clone().sender(&self.tile).write(&own, scratch, container.rest());
+            container.close_part(argument, written.len);
+            first.get_or_insert(written);
+        }
+        WrittenBlock { len: container.len, ..first.expect("a function has arguments") }
+    }
+}
+
+impl BlockReceiver for ArgumentsTile<&GatherArguments> {
+    fn finish(
+        &self,
+        Received { mut blocks, work_bytes, .. }: Received,
+        expected: &BlockSet,
+        out: &mut [&mut [u8]],
+    ) -> Result<TileCounts, Error> {
+        let GatherArguments { gather, format, .. } = self.exchange;
+        let (receiver, mut first) = (gather.receiver(&self.tile), None);
+        for (argument, out) in out.iter_mut().enumerate() {
+            let counts = blocks.with_parts(
+                |block| Ok(Some(format.parse(block)?[argument])),
+                |blocks| {
+                    let parts = Received { blocks, feedback: None, work_bytes };
+                    receiver.finish(parts, expected, &mut [out])
+                },
+            )?;
+            first.get_or_insert(counts);
+        }
+        Ok(first.expect("a function has arguments"))
+    }
+}

@@ -1,0 +1,246 @@
+//! One Python child: its start, its calls and its end.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs::File,
+    io::{self, IoSlice},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::net,
+    },
+    path::Path,
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
+
+use memmap2::MmapMut;
+use rustix::{
+    net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg},
+    process::{Pid, Signal, kill_process, kill_process_group},
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::UnixStream,
+    process::{Child, ChildStdin, Command},
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::shared_memory;
+use crate::sandbox::crash::read_tail;
+
+/// The variables that a child inherits. All others may hold secrets.
+const INHERITED: [&str; 9] = [
+    "HOME",
+    "LANG",
+    "LC_ALL",
+    "LD_LIBRARY_PATH",
+    "PATH",
+    "PYTHONHOME",
+    "PYTHONPATH",
+    "TMPDIR",
+    "TZ",
+];
+/// The variables that keep numerical libraries to one thread. A child stands for one core.
+const THREAD_COUNTS: [&str; 5] = [
+    "MKL_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+];
+/// Allocations up to this size come from the heap, and twice as much stays there when it is freed. So
+/// a function's temporary arrays do not cost a page fault for each page in each call.
+const HEAP_ALLOCATION_BYTES: u64 = 32 << 20;
+/// The longest response, which is mostly a traceback.
+const MAX_RESPONSE_BYTES: u64 = 64 << 10;
+/// How much is kept of the end of a child's output. `faulthandler` ends with a list of all extension
+/// modules, which can take several kilobytes.
+const MAX_OUTPUT_BYTES: usize = 16 << 10;
+/// How many of those lines are shown to the user.
+const MAX_OUTPUT_LINES: usize = 40;
+/// How long a child that is ending has to write its last words.
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a child runs, and within which limits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChildSpec {
+    /// The job and the stage that the child works for. It never works for another.
+    pub owner: (u64, usize),
+    /// The client's Python, which is used if it exists here and `GRIDSHIFT_PYTHON` names no other.
+    pub python: String,
+    /// Python code that defines `respond(pickle, request, shared_memory)`.
+    pub program: &'static str,
+    /// The user's function, which only the program reads.
+    pub pickle: String,
+    /// The most private memory that the child may map (`RLIMIT_DATA`).
+    pub memory_bytes: u64,
+    /// The size of the shared memory.
+    pub shared_bytes: u64,
+}
+
+/// Why a call has no response. The child is then gone. Each text is the end of its output.
+#[derive(Debug)]
+pub enum ChildError {
+    /// The program could not be started.
+    Start(OsString, io::Error),
+    /// The child ended by itself, or broke the protocol.
+    Crashed(Option<ExitStatus>, String),
+    /// The child did not respond in time.
+    TimedOut(String),
+}
+
+/// A Python process and its shared memory. The process starts with the first call, or with the first
+/// after a failure.
+pub struct PythonChild {
+    spec: ChildSpec,
+    process: Option<Process>,
+    file: File,
+    shared: MmapMut,
+}
+
+/// Dropping this kills the process, and all that it has started in its group.
+struct Process {
+    child: Child,
+    group: Pid,
+    socket: BufReader<UnixStream>,
+    /// What must be sent before the first request.
+    setup: Option<String>,
+    output: AbortOnDropHandle<io::Result<String>>,
+    /// The child is killed by the kernel when this pipe closes.
+    lifeline: Option<ChildStdin>,
+}
+
+impl PythonChild {
+    /// Makes the shared memory. The caller has reserved it, and the child's own.
+    pub(super) fn new(spec: ChildSpec) -> io::Result<Self> {
+        let (file, shared) = shared_memory::create(spec.shared_bytes)?;
+        Ok(Self { spec, process: None, file, shared })
+    }
+
+    /// What the child runs.
+    pub fn spec(&self) -> &ChildSpec {
+        &self.spec
+    }
+
+    /// The memory that the child maps too.
+    pub fn shared(&mut self) -> &mut [u8] {
+        &mut self.shared
+    }
+
+    /// Sends `request`, and returns the response. Both are JSON. Dropping the future kills the process.
+    pub async fn call(&mut self, request: &str, deadline: Duration) -> Result<String, ChildError> {
+        let mut process = if let Some(process) = self.process.take() {
+            process
+        } else {
+            let python = self.python();
+            self.start(&python).map_err(|error| ChildError::Start(python, error))?
+        };
+        match timeout(deadline, process.exchange(request)).await {
+            Ok(Some(response)) => {
+                self.process = Some(process);
+                Ok(response)
+            }
+            Ok(None) => {
+                let (status, output) = process.end().await;
+                Err(ChildError::Crashed(status, output))
+            }
+            Err(_) => {
+                // Python's `faulthandler` then prints where the function was.
+                kill_process(process.group, Signal::ABORT).ok();
+                Err(ChildError::TimedOut(process.end().await.1))
+            }
+        }
+    }
+
+    fn python(&self) -> OsString {
+        let clients = Path::new(&self.spec.python).is_file().then(|| (&self.spec.python).into());
+        env::var_os("GRIDSHIFT_PYTHON").or(clients).unwrap_or_else(|| "python3".into())
+    }
+
+    fn start(&self, python: &OsString) -> io::Result<Process> {
+        let (socket, childs_socket) = net::UnixStream::pair()?;
+        send_file(&socket, &self.file)?;
+        socket.set_nonblocking(true)?;
+        let mut child = Command::new(python)
+            .args(["-P", "-u", "-c", include_str!("start.py")])
+            .env_clear()
+            .envs(INHERITED.iter().filter_map(|name| Some((name, env::var_os(name)?))))
+            .envs(THREAD_COUNTS.map(|name| (name, "1")))
+            .env("PYTHONHASHSEED", "0")
+            .env("MALLOC_MMAP_THRESHOLD_", HEAP_ALLOCATION_BYTES.to_string())
+            .env("MALLOC_TRIM_THRESHOLD_", (2 * HEAP_ALLOCATION_BYTES).to_string())
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(OwnedFd::from(childs_socket))
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()?;
+        let group = child.id().and_then(|id| Pid::from_raw(id.cast_signed()));
+        let output =
+            tokio::spawn(read_tail(child.stderr.take().expect("it was piped"), MAX_OUTPUT_BYTES));
+        let ChildSpec { program, pickle, memory_bytes, .. } = &self.spec;
+        let setup = serde_json::json!({ "program": program, "pickle": pickle, "memory_bytes": memory_bytes });
+        Ok(Process {
+            group: group.expect("the child has not been waited for"),
+            socket: BufReader::new(UnixStream::from_std(socket)?),
+            setup: Some(setup.to_string()),
+            output: AbortOnDropHandle::new(output),
+            lifeline: child.stdin.take(),
+            child,
+        })
+    }
+}
+
+/// Passes the descriptor of `file` over `socket`, with one byte.
+fn send_file(socket: &net::UnixStream, file: &File) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, files) = (SendAncillaryBuffer::new(&mut space), [file.as_fd()]);
+    control.push(SendAncillaryMessage::ScmRights(&files));
+    sendmsg(socket, &[IoSlice::new(b"\n")], &mut control, SendFlags::empty())?;
+    Ok(())
+}
+
+impl Process {
+    /// `None` if the child ends, or sends no whole line.
+    async fn exchange(&mut self, request: &str) -> Option<String> {
+        let Self { child, socket, setup, .. } = self;
+        let talk = async {
+            for line in setup.take().as_deref().into_iter().chain([request]) {
+                socket.write_all(format!("{line}\n").as_bytes()).await.ok()?;
+            }
+            let mut response = String::new();
+            socket.take(MAX_RESPONSE_BYTES).read_line(&mut response).await.ok()?;
+            response.ends_with('\n').then_some(response)
+        };
+        tokio::select! {
+            biased;
+            response = talk => response,
+            // A process that the child has forked may keep the socket open.
+            _ = child.wait() => None,
+        }
+    }
+
+    /// Gives the child a moment to end, and returns its status and the end of its output.
+    async fn end(mut self) -> (Option<ExitStatus>, String) {
+        let status = timeout(LAST_WORDS_TIMEOUT, self.child.wait()).await.ok().and_then(Result::ok);
+        self.lifeline = None;
+        let output = timeout(LAST_WORDS_TIMEOUT, &mut self.output).await;
+        let output = output.ok().and_then(|output| output.ok()?.ok()).unwrap_or_default();
+        let lines = output.lines().filter(|line| !line.starts_with("Extension modules:"));
+        let mut lines: Vec<_> = lines.rev().take(MAX_OUTPUT_LINES).collect();
+        lines.reverse();
+        (status, lines.join("\n") + "\n")
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Once the child has been waited for, its id may be another's. The lifeline then ends the rest.
+        if self.child.id().is_some() {
+            kill_process_group(self.group, Signal::KILL).ok();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! A node's idle Python children. Starting one, with its imports, can take longer than a sub-shuffle.
+
+use std::{io, pin::pin, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use super::{ChildSpec, PythonChild};
+use crate::{Budgets, Host, Reservation, SubPool};
+
+/// How long a child is kept without work.
+const IDLE_LIFETIME: Duration = Duration::from_secs(10);
+/// How often an idle child's keeper checks for memory pressure, under which it ends the child.
+const PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Keeps children between calls, each with the reservation of its memory.
+pub struct PythonPool {
+    budgets: Arc<Budgets>,
+    idle: Mutex<Vec<(Instant, PooledChild)>>,
+    returned: Notify,
+}
+
+/// A child and its memory. Dropping it ends the child.
+pub struct PooledChild {
+    /// The child.
+    pub child: PythonChild,
+    memory: ChildMemory,
+}
+
+/// A child's reservation, which the node's buffer pool leaves free too.
+struct ChildMemory {
+    budgets: Arc<Budgets>,
+    reservation: Reservation,
+    is_borrowed: bool,
+    shared_bytes: u64,
+}
+
+impl PythonPool {
+    /// An empty pool, whose children count against `budgets`.
+    pub fn new(budgets: Arc<Budgets>) -> Arc<Self> {
+        Arc::new(Self { budgets, idle: Mutex::default(), returned: Notify::new() })
+    }
+
+    /// Waits for an idle child that suits `spec`, or for the `memory` of a new one.
+    pub async fn take(&self, spec: &ChildSpec, memory: &SubPool) -> io::Result<PooledChild> {
+        let reservation = tokio::select! {
+            biased;
+            child = self.take_idle(spec) => return Ok(child),
+            reservation = memory.reserve(spec.memory_bytes + spec.shared_bytes) => reservation,
+        };
+        let (is_borrowed, shared_bytes) = (memory.is_borrowed(&reservation), spec.shared_bytes);
+        self.budgets.update_unbuffered(|unbuffered| {
+            unbuffered.subprocess_pool_bytes += reservation.bytes();
+            unbuffered.shared_bytes += shared_bytes;
+        });
+        let budgets = self.budgets.clone();
+        let memory = ChildMemory { budgets, reservation, is_borrowed, shared_bytes };
+        Ok(PooledChild { child: PythonChild::new(spec.clone())?, memory })
+    }
+
+    async fn take_idle(&self, spec: &ChildSpec) -> PooledChild {
+        let suits = |(_, idle): &(_, PooledChild)| {
+            let own = idle.child.spec();
+            own.owner == spec.owner
+                && own.memory_bytes >= spec.memory_bytes
+                && own.shared_bytes >= spec.shared_bytes
+        };
+        loop {
+            let mut returned = pin!(self.returned.notified());
+            returned.as_mut().enable();
+            {
+                let mut idle = self.idle.lock();
+                if let Some(at) = idle.iter().rposition(suits) {
+                    return idle.remove(at).1;
+                }
+            }
+            returned.await;
+        }
+    }
+
+    /// Keeps `child` for a while, unless its memory is wanted for something else.
+    pub fn give_back(self: &Arc<Self>, host: &dyn Host, child: PooledChild) {
+        if child.memory.is_borrowed && self.budgets.memory.is_under_pressure() {
+            return;
+        }
+        let (pool, since) = (self.clone(), Instant::now());
+        self.idle.lock().push((since, child));
+        self.returned.notify_waiters();
+        host.spawn(Box::pin(async move {
+            while pool.idle.lock().iter().any(|(own, _)| *own == since) {
+                sleep(PRESSURE_POLL_INTERVAL).await;
+                if since.elapsed() > IDLE_LIFETIME || pool.budgets.memory.is_under_pressure() {
+                    pool.idle.lock().retain(|(own, _)| *own != since);
+                }
+            }
+        }));
+    }
+}
+
+impl Drop for ChildMemory {
+    fn drop(&mut self) {
+        self.budgets.update_unbuffered(|unbuffered| {
+            unbuffered.subprocess_pool_bytes -= self.reservation.bytes();
+            unbuffered.shared_bytes -= self.shared_bytes;
+        });
+    }
+}

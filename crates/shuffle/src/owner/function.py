@@ -1,0 +1,171 @@
+"""A child's side of `function.rs`: it cuts a tile into blocks, and calls the function on each.
+
+The pickle holds `call(arguments, region)`. `region` maps each dimension to a slice, and every
+argument has all those axes, in that order. `call` returns the results, each with its new axes first
+and then the axes that are not reduced.
+"""
+
+import base64
+import functools
+import gc
+import itertools
+import linecache
+import math
+import pickle
+import resource
+import sys
+import time
+import traceback
+import zlib
+
+import numpy as np
+
+MAX_TRACEBACK_CHARS = 5000
+
+
+def respond(pickled, request, shared):
+    """Writes the results of one tile. Returns what it took, or the traceback of an exception."""
+    try:
+        tile = Tile(load(pickled), request, shared)
+        tile.compute([range(axis["stop"] - axis["start"]) for axis in request["axes"]])
+        return {"done": {"function_s": tile.function_s, "splits": tile.splits}}
+    except BaseException as error:
+        return {"failed": describe(error)}
+
+
+@functools.cache
+def load(pickled):
+    version, source_lines, inner = pickle.loads(zlib.decompress(base64.b64decode(pickled)))
+    if version != sys.version_info[:2]:
+        raise RuntimeError(
+            f"the function comes from Python {version[0]}.{version[1]}, and this node runs it with "
+            f"{sys.executable}, which is {sys.version.split()[0]}"
+        )
+    # A traceback then shows the lines of a notebook's cell, which has no file.
+    for path, lines in source_lines.items():
+        listed = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
+        linecache.cache[path] = (0, None, listed, path)
+    return pickle.loads(inner)
+
+
+def describe(error):
+    frames = error.__traceback__
+    while frames and frames.tb_frame.f_globals.get("__name__", "").startswith("gridshift"):
+        frames = frames.tb_next
+    traceback.clear_frames(error.__traceback__)
+    text = "".join(traceback.format_exception(type(error), error, frames))
+    if len(text) > MAX_TRACEBACK_CHARS:
+        text = f"{text[: MAX_TRACEBACK_CHARS // 2]}\n...\n{text[-MAX_TRACEBACK_CHARS // 2 :]}"
+    if isinstance(error, MemoryError):
+        mib = resource.getrlimit(resource.RLIMIT_DATA)[0] >> 20
+        text += f"It may use {mib} MiB. Allow more with gridshift.function(func, memory=SIZE)."
+    return text.encode(errors="replace").decode()
+
+
+class Tile:
+    """The arguments and the results of one tile, in shared memory."""
+
+    # A size that has run out of memory is not tried again, in this tile or in later ones.
+    max_block_elements = math.inf
+
+    def __init__(self, call, request, shared):
+        self.call, self.request, self.axes = call, request, request["axes"]
+        self.function_s, self.splits = 0.0, 0
+        self.groups = [groups_of(axis) for axis in self.axes]
+        shape = [axis["stop"] - axis["start"] for axis in self.axes]
+        self.arguments = [
+            np.ndarray(shape, request["held_as"], shared, own["offset"])
+            for own in request["arguments"]
+        ]
+        self.results = []
+        for own in request["results"]:
+            shape = [own["layers"], *(axis["chunk_length"] for axis in self.axes)]
+            result = np.ndarray(shape, own["dtype"], shared, own["offset"])
+            result.view(f"u{result.itemsize}").fill(own["fill_bits"])
+            self.results.append(result)
+
+    def compute(self, block):
+        """Computes `block`, which has a range on each axis, in parts if it is too large."""
+        elements = math.prod(map(len, block))
+        may_cut = [self.request["may_split"] and not axis["is_core"] for axis in self.axes]
+        cut = next((at for at, own in enumerate(block) if may_cut[at] and len(own) > 1), None)
+        if cut is None or elements <= min(self.request["block_elements"], Tile.max_block_elements):
+            try:
+                return self.compute_groups(block)
+            except MemoryError:
+                if cut is None:
+                    raise
+            self.splits, Tile.max_block_elements = self.splits + 1, elements // 2
+            gc.collect()
+        half = len(block[cut]) // 2
+        for part in block[cut][:half], block[cut][half:]:
+            self.compute([*block[:cut], part, *block[cut + 1 :]])
+
+    def compute_groups(self, block, cells=()):
+        """Calls the function once for each group of the reduced axes, unless it is empty."""
+        at = len(cells)
+        if at == len(block):
+            return self.compute_group(block, cells)
+        if self.groups[at] is None:
+            return self.compute_groups(block, (*cells, as_index(block[at])))
+        for number, group in enumerate(self.groups[at]):
+            if len(group):
+                self.compute_groups([*block[:at], group, *block[at + 1 :]], (*cells, number))
+
+    def compute_group(self, block, cells):
+        region = {
+            axis["dim"]: slice(axis["start"] + own[0], axis["start"] + own[-1] + 1)
+            for axis, own in zip(self.axes, block, strict=True)
+        }
+        arguments = [
+            self.decode(held[*map(as_index, block)], own["dtype"])
+            for held, own in zip(self.arguments, self.request["arguments"], strict=True)
+        ]
+        began = time.perf_counter()
+        returned = self.call(arguments, region)
+        self.function_s += time.perf_counter() - began
+        for values, result in zip(returned, self.results, strict=True):
+            store(values, result[:, *cells])
+
+    def decode(self, held, dtype):
+        """A copy, which the function may change. As in xarray, missing integers make it floats."""
+        if held.dtype.kind == "f" and np.dtype(dtype).kind != "f":
+            missing = np.isnan(held)
+        elif (bits := self.request["missing_bits"]) is not None:
+            missing = held.view(f"u{held.itemsize}") == bits
+        else:
+            return held.astype(dtype)
+        return np.where(missing, np.nan, held) if missing.any() else held.astype(dtype)
+
+
+def groups_of(axis):
+    """The elements of each group along a reduced `axis`. None if the axis is kept."""
+    if axis["keys"] is not None:
+        keys = np.array(axis["keys"])
+        return [np.flatnonzero(keys == number) for number in range(len(axis["groups"]))]
+    if axis["groups"] is None:
+        return None
+    edges = itertools.accumulate(axis["groups"], initial=0)
+    return list(itertools.starmap(range, itertools.pairwise(edges)))
+
+
+def as_index(elements):
+    return slice(elements.start, elements.stop) if isinstance(elements, range) else elements
+
+
+def store(values, into):
+    """Copies `values` into the result, unless that would change their kind or wrap an integer."""
+    cells = into.shape[1:]
+    if values.shape[values.ndim - len(cells) :] != cells or values.size != into.size:
+        raise ValueError(
+            f"it returned the shape {values.shape} for {cells} cells of {len(into)} values each"
+        )
+    values = values.reshape(into.shape)
+    are_integers = values.dtype.kind in "iu" and into.dtype.kind in "iu"
+    if fits := are_integers or np.can_cast(values.dtype, into.dtype, "same_kind"):
+        into[...] = values
+    if not fits or (are_integers and not np.array_equal(into, values)):
+        raise TypeError(
+            f"it returned {values.dtype}, which the result's {into.dtype} cannot hold. "
+            "Give the type with gridshift.function(func, dtype=TYPE), output_dtypes or a template."
+        )

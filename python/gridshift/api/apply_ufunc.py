@@ -1,0 +1,289 @@
+"""xarray's `apply_ufunc`: a function of NumPy arrays that are whole along their core dimensions."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any, Literal
+
+import numpy as np
+import xarray as xr
+from numpy.typing import DTypeLike
+
+from gridshift.api import user_functions
+from gridshift.api.dataset import DataArray, Dataset
+from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
+from gridshift.udf import adapters
+from gridshift.udf.function import Function, function, stored_type
+from gridshift.udf.trial import Trial
+
+
+def apply_ufunc(
+    func: Callable[..., Any],
+    *args: Any,
+    input_core_dims: Sequence[Sequence[str]] | None = None,
+    output_core_dims: Sequence[Sequence[str]] = ((),),
+    exclude_dims: Collection[str] = frozenset(),
+    vectorize: bool = False,
+    join: Literal["exact"] = "exact",
+    keep_attrs: bool | None = None,
+    kwargs: Mapping[str, Any] | None = None,
+    dask: str = "parallelized",
+    output_dtypes: Sequence[DTypeLike] | None = None,
+    output_sizes: Mapping[str, int] | None = None,
+    dask_gufunc_kwargs: Mapping[str, Any] | None = None,
+) -> Any:
+    """Applies `func` at the nodes, as `xarray.apply_ufunc` does with `dask="parallelized"`.
+
+    `func` gets NumPy arrays with the core dimensions last and whole. It must treat the elements of
+    all other dimensions independently, since it may get any part of those. `args` are lazy arrays
+    from one source, or small xarray objects, or scalars. Types and sizes that are not given are
+    found by a trial on a small sample. `gridshift.function` sets limits on memory and time.
+    """
+    input_core_dims = [()] * len(args) if input_core_dims is None else input_core_dims
+    if len(input_core_dims) != len(args):
+        raise RequestRefused(f"input_core_dims needs a list for each of the {len(args)} arguments")
+    if join != "exact" or keep_attrs not in (None, True, False, "override", "drop"):
+        raise RequestRefused('join must be "exact", and keep_attrs True or False')
+    udf = function(func)
+    if output_dtypes is None and udf.dtype is not None:
+        output_dtypes = [udf.dtype] * len(output_core_dims)
+    signature = _Signature(
+        udf=udf,
+        kwargs=kwargs or {},
+        inputs=[tuple(core) for core in input_core_dims],
+        outputs=[tuple(core) for core in output_core_dims],
+        excluded=frozenset(exclude_dims),
+        vectorize=vectorize,
+        dtypes=None if output_dtypes is None else list(np.atleast_1d(output_dtypes)),  # type: ignore[arg-type]
+        sizes={**(output_sizes or {}), **(dask_gufunc_kwargs or {}).get("output_sizes", {})},
+        keeps_attrs=keep_attrs not in (False, "drop"),
+    )
+    results: Sequence[Any]
+    if datasets := [arg for arg in args if isinstance(arg, Dataset | xr.Dataset)]:
+        if any(set(other) != set(datasets[0]) for other in datasets):
+            raise RequestRefused(
+                "the Datasets have different variables\n  Select the same of each."
+            )
+        names, is_dataset = list(datasets[0]), [any(arg is it for it in datasets) for arg in args]
+        by_name = [
+            _Call(signature, [a[name] if d else a for a, d in zip(args, is_dataset, strict=True)])
+            for name in names
+        ]
+        outputs = zip(*(call.results() for call in by_name), strict=True)
+        results = [Dataset(dict(zip(names, arrays, strict=True))) for arrays in outputs]
+    else:
+        results = _Call(signature, args).results()
+    return tuple(results) if results[1:] else results[0]
+
+
+@dataclass(frozen=True)
+class _Signature:
+    """The arguments of `apply_ufunc`, but for the arrays. Dimensions have xarray's names."""
+
+    udf: Function
+    kwargs: Mapping[str, Any]
+    inputs: Sequence[tuple[str, ...]]
+    outputs: Sequence[tuple[str, ...]]
+    excluded: frozenset[str]
+    vectorize: bool
+    dtypes: Sequence[DTypeLike] | None
+    sizes: Mapping[str, int]
+    keeps_attrs: bool
+
+    def func(self) -> Callable[..., Any]:
+        """The function with its keywords, which loops over the cells if it is to be vectorized."""
+        func = functools.partial(self.udf.func, **self.kwargs)
+        if not self.vectorize:
+            return func
+        numbers: dict[tuple[str, int], int] = {}
+
+        def spell(place: int, core: Sequence[str]) -> str:
+            keys = [(dim, place if dim in self.excluded else -1) for dim in core]
+            return f"({','.join(f'd{numbers.setdefault(key, len(numbers))}' for key in keys)})"
+
+        spelled = [spell(*own) for own in enumerate([*self.inputs, *self.outputs])]
+        inputs, outputs = spelled[: len(self.inputs)], spelled[len(self.inputs) :]
+        signature = f"{','.join(inputs)}->{','.join(outputs)}" if numbers else None
+        return np.vectorize(func, otypes=self.dtypes, signature=signature)
+
+
+class _Call:
+    """One call of a function on DataArrays."""
+
+    def __init__(self, signature: _Signature, args: Sequence[Any]) -> None:
+        self._signature, self._args = signature, args
+        self._lazy = [arg for arg in args if isinstance(arg, DataArray)]
+        if not self._lazy:
+            raise RequestRefused("none of the arguments is lazy\n  Use xarray.apply_ufunc.")
+        self._variables = [array._operand("") for array in self._lazy]
+        self._stored = {
+            own.form.shown(dim): dim for own in self._variables for dim in own.form.dims
+        }
+        self._templates = [arg._template() if isinstance(arg, DataArray) else arg for arg in args]
+        self._arrays: list[Any] = [
+            it for it in self._templates if isinstance(it, xr.DataArray | xr.Variable)
+        ]
+        self._sizes = {str(dim): size for own in self._lazy for dim, size in own.sizes.items()}
+        self._core = list(dict.fromkeys(dim for core in signature.inputs for dim in core))
+        every_dim = dict.fromkeys(str(dim) for array in self._arrays for dim in array.dims)
+        self._loop_dims = [dim for dim in every_dim if dim not in self._core]
+        self._check()
+
+    def _check(self) -> None:
+        for place, (arg, core) in enumerate(
+            zip(self._templates, self._signature.inputs, strict=True)
+        ):
+            if isinstance(arg, np.ndarray) and arg.ndim > len(core):
+                raise RequestRefused(
+                    f"argument {place} is a NumPy array, which cannot be cut into blocks\n"
+                    "  Make it a DataArray, or pass it in kwargs."
+                )
+            if hasattr(arg, "dims") and set(core) != set(arg.dims).intersection(self._core):
+                raise RequestRefused(
+                    f"argument {place} has {arg.dims}, and the core dimensions {core}"
+                    "\n  It must have all of its own, and none that are only another argument's."
+                )
+        if unknown := [dim for dim in self._loop_dims if dim not in self._sizes]:
+            raise RequestRefused(f"no lazy argument has {unknown}\n  Make them core dimensions.")
+        if made := set(self._loop_dims).intersection(sum(self._signature.outputs, ())):
+            raise RequestRefused(f"{made} must be in input_core_dims, to be in output_core_dims")
+        arrays = [xr.DataArray(array) for array in self._arrays]
+        try:
+            xr.align(*arrays, join="exact", copy=False, exclude=self._signature.excluded)
+        except ValueError as error:
+            raise RequestRefused(f"the arguments do not match: {error}") from None
+
+    def results(self) -> list[DataArray]:
+        """An array for each output. Those that keep the same core dimensions share an operator."""
+        by_kept: dict[frozenset[str], list[int]] = {}
+        for number, core in enumerate(self._signature.outputs):
+            by_kept.setdefault(frozenset(filter(self._is_kept, core)), []).append(number)
+        arrays, names = {}, {getattr(array, "name", None) for array in self._named_arguments()}
+        for kept, numbers in by_kept.items():
+            for number, variable in zip(numbers, self._outputs(kept, numbers), strict=True):
+                arrays[number] = DataArray._of({variable.name: variable})
+                arrays[number]._is_named = None not in names and (
+                    len(names) == 1 or self._signature.keeps_attrs
+                )
+        return [arrays[number] for number in sorted(arrays)]
+
+    def _named_arguments(self) -> list[Any]:
+        named = [arg for arg in self._args if isinstance(arg, DataArray | xr.DataArray)]
+        return named[:1] if self._signature.keeps_attrs else named
+
+    def _is_kept(self, dim: str) -> bool:
+        return dim in self._sizes and dim not in self._signature.excluded
+
+    def _outputs(self, kept: frozenset[str], numbers: Sequence[int]) -> list[Variable]:
+        signature, udf = self._signature, self._signature.udf
+        over = [self._name(dim) for dim in self._core if dim in self._sizes and dim not in kept]
+        new = {
+            number: [dim for dim in signature.outputs[number] if dim not in kept]
+            for number in numbers
+        }
+        sizes = {
+            str(dim): size
+            for array in self._arrays
+            for dim, size in array.sizes.items()
+            if dim not in signature.excluded
+        } | dict(signature.sizes)
+        dtypes = signature.dtypes and [signature.dtypes[number] for number in numbers]
+        is_known = dtypes and all(dim in sizes for dims in new.values() for dim in dims)
+        tried = None if is_known and udf.memory_bytes else self._try(over, new, sizes)
+        if not is_known:
+            dtypes = dtypes or [dtype for dtype, _ in self._results_of(tried, new, sizes)]
+            for dims, (_, shape) in zip(
+                new.values(), self._results_of(tried, new, sizes), strict=True
+            ):
+                sizes = dict(zip(dims, shape, strict=False)) | sizes
+        assert dtypes
+        outputs = [
+            (self._output(dtype, new[number], sizes), self._dims_of(number, kept))
+            for number, dtype in zip(numbers, dtypes, strict=True)
+        ]
+        made = {dim: sizes[dim] for dims in new.values() for dim in dims}
+        variables = user_functions.call(
+            self._variables,
+            outputs,
+            over=over,
+            whole=sorted(map(self._name, kept)),
+            code=udf.code(self._adapter(over, new, made), tried),
+        )
+        is_bare = not signature.keeps_attrs
+        return [replace(own, form=replace(own.form, bare=is_bare)) for own in variables]
+
+    def _try(
+        self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
+    ) -> Trial:
+        sample = {
+            self._name(dim): size if dim in self._core else 1 for dim, size in self._sizes.items()
+        }
+        dtypes = [array.dtype for array in self._lazy]
+        return self._signature.udf.try_on_sample(self._adapter(over, new, {}), dtypes, sample)
+
+    def _results_of(
+        self, tried: Trial | None, new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
+    ) -> Sequence[tuple[DTypeLike, Sequence[int]]]:
+        """What the trial has returned. If it has failed, float64 is assumed, but no size."""
+        assert tried is not None
+        unknown = [dim for dims in new.values() for dim in dims if dim not in sizes]
+        if unknown and not tried.results:
+            raise RequestRefused(
+                f"the lengths of {unknown} are unknown, since a trial of the function on a "
+                f"random sample failed with {tried.error}\n  Give them in output_sizes."
+            )
+        return tried.results or [(np.float64, [])] * len(new)
+
+    def _output(
+        self, dtype: DTypeLike, new: Sequence[str], sizes: Mapping[str, int]
+    ) -> dict[str, Any]:
+        def labels(dim: str) -> xr.DataArray | None:
+            having = (own for own in self._arrays if dim in getattr(own, "indexes", ()))
+            found = next(having, None) if dim not in self._signature.excluded else None
+            return None if found is None else found[dim]
+
+        first = next(own for own in self._args if hasattr(own, "dims"))
+        attributes = first.attrs if self._signature.keeps_attrs else {}
+        is_inherited = self._signature.keeps_attrs and first is self._lazy[0]
+        return {
+            "name": getattr(first, "name", None) or self._variables[0].name,
+            "dtype": stored_type(dtype, self._signature.udf.name),
+            "new_dims": [user_functions.new_dimension(dim, sizes[dim], labels(dim)) for dim in new],
+            "attributes": None if is_inherited else user_functions.plain_attributes(attributes),
+        }
+
+    def _dims_of(self, number: int, kept: frozenset[str]) -> list[str]:
+        core = [self._name(dim) if dim in kept else dim for dim in self._signature.outputs[number]]
+        return [*map(self._name, self._loop_dims), *core]
+
+    def _name(self, dim: Any) -> str:
+        """The engine's name for the dimension that xarray calls `dim`."""
+        return self._stored.get(dim, str(dim))
+
+    def _adapter(
+        self, over: Sequence[str], new: Mapping[int, Sequence[str]], sizes: Mapping[str, int]
+    ) -> Any:
+        def described(arg: Any, core: Sequence[str]) -> tuple[Any, Any, Any]:
+            if not hasattr(arg, "dims"):
+                return arg, None, ()
+            is_lazy = isinstance(arg, DataArray)
+            dims = [*map(self._name, arg.sizes)]
+            return None if is_lazy else arg.values, dims, [*map(self._name, core)]
+
+        def dims_of(number: int) -> tuple[list[str], Sequence[str]]:
+            core = self._signature.outputs[number]
+            return [dim if dim in new[number] else self._name(dim) for dim in core], new[number]
+
+        return functools.partial(
+            adapters.ufunc,
+            func=self._signature.func(),
+            inputs=list(map(described, self._args, self._signature.inputs)),
+            loop_dims=[*map(self._name, self._loop_dims)],
+            outputs={number: dims_of(number) for number in new},
+            output_count=len(self._signature.outputs),
+            over=over,
+            sizes=sizes,
+        )

@@ -1,0 +1,192 @@
+"""xarray's `map_blocks`: a function of xarray objects, which is called on each chunk."""
+
+from __future__ import annotations
+
+import functools
+import warnings
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from typing import Any
+
+import xarray as xr
+
+from gridshift.api import user_functions
+from gridshift.api.computation import Computation
+from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
+from gridshift.udf import adapters
+from gridshift.udf.function import function, stored_type
+
+_UNNAMED = "__array__"
+
+
+class MapBlocks:
+    """One call of `map_blocks`. `args` begin with the lazy object that it is called on."""
+
+    def __init__(
+        self,
+        func: Callable[..., Any],
+        args: Sequence[Any],
+        kwargs: Mapping[str, Any],
+        template: Any,
+    ) -> None:
+        if any(isinstance(value, Computation) for value in kwargs.values()):
+            raise RequestRefused("kwargs cannot hold lazy arrays\n  Pass them in args.")
+        self._udf, self._args, self._kwargs = function(func), args, kwargs
+        self._lazy = [
+            (variable, _arrays_of(arg)[name if _is_dataset(arg) else None])
+            for arg in args
+            if isinstance(arg, Computation)
+            for name, variable in arg._variables.items()
+        ]
+        self._stored = {own.form.shown(dim): dim for own, _ in self._lazy for dim in own.form.dims}
+        self._sizes = {dim: size for _, array in self._lazy for dim, size in array.sizes.items()}
+        self._indexes = {dim: at for _, array in self._lazy for dim, at in array.indexes.items()}
+        objects = [own for own in map(_in_memory, args) if _is_xarray(own)]
+        try:
+            xr.align(*objects, join="exact", copy=False)
+        except ValueError as error:
+            raise RequestRefused(f"the arguments do not match: {error}") from None
+        self.template = self._inferred_template() if template is None else _in_memory(template)
+        if isinstance(template, Computation) and _is_dataset(template):
+            self.template = self.template[list(template._variables)]
+        if not _is_xarray(self.template):
+            raise RequestRefused("the template must be a DataArray or a Dataset")
+
+    def variables(self) -> dict[str, Variable]:
+        """The variables of the result. Those that keep the same dimensions are one operator."""
+        by_kept: dict[frozenset[Hashable], list[str | None]] = {}
+        for name, array in _arrays_of(self.template).items():
+            by_kept.setdefault(frozenset(filter(self._is_kept, array.dims)), []).append(name)
+        known = {name for _, array in self._lazy for name in array.coords}
+        if lost := [
+            name for name in self.template.coords if name not in {*known, *self.template.dims}
+        ]:
+            warnings.warn(f"leaving out the template's coordinates {lost}", stacklevel=3)
+        made = {
+            name: variable
+            for kept, names in by_kept.items()
+            for name, variable in zip(names, self._outputs(kept, names), strict=True)
+        }
+        return {made[name].name: made[name] for name in _arrays_of(self.template)}
+
+    def _inferred_template(self) -> Any:
+        """As in xarray, the function is called on objects without elements."""
+        empty = [
+            own.isel(dict.fromkeys(own.dims, slice(0))).copy() if _is_xarray(own) else own
+            for own in map(_in_memory, self._args)
+        ]
+        advice = (
+            "\n  Give a template: an xarray object, or a lazy one, that is shaped like the result."
+        )
+        try:
+            returned = self._udf(*empty, **self._kwargs)
+        except Exception as error:
+            raise RequestRefused(
+                f"{self._udf.name} fails on empty blocks: {error}{advice}"
+            ) from error
+        if not _is_xarray(returned):
+            raise RequestRefused(f"{self._udf.name} must return a DataArray or a Dataset")
+        if any(size == 0 and dim not in self._sizes for dim, size in returned.sizes.items()):
+            raise RequestRefused(f"{self._udf.name} makes a dimension of unknown length{advice}")
+        # Its dimensions of length 0 stand for those of the input.
+        return returned
+
+    def _is_kept(self, dim: Hashable) -> bool:
+        """Whether the template has this dimension of the input, with the same labels."""
+        size, labels = self.template.sizes[dim], self.template.indexes.get(dim)
+        if dim not in self._sizes or size not in (0, self._sizes[dim]):
+            return False
+        return not size or labels is None or labels.equals(self._indexes.get(dim))
+
+    def _outputs(self, kept: frozenset[Hashable], names: Sequence[str | None]) -> list[Variable]:
+        arrays = {name: _arrays_of(self.template)[name] for name in names}
+        over = [self._stored[str(dim)] for dim in self._sizes if dim not in kept]
+        new: dict[Any, Any] = {
+            name: [dim for dim in own.dims if dim not in kept] for name, own in arrays.items()
+        }
+        made: dict[Any, int] = {
+            dim: self.template.sizes[dim] for dims in new.values() for dim in dims
+        }
+        labels = {dim: self.template.indexes.get(dim) for dim in made}
+        labels |= {dim: self._indexes.get(dim) for dim in self._sizes if dim in kept}
+        adapter = functools.partial(
+            adapters.blocks,
+            func=self._udf.func,
+            kwargs=self._kwargs,
+            inputs=[_skeleton(arg) for arg in self._args],
+            shown={stored: shown for shown, stored in self._stored.items()},
+            sizes=made,
+            labels=labels,
+            outputs=list(new.items()),
+            over=over,
+        )
+        tried = None
+        if self._udf.memory_bytes is None:
+            sample = {
+                self._stored[str(dim)]: 1 if dim in kept and not self._is_time(dim) else size
+                for dim, size in self._sizes.items()
+            }
+            tried = self._udf.try_on_sample(adapter, [own.dtype for _, own in self._lazy], sample)
+        return user_functions.call(
+            [variable for variable, _ in self._lazy],
+            [self._output(name, array, kept) for name, array in arrays.items()],
+            over=over,
+            needs_exact_blocks=True,
+            code=self._udf.code(adapter, tried, gets_chunks=True),
+        )
+
+    def _is_time(self, dim: Hashable) -> bool:
+        return hasattr(self._indexes.get(dim), "year")
+
+    def _output(
+        self, name: str | None, array: xr.DataArray, kept: frozenset[Hashable]
+    ) -> tuple[dict[str, Any], list[str]]:
+        new_dims = [
+            user_functions.new_dimension(
+                str(dim), size, array[dim] if dim in array.indexes else None
+            )
+            for dim, size in array.sizes.items()
+            if dim not in kept
+        ]
+        dtype = array.dtype if self._udf.dtype is None else self._udf.dtype
+        output = {
+            "name": name or array.name or self._lazy[0][0].name,
+            "dtype": stored_type(dtype, self._udf.name),
+            "new_dims": new_dims,
+            "attributes": user_functions.plain_attributes(array.attrs),
+        }
+        return output, [self._stored[str(dim)] if dim in kept else str(dim) for dim in array.dims]
+
+
+def _in_memory(value: Any) -> Any:
+    """`value`, or if it is lazy, the xarray object that has its shape."""
+    return value._template() if isinstance(value, Computation) else value
+
+
+def _is_xarray(value: Any) -> bool:
+    return isinstance(value, xr.DataArray | xr.Dataset)
+
+
+def _is_dataset(value: Any) -> bool:
+    return isinstance(_in_memory(value), xr.Dataset)
+
+
+def _arrays_of(value: Any) -> dict[Any, xr.DataArray]:
+    """The variables of a Dataset by name, or a DataArray under None."""
+    template = _in_memory(value)
+    if isinstance(template, xr.DataArray):
+        return {None: template}
+    names = value._variables if isinstance(value, Computation) else template.data_vars
+    return {name: template[name] for name in names}
+
+
+def _skeleton(arg: Any) -> tuple[Any, Any, Any]:
+    """What `adapters.blocks` rebuilds a block of `arg` from."""
+    if not isinstance(arg, Computation):
+        return arg.compute().drop_encoding() if _is_xarray(arg) else arg, None, None
+    template = arg._template()
+    coordinates = template.coords.to_dataset().drop_encoding()
+    variables = [(name or _UNNAMED, own.dims, own.attrs) for name, own in _arrays_of(arg).items()]
+    if isinstance(template, xr.Dataset):
+        return coordinates.assign_attrs(template.attrs), variables, None
+    return coordinates, variables, functools.partial(adapters.as_array, name=template.name)

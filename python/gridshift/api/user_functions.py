@@ -1,0 +1,132 @@
+"""A user's function in the graph: `reduce`, and what `apply_ufunc` and `map_blocks` share."""
+
+from __future__ import annotations
+
+import copy
+import functools
+import json
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any, TypeVar
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.expressions import broadcast
+from gridshift.api.logical_plan import Node
+from gridshift.api.variable import Variable, as_operand
+from gridshift.errors import RequestRefused
+from gridshift.udf import adapters
+from gridshift.udf.function import function, stored_type
+
+_MAX_SAMPLE_GROUP = 100
+
+ComputationT = TypeVar("ComputationT", bound=Computation)
+
+
+def reduce(
+    lazy: Computation,
+    mean: ComputationT,
+    func: Callable[..., Any],
+    kwargs: Mapping[str, Any],
+    passes_axis: bool = True,
+) -> ComputationT:
+    """`func` of each variable of `lazy`, over the same elements as its `mean`."""
+    if refused := kwargs.keys() & {"axis", "keepdims"}:
+        raise RequestRefused(f"reduce takes no {min(refused)} here\n  Name the dimensions in dim.")
+    template, result = lazy._template(), copy.copy(mean)
+    result._joint, result._variables = None, {}
+    for name, own in mean._variables.items():
+        array = template[name] if isinstance(template, xr.Dataset) else template
+        result._variables[name] = _reduced(
+            lazy._variables[name], array, own, func, kwargs, passes_axis
+        )
+    return result
+
+
+def _reduced(
+    variable: Variable,
+    template: xr.DataArray,
+    mean: Variable,
+    func: Callable[..., Any],
+    kwargs: Mapping[str, Any],
+    passes_axis: bool,
+) -> Variable:
+    """`func` of `variable`, which looks like `template`, over the same elements as its `mean`."""
+    udf, fields = function(func), mean.node.fields
+    sizes, over = _stored_sizes(variable, template), list(fields["over"])
+    if not set(over) <= set(sizes):
+        raise RequestRefused(f"cannot reduce over {over}: the array has {template.dims}")
+    axes = tuple(list(sizes).index(dim) for dim in over)
+    if passes_axis:
+        kwargs = {"axis": axes if axes[1:] else axes[0], **kwargs}
+    adapter = functools.partial(
+        adapters.reduce, func=udf.func, kwargs=kwargs, dims=list(sizes), over=over
+    )
+    dtype, tried = udf.dtype, None
+    if dtype is None or udf.memory_bytes is None:
+        sample = {dim: size if dim in over else 1 for dim, size in sizes.items()}
+        if grouping := fields["grouping"]:
+            sample[grouping["dim"]] = min(sizes[grouping["dim"]], _MAX_SAMPLE_GROUP)
+        tried = udf.try_on_sample(adapter, [template.dtype], sample)
+        if dtype is None:
+            dtype = tried.results[0][0] if tried.results else np.float64
+    output: dict[str, Any] = {"name": variable.name, "dtype": stored_type(dtype, udf.name)}
+    if mean.form.bare:
+        output["attributes"] = {}
+    call = {"over": over, "grouping": fields["grouping"], "code": udf.code(adapter, tried)}
+    node = Node("function", {**call, "outputs": [output]}, mean.node.inputs)
+    return replace(mean, node=node, is_boolean=output["dtype"] == "bool")
+
+
+def _stored_sizes(variable: Variable, template: xr.DataArray) -> dict[str, int]:
+    """The lengths of the dimensions that xarray shows, in its order, by the engine's names."""
+    stored = {variable.form.shown(dim): dim for dim in variable.form.dims}
+    return {stored[str(shown)]: size for shown, size in template.sizes.items()}
+
+
+def call(
+    arguments: Sequence[Variable],
+    outputs: Sequence[tuple[Mapping[str, Any], Sequence[str]]],
+    **fields: Any,
+) -> list[Variable]:
+    """The variables that one function makes. Each of `outputs` is as in the plan, with its dims."""
+    form, drop = broadcast(arguments)
+    fields |= {"drop": drop, "outputs": [output for output, _ in outputs]}
+    node = Node("function", fields, tuple(as_operand(own.node) for own in arguments))
+    return [
+        Variable(
+            arguments[0].source,
+            node.then("pick", index=index),
+            output["name"],
+            replace(form.without(fields["over"]), dims=tuple(dims)),
+            output["dtype"] == "bool",
+        )
+        for index, (output, dims) in enumerate(outputs)
+    ]
+
+
+def new_dimension(dim: str, size: int, labels: xr.DataArray | None) -> dict[str, Any]:
+    """A dimension that a function makes, as a plan spells it."""
+    if labels is None:
+        return {"dim": dim, "size": size}
+    plain = xr.Variable(labels.dims, labels.values, labels.attrs)
+    encoded = xr.conventions.encode_cf_variable(plain)
+    values = encoded.values.tolist()
+    is_text = all(isinstance(value, str) for value in values)
+    kind = {"i": "integers", "u": "integers", "f": "floats"}.get(encoded.dtype.kind)
+    if not is_text and (kind is None or labels.dtype.kind in "bm" or not np.isfinite(values).all()):
+        raise RequestRefused(f"the labels of {dim} must be numbers, dates or text")
+    attributes = plain_attributes(encoded.attrs)
+    return {"dim": dim, "size": size, "labels": {kind or "text": values}, "attributes": attributes}
+
+
+def plain_attributes(attributes: Mapping[Any, Any]) -> dict[str, Any]:
+    """`attributes` as JSON has them. NaN, which it lacks, becomes text."""
+
+    def plain(value: Any) -> Any:
+        return value.tolist() if isinstance(value, np.generic | np.ndarray) else str(value)
+
+    result: dict[str, Any] = json.loads(json.dumps(attributes, default=plain), parse_constant=str)
+    return result

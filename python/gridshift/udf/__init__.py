@@ -1,0 +1,5 @@
+"""User-defined functions, on their way from this process to the nodes' children (journal 142).
+
+func ─► adapters: xarray's conventions ─► pickling ─┬► the plan's `code`
+                                                    └► trial: types, and memory
+"""

@@ -1,0 +1,164 @@
+"""Calls a user's function on one block as xarray would. This code runs in the nodes' children.
+
+It is pickled by value, so it must import nothing of Gridshift. A child calls `adapter(arguments,
+region)`. `region` has a slice for each of the engine's dimensions, and every argument has all those
+axes, in that order. Each result has its new dimensions first, and then those that it keeps.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+Region = Mapping[str, slice]
+Dims = Sequence[str]
+
+
+def reduce(
+    arguments: Sequence[np.ndarray],
+    region: Region,
+    *,
+    func: Callable[..., Any],
+    kwargs: Mapping[str, Any],
+    dims: Dims,
+    over: Dims,
+) -> list[np.ndarray]:
+    """`DataArray.reduce`, of an array that has `dims`."""
+    values = _with_dims(arguments[0], list(region), dims)
+    result = np.asarray(func(values, **kwargs))
+    kept = [dim for dim in dims if dim not in over]
+    _check_shape(result, kept, {dim: _length(region[dim]) for dim in kept})
+    return [_with_dims(result, kept, [dim for dim in region if dim not in over])]
+
+
+def ufunc(
+    arguments: Sequence[np.ndarray],
+    region: Region,
+    *,
+    func: Callable[..., Any],
+    inputs: Sequence[tuple[Any, Dims | None, Dims]],
+    loop_dims: Dims,
+    outputs: Mapping[int, tuple[Dims, Dims]],
+    output_count: int,
+    over: Dims,
+    sizes: Mapping[str, int],
+) -> list[np.ndarray]:
+    """`apply_ufunc`.
+
+    Each of `inputs` has its values (None for the next of `arguments`), its dimensions (None for
+    what is passed on as it is) and its core dimensions. `outputs` has the core and the new
+    dimensions of those that are wanted. `sizes` has the lengths of the new ones that are known.
+    """
+    lazy, passed = iter(arguments), []
+    for values, dims, core in inputs:
+        if dims is not None:
+            if values is None:
+                values = _with_dims(next(lazy), list(region), dims)
+            else:
+                cut = (region[dim] if dim in loop_dims else slice(None) for dim in dims)
+                values = values[(*cut, ...)].copy()
+            first = min((loop_dims.index(dim) for dim in dims if dim not in core), default=None)
+            values = _with_dims(
+                values, dims, [*([] if first is None else loop_dims[first:]), *core]
+            )
+        passed.append(values)
+    returned = func(*passed)
+    if output_count == 1:
+        returned = (returned,)
+    elif not isinstance(returned, tuple) or len(returned) != output_count:
+        raise ValueError(
+            f"it must return a tuple of {output_count} arrays, as output_core_dims has"
+        )
+    kept, results = [dim for dim in region if dim not in over], []
+    for number, (core, new) in outputs.items():
+        result, dims = np.asarray(returned[number]), [*loop_dims, *core]
+        _check_shape(result, dims, {**{dim: _length(region[dim]) for dim in kept}, **sizes})
+        results.append(_with_dims(result, dims, [*new, *kept]))
+    return results
+
+
+def blocks(
+    arguments: Sequence[np.ndarray],
+    region: Region,
+    *,
+    func: Callable[..., Any],
+    kwargs: Mapping[str, Any],
+    inputs: Sequence[tuple[Any, Any, Any]],
+    shown: Mapping[str, str],
+    sizes: Mapping[str, int],
+    labels: Mapping[str, Any],
+    outputs: Sequence[tuple[str | None, Dims]],
+    over: Dims,
+) -> list[np.ndarray]:
+    """`map_blocks`.
+
+    Each of `inputs` is a value, or else a lazy object's coordinates, its variables, and what makes
+    the object of a Dataset that has both.
+    `shown` has xarray's name for each of the engine's dimensions. `sizes` has the lengths of the
+    results' new dimensions, and `labels` the pandas index of all their dimensions, or None.
+    `outputs` has each wanted variable's name (None for a DataArray) and its new dimensions.
+    """
+    import xarray as xr
+
+    order, lazy, passed = [shown.get(dim, dim) for dim in region], iter(arguments), []
+    cuts = dict(zip(order, region.values(), strict=True))
+    for value, variables, finish in inputs:
+        if isinstance(value, xr.DataArray | xr.Dataset):
+            value = value.isel(cuts, missing_dims="ignore").copy()
+        if variables is not None:
+            for name, dims, attrs in variables:
+                value[name] = (dims, _with_dims(next(lazy), order, dims), dict(attrs))
+            value = finish(value) if finish else value
+        passed.append(value)
+    returned = func(*passed, **kwargs)
+    kept = [shown.get(dim, dim) for dim in region if dim not in over]
+    sizes = {**sizes, **{dim: _length(cuts[dim]) for dim in kept}}
+    results = []
+    for name, new in outputs:
+        if not isinstance(returned, xr.DataArray if name is None else xr.Dataset):
+            raise TypeError(f"it returned a {type(returned).__name__}, unlike its template")
+        result: Any = returned if name is None else returned[name]
+        dims = [*new, *(dim for dim in kept if dim in labels)]
+        if set(result.dims) != set(dims):
+            raise ValueError(
+                f"it returned the dimensions {result.dims}, and its template has {dims}"
+            )
+        _check_shape(result, result.dims, sizes)
+        for dim in dims:
+            if labels[dim] is None or dim not in result.indexes:
+                continue
+            if not result.indexes[dim].equals(
+                labels[dim][slice(None) if dim in new else cuts[dim]]
+            ):
+                raise ValueError(f"it returned other labels along {dim} than its template has")
+        results.append(_with_dims(result.values, result.dims, [*new, *kept]))
+    return results
+
+
+def as_array(dataset: Any, *, name: str | None) -> Any:
+    """The one variable of `dataset`, under its own `name`."""
+    (array,) = dataset.data_vars.values()
+    return array.rename(name)
+
+
+def _with_dims(values: np.ndarray, dims: Dims, wanted: Dims) -> np.ndarray:
+    """A view along `wanted`. Other axes are cut to their first element. New ones have length 1."""
+    values = values[(*(slice(None) if dim in wanted else 0 for dim in dims), ...)]
+    dims = [dim for dim in dims if dim in wanted]
+    values = values.transpose([dims.index(dim) for dim in wanted if dim in dims])
+    return values[(*(slice(None) if dim in dims else None for dim in wanted), ...)]
+
+
+def _length(indices: slice) -> int:
+    return int(indices.stop - indices.start)
+
+
+def _check_shape(result: Any, dims: Dims, sizes: Mapping[str, int]) -> None:
+    expected = [sizes.get(dim) for dim in dims]
+    if len(dims) != result.ndim or any(
+        length not in (None, actual) for length, actual in zip(expected, result.shape, strict=True)
+    ):
+        described = ", ".join(f"{dim}: {sizes.get(dim, 'any')}" for dim in dims)
+        raise ValueError(f"it returned the shape {result.shape}, and must return ({described})")

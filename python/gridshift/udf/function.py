@@ -1,0 +1,127 @@
+"""A user's function with its limits, and the `code` that stands for it in a plan."""
+
+from __future__ import annotations
+
+import math
+import re
+import subprocess
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from gridshift.errors import RequestRefused
+from gridshift.udf import pickling, trial
+
+_SPARE_BYTES = 128 << 20
+"""What is added to a trial's memory, for the allocator and for libraries that load later."""
+_BYTES_PER_ELEMENT = 128
+"""The memory for each element of a block: 16 temporary arrays of float64."""
+_BYTES_PER_ELEMENT_OF_CHUNK = 48
+"""The same for `map_blocks`, whose blocks are whole chunks, and so far larger."""
+_SHOWN_LINES = 20
+
+
+@dataclass(frozen=True)
+class Function:
+    """A function with the limits that `gridshift.function` has given it. Calling it calls that."""
+
+    func: Callable[..., Any]
+    memory_bytes: int | None = None
+    timeout_s: float = 3600
+    dtype: DTypeLike | None = None
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return self.func(*args, **kwargs)
+
+    @property
+    def name(self) -> str:
+        named = getattr(self.func, "func", self.func)  # A partial has no name.
+        return str(getattr(named, "__name__", type(named).__name__))
+
+    def try_on_sample(
+        self, adapter: Any, dtypes: Sequence[np.dtype[Any]], sizes: Mapping[str, int]
+    ) -> trial.Trial:
+        """Calls `adapter`, which holds this function, on random arguments of these `sizes`."""
+        pickled = pickling.dumps(adapter, self.name).text
+        try:
+            return trial.run(pickled, [dtype.name for dtype in dtypes], sizes, self.timeout_s)
+        except subprocess.TimeoutExpired:
+            problem = f"took more than {self.timeout_s} s"
+        except subprocess.CalledProcessError as error:
+            lines = [line for line in error.stderr.splitlines() if not line.startswith("Extension")]
+            problem = "\n  ".join([f"ended with status {error.returncode}", *lines[-_SHOWN_LINES:]])
+        raise RequestRefused(
+            f"a trial of the function {self.name} on a random sample {problem}\n"
+            "  There is no trial if you give gridshift.function(func, memory=SIZE, dtype=TYPE)."
+        )
+
+    def code(
+        self, adapter: Any, tried: trial.Trial | None, *, gets_chunks: bool = False
+    ) -> dict[str, Any]:
+        """The plan's `code` for `adapter`. It must have been `tried`, or have its memory given."""
+        memory_bytes, bytes_per_element = self.memory_bytes, 0
+        if memory_bytes is None:
+            assert tried is not None
+            memory_bytes = tried.memory_bytes * 5 // 4 + _SPARE_BYTES
+            bytes_per_element = _BYTES_PER_ELEMENT_OF_CHUNK if gets_chunks else _BYTES_PER_ELEMENT
+        pickled = pickling.dumps(adapter, self.name)
+        return {
+            "name": self.name,
+            "fingerprint": pickled.fingerprint,
+            "pickle": pickled.text,
+            "python": sys.executable,
+            "memory_bytes": memory_bytes,
+            "bytes_per_element": bytes_per_element,
+            "timeout_s": math.ceil(min(self.timeout_s, 2**31)),
+        }
+
+
+def function(
+    func: Callable[..., Any],
+    *,
+    memory: int | str | None = None,
+    timeout: float | None = None,
+    dtype: DTypeLike | None = None,
+) -> Function:
+    """`func` with limits of its own, for `reduce`, `apply_ufunc` and `map_blocks`.
+
+    The same request with other limits resumes a job that has failed.
+
+    Parameters
+    ----------
+    memory
+        What one process that runs it may allocate, with Python and its imports: bytes, or text such
+        as "2GiB". By default it is estimated from a trial on a small sample.
+    timeout
+        The seconds that it may take for one tile. An hour by default.
+    dtype
+        The type of its results. By default, the type that it returns in the trial.
+    """
+    if not callable(func):
+        raise RequestRefused(f"a {type(func).__name__} is not a function")
+    if timeout is not None and not timeout > 0:
+        raise RequestRefused(f"timeout must be a positive number of seconds, not {timeout!r}")
+    limits = {"memory_bytes": memory and _bytes(memory), "timeout_s": timeout, "dtype": dtype}
+    given: dict[str, Any] = {name: limit for name, limit in limits.items() if limit is not None}
+    return replace(func if isinstance(func, Function) else Function(func), **given)
+
+
+def stored_type(dtype: DTypeLike, name: str) -> str:
+    """The plan's name for `dtype`, which the function `name` returns."""
+    dtype = np.dtype(dtype)
+    if dtype.kind not in "biuf" or dtype.itemsize > 8:
+        raise RequestRefused(
+            f"the function {name} returns {dtype}\n  It must return real numbers or booleans."
+        )
+    return dtype.name
+
+
+def _bytes(size: int | str) -> int:
+    if not (match := re.fullmatch(r"(\d+\.?\d*) ?(?:([KMGT])(i?))?B?", str(size), re.IGNORECASE)):
+        raise RequestRefused(f'memory must be bytes, or text such as "2GiB", not {size!r}')
+    power = " KMGT".index((match[2] or " ").upper())
+    return int(float(match[1]) * (1024 if match[3] else 1000) ** power)

@@ -1,0 +1,226 @@
+"""`reduce`, `apply_ufunc` and `map_blocks`, against the same calls in xarray."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import gridshift
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+CHUNKS = {"time": -1, "lat": 2, "lon": 3}
+LEVELS = xr.DataArray([0.1, 0.5, 0.9], {"q": ("q", [0.1, 0.5, 0.9], {"units": "1"})})
+OFFSETS = xr.DataArray(np.arange(35.0).reshape(7, 5), dims=("lon", "lat"))
+
+
+@pytest.fixture(scope="module")
+def archive(tmp_path_factory):
+    random, dims = np.random.default_rng(5), ("time", "lat", "lon")
+    days = pd.date_range("2019-01-01", "2021-02-10")
+    days = days[(days.year != 2019) | (days.month != 3)]  # An empty month.
+    shape = (len(days), 5, 7)
+    gappy = np.where(random.random(shape) < 0.3, np.nan, random.integers(0, 99, shape))
+    packing = {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1, "chunks": (50, 5, 4)}
+    dataset = xr.Dataset(
+        {
+            "packed": (dims, gappy, {"units": "mm"}, packing),
+            "x": (
+                dims,
+                random.normal(size=shape).astype("f4"),
+                {"units": "K"},
+                {"chunks": (30, 5, 7)},
+            ),
+            "byte": (dims, random.integers(0, 256, shape, "u1"), {}, {"chunks": (70, 3, 7)}),
+            "height": (("lon", "lat"), random.normal(size=(7, 5))),
+        },
+        {"time": days, "lat": np.linspace(60, 40, 5), "lon": np.arange(7)},
+    )
+    dataset.coords["area"] = (("lat", "lon"), random.random((5, 7)))
+    dataset.to_zarr(path := tmp_path_factory.mktemp("functions") / "in", zarr_format=2)
+    return path
+
+
+def check(build, archive, cluster):
+    expected = build(xr.open_zarr(archive, chunks=None).load(), xr)
+    ours = build(gridshift.source(archive), gridshift)
+    if not isinstance(ours, tuple):
+        ours, expected = (ours,), (expected,)
+    for lazy, wanted in zip(ours, expected, strict=True):
+        found, wanted = lazy.compute(cluster=cluster.location), wanted.compute()
+        xr.testing.assert_equal(found, wanted)
+        if isinstance(wanted, xr.DataArray):
+            assert (found.name, found.dtype) == (wanted.name, wanted.dtype)
+            assert found.attrs.get("units") == wanted.attrs.get("units")
+
+
+def second_largest(values, axis):
+    return np.sort(values, axis=axis).take(-2, axis=axis)
+
+
+REDUCTIONS = {
+    "float32": lambda ds, _: ds.x.reduce(second_largest, "time"),
+    "packed": lambda ds, _: ds.packed.reduce(np.nanpercentile, "time", q=30),
+    "integers": lambda ds, _: ds.byte.reduce(np.argmax, "lon", keep_attrs=False),
+    "booleans": lambda ds, _: (ds.x > 3).reduce(np.any, "time", keep_attrs=False),
+    "two dims": lambda ds, _: ds.x.reduce(np.ptp, ["lon", "lat"]),
+    "all dims": lambda ds, _: ds.byte.reduce(lambda values: values.max()),
+    "dataset": lambda ds, _: ds[["x", "byte"]].reduce(np.ptp, "time"),
+    "one label": lambda ds, _: ds.x.isel(lat=2).reduce(second_largest, "time"),
+    "years": lambda ds, _: ds.x.resample(time="YS").reduce(second_largest),
+    "empty month": lambda ds, _: ds.byte.resample(time="MS").reduce(np.argmin),
+    "groupby": lambda ds, _: ds.x.groupby("time.year").reduce(np.ptp),
+    "seasons": lambda ds, _: ds.x.groupby("time.season").reduce(second_largest),
+    "weeks": lambda ds, _: ds.x.resample(time="7D", closed="right").reduce(np.ptp),
+    "after a stage": lambda ds, _: ds.x.resample(time="YS").max().reduce(np.argmax, "time"),
+    "before a stage": lambda ds, _: (
+        ds.byte > ds.x.reduce(np.median, "time", keep_attrs=False)
+    ).isel(time=slice(9)),
+    "largest byte": lambda ds, _: ds.byte.reduce(np.max, "time") > 254,
+    "selected": lambda ds, _: (
+        ds.x.resample(time="YS").reduce(np.ptp).isel(time=[1], lon=slice(2, 6))
+    ),
+}
+
+
+@pytest.mark.parametrize("case", REDUCTIONS)
+def test_reduce(case, archive, cluster):
+    check(REDUCTIONS[case], archive, cluster)
+
+
+def along_time(module, func, *args, out=((),), **keywords):
+    core = [["time"] if "time" in getattr(arg, "dims", ()) else [] for arg in args]
+    keywords = {"input_core_dims": core, "output_core_dims": out} | keywords
+    return module.apply_ufunc(func, *args, **keywords)
+
+
+def sort_in_place(values):
+    values.sort(axis=-1)
+    return values
+
+
+UFUNCS = {
+    "elementwise": lambda ds, m: m.apply_ufunc(np.clip, ds.x, -1, 1),
+    "same length": lambda ds, m: along_time(m, sort_in_place, ds.x, out=[["time"]]),
+    "two arrays": lambda ds, m: along_time(
+        m, lambda a, b: np.nanmax(a * b, axis=-1), ds.packed, ds.byte
+    ),
+    "broadcast": lambda ds, m: along_time(
+        m, lambda h, a: (a > h[..., None]).sum(-1), ds.height, ds.x
+    ),
+    "in memory": lambda ds, m: along_time(m, lambda a, b: a.max(-1) + b, ds.x, OFFSETS).isel(
+        lat=slice(1, 4), lon=slice(3, 7)
+    ),
+    "vectorized": lambda ds, m: along_time(m, lambda a, k: np.sort(a)[k], ds.x, 3, vectorize=True),
+    "labelled dim": lambda ds, m: m.apply_ufunc(
+        lambda a, q: np.moveaxis(np.quantile(a, q, axis=-1), 0, -1),
+        *(ds.x, LEVELS),
+        input_core_dims=[["time"], ["q"]],
+        output_core_dims=[["q"]],
+    ).sel(q=slice(0.4, 1)),
+    "two new dims": lambda ds, m: along_time(
+        m, lambda a: a[..., :6].reshape(*a.shape[:-1], 2, 3), ds.x, out=[["a", "b"]]
+    ).isel(a=1),
+    "new dim of one": lambda ds, m: along_time(m, lambda a: a[..., :1], ds.x, out=[["first"]]),
+    "resized": lambda ds, m: along_time(
+        m, np.diff, ds.x, out=[["time"]], exclude_dims={"time"}, kwargs={"n": 2}
+    ),
+    "three outputs": lambda ds, m: along_time(
+        m, lambda a: (a.argmax(-1), a - a[..., :1], a.max(-1) > 3), ds.x, out=[[], ["time"], []]
+    ),
+    "maps": lambda ds, m: m.apply_ufunc(
+        lambda a: a[..., ::-1].swapaxes(-1, -2),
+        ds.x.isel(time=slice(5, 99)),
+        input_core_dims=[["lat", "lon"]],
+        output_core_dims=[["lon", "lat"]],
+    ),
+    "dataset": lambda ds, m: along_time(m, np.ptp, ds[["x", "byte"]], kwargs={"axis": -1}),
+}
+
+
+@pytest.mark.parametrize("case", UFUNCS)
+def test_apply_ufunc(case, archive, cluster):
+    check(UFUNCS[case], archive, cluster)
+
+
+def anomaly(block):
+    return (block.groupby("time.month") - block.groupby("time.month").max()).drop_vars("month")
+
+
+def yearly(block):
+    peaks = (block.x * block.area).resample(time="YS").max()
+    wet = (block.packed > 40).sum("time").assign_attrs(units="days")
+    return xr.Dataset({"peak": peaks, "wet": wet})
+
+
+def seasons(block):
+    return block.groupby("time.season").max()
+
+
+def in_memory(lazy):
+    return lazy._template() if isinstance(lazy, gridshift.Computation) else lazy
+
+
+def mapped(lazy, func, chunks=CHUNKS, args=()):
+    """`map_blocks`, with a template that `func` makes."""
+    template = func(in_memory(lazy).compute(), *map(in_memory, args))
+    own = {dim: size for dim, size in chunks.items() if dim in template.dims}
+    args = [arg.chunk(lat=2, lon=3) if isinstance(arg, xr.DataArray) else arg for arg in args]
+    return lazy.chunk(chunks).map_blocks(func, args, template=template.chunk(own))
+
+
+BLOCKS = {
+    "anomaly": lambda ds, _: mapped(ds.x, anomaly),
+    "dataset": lambda ds, _: mapped(ds[["x", "packed"]], yearly),
+    "then resampled": lambda ds, _: mapped(ds[["x", "packed"]], yearly).peak.sel(time="2020"),
+    "text labels": lambda ds, _: mapped(ds.x, seasons).sel(season="JJA"),
+    "arguments": lambda ds, _: mapped(ds.x, lambda a, b, c: a * b + c, args=(OFFSETS, 2)),
+    "no template": lambda ds, _: ds.x.chunk(CHUNKS).map_blocks(lambda a: a.sum("time") > a.lon),
+    "exact blocks": lambda ds, _: (
+        mapped(ds.x, lambda a: a - a.max(), {"time": 100, "lon": 3})
+        .isel(lon=slice(1, 5))
+        .chunk(time=7)
+    ),
+    "rechunked": lambda ds, _: mapped(ds.x, lambda a: a - a.max(), {"lon": 3}).chunk(lon=2, lat=1),
+    "years": lambda ds, m: ds.x.chunk(time=xr.groupers.TimeResampler("YS")).map_blocks(
+        lambda a: a - a.max(), template=ds.x.chunk(time=xr.groupers.TimeResampler("YS"))
+    ),
+}
+
+
+@pytest.mark.parametrize("case", BLOCKS)
+def test_map_blocks(case, archive, cluster):
+    check(BLOCKS[case], archive, cluster)
+
+
+@pytest.mark.parametrize(
+    ("build", "words"),
+    [
+        (lambda x: x.reduce(np.max, "time", keepdims=True), "no keepdims"),
+        (lambda x: x.reduce(lambda a, axis: a.max(axis) * 1j, "time"), "real numbers"),
+        (lambda x: gridshift.apply_ufunc(np.add, x, np.ones(7)), "NumPy array"),
+        (lambda x: gridshift.apply_ufunc(np.add, x, OFFSETS[1:]), "do not match"),
+        (lambda x: gridshift.apply_ufunc(np.sum, x, input_core_dims=[["z"]]), "core dimensions"),
+        (lambda x: x.map_blocks(seasons), "Give a template"),
+        (lambda x: mapped(x, seasons, {"time": 9}).plan(), "is cut along `time`"),
+        (lambda x: x.reduce(lambda a, axis, own=(n for n in "ab"): 0, "time"), "cannot be sent"),
+        (lambda x: gridshift.function(np.sum, memory="much"), "2GiB"),
+    ],
+)
+def test_what_has_no_meaning_is_refused(build, words, archive):
+    with pytest.raises(gridshift.RequestRefused, match=words):
+        build(gridshift.source(archive).x)
+
+
+@pytest.mark.parametrize(
+    ("build", "words"),
+    [
+        (lambda x: x.reduce(lambda a, axis: a[:, :1].max(axis), "time"), "returned the shape"),
+        (lambda x: x.reduce(gridshift.function(np.max, dtype=int), "time"), "int64 cannot hold"),
+        (lambda x: x.reduce(gridshift.function(np.argmax, dtype="i1"), "time"), "int8 cannot hold"),
+        (lambda x: x.map_blocks(lambda a: a.sortby("lat"), template=x), "other labels along lat"),
+    ],
+)
+def test_a_result_that_does_not_fit_fails_the_job(build, words, archive, cluster):
+    with pytest.raises(gridshift.FunctionFailed, match=words):
+        build(gridshift.source(archive).x).compute(cluster=cluster.location)
