@@ -1,6 +1,7 @@
 """The Python client: an expression gives what it gives in xarray, and jobs end when they should."""
 
 import datetime
+import lzma
 import os
 import pickle
 import shutil
@@ -115,7 +116,8 @@ def test_month_ends_follow_the_calendar(cluster, tmp_path, dest):
 def test_what_cannot_be_reduced_is_left_out_with_a_warning(cluster, tmp_path, dest):
     days = weather(100)
     days = days.assign(orography=days["t2m"].isel(time=0, drop=True), version=3, odd=days["t2m"])
-    days["odd"].encoding = {"compressors": [{"name": "numcodecs.lzma", "configuration": {}}]}
+    raw = {"format": lzma.FORMAT_RAW, "filters": [{"id": lzma.FILTER_LZMA2}]}
+    days["odd"].encoding = {"compressors": [{"name": "numcodecs.lzma", "configuration": raw}]}
     days.to_zarr(tmp_path / "in", group="surface", consolidated=False)
     with pytest.raises(gridshift.RequestRefused, match="in a group"):
         gridshift.source(tmp_path / "in")

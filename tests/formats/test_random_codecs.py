@@ -8,8 +8,10 @@ import tempfile
 import warnings
 from pathlib import Path
 
+import numcodecs
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 from hypothesis import given, reject, settings
 from hypothesis import strategies as st
@@ -59,6 +61,57 @@ def test_any_filters_that_change_values(cluster, array, data):
             reject()  # zarr-python itself cannot write or read this chain.
         # Equal as numbers, since NumPy does not fix which NaN its arithmetic gives.
         np.testing.assert_array_equal(rechunk(cluster, source, array, region), expected)
+
+
+NOT_FOR_NUMBERS = {
+    "categorize",
+    "json2",
+    "msgpack2",
+    "pickle",
+    "vlen-array",
+    "vlen-bytes",
+    "vlen-utf8",
+}
+SETTINGS = {
+    "astype": {"encode_dtype": "<f4", "decode_dtype": "<f8"},
+    "bitround": {"keepbits": 9},
+    "delta": {"dtype": "<f8"},
+    "fixedscaleoffset": {"offset": 1, "scale": 10, "dtype": "<f8", "astype": "<i2"},
+    "quantize": {"digits": 1, "dtype": "<f8"},
+    "lzma": {"preset": 9},
+}
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_every_codec_of_numcodecs_in_a_variable_and_a_coordinate(tmp_path, cluster, zarr_format):
+    names = numcodecs.registry.codec_registry.keys() - NOT_FOR_NUMBERS
+    for name in sorted(names - ({"base64"} if zarr_format == 3 else set())):
+        values = np.arange(37) % 3 == 0 if name == "packbits" else np.arange(37) / 7
+        codec = {"id": name} | SETTINGS.get(name, {})
+        if zarr_format == 2:
+            encoding = {"filters": [numcodecs.get_codec(codec)], "compressors": None}
+        elif name in ("packbits", "pcodec", *SETTINGS.keys() - {"lzma"}):
+            encoding = (
+                {"serializer": in_v3(codec)} if name == "pcodec" else {"filters": [in_v3(codec)]}
+            )
+        else:
+            encoding = {"compressors": [in_v3(codec)]}
+        group = zarr.open_group(tmp_path / name, mode="w", zarr_format=zarr_format)
+        dims = (
+            {"dimension_names": ["x"]}
+            if zarr_format == 3
+            else {"attributes": {"_ARRAY_DIMENSIONS": ["x"]}}
+        )
+        for array in ("v", "x"):
+            group.create_array(
+                array, data=values, chunks=(20,), fill_value=None, **dims, **encoding
+            )
+
+        cluster.run(tmp_path / name, tmp_path / f"{name}.out", "--chunks=x=all")
+
+        found = xr.open_zarr(tmp_path / f"{name}.out")
+        for array in ("v", "x"):
+            np.testing.assert_array_equal(found[array], group[array][:], name)
 
 
 ABOVE_A_TIE_OF_F2 = 1 + 2**-11 + 2**-40

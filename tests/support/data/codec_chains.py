@@ -127,12 +127,14 @@ OTHER_COMPRESSORS = st.one_of(
     numcodec("gzip", level=LEVELS),
     numcodec("lz4", acceleration=st.sampled_from([1, 20])),
     numcodec("bz2", level=st.sampled_from([1, 9])),
+    numcodec("lzma", format=st.sampled_from([1, 2]), preset=st.sampled_from([0, 1, None])),
 )
+SUMS_AT_EITHER_END = ("adler32", "crc32", "crc32c")
 CHECKSUMS = st.one_of(
     numcodec("fletcher32"),
-    numcodec("crc32c"),
-    numcodec("adler32"),
-    numcodec("adler32", location=st.sampled_from(["start", "end"])),
+    numcodec("jenkins_lookup3"),
+    *(numcodec(name) for name in SUMS_AT_EITHER_END),
+    *(numcodec(name, location=st.sampled_from(["start", "end"])) for name in SUMS_AT_EITHER_END),
 )
 
 

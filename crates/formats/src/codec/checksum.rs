@@ -2,8 +2,6 @@
 
 use std::io;
 
-use serde_json::Value;
-
 use super::{BytesDecoder, DecodeContext, too_long};
 
 /// Every checksum is stored in this many bytes, in little-endian order.
@@ -46,19 +44,21 @@ pub(super) fn fletcher32(data: &[u8]) -> u32 {
     (sum_of_sums << 16 | sum) as u32
 }
 
-/// Adler-32 (RFC 1950). Unlike the other checksums, numcodecs puts it before the data by default.
+/// CRC-32, as in gzip (RFC 1952).
+pub(super) fn crc32(data: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32IsoHdlc, data) as u32
+}
+
+/// Adler-32 (RFC 1950).
+pub(super) fn adler32(data: &[u8]) -> u32 {
+    simd_adler32::adler32(&data)
+}
+
+/// A checksum that stands before the data.
 #[derive(Debug)]
-pub(super) struct Adler32 {
-    is_trailing: bool,
-}
+pub(super) struct LeadingChecksum(pub fn(&[u8]) -> u32);
 
-impl Adler32 {
-    pub fn new(settings: &Value) -> Self {
-        Self { is_trailing: settings["location"] == "end" }
-    }
-}
-
-impl BytesDecoder for Adler32 {
+impl BytesDecoder for LeadingChecksum {
     fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
         decoded_bytes + CHECKSUM_BYTES as u64
     }
@@ -67,16 +67,14 @@ impl BytesDecoder for Adler32 {
         0
     }
 
+    fn decoded_bytes(&self, stored: &[u8]) -> Option<u64> {
+        Some(stored.len() as u64)
+    }
+
     fn decode(&self, stored: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
-        let parts = if self.is_trailing {
-            stored.split_last_chunk()
-        } else {
-            stored.split_first_chunk().map(|(sum, data)| (data, sum))
-        };
-        let is_right = |(data, sum): &(&[u8], &[u8; CHECKSUM_BYTES])| {
-            simd_adler32::adler32(data) == u32::from_le_bytes(**sum)
-        };
-        let (data, _) = parts.filter(is_right).ok_or_else(wrong_checksum)?;
+        let parts = stored.split_first_chunk::<CHECKSUM_BYTES>();
+        let parts = parts.filter(|(sum, data)| self.0(data) == u32::from_le_bytes(**sum));
+        let (_, data) = parts.ok_or_else(wrong_checksum)?;
         into.get_mut(..data.len()).ok_or_else(too_long)?.copy_from_slice(data);
         Ok(data.len())
     }

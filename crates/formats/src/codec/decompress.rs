@@ -1,6 +1,14 @@
-//! The general-purpose compressors: zstd, gzip, zlib, bzip2 and LZ4.
+//! The general-purpose compressors: zstd, gzip, zlib, bzip2, LZMA and LZ4.
 
-use std::io::{self, Read};
+use std::{
+    alloc::{Layout, handle_alloc_error},
+    io::{self, Read},
+};
+
+use liblzma::{
+    bufread::XzDecoder,
+    stream::{CONCATENATED, Error as LzmaError, Stream},
+};
 
 use super::{BytesDecoder, DecodeContext, deflate::Inflater, too_long};
 
@@ -93,18 +101,55 @@ impl BytesDecoder for Bzip2 {
     }
 
     fn decode(&self, stored: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
-        let (mut stream, mut filled) = (bzip2::bufread::MultiBzDecoder::new(stored), 0);
-        while filled < into.len() {
-            match stream.read(&mut into[filled..])? {
-                0 => return Ok(filled),
-                len => filled += len,
+        read_all(bzip2::bufread::MultiBzDecoder::new(stored), into)
+    }
+}
+
+/// LZMA, in an `.xz` or `.lzma` container.
+#[derive(Debug)]
+pub(super) struct Lzma;
+
+impl Lzma {
+    /// Python's `lzma.FORMAT_RAW`, which has no container, and is not read.
+    pub const RAW_FORMAT: u64 = 3;
+    /// Enough for the dictionary of the highest preset, which has 64 MiB.
+    const MAX_ALLOCATED_BYTES: u64 = 66 << 20;
+}
+
+impl BytesDecoder for Lzma {
+    fn max_stored_bytes(&self, decoded_bytes: u64) -> u64 {
+        huffman_bound(decoded_bytes)
+    }
+
+    /// The dictionary is allocated whole, but only as much of it is touched as the output is long.
+    fn heap_bytes(&self, max_bytes: u64) -> u64 {
+        max_bytes.min(Self::MAX_ALLOCATED_BYTES) + DECOMPRESSOR_BYTES
+    }
+
+    fn decode(&self, stored: &[u8], into: &mut [u8], _: DecodeContext) -> io::Result<usize> {
+        let state = Stream::new_auto_decoder(Self::MAX_ALLOCATED_BYTES, CONCATENATED)?;
+        read_all(XzDecoder::new_stream(stored, state), into).inspect_err(|error| {
+            // The chunk is not at fault. The planner's subprocess is run again with more memory.
+            if error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&LzmaError::Mem) {
+                handle_alloc_error(Layout::new::<[u8; Self::MAX_ALLOCATED_BYTES as usize]>());
             }
+        })
+    }
+}
+
+/// Reads all of `stream` into the start of `into`, and returns its length.
+fn read_all(mut stream: impl Read, into: &mut [u8]) -> io::Result<usize> {
+    let mut filled = 0;
+    while filled < into.len() {
+        match stream.read(&mut into[filled..])? {
+            0 => return Ok(filled),
+            len => filled += len,
         }
-        // Reading on to the end is also what verifies the stream's checksum.
-        match stream.read(&mut [0])? {
-            0 => Ok(filled),
-            _ => Err(too_long()),
-        }
+    }
+    // Reading on to the end is also what verifies the stream's checksum.
+    match stream.read(&mut [0])? {
+        0 => Ok(filled),
+        _ => Err(too_long()),
     }
 }
 

@@ -15,6 +15,7 @@ mod pcodec;
 mod pipeline;
 pub(crate) mod shuffle;
 pub(crate) mod stream;
+mod text_and_bits;
 
 use std::{fmt::Debug, io, ops::Range, sync::Arc};
 
@@ -22,11 +23,12 @@ use serde_json::Value;
 
 use self::{
     blosc::Blosc,
-    checksum::Adler32,
-    decompress::{Bzip2, Deflate, Lz4, Zstd},
+    checksum::LeadingChecksum,
+    decompress::{Bzip2, Deflate, Lz4, Lzma, Zstd},
     filter::ElementFilter,
     pcodec::Pcodec,
     shuffle::ByteShuffle,
+    text_and_bits::{Base64, PackBits},
 };
 pub(crate) use self::{
     checksum::crc32c,
@@ -37,17 +39,29 @@ pub(crate) use self::{
 /// The codec that [numcodecs](https://numcodecs.readthedocs.io/en/stable/) calls `name`, with these
 /// `settings`. A new codec is one line here. The error says why it cannot be read.
 pub(crate) fn find(name: &str, settings: &Value) -> Result<CodecStep, String> {
+    let checksum = |sum, usual_location| match settings["location"].as_str() {
+        location if location.unwrap_or(usual_location) == "end" => CodecStep::Checksum(sum),
+        _ => CodecStep::of(LeadingChecksum(sum)),
+    };
+    let is_unset = |key| settings[key].is_null() || settings[key] == 0;
     Ok(match name {
         "zstd" => CodecStep::of(Zstd),
         "gzip" => CodecStep::of(Deflate::Gzip),
         "zlib" => CodecStep::of(Deflate::Zlib),
         "bz2" => CodecStep::of(Bzip2),
         "lz4" => CodecStep::of(Lz4),
+        "lzma" if settings["format"] != Lzma::RAW_FORMAT => CodecStep::of(Lzma),
         "pcodec" => CodecStep::of(Pcodec),
         "blosc" => CodecStep::of(Blosc::new(settings)),
         "shuffle" => CodecStep::of(ByteShuffle::new(settings)?),
-        "adler32" => CodecStep::of(Adler32::new(settings)),
-        "crc32c" => CodecStep::Checksum(crc32c),
+        "base64" => CodecStep::of(Base64),
+        "packbits" => CodecStep::of(PackBits),
+        "adler32" => checksum(checksum::adler32, "start"),
+        "crc32" => checksum(checksum::crc32, "start"),
+        "crc32c" => checksum(crc32c, "end"),
+        "jenkins_lookup3" if is_unset("initval") && is_unset("prefix") => {
+            CodecStep::Checksum(hdf5_reader::checksum::jenkins_lookup3)
+        }
         "fletcher32" => CodecStep::Checksum(checksum::fletcher32),
         "astype" | "delta" | "fixedscaleoffset" | "quantize" => {
             CodecStep::of(ElementFilter::new(name, settings).ok_or_else(|| unsupported(name))?)

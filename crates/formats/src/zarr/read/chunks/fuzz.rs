@@ -103,6 +103,12 @@ fn chains() -> Vec<(Value, Vec<u8>)> {
     let plain: Vec<u8> = bytemuck::cast_slice(&values()).into();
     let lz4 = json!([bytes("little"), codec("numcodecs.lz4", json!({}))]);
     chains.push((lz4, lz4::block::compress(&plain, None, true).unwrap()));
+    let after_bytes = |name| json!([bytes("little"), codec(name, json!({}))]);
+    chains.push((after_bytes("numcodecs.lzma"), liblzma::encode_all(&plain[..], 0).unwrap()));
+    chains.push((after_bytes("numcodecs.base64"), vec![b'A'; CHUNK_BYTES / 3 * 4]));
+    chains.push((after_bytes("numcodecs.packbits"), vec![0; CHUNK_BYTES / 8 + 1]));
+    let sum = hdf5_reader::checksum::jenkins_lookup3(&plain).to_le_bytes();
+    chains.push((after_bytes("numcodecs.jenkins_lookup3"), [&plain, &sum[..]].concat()));
     let fletcher32 = json!([bytes("little"), codec("numcodecs.fletcher32", json!({}))]);
     // The checksum of zeros is zero.
     chains.push((fletcher32, vec![0; CHUNK_BYTES + 4]));

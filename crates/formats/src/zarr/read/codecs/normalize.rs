@@ -5,16 +5,12 @@
 //! an encoder may be replaced by anything.
 
 use serde_json::{Value, json};
-use zarrs::array::codec::{Crc32cCodec, api::CodecPluginV2};
 
 use super::plugin;
 use crate::{Attributes, codec};
 
-inventory::submit! { CodecPluginV2::new::<Crc32cCodec>() }
-
 /// The codecs with which zarrs decodes coordinates itself. All others go through the plugin.
-const KNOWN_TO_ZARRS: [&str; 8] =
-    ["adler32", "blosc", "bz2", "crc32c", "gzip", "shuffle", "zlib", "zstd"];
+const KNOWN_TO_ZARRS: [&str; 7] = ["adler32", "blosc", "bz2", "gzip", "shuffle", "zlib", "zstd"];
 
 /// Rewrites the codecs in an array's metadata, of either Zarr format.
 pub(crate) fn normalize(array: &mut Attributes) {
@@ -64,11 +60,7 @@ fn blosc_settings(given: &Value) -> Value {
 }
 
 fn normalize_v2(codec: &mut Value) {
-    if codec["id"] == "crc32c" {
-        // A checksum before the data gets a name that zarrs refuses, and that the error then quotes.
-        let id = if codec["location"] == "start" { "crc32c at the start" } else { "crc32c" };
-        *codec = json!({ "id": id, "location": "end" });
-    } else if let Some(description) = codec["id"].as_str().and_then(|id| for_plugin(id, codec)) {
+    if let Some(description) = codec["id"].as_str().and_then(|id| for_plugin(id, codec)) {
         *codec = json!({ "id": plugin::NAME, "codec": description });
     }
 }
@@ -90,7 +82,8 @@ fn normalize_v3(codecs: &mut Vec<Value>) {
         let name = codec["name"].as_str().or(codec.as_str()).unwrap_or_default();
         let description =
             for_plugin(name.trim_start_matches("numcodecs."), &codec["configuration"]);
-        let description = description.filter(|_| is_serialized);
+        // The standard `crc32c` stays as it is, also where it follows a whole shard.
+        let description = description.filter(|_| is_serialized && name != "crc32c");
         is_serialized |= name == "bytes" || name.contains("vlen");
         if let Some(normal) = description.as_ref().map(plugin_v3).or_else(|| standard_v3(codec)) {
             *codec = normal;
@@ -106,7 +99,6 @@ fn standard_v3(codec: &Value) -> Option<Value> {
         "gzip" => ("gzip", json!({ "level": 1 })),
         "zlib" => ("numcodecs.zlib", json!({ "level": 1 })),
         "bz2" => ("numcodecs.bz2", json!({ "level": 1 })),
-        "crc32c" if given["location"] != "start" => ("crc32c", json!({})),
         "blosc" => ("blosc", blosc_settings(given)),
         _ => return None,
     };
