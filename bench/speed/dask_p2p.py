@@ -10,9 +10,11 @@ import logging
 import os
 import sys
 import timeit
+from pathlib import Path
 
 import dask
 import dask.array as da
+import netCDF4
 import numpy as np
 import zarr
 from distributed import Client
@@ -28,10 +30,10 @@ def sorted_cells(tile: np.ndarray, sort_as=None, kind=None) -> np.ndarray:
     return cells
 
 
-def fastest_sort(source: zarr.Array) -> dict:
+def fastest_sort(source: da.Array) -> dict:
     """The fastest options of `sorted_cells` on this machine. Without AVX-512, NumPy's default is
     15 times slower on int16 than its radix sort (`stable`)."""
-    sample = source[:240, :20, :20].repeat(36, axis=0)
+    sample = source[:240, :20, :20].compute().repeat(36, axis=0)
     sample = np.random.default_rng(0).permutation(sample)
     dtypes = [None, "i4"] if source.dtype.itemsize < 4 else [None]
     options = [{"sort_as": dtype, "kind": kind} for dtype in dtypes for kind in (None, "stable")]
@@ -56,16 +58,38 @@ def quantile(tile: np.ndarray, q: float, scale=1.0, offset=0.0, **sort) -> np.nd
     return answer.reshape(1, *tile.shape[1:])
 
 
+def read_hours(path: Path, hours: slice) -> np.ndarray:
+    with netCDF4.Dataset(path) as file:
+        file.set_auto_maskandscale(False)
+        return file["t2m"][hours]
+
+
+def open_maps(source: str) -> tuple[da.Array, dict]:
+    """The stored numbers of `t2m`, and its attributes. NetCDF files are read without xarray and its
+    locks, which a worker with one thread does not need."""
+    if not (paths := sorted(Path(source).glob("*.nc"))):
+        array = zarr.open_array(f"{source}/t2m", mode="r")
+        return da.from_zarr(array, chunks=(HOURS_TO_A_TASK, -1, -1)), dict(array.attrs)
+    tasks, lengths = {}, []
+    for path in paths:
+        with netCDF4.Dataset(path) as file:
+            (hours, *grid), dtype = file["t2m"].shape, file["t2m"].dtype
+        for start in range(0, hours, HOURS_TO_A_TASK):
+            span = slice(start, min(start + HOURS_TO_A_TASK, hours))
+            tasks["read", len(lengths), 0, 0] = (read_hours, path, span)
+            lengths.append(span.stop - start)
+    return da.Array(tasks, "read", (tuple(lengths), *((it,) for it in grid)), dtype), {}
+
+
 def run(options, sort: dict):
     hours = tuple(24 * (365 + calendar.isleap(year)) for year in options.years)
-    source = zarr.open_array(f"{options.source}/t2m", mode="r")
-    maps = da.from_zarr(source, chunks=(HOURS_TO_A_TASK, -1, -1))
+    maps, attributes = open_maps(options.source)
     tiles = maps.rechunk((hours, options.tile, options.tile), method="p2p")
     if options.quantile is None:
         parts = {f"{year}/t2m": tiles.blocks[index] for index, year in enumerate(options.years)}
     else:
         chunks = ((1,) * len(hours), *tiles.chunks[1:])
-        packing = source.attrs.get("scale_factor", 1.0), source.attrs.get("add_offset", 0.0)
+        packing = attributes.get("scale_factor", 1.0), attributes.get("add_offset", 0.0)
         arguments = (options.quantile, *packing)
         parts = {"t2m": tiles.map_blocks(quantile, *arguments, chunks=chunks, dtype="f8", **sort)}
     group = zarr.create_group(options.dest)
@@ -102,7 +126,7 @@ def main():
         silence_logs=logging.CRITICAL,
     ) as client:
         client.run(lambda: (zarr.__name__, da.__name__))  # Imports are start-up, and not timed.
-        sort = fastest_sort(zarr.open_array(f"{options.source}/t2m", mode="r"))
+        sort = fastest_sort(open_maps(options.source)[0])
         print("ready", flush=True)
         sys.stdin.readline()
         run(options, sort)

@@ -1,13 +1,17 @@
 """The main job from 24 monthly NetCDF4 files, against Zarr with the same shuffle and deflate.
 
-Each run starts its own node and reads every file's header, so the times include indexing. All
-results must have the same bytes. Then `--daily-files` small files show what planning costs.
+Each run starts its own node with an empty index cache, so the times include indexing. All results
+must have the same bytes. Tuned Dask, whose start-up is not timed, reads the same files and must get
+the same values. CDO's `yearpctl` is timed once, and is approximate. Then `--daily-files` small
+files show what planning costs.
 """
 
 import argparse
+import os
 import resource
 import shutil
 import statistics
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -18,11 +22,13 @@ import netCDF4
 import numpy as np
 import xarray as xr
 
-from bench.common import fields
+from bench.common import answers, fields
 from bench.common.measures import require_same_bytes
+from bench.speed.one_machine import measure, ready_dask
 from support import MAIN_JOB, gridshift
 
 SEED = 7
+EXTREMES = ("min", "max")
 LAYOUTS = ("hourly", "27-hourly", "packed")
 """A chunk for each hour, as the Zarr store has; NCAR's 27 hours of a part of the grid; and hourly
 `int16` with an offset for each file, which readers must unpack."""
@@ -66,16 +72,16 @@ def write(folder: Path, grid):
     months = np.asarray(12 * (dates.year - dates.year[0]) + dates.month)
     for layout in LAYOUTS:
         (folder / layout).mkdir()
-    with ProcessPoolExecutor(12, get_context("forkserver")) as workers:
+    with ProcessPoolExecutor(mp_context=get_context("forkserver")) as workers:
         each = ((month, np.flatnonzero(months == month)) for month in range(1, 25))
         for task in [workers.submit(write_month, folder, *month, grid) for month in each]:
             task.result()
 
 
-def timed(*command) -> tuple[float, float]:
+def timed(*command, run=gridshift, **options) -> tuple[float, float]:
     """The wall time and the CPU time of a command, with all its processes."""
     before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.perf_counter()
-    gridshift(*command)
+    run(*command, **options)
     wall_s, after = time.perf_counter() - start, resource.getrusage(resource.RUSAGE_CHILDREN)
     return wall_s, after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
 
@@ -86,16 +92,57 @@ def report(name: str, runs):
         print(f"{name:10} {unit:4} median {statistics.median(times):6.2f} s of {each}", flush=True)
 
 
+def time_dask(folder: Path) -> tuple[float, float]:
+    (scratch := folder / "dask/scratch").mkdir(parents=True)
+    with ready_dask("p90", folder / "hourly", scratch.parent, "zstd:1") as (pids, run):
+        figures = measure(pids, run, scratch)
+    ours, theirs = (answers.found(folder / out, "p90") for out in ("out/hourly", "dask/out"))
+    np.testing.assert_array_equal(theirs, ours)
+    shutil.rmtree(scratch.parent)
+    return figures["wall_s"], figures["cpu_s"]
+
+
+def run_cdo(folder: Path, threads: int):
+    """CDO counts values in 101 bins between each cell's extremes, and so reads the files thrice.
+    It decompresses on one thread, so whatever can run side by side does."""
+    paths = sorted((folder / "hourly").iterdir())
+    years = {year: ["-mergetime", "[", *paths[12 * year :][:12], "]"] for year in (0, 1)}
+
+    def side_by_side(commands):
+        cdo = ["cdo", "-s", "-L", "-P", str(threads // 2)]
+        started = [subprocess.Popen([*cdo, *command], cwd=folder) for command in commands]
+        assert not any([process.wait() for process in started])
+
+    side_by_side([f"year{end}", *years[year], f"{end}{year}"] for year in years for end in EXTREMES)
+    side_by_side(
+        ["yearpctl,90", *years[year], f"min{year}", f"max{year}", f"cdo{year}"] for year in years
+    )
+
+
+def time_cdo(folder: Path, threads: int):
+    report("CDO", [timed(folder, threads, run=run_cdo)])
+    found = np.concatenate([xr.load_dataset(folder / f"cdo{year}")["t2m"] for year in (0, 1)])
+    error = np.abs(found - answers.found(folder / "out/hourly", "p90"))
+    print(f"CDO is off by {error.mean():.3f} K on average, and by {error.max():.3f} K at most")
+
+
 def compare(folder: Path, options):
-    runs = {source: [] for source in ("deflate", *LAYOUTS)}
+    runs, dask_runs = {source: [] for source in ("deflate", *LAYOUTS)}, []
     node = ("--nodes=1", f"--threads={options.threads}", "--memory=8GiB", "--settle-time=0s")
     for _ in range(options.repeats):
+        shutil.rmtree(folder / "out", ignore_errors=True)
         for source, times in runs.items():
-            times.append(timed("run", folder / source, folder / "out" / source, *MAIN_JOB, *node))
+            cold = {"XDG_CACHE_HOME": tempfile.mkdtemp(dir=folder)}
+            job = ("run", folder / source, folder / "out" / source, *MAIN_JOB, *node)
+            times.append(timed(*job, env=cold))
         require_same_bytes(list((folder / "out").iterdir()))
-        shutil.rmtree(folder / "out")
+        if len(dask_runs) < options.dask_repeats:
+            dask_runs.append(time_dask(folder))
     for source, times in runs.items():
         report("Zarr" if source == "deflate" else source, times)
+    report("Dask", dask_runs)
+    if not options.no_cdo:
+        time_cdo(folder, options.threads)
 
 
 def plan_daily_files(folder: Path, options):
@@ -112,11 +159,14 @@ def main():
     parser.add_argument("--grid", type=int, nargs=2, default=(300, 600))
     parser.add_argument("--threads", type=int, default=16)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--dask-repeats", type=int, default=3)
+    parser.add_argument("--no-cdo", action="store_true")
     parser.add_argument("--daily-files", type=int, default=16_000)
     parser.add_argument("--work", help="a folder with room for 25 GB at the default grid")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.work) as folder:
         write(Path(folder), tuple(options.grid))
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.threads])
         compare(Path(folder), options)
         if options.daily_files:
             plan_daily_files(Path(folder), options)

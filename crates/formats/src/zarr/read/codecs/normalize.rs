@@ -79,6 +79,10 @@ fn normalize_v3(codecs: &mut Vec<Value>) {
         if let Some(Value::Array(inner)) = codec.pointer_mut("/configuration/codecs") {
             normalize_v3(inner);
         }
+        if codec["name"] == "reshape" && has_huge_integer(&codec["configuration"]["shape"]) {
+            // zarrs overflows on that axis, and refuses this name.
+            codec["name"] = "reshape of an axis that does not exist".into();
+        }
         let name = codec["name"].as_str().or(codec.as_str()).unwrap_or_default();
         let description =
             for_plugin(name.trim_start_matches("numcodecs."), &codec["configuration"]);
@@ -89,6 +93,12 @@ fn normalize_v3(codecs: &mut Vec<Value>) {
             *codec = normal;
         }
     }
+}
+
+fn has_huge_integer(value: &Value) -> bool {
+    value
+        .as_array()
+        .map_or(value.as_u64() > Some(1 << 62), |items| items.iter().any(has_huge_integer))
 }
 
 /// The codec that zarrs knows for one of numcodecs', if it needs other settings or another name.
