@@ -165,12 +165,12 @@ def test_the_rest_is_computed_in_float64(compare, code):
         ("np.ldexp(ds.a, 2)", "cannot apply ldexp"),
         ("np.where(ds.a, 1, 0)", "has no values yet"),
         ("ds.a + np.arange(5)", "cannot compute with a ndarray"),
-        ("ds.a + xr.DataArray([1, 2], dims='x')", "cannot compute with a DataArray"),
+        ("ds.a + xr.DataArray([1, 2], dims='lat')", "does not match"),
         ("ds.a + 2**60", "float64 may round"),
         ("ds.a.sel(time='2019') - ds.a.sel(time='2020')", "does not match"),
         ("ds.a.resample(time='ME').max() - ds.a.resample(time='MS').max()", "does not match"),
         ("ds.a.groupby('time.year').max().sel(year=2019.2, method='nearest')", "by label"),
-        ("ds.a + gridshift.source('synth://?years=2019..2019&grid=4x5').t2m", "different sources"),
+        ("ds.a + gridshift.source('synth://?years=2019..2019&grid=4x5').t2m", "does not match"),
     ],
 )
 def test_what_cannot_be_computed_is_refused(archive, code, words):

@@ -175,14 +175,14 @@ def test_plan_is_a_table():
 REFUSED = {
     "between 0 and 1": lambda a: a.quantile(90, "time"),
     "latitude": lambda a: a.sel(latitude=slice(0, 1)),
-    "without a step": lambda a: a.isel(lat=slice(0, 4, 2)),
-    "Select one value": lambda a: a.sel(lat=[50, 55]),
+    "selects nothing of lat": lambda a: a.isel(lat=slice(0, 4, -2)),
+    "not all values found": lambda a: a.sel(lat=[50, 55.1]),
     "cannot resample by 'B'": lambda a: a.resample(time="B").mean(),
     "no Grouper objects": lambda a: a.groupby(time=TimeResampler("YS")).mean(),
     "must include 'time'": lambda a: a.resample(time="YS").mean("lat"),
     "no origin or offset": lambda a: a.resample(time=TimeResampler("YS", offset="1h")).max(),
     "Give one length": lambda a: a.chunk(lat=(2, 4)),
-    "method='pad'": lambda a: a.sel(lat=55.1, method="pad"),
+    "Invalid fill method": lambda a: a.sel(lat=55.1, method="best"),
     "no variance": lambda a: a.resample(time="YS").mean(ddof=1),
     "no option `mode`": lambda a: a.plan(mode="w"),
 }

@@ -337,6 +337,28 @@ def test_a_link_swapped_into_a_source_after_it_was_accepted_is_not_followed(gate
     assert not opens.paths
 
 
+def test_the_other_sources_of_a_plan_are_bound_by_the_policy_too(shared):
+    def run(other, status):
+        operators = [
+            {"op": "scan", "variables": ["t2m"]},
+            {"op": "scan", "variables": ["t2m"], "source": str(other)},
+            {"op": "map", "inputs": [0, 1], "expr": [{"input": 1}]},
+            {"op": "write", "outputs": [{"input": 2}]},
+        ]
+        plan = shared.home / "plan.json"
+        plan.write_text(json.dumps({"version": 2, "operators": operators}))
+        return shared.run("ada", shared.era, shared.ada / "out", f"--plan={plan}", status=status)
+
+    (shared.ada / "door").symlink_to(shared.secret)
+    for other in (shared.secret, shared.ada / "door", shared.data / "../vault/secret.zarr"):
+        assert run(other, status=2)["failure"]["kind"] == "access_denied"
+    linked = shutil.copytree(shared.era, shared.ada / "linked.zarr")
+    shutil.rmtree(linked / "t2m")
+    (linked / "t2m").symlink_to(shared.secret / "t2m")
+    run(linked, status=2)
+    run(shutil.copytree(shared.era, shared.ada / "own.zarr"), status=0)
+
+
 def test_a_map_follows_no_link_either(shared):
     shared.cluster.run(shared.secret, shared.vault / "out", *MEAN)
     job, page = (

@@ -22,6 +22,7 @@ mod error;
 #[cfg(test)]
 mod fuzz;
 mod json;
+mod literal;
 mod mapped;
 mod netcdf;
 mod references;
@@ -29,6 +30,7 @@ mod registry;
 mod sink;
 mod source;
 mod synthetic;
+mod view;
 mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};
@@ -41,5 +43,6 @@ pub use source::{
     FetchedChunk, ReadBuffers, ReadMemory, Source, SourceOpener, SourceSchema, read_chunks,
 };
 pub use synthetic::{SynthOptions, Synthetic, write_synthetic};
+pub use view::ViewSource;
 pub use zarr::write::read_back::ResultReader;
 pub use zarr::{IntermediateArray, ZarrSink};

@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ArrayDescriptor, Catalog, CatalogQuery, Error, Result, ResultSink, SourceError, Synthetic,
     TileEncoder, ZarrSink,
+    literal::{LiteralArray, LiteralCatalog},
     netcdf::{self, NetCdfArray, NetCdfCatalog},
     sink::cache_encoder::CacheEncoder,
+    source::JoinedCatalog,
     synthetic::{SyntheticArray, SyntheticCatalog},
     zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
 };
@@ -26,8 +28,31 @@ pub const ACCESS_PROBE_KEY: &str = "zarr.json";
 
 /// Reads the metadata of the source at `location`, and the labels that `query` asks for.
 ///
-/// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess.
+/// A source's metadata can ask for any amount of memory, so nodes call this in a subprocess. The
+/// caller must have checked the access to the query's other sources too.
 pub async fn open_catalog(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Box<dyn Catalog>> {
+    let own = Box::pin(open_one(stores, location, query)).await?;
+    if query.other_sources.is_empty() && query.literals.is_empty() {
+        return Ok(own);
+    }
+    let mut joined = JoinedCatalog::new(own);
+    for (source, variables) in &query.other_sources {
+        let other: Location = source.parse()?;
+        let other = if location.is_confined() { other.confined() } else { other };
+        let query = CatalogQuery { variables: Some(variables.clone()), ..query.clone() };
+        joined.add(source, Box::pin(open_one(stores, &other, &query)).await?);
+    }
+    for literal in &query.literals {
+        joined.add(&literal.source(), Box::new(LiteralCatalog::new(literal, location)?));
+    }
+    Ok(Box::new(joined))
+}
+
+async fn open_one(
     stores: &dyn StoreProvider,
     location: &Location,
     query: &CatalogQuery,
@@ -58,6 +83,8 @@ pub enum SourceArray {
     Intermediate(Box<IntermediateArray>),
     /// A variable in one or more NetCDF files.
     NetCdf(Box<NetCdfArray>),
+    /// An array that is written out in the plan.
+    Literal(Box<LiteralArray>),
 }
 
 impl SourceArray {
@@ -69,8 +96,16 @@ impl SourceArray {
             Self::Synthetic(array) => array.restrict(region),
             Self::Intermediate(array) => array.restrict(region),
             Self::NetCdf(array) => array.restrict(region),
+            Self::Literal(_) => {}
         }
         self
+    }
+
+    /// Drops what a reader of only the versions of chunks does not need.
+    pub fn drop_values(&mut self) {
+        if let Self::Literal(array) = self {
+            array.data.clear();
+        }
     }
 
     /// The same array, for a reader that may follow symbolic links. See [`Location::confined`].
@@ -80,6 +115,7 @@ impl SourceArray {
             Self::Zarr(array) => &mut array.location,
             Self::Synthetic(array) => &mut array.0,
             Self::NetCdf(array) => &mut array.source.location,
+            Self::Literal(array) => &mut array.location,
             Self::Intermediate(_) => return self,
         };
         *location = location.clone().unconfined();
@@ -96,6 +132,7 @@ impl Deref for SourceArray {
             Self::Synthetic(array) => array,
             Self::Intermediate(array) => &**array,
             Self::NetCdf(array) => &**array,
+            Self::Literal(array) => &**array,
         }
     }
 }

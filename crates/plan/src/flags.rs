@@ -53,7 +53,8 @@ impl RequestFlags {
     /// Builds the chain Scan, Select..., Rechunk, Aggregate, Write, without the operators that have
     /// nothing to do. Refuses flags that contradict each other.
     pub fn to_plan(&self) -> Result<LogicalPlan, InvalidRequest> {
-        let scan = Scan { variables: self.vars.clone(), absent_chunks: self.absent_chunks };
+        let scan =
+            Scan { variables: self.vars.clone(), absent_chunks: self.absent_chunks, source: None };
         let mut operators = vec![Operator::Scan(scan)];
         for (dim, by) in self.selectors() {
             operators.push(Operator::Select(Select {
@@ -115,7 +116,9 @@ impl RequestFlags {
     /// The flags for the operators from a scan to `last`, if these are a chain that flags can write.
     fn of_chain(plan: &LogicalPlan, last: OperatorId) -> Option<Self> {
         let mut flags = match &plan.operators()[last] {
-            Operator::Scan(scan) => Self { vars: scan.variables.clone(), ..Self::default() },
+            Operator::Scan(scan) if scan.source.is_none() => {
+                Self { vars: scan.variables.clone(), ..Self::default() }
+            }
             operator => match operator.inputs()[..] {
                 [input] => Self::of_chain(plan, input).filter(|flags| flags.reduce.is_empty())?,
                 _ => return None,
@@ -210,6 +213,7 @@ impl RequestFlags {
         let by_label = self.sel.iter().map(|Sel { dim, wanted }| match wanted.clone() {
             LabelQuery::Label(label) => (dim, Selector::Label(label)),
             LabelQuery::Between(first, last) => (dim, Selector::Between(first, last)),
+            LabelQuery::List(list) => (dim, Selector::List(list)),
             LabelQuery::Nearest(label) => (dim, Selector::Nearest(label)),
         });
         by_label.chain(

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!   RequestFlags (command line) ─┐
-//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan, Select, Rechunk, Map, Aggregate, Series, Write
+//!   JSON (Python, a saved file) ─┴─► LogicalPlan    Scan, Select, Take, Map, Aggregate, Series, Write, ...
 //!                                      │ bound:    give every operator its output schema
 //!                                      │ lower:    cut the graph into stages, one for each shuffle
 //!                                      │ physical: cut each stage into tiles
@@ -39,15 +39,21 @@ mod options;
 mod physical;
 mod pipeline;
 mod sub_shuffle;
+mod view;
 
 pub use bound::{
     function::GivenLabels,
     graph::{AxisRole, Derivation, QUANTILE},
+    result_view::{DimView, GroupView},
     write::{GroupLabels, ResultArray, ResultLabels},
 };
 pub use flags::RequestFlags;
 pub use fold::Fold;
-pub use logical::{LogicalPlan, operator};
+pub use logical::{
+    LogicalPlan,
+    literal::{Literal, LiteralValues, qualified_name},
+    operator,
+};
 pub use options::{
     AbsentChunks, BloscCompressor, ChunkRule, ChunkSize, Codec, GroupKey, Grouping, KeyLabels,
     Layout,
@@ -55,3 +61,4 @@ pub use options::{
 pub use physical::{Explain, Output, OutputPart, PhysicalPlan, ResultPeriod, Stage};
 pub use pipeline::{InputAxis, Origin, Pipeline, PipelineInput, Reader};
 pub use sub_shuffle::{Boxes, CommonCells, SubShuffle};
+pub use view::{View, ViewedAxis};

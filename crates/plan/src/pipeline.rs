@@ -8,13 +8,13 @@
 
 use std::{ops::Range, slice, sync::Arc};
 
-use gridshift_grid::{AxisChunks, Encoding, Input, Region};
+use gridshift_grid::{AxisChunks, Encoding, Input, Region, index::length};
 use gridshift_reduce::{
     Exchange, ExchangeOptions, Expr, MinCount, OutputArray, Program, Reduction,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Fold, options::AbsentChunks};
+use crate::{Fold, View, options::AbsentChunks};
 
 const CHECKED: &str = "the planner has checked the types";
 
@@ -66,6 +66,8 @@ pub struct PipelineInput {
     pub absent_chunks: AbsentChunks,
     /// The input's own axes, in its own order. It is broadcast along the stage's other axes.
     pub axes: Vec<InputAxis>,
+    /// After a selection with gaps, how the input lies in the stored array. `axes` are then the view's.
+    pub view: Option<View>,
 }
 
 /// Where an input of a stage is.
@@ -179,10 +181,16 @@ impl Pipeline {
         self.inputs().iter().any(|input| matches!(input.origin, Origin::Stage { .. }))
     }
 
+    /// Its input, if the input chunks of its sub-shuffles are the stored chunks of that one array.
+    pub fn stored_input(&self) -> Option<&PipelineInput> {
+        let Reader::Stored(input) = &self.reader else { return None };
+        input.view.is_none().then_some(input)
+    }
+
     /// Its input, its reductions and their minimum count, if it does no more than reduce one variable
     /// of the source and write all the arrays that this gives.
     pub fn single_aggregate(&self) -> Option<(&PipelineInput, &[Reduction], MinCount)> {
-        let (Reader::Stored(input), [branch]) = (&self.reader, &self.program.branches[..]) else {
+        let (Some(input), [branch]) = (self.stored_input(), &self.program.branches[..]) else {
             return None;
         };
         let is_plain = self.program == Program::new(branch.reductions.clone(), branch.min_count);
@@ -209,6 +217,20 @@ impl PipelineInput {
     /// The part of the input that the stage's `region` is made from, on the input's own axes.
     pub fn region(&self, region: &Region) -> Region {
         Region(self.axes.iter().map(|axis| axis.indices(region)).collect())
+    }
+
+    /// The smallest part of the stored array that holds what the stage's `region` is made from.
+    pub fn stored_region(&self, region: &Region) -> Region {
+        let own = self.region(region);
+        self.view.as_ref().map_or_else(|| own.clone(), |view| view.hull(&own))
+    }
+
+    /// The stored elements along the input's `axis` that are decoded for these `chunks` of it.
+    pub(crate) fn stored_length(&self, axis: usize, chunks: &Range<u64>) -> u64 {
+        match self.view.as_ref().filter(|view| view.has_gaps(axis)) {
+            Some(view) => length(chunks).saturating_mul(view.stored_length(axis)),
+            None => length(&self.axes[axis].stored(chunks)),
+        }
     }
 
     /// The input's stored chunks that the stage's `region` is made from, in C order.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridshift_formats::{MappedSource, ResultEncoder, Source, SourceArray};
+use gridshift_formats::{MappedSource, ResultEncoder, Source, SourceArray, ViewSource};
 use gridshift_grid::Tile;
 use gridshift_local_cache::{ArrayKey, CachePlacement};
 use gridshift_plan::{AbsentChunks, Pipeline, Reader, SubShuffle};
@@ -50,7 +50,8 @@ impl Task {
         open: impl Fn(&SourceArray, AbsentChunks) -> gridshift_formats::Result<Arc<dyn Source>>,
     ) -> gridshift_formats::Result<Arc<dyn Source>> {
         let inputs = self.arrays.iter().zip(self.pipeline.inputs());
-        let sources = inputs.map(|(array, input)| open(array, input.absent_chunks));
+        let sources = inputs
+            .map(|(array, input)| Ok(ViewSource::wrap(open(array, input.absent_chunks)?, input)));
         let mut sources = sources.collect::<gridshift_formats::Result<Vec<_>>>()?;
         Ok(match self.pipeline.reader {
             Reader::Stored(_) => sources.remove(0),
@@ -60,7 +61,7 @@ impl Task {
 
     /// The one array of the source whose chunks are the task's input chunks, if there is one.
     pub fn stored_array(&self) -> Option<&SourceArray> {
-        let is_stored = matches!(self.pipeline.reader, Reader::Stored(_));
+        let is_stored = self.pipeline.stored_input().is_some();
         self.arrays.first().filter(|_| is_stored && !self.pipeline.is_dependent())
     }
 
@@ -68,7 +69,7 @@ impl Task {
     /// depend on the inputs and on the boxes, but not on the expressions.
     pub(crate) fn array_key(&self) -> ArrayKey {
         let Self { sub_shuffle, pipeline, arrays, .. } = self;
-        if let Reader::Stored(_) = pipeline.reader {
+        if pipeline.stored_input().is_some() {
             return ArrayKey::new(&arrays[0].identity());
         }
         let arrays: Vec<_> = arrays.iter().map(|array| array.identity()).collect();

@@ -14,6 +14,7 @@ from gridshift import engine, stores
 from gridshift.api import logical_plan
 from gridshift.api.estimate import Plan
 from gridshift.api.logical_plan import Node
+from gridshift.api.operands import in_one_source
 from gridshift.api.plot import Plot
 from gridshift.api.schema import Schema, merge_templates, without_values
 from gridshift.api.variable import Variable
@@ -57,11 +58,11 @@ class Computation(Schema):
 
     def __init__(self, variables: Mapping[str, Variable], joint: Node | None = None) -> None:
         """`variables` are by their paths in the result. `joint` is a chain that yields all."""
-        self._variables, self._joint = dict(variables), joint
-        sources = {variable.source for variable in variables.values()}
-        if len(sources) != 1:
-            raise RequestRefused("a job needs at least one variable, and all from one source")
-        (self._source,) = sources
+        if not variables:
+            raise RequestRefused("a job needs at least one variable")
+        in_source = in_one_source(list(variables.values()))
+        self._variables, self._joint = dict(zip(variables, in_source, strict=True)), joint
+        self._source = in_source[0].source
 
     def plan(self, **options: Unpack[Options]) -> Plan:
         """The job's stages, and what it would read, send, spill and write. Reads no data chunk."""

@@ -26,16 +26,18 @@ import numpy as np
 import xarray as xr
 
 from gridshift import engine
-from gridshift.api import expressions, user_functions
+from gridshift.api import expressions, statistics, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.from_xarray import from_xarray
 from gridshift.api.grouping import Groupable, GroupBy, Windows
-from gridshift.api.indexers import by_label, by_position, chunk_rule, index_selector, label_selector
+from gridshift.api.indexers import chunk_rule
 from gridshift.api.logical_plan import Node
 from gridshift.api.map_blocks import MapBlocks
+from gridshift.api.operands import literal
 from gridshift.api.reductions import Dims, missing_attribute
 from gridshift.api.registry import reductions
 from gridshift.api.schema import ArraySchema
+from gridshift.api.selections import Selections
 from gridshift.api.variable import Aggregate, Variable
 from gridshift.errors import RequestRefused
 from gridshift.escape import escape
@@ -105,7 +107,7 @@ def source(
     return Dataset._of(variables, scan)
 
 
-class Lazy(Groupable):
+class Lazy(Selections, Groupable):
     """What Datasets and DataArrays share. Run as it is, a selection is a plain rechunk."""
 
     @classmethod
@@ -136,32 +138,6 @@ class Lazy(Groupable):
                     return self.attrs[name]
         return super().__getattr__(name)
 
-    def sel(
-        self,
-        indexers: Mapping[str, Any] | None = None,
-        method: Literal["nearest"] | None = None,
-        *,
-        drop: bool = False,
-        **by_name: Any,
-    ) -> Self:
-        """Selects by label: one label, the nearest to one, or a slice, which includes both ends.
-
-        A slice runs as the coordinate does: `lat=slice(70, 50)` if latitudes descend.
-        """
-        for shown, at in by_label({**(indexers or {}), **by_name}, method):
-            for variable in self._variables.values():
-                variable.check_labels(self._stored(shown), at)
-            self = self._select(self._stored(shown), label_selector(at), at, drop)
-        return self
-
-    def isel(
-        self, indexers: Mapping[str, Any] | None = None, drop: bool = False, **by_name: Any
-    ) -> Self:
-        """Selects by position: one index, or a slice. Negative ones count from the end."""
-        for shown, at in by_position({**(indexers or {}), **by_name}):
-            self = self._select(self._stored(shown), index_selector(shown, at), at, drop)
-        return self
-
     def chunk(self, chunks: Mapping[str, Any] | int | None = None, **by_name: Any) -> Self:
         """Sets the tiles: a length, -1 for all, or for time "year", "month" or "day".
 
@@ -189,6 +165,72 @@ class Lazy(Groupable):
             if rules
             else self
         )
+
+    def weighted(self, weights: xr.DataArray | DataArray) -> statistics.Weighted[Self]:
+        """Weights for `mean` and `sum`, such as `np.cos(np.deg2rad(ds.lat))`."""
+        if not isinstance(weights, xr.DataArray | DataArray) or not weights.dims:
+            raise RequestRefused("the weights must be a DataArray that has a dimension")
+        if isinstance(weights, xr.DataArray) and weights.isnull().any():
+            raise RequestRefused("the weights have missing values\n  Use weights.fillna(0).")
+        operand = as_lazy(weights)._operand("")
+
+        def reduce(statistic: statistics.Statistic, dim: Dims, skipna: Any, keep: bool) -> Any:
+            def of(name: str, own: Variable) -> Variable:
+                dims = tuple(dict.fromkeys([*own.form.dims, *operand.form.dims]))
+                over = dims if dim is None or dim is ... else self._reduced_dims(dim)
+                how = Aggregate([], over, min_count="all" if skipna is False else None)
+                attrs = self._attrs_of(name) if keep else {}
+                return statistics.with_quantity(statistic(own, operand, how), attrs)
+
+            return self._changed(of)
+
+        return statistics.Weighted(reduce)
+
+    def diff(self, dim: str, n: int = 1, *, label: Literal["upper", "lower"] = "upper") -> Self:
+        """The difference of neighbours along `dim`, taken `n` times."""
+        if n < 0 or label not in ("upper", "lower") or dim not in self.dims:
+            raise RequestRefused(
+                f'diff takes one of {self.dims}, an n of 0 or more, and "upper" or "lower"'
+            )
+
+        def of(name: str, own: Variable) -> Variable:
+            if self._stored(dim) not in own.form.dims:
+                return own
+            for _ in range(n):
+                own = statistics.difference(own, self._stored(dim), label)
+            return statistics.with_quantity(own, self._attrs_of(name))
+
+        return self._changed(of)
+
+    def polyfit(self, dim: str, deg: int, skipna: bool | None = None) -> Dataset:
+        """The least-squares line along `dim`. As in xarray, a slope in time is per nanosecond."""
+        if deg != 1 or dim not in self.dims:
+            raise RequestRefused(
+                f"polyfit takes one of {self.dims}, and only deg=1\n"
+                "  For another degree, compute the array first, or use gridshift.apply_ufunc."
+            )
+        stored, labels = self._stored(dim), self._coordinate(dim)
+        return Dataset._of(
+            {
+                (f"{name}_" if isinstance(self, Dataset) else "")
+                + "polyfit_coefficients": statistics.linear_fit(own, labels, stored, skipna)
+                for name, own in self._variables.items()
+                if stored in own.form.dims
+            }
+        )
+
+    def _changed(self, change: Callable[[str, Variable], Variable]) -> Self:
+        """The same object with each variable changed, which is given with its name."""
+        changed = copy.copy(self)
+        Computation.__init__(
+            changed, {name: change(name, it) for name, it in self._variables.items()}
+        )
+        return changed
+
+    def _attrs_of(self, name: str) -> Mapping[str, Any]:
+        template = self._template()
+        attrs: Mapping[str, Any] = (template[name] if isinstance(self, Dataset) else template).attrs
+        return attrs
 
     def ffill(self, dim: str) -> Self:
         """Replaces each missing value by the last valid one before it along `dim`."""
@@ -289,12 +331,6 @@ class Lazy(Groupable):
         """Whether to pass a call about `dim` on. If no variable has it, the engine says so."""
         return variable.has(dim) or not any(other.has(dim) for other in self._variables.values())
 
-    def _select(self, dim: str, selector: Mapping[str, Any], at: Any, drop: bool) -> Self:
-        return self._each(
-            lambda own: own.select(dim, selector, at, drop) if self._applies(dim, own) else own,
-            lambda joint: joint.then("select", dim=dim, by=selector),
-        )
-
     def _each(
         self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
     ) -> Self:
@@ -334,6 +370,7 @@ class Lazy(Groupable):
         order: Sequence[int] | None = None,
         named: str = "first",
     ) -> Any:
+        operands = [as_lazy(operand) for operand in operands]
         if grouped := [operand for operand in operands if isinstance(operand, GroupBy)]:
             return grouped[0]._apply(function, operands, order, named)
 
@@ -349,7 +386,8 @@ class Lazy(Groupable):
             return Dataset._of({name: of_variable(name) for name in shared})
         ordered = [operands[place] for place in order or range(len(operands))]
         arrays = [operand for operand in ordered if isinstance(operand, DataArray)]
-        result = DataArray._of({next(iter(arrays[0]._variables)): of_variable("")})
+        first = next(array for array in arrays if array._source or array.name)
+        result = DataArray._of({next(iter(first._variables)): of_variable("")})
         names = {array.name for array in (arrays if named == "common" else arrays[:1])}
         result._is_named = len(names) == 1 and None not in names
         return result
@@ -480,6 +518,17 @@ class Dataset(Lazy):
                     f"the new variable has labels along {dim} that the Dataset lacks\n"
                     "  Select the same labels first, or keep them all with gridshift.merge."
                 )
+
+
+def as_lazy(operand: Any) -> Any:
+    """An xarray object that has dimensions as a lazy one. Any other `operand` stays as it is."""
+    if isinstance(operand, xr.Dataset):
+        return Dataset({name: as_lazy(array) for name, array in operand.data_vars.items()})
+    if not isinstance(operand, xr.DataArray) or not operand.ndim:
+        return operand
+    array = DataArray._of({str(operand.name or "values"): literal(operand)})
+    array._is_named = operand.name is not None
+    return array
 
 
 LazyT = TypeVar("LazyT", bound=Lazy)

@@ -62,14 +62,14 @@ class Elementwise(ABC):
     def __array__(self, *_: Any, **__: Any) -> NoReturn:
         raise RequestRefused(
             "a lazy array has no values yet\n  Call compute() first. In an expression, use NumPy's "
-            "ufuncs, gridshift.where and gridshift.cov, but not xarray's functions or arrays."
+            "ufuncs, gridshift.where and gridshift.cov, and not xarray's functions."
         )
 
     def where(self, cond: Any, other: Any = None, drop: bool = False) -> Self:
         """The elements for which `cond` is true, and elsewhere `other`, or NaN."""
-        if drop:
-            raise RequestRefused("where cannot drop labels\n  Select them with sel.")
         cond, other = (given(self) if callable(given) else given for given in (cond, other))
+        if drop:
+            return self._where_dropping(cond, other)
         if other is None:
             return self._apply("mask", [self, cond])
         return self._apply("where", [cond, self, other], order=[1, 0, 2])
@@ -97,6 +97,10 @@ class Elementwise(ABC):
         if name not in FUNCTIONS:
             raise RequestRefused(f"cannot convert to {name}\n  Use float64, int64 or bool.")
         return self._apply(name, [self])
+
+    def _where_dropping(self, cond: Any, other: Any) -> Self:
+        """`where`, without the labels for which `cond` is nowhere true."""
+        raise RequestRefused("where cannot drop labels here\n  Select them with sel.")
 
     @abstractmethod
     def _apply(

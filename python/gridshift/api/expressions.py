@@ -11,6 +11,7 @@ import xarray as xr
 
 from gridshift import engine
 from gridshift.api.logical_plan import Node
+from gridshift.api.operands import in_one_source
 from gridshift.api.variable import Variable, as_operand
 from gridshift.errors import RequestRefused
 from gridshift.result.xarray_compat import Form
@@ -54,6 +55,8 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
         place for place in order or range(len(operands)) if isinstance(operands[place], Variable)
     ]
     form, drop = broadcast([operands[place] for place in places])
+    in_source = dict(zip(places, in_one_source([operands[place] for place in places]), strict=True))
+    operands = [in_source.get(place, operand) for place, operand in enumerate(operands)]
     # The engine lays the result out as its first input, so the largest goes first.
     inputs = sorted(
         zip(places, drop, strict=True), key=lambda own: -len(operands[own[0]].form.dims)
@@ -80,10 +83,6 @@ def call(function: str, operands: Sequence[Any], order: Sequence[int] | None = N
 
 def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
     """The form of a function of `variables`, and the stored dimensions that each loses first."""
-    if len({variable.source for variable in variables}) > 1:
-        raise RequestRefused(
-            "the operands come from different sources\n  Store them in one Zarr group first."
-        )
     forms = [
         _with_text_labels(variable) if variables[1:] else variable.form for variable in variables
     ]
@@ -115,6 +114,10 @@ def broadcast(variables: Sequence[Variable]) -> tuple[Form, list[list[str]]]:
         components=frozenset().union(*(form.components for form in forms)),
         bare=all(form.bare for form in forms),
     )
+    if len(set(map(combined.shown, dims))) < len(dims):
+        raise RequestRefused(
+            "only some of the operands are grouped by year\n  Resample them alike."
+        )
     return combined, drop
 
 
@@ -136,7 +139,8 @@ def _append_scalar(expr: list[dict[str, Any]], scalar: Any) -> int:
     if not (cast in FUNCTIONS if cast else isinstance(scalar, bool | int | float)):
         raise RequestRefused(
             f"cannot compute with a {type(scalar).__name__}\n"
-            "  An operand must be a number, or an array from the same gridshift.source."
+            "  An operand must be a number, a lazy array or an xarray object. Write an xarray\n"
+            "  object to the right of a lazy one, as in x * weights, or call the ufunc."
         )
     expr.append({"constant": repr(scalar.item() if cast else scalar).lower()})
     if cast:

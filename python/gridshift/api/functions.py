@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Mapping
-from dataclasses import replace
 from typing import Any
 
 import xarray as xr
 
 from gridshift.api.computation import Computation, Merge
-from gridshift.api.dataset import DataArray, Dataset, Lazy
-from gridshift.api.expressions import broadcast
+from gridshift.api.dataset import DataArray, Dataset, Lazy, as_lazy
 from gridshift.api.reductions import Dims
-from gridshift.api.variable import Aggregate, as_operand
+from gridshift.api.statistics import reduce_pair
+from gridshift.api.variable import Aggregate
 from gridshift.errors import RequestRefused
 
 
@@ -35,22 +34,12 @@ def corr(da_a: DataArray, da_b: DataArray, dim: Dims = None) -> DataArray:
 
 
 def _reduce_pair(function: Mapping[str, Any], a: DataArray, b: DataArray, dim: Dims) -> DataArray:
+    a, b = as_lazy(a), as_lazy(b)
     if not (isinstance(a, DataArray) and isinstance(b, DataArray)):
-        raise RequestRefused(f"{function['name']} takes two lazy DataArrays")
-    # The product has the dimensions, the labels and the name of the pair.
+        raise RequestRefused(f"{function['name']} takes two DataArrays")
     product: DataArray = a * b
-    pair = [a._operand(""), b._operand("")]
     how = Aggregate([function], product._reduced_dims(dim))
-    inputs = [
-        as_operand(own.node).then("map", expr=[{"input": 0}], drop=[dims]) if dims else own.node
-        for own, dims in zip(pair, broadcast(pair)[1], strict=True)
-    ]
-    return product._each(
-        lambda own: replace(
-            own.aggregate(how, in_dataset=False), node=how.node(*map(as_operand, inputs))
-        ),
-        how.node,
-    )
+    return product._changed(lambda *_: reduce_pair(a._operand(""), b._operand(""), how))
 
 
 def merge(objects: Iterable[DataArray | Dataset]) -> Dataset:

@@ -16,6 +16,7 @@ from xarray.core.resample import DataArrayResample
 from gridshift.api import user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.elementwise import Elementwise
+from gridshift.api.operands import in_one_source
 from gridshift.api.periods import COMPONENTS, Grouping, given_key, resampling
 from gridshift.api.reductions import Dims, Reductions, missing_attribute
 from gridshift.api.variable import Aggregate
@@ -106,9 +107,11 @@ class Groupable(Computation, Elementwise, Reductions):
         like = next(own for own in grouped._variables.values() if own.has(grouping.dim))
         looked_up = copy.copy(self)
         looked_up._joint = None
+        like, *tables = in_one_source([like, *self._variables.values()])
+        looked_up._source = like.source
         looked_up._variables = {
             name: own.look_up(self._stored(key), like, grouping)
-            for name, own in self._variables.items()
+            for name, own in zip(self._variables, tables, strict=True)
         }
         return looked_up
 

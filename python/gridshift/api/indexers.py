@@ -6,17 +6,13 @@ Only what a logical plan cannot express is refused here. The engine checks the r
 from __future__ import annotations
 
 import datetime
-from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import Any
 
 import numpy as np
 
 from gridshift.api.periods import chunk_period
 from gridshift.errors import RequestRefused
-
-Selections: TypeAlias = tuple[tuple[str, Any], ...]
-"""Dimensions and their indexers, in the order in which they were given."""
 
 
 @dataclass(frozen=True)
@@ -38,54 +34,22 @@ def chunk_rule(chunk: Any) -> int | str:
     return "all" if chunk == "all" else chunk_period(chunk)
 
 
-def by_label(chosen: Mapping[str, Any], method: str | None) -> Selections:
-    """Checks the arguments of `sel`, and returns them as selections."""
-    if method is None:
-        return tuple((dim, _contiguous(dim, at)) for dim, at in chosen.items())
-    if method != "nearest" or any(isinstance(at, slice) or np.ndim(at) for at in chosen.values()):
-        raise RequestRefused(
-            f"cannot select with method={method!r}\n"
-            '  There is only "nearest", for one label of each dimension.'
-        )
-    return tuple((dim, Nearest(at)) for dim, at in chosen.items())
-
-
-def by_position(chosen: Mapping[str, Any]) -> Selections:
-    """Checks the arguments of `isel`. A list of consecutive indices becomes a slice."""
-
-    def as_slice(at: Any) -> Any:
-        is_list = np.ndim(at) == 1 and len(at) > 1 and np.asarray(at).dtype.kind in "iu"
-        if is_list and at[0] >= 0 and (np.diff(at) == 1).all():
-            return slice(int(at[0]), int(at[-1]) + 1)
-        return at
-
-    return tuple((dim, _contiguous(dim, as_slice(at))) for dim, at in chosen.items())
-
-
-def _contiguous(dim: str, at: Any) -> Any:
-    """`at` as a slice, a label, or a list of one label. The engine selects nothing with gaps."""
-    if isinstance(at, slice) and at.step in (None, 1):
-        return at
-    if not isinstance(at, slice) and np.shape(at) in ((), (1,)):
-        return list(at) if np.ndim(at) else at
-    raise RequestRefused(
-        f"cannot select {dim}={at!r}\n"
-        "  Select one value, or a slice without a step. Pick from the result in xarray,\n"
-        "  or run one job for each value."
-    )
+def has_gaps(at: Any) -> bool:
+    """Whether the indexer `at` may be anything but one element or a range without a step."""
+    return at.step not in (None, 1) if isinstance(at, slice) else np.ndim(at) > 0
 
 
 def label_selector(at: Any) -> dict[str, Any]:
-    """The `by` of a select operator, for one checked argument of `sel`."""
+    """The `by` of a select operator, for an argument of `sel` without gaps."""
     if isinstance(at, slice):
         return {"between": [None if end is None else _label(end) for end in (at.start, at.stop)]}
     if isinstance(at, Nearest):
         return {"nearest": _label(at.label)}
-    return {"label": _label(at[0] if isinstance(at, list) else at)}
+    return {"label": _label(at)}
 
 
 def index_selector(dim: str, at: Any) -> dict[str, Any]:
-    """The `by` of a select operator, for one checked argument of `isel`."""
+    """The `by` of a select operator, for an argument of `isel` without gaps."""
 
     def index(value: Any) -> int:
         if np.asarray(value).dtype.kind not in "iu":
@@ -96,7 +60,7 @@ def index_selector(dim: str, at: Any) -> dict[str, Any]:
 
     if isinstance(at, slice):
         return {"indices": [None if end is None else index(end) for end in (at.start, at.stop)]}
-    start = index(at[0] if isinstance(at, list) else at)
+    start = index(at)
     return {"indices": [start, None if start == -1 else start + 1]}
 
 

@@ -15,6 +15,7 @@ import xarray as xr
 from gridshift.api.computation import Computation
 from gridshift.api.expressions import broadcast
 from gridshift.api.logical_plan import Node
+from gridshift.api.operands import in_one_source
 from gridshift.api.variable import Variable, as_operand
 from gridshift.errors import RequestRefused
 from gridshift.udf import adapters
@@ -93,6 +94,7 @@ def call(
 ) -> list[Variable]:
     """The variables that one function makes. Each of `outputs` is as in the plan, with its dims."""
     form, drop = broadcast(arguments)
+    arguments = in_one_source(arguments)
     fields |= {"drop": drop, "outputs": [output for output, _ in outputs]}
     node = Node("function", fields, tuple(as_operand(own.node) for own in arguments))
     return [

@@ -39,8 +39,8 @@ def as_operand(node: Node) -> Node:
     The stored count of a period without time steps is 0, where xarray has NaN. A sum of booleans
     has NaN there too, so what is computed from that is as in xarray.
     """
-    if node.op in ("select", "rechunk"):
-        return replace(node, inputs=(as_operand(node.inputs[0]),))
+    if node.op in ("select", "take", "rechunk"):
+        return replace(node, inputs=(as_operand(node.inputs[0]), *node.inputs[1:]))
     if not node.fields.get("grouping") or node.fields["functions"][0]["name"] != "count":
         return node
     is_valid = [{"input": 0}, {"call": ["isnan", [0]]}, {"call": ["logical_not", [1]]}]
@@ -67,7 +67,7 @@ class Variable:
         """The elements that `selector` keeps along `dim`. The user wrote it as `at`."""
         form = self.form
         form = replace(form, selections=(*form.selections, (dim, repr(selector))))
-        if not isinstance(at, slice | list):
+        if not isinstance(at, slice):
             form = replace(form, dropped=form.dropped | {dim} if drop else form.dropped)
             if isinstance(at, str):
                 # Text may select many labels, as "2019" does. Only the source can tell.

@@ -49,7 +49,8 @@ struct FlagArgs {
     /// A variable; repeatable [default: all that have the dimensions which the request names]
     #[arg(long = "var", value_name = "NAME")]
     vars: Vec<String>,
-    /// Select by label, inclusive: time=2019..2020, lat=71..-33.3, level=850, lon=nearest:18.07
+    /// Select by label, inclusive: time=2019..2020, lat=71..-33.3, level=850, lon=nearest:18.07.
+    /// Commas join several: level=850,500, or across the meridian lon=350..,..10
     #[arg(long, value_name = "DIM=FIRST..LAST")]
     sel: Vec<Sel>,
     /// Select by index, half-open

@@ -158,8 +158,11 @@ impl Operand {
             return (0, 0);
         }
         let chunks = self.chunks(boxes, of);
-        let elements: u64 = chunks.iter().map(|chunk| chunk.region.elements()).sum();
-        (chunks.len() as u64, elements * self.width as u64)
+        let bytes = |chunk: &Input| {
+            let behind = self.source.stored_size(chunk);
+            behind.map_or(chunk.region.elements() * self.width as u64, |(_, bytes)| bytes)
+        };
+        (chunks.len() as u64, chunks.iter().map(bytes).sum())
     }
 
     /// The operand's stored element for each index of `step`, in C order. The chunks that it reads are

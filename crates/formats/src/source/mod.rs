@@ -16,6 +16,7 @@ mod catalog;
 mod chunk_source;
 mod coordinate;
 mod descriptor;
+mod joined_catalog;
 mod opener;
 mod query;
 mod resolver;
@@ -36,6 +37,7 @@ pub use self::{
 };
 pub(crate) use self::{
     chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes},
+    joined_catalog::JoinedCatalog,
     resolver::ChunkResolver,
 };
 use crate::Result;

@@ -1,12 +1,12 @@
 //! Which parts of a source a request needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridshift_plan::LogicalPlan;
+use gridshift_plan::{Literal, LogicalPlan, operator::Operator};
 
 /// Tells a catalog which labels to read, and which faults in the source are errors. A faulty array
 /// that is not needed is only left out. The default needs every variable, and no dates.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct CatalogQuery {
     /// The variables that are needed. `None` means all that can be processed.
     pub variables: Option<BTreeSet<String>>,
@@ -15,6 +15,10 @@ pub struct CatalogQuery {
     /// Whether the labels of every dimension must be decoded if they are dates, because the request
     /// groups by time without naming one.
     pub needs_all_dates: bool,
+    /// The other sources that are needed, each with its variables.
+    pub other_sources: BTreeMap<String, BTreeSet<String>>,
+    /// The arrays that are written out in the request.
+    pub literals: Vec<Literal>,
 }
 
 impl CatalogQuery {
@@ -48,7 +52,16 @@ impl From<&LogicalPlan> for CatalogQuery {
     fn from(plan: &LogicalPlan) -> Self {
         let owned = |names: Vec<&str>| names.into_iter().map(String::from).collect();
         let date_dims = plan.labelled_dims();
+        let in_source = |source: &str| {
+            (source.into(), plan.variables_in(Some(source)).map(owned).unwrap_or_default())
+        };
+        let literals = plan.operators().iter().filter_map(|operator| match operator {
+            Operator::Literal(literal) => Some(literal.clone()),
+            _ => None,
+        });
         Self {
+            other_sources: plan.other_sources().into_iter().map(in_source).collect(),
+            literals: literals.collect(),
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
             needs_all_dates: date_dims.is_none(),
             date_dims: date_dims.map(owned).unwrap_or_default(),

@@ -1,8 +1,8 @@
 //! Variables and their coordinates, in any storage format.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap, ops::Range};
 
-use crate::{AxisChunks, Encoding, Integers, Times};
+use crate::{AxisChunks, Encoding, Integers, Times, index::length};
 
 /// The metadata of a source.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -66,6 +66,56 @@ pub enum Labels {
 }
 
 impl Labels {
+    /// These numbers as labels.
+    pub fn of_floats(values: &[f64]) -> Self {
+        Self::Floats { values: values.to_vec(), single_precision: false }
+    }
+
+    /// The labels at these `indices`.
+    #[must_use]
+    pub fn take(&self, indices: impl Iterator<Item = u64>) -> Self {
+        fn take<T: Clone>(values: &[T], indices: impl Iterator<Item = u64>) -> Vec<T> {
+            indices.map(|index| values[index as usize].clone()).collect()
+        }
+        match self {
+            Self::Integers(Integers::Signed(values)) => {
+                Self::Integers(Integers::Signed(take(values, indices)))
+            }
+            Self::Integers(Integers::Unsigned(values)) => {
+                Self::Integers(Integers::Unsigned(take(values, indices)))
+            }
+            &Self::Floats { ref values, single_precision } => {
+                Self::Floats { values: take(values, indices), single_precision }
+            }
+            Self::Text(values) => Self::Text(take(values, indices)),
+            Self::Times(times) => Self::Times(times.take(indices)),
+        }
+    }
+
+    /// Whether the labels at `indices` are exactly those that `other` has at `others`.
+    pub fn are_same(&self, indices: &Range<u64>, other: &Self, others: &Range<u64>) -> bool {
+        let is_same = |(ours, theirs): (u64, u64)| match (self, other) {
+            (Self::Integers(a), Self::Integers(b)) => a.get(ours) == b.get(theirs),
+            (Self::Floats { values: a, .. }, Self::Floats { values: b, .. }) => {
+                a[ours as usize].partial_cmp(&b[theirs as usize]).is_some_and(Ordering::is_eq)
+            }
+            (Self::Integers(a), Self::Floats { values: b, .. }) => {
+                let float = b[theirs as usize];
+                float.fract() == 0.0 && float as i128 == a.get(ours)
+            }
+            (Self::Text(a), Self::Text(b)) => a[ours as usize] == b[theirs as usize],
+            _ => false,
+        };
+        match (self, other) {
+            (Self::Times(ours), Self::Times(theirs)) => ours.are_same(indices, theirs, others),
+            (Self::Floats { .. }, Self::Integers(_)) => other.are_same(others, self, indices),
+            _ => {
+                length(indices) == length(others)
+                    && indices.clone().zip(others.clone()).all(is_same)
+            }
+        }
+    }
+
     /// The number of labels.
     pub fn count(&self) -> u64 {
         match self {

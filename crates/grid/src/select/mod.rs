@@ -33,6 +33,34 @@ pub fn by_label(
     LabelSearch { sel, labels, indices }.run()
 }
 
+const ACROSS_THE_SEAM: &str = "For a box across the grid's edge, give two ranges, as in \
+                               lon=350..,..10, or in Python a list or a mask";
+
+fn is_longitude(dim: &str) -> bool {
+    ["lon", "longitude"].contains(&dim.to_lowercase().as_str())
+}
+
+/// A warning if `sel` is a range of longitudes in another convention than the `labels`, such as
+/// -10..30 on a grid from 0 to 360. As in xarray, it selects only what lies within the labels.
+pub fn longitude_warning(sel: &Sel, labels: &Labels) -> Option<String> {
+    let LabelQuery::Between(first, last) = &sel.wanted else { return None };
+    let number = |text: &str| text.parse::<f64>().ok();
+    let ends = [0, labels.count() - 1].map(|index| number(&labels.show(index)));
+    let (west, east) = (ends[0]?.min(ends[1]?), ends[0]?.max(ends[1]?));
+    let is_on_grid = |degrees: f64| (west..=east).contains(&degrees);
+    let is_left_out = |end: f64| {
+        end < 0.0 && !is_on_grid(end) && end + 360.0 <= east && west >= 0.0
+            || end > 180.0 && !is_on_grid(end) && end - 360.0 >= west && east <= 180.0
+    };
+    let mut wanted = [first, last].into_iter().flatten().filter_map(|end| number(end));
+    (is_longitude(&sel.dim) && wanted.any(is_left_out)).then(|| {
+        format!(
+            "{sel} reaches beyond the longitudes of the grid, which run from {west} to {east}, so a \
+             part of that box is left out. {ACROSS_THE_SEAM}"
+        )
+    })
+}
+
 /// Those of `all` that `isel` selects, counting from the first. An empty selection is refused.
 pub fn by_index(isel: &Isel, all: &Range<u64>) -> Result<Range<u64>, InvalidRequest> {
     let len = length(all);
@@ -62,7 +90,7 @@ struct LabelSearch<'a> {
 impl LabelSearch<'_> {
     fn run(&self) -> Result<Range<u64>, InvalidRequest> {
         let (first, last) = match &self.sel.wanted {
-            LabelQuery::Label(label) => return self.exactly(label),
+            LabelQuery::Label(label) | LabelQuery::List(label) => return self.exactly(label),
             LabelQuery::Nearest(label) => return self.nearest(label).map(|at| at..at + 1),
             LabelQuery::Between(first, last) => (first.as_deref(), last.as_deref()),
         };
@@ -75,7 +103,10 @@ impl LabelSearch<'_> {
         let start = first.map(locate).transpose()?.map_or(self.indices.start, |at| at.start);
         let end = last.map(locate).transpose()?.map_or(self.indices.end, |at| at.end);
         if start >= end {
-            let advice = format!("{}: give FIRST..LAST in that order", self.describe_labels());
+            let mut advice = format!("{}: give FIRST..LAST in that order", self.describe_labels());
+            if is_longitude(&self.sel.dim) {
+                advice.extend([". ", ACROSS_THE_SEAM]);
+            }
             return Err(self.refuse("this selects nothing", &advice));
         }
         Ok(start..end)

@@ -24,12 +24,14 @@ pub enum LabelQuery {
     Between(Option<String>, Option<String>),
     /// The one label that is closest to this number or time. Its dimension is kept.
     Nearest(String),
+    /// Several of the others with commas between them, or one label of text that has a comma.
+    List(String),
 }
 
 impl fmt::Display for Sel {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.wanted {
-            LabelQuery::Label(label) => write!(f, "{}={label}", self.dim),
+            LabelQuery::Label(label) | LabelQuery::List(label) => write!(f, "{}={label}", self.dim),
             LabelQuery::Nearest(label) => write!(f, "{}=nearest:{label}", self.dim),
             LabelQuery::Between(first, last) => {
                 write!(f, "{}={}..{}", self.dim, or_blank(first.as_ref()), or_blank(last.as_ref()))
@@ -46,6 +48,7 @@ impl FromStr for Sel {
         let (dim, labels) = assignment(text).ok_or_else(|| malformed("sel", text, form))?;
         let end = |label: &str| unless_blank(label).map(String::from);
         let wanted = match labels.split_once("..") {
+            _ if labels.contains(',') => LabelQuery::List(labels.into()),
             // `1...5` could be from `1.` to `5`, or from `1` to `.5`.
             Some((_, last)) if last.starts_with('.') => return Err(malformed("sel", text, form)),
             Some((first, last)) => LabelQuery::Between(end(first), end(last)),

@@ -160,11 +160,10 @@ impl Times {
 
     /// Whether the times at `indices` are the instants that `other` has at `others`.
     pub fn are_same(&self, indices: &Range<u64>, other: &Self, others: &Range<u64>) -> bool {
-        self.calendar == other.calendar
-            && indices
-                .clone()
-                .map(|index| self.instant(index))
-                .eq(others.clone().map(|index| other.instant(index)))
+        // NumPy has one calendar, whichever of the Gregorian ones the dates were stored in.
+        (self.calendar == other.calendar || self.is_datetime64 && other.is_datetime64)
+            && (indices.clone().map(|index| self.nanos_since_1970(index)))
+                .eq(others.clone().map(|index| other.nanos_since_1970(index)))
     }
 
     /// Whether `other` has the same calendar, by whichever name.
@@ -175,6 +174,11 @@ impl Times {
     /// The time at `index`, in nanoseconds since 1970-01-01 of its calendar.
     pub fn nanos_since_1970(&self, index: u64) -> i128 {
         self.instant(index) - self.start_of(Period::Year, 1970)
+    }
+
+    /// The times at these `indices`.
+    pub(crate) fn take(&self, indices: impl Iterator<Item = u64>) -> Self {
+        Self { raw: TimeValues::new(self.raw.take(indices)), ..*self }
     }
 
     pub(crate) fn instant(&self, index: u64) -> CalendarNanos {

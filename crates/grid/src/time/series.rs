@@ -74,8 +74,13 @@ impl TimeValues {
 
     /// The values at `indices`, listed.
     pub fn slice(&self, indices: &Range<u64>) -> RawTimes {
+        self.take(indices.clone())
+    }
+
+    /// The values at `indices`, which may have gaps, listed.
+    pub fn take(&self, indices: impl Iterator<Item = u64>) -> RawTimes {
         let (mut integers, mut floats) = (Vec::new(), Vec::new());
-        for index in indices.clone() {
+        for index in indices {
             match self.get(index) {
                 NumericLabel::Int(value) => integers.push(value),
                 NumericLabel::Float(value) => floats.push(value),

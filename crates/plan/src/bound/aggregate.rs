@@ -35,7 +35,7 @@ pub(super) fn bind(
         only.to_vec()
     } else {
         let arguments: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-        vec![map::combine(graph, id, inputs, &[], &arguments)?]
+        vec![map::combine(graph, id, inputs, (&[], &[]), &arguments)?]
     };
     let grouped_dim = aggregate.grouping.as_ref().and_then(|grouping| grouping.dim.as_ref());
     for dim in aggregate.over.iter().flatten().chain(grouped_dim) {
@@ -78,7 +78,8 @@ fn with_room_for_keys(
     if !has_several_keys || matches!(graph.nodes[array.node].kind, NodeKind::Map { .. }) {
         return Ok(array.clone());
     }
-    let decoded = map::combine(graph, id, &[slice::from_ref(array)], &[], &[Expr::input(0)])?;
+    let decoded =
+        map::combine(graph, id, &[slice::from_ref(array)], (&[], &[]), &[Expr::input(0)])?;
     Ok(Array { derivation: graph.derive(Derivation::Series(array.derivation)), ..decoded })
 }
 
@@ -272,9 +273,19 @@ fn bind_labels(
         return refuse(format!("it reduces one dimension, not {dims}"), "name only one");
     };
     if spec.result != ResultType::Coordinate {
-        return Ok(reduction);
+        if counting.keyed.is_some() {
+            return refuse("a group of a groupby is not one stretch".into(), "use resample");
+        }
+        let periods = counting.grouped.as_ref().and_then(|axis| graph.periods_of(axis));
+        let longest = periods.map_or(axes[only].len(), |periods| periods.extents.longest());
+        check_count(&axes[only].dim, "elements in a run", longest)?;
+        return Ok(reduction.with_longest_group(longest));
     }
     let Axis { dim, range, .. } = &axes[only];
+    if graph.source_of(&axes[only]).is_some() {
+        let problem = format!("it gives a label of `{dim}`, which is not in the job's own source");
+        return refuse(problem, "make this array the first operand, or store it first");
+    }
     match graph.labels(&axes[only]).and_then(|labels| NumericLabels::new(labels, range)) {
         Some(labels) => Ok(reduction.with_labels(only, labels)),
         None => refuse(

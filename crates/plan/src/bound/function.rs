@@ -155,7 +155,7 @@ fn arguments(
         return Ok(only.clone());
     }
     let exprs: Vec<_> = (0..inputs.len()).map(Expr::input).collect();
-    map::combine(graph, id, inputs, &function.drop, &exprs)
+    map::combine(graph, id, inputs, (&function.drop, &[]), &exprs)
 }
 
 fn needs_no_decoding(encoding: &Encoding) -> bool {

@@ -16,8 +16,12 @@ use serde::{Deserialize, Serialize};
 use super::{
     function::{FunctionNode, GivenLabels},
     keys::KeyedGroups,
+    take::Taken,
 };
-use crate::options::{AbsentChunks, ChunkSize, KeyLabels};
+use crate::{
+    logical::literal::qualified_name,
+    options::{AbsentChunks, ChunkSize, KeyLabels},
+};
 
 /// The most nodes in a graph, and the most arrays that all operators yield together. Both multiply
 /// with the number of variables, and selections can double the nodes at each operator.
@@ -49,6 +53,10 @@ impl Axis {
 pub(crate) enum AxisLabels {
     /// The elements of the source's dimension.
     Source,
+    /// The elements of the dimension in this other source.
+    OtherSource(String),
+    /// The picked elements in this entry of [`Graph::takes`].
+    Taken(usize),
     /// The periods in this entry of [`Graph::periods`].
     Periods(usize),
     /// The groups in this entry of [`Graph::key_labels`].
@@ -78,6 +86,12 @@ pub enum AxisRole {
     Grouped,
     /// The axis is reduced to one value, and the result does not have it.
     Collapsed,
+}
+
+impl AxisRole {
+    pub(crate) fn is_kept(self) -> bool {
+        self == Self::Kept
+    }
 }
 
 /// One array: its schema, and how it is computed.
@@ -140,6 +154,22 @@ pub(crate) struct AggregateNode {
     pub min_count: MinCount,
     /// The type in which `min` and `max` of the input are written.
     pub extreme_type: Dtype,
+}
+
+impl AggregateNode {
+    /// Adapts the node to an input that has the axes `new`, and no longer `old`. They differ only in
+    /// axes that the aggregate keeps.
+    pub fn move_to_axes(&mut self, old: &[Axis], new: &[Axis]) {
+        let place = |axes: &[Axis], axis: &Axis| axes.iter().position(|own| own.dim == axis.dim);
+        let role = |axis| place(old, axis).map_or(AxisRole::Kept, |at| self.roles[at]);
+        self.roles = new.iter().map(role).collect();
+        self.time = self.time.and_then(|at| place(new, &old[at]));
+        if let Some(labels) = self.reduction.labels()
+            && let Some(reduced) = self.roles.iter().position(|role| !role.is_kept())
+        {
+            self.reduction = self.reduction.clone().with_labels(reduced, labels.clone());
+        }
+    }
 }
 
 /// The tile length that is asked for along each dimension, with what a length counts there.
@@ -239,6 +269,12 @@ pub(crate) struct Graph<'a> {
     /// The coordinates that the plan spells out, each with its decoded values.
     pub given: Vec<(GivenLabels, Option<Labels>)>,
     pub derivations: Vec<Derivation>,
+    /// What the user should be told about the request.
+    pub warnings: BTreeSet<String>,
+    pub takes: Vec<Taken>,
+    pub(super) take_ids: BTreeMap<String, usize>,
+    /// The source of the times that an entry of `periods` groups, unless it is the job's own.
+    period_sources: BTreeMap<usize, String>,
     node_ids: BTreeMap<String, NodeId>,
     /// The index in `periods` or `keyed` of each way to group an axis.
     pub(super) group_ids: BTreeMap<String, usize>,
@@ -254,6 +290,10 @@ impl<'a> Graph<'a> {
             key_labels: Vec::new(),
             given: Vec::new(),
             derivations: Vec::new(),
+            warnings: BTreeSet::new(),
+            takes: Vec::new(),
+            take_ids: BTreeMap::new(),
+            period_sources: BTreeMap::new(),
             node_ids: BTreeMap::new(),
             group_ids: BTreeMap::new(),
         }
@@ -296,6 +336,7 @@ impl<'a> Graph<'a> {
             self.group_ids.insert(key.clone(), self.periods.len() - 1);
         }
         let id = self.group_ids[&key];
+        self.period_sources.extend(self.source_of(axis).map(|source| (id, source.clone())));
         let range = 0..self.periods[id].extents.count();
         Ok(Axis { dim: axis.dim.clone(), range, labels: AxisLabels::Periods(id) })
     }
@@ -316,12 +357,29 @@ impl<'a> Graph<'a> {
 
     /// The labels of `axis`, unless they are quantiles or the source has none.
     pub fn labels(&self, axis: &Axis) -> Option<&Labels> {
-        match axis.labels {
+        match &axis.labels {
             AxisLabels::Source => self.dataset.labels.get(&axis.dim),
-            AxisLabels::Periods(id) => Some(&self.periods[id].labels),
-            AxisLabels::Keys(id) => Some(&self.key_labels[id].1),
-            AxisLabels::Given(id) => self.given[id].1.as_ref(),
+            AxisLabels::OtherSource(source) => {
+                self.dataset.labels.get(&qualified_name(Some(source), &axis.dim))
+            }
+            AxisLabels::Taken(id) => self.takes[*id].labels.as_ref(),
+            AxisLabels::Periods(id) => Some(&self.periods[*id].labels),
+            AxisLabels::Keys(id) => Some(&self.key_labels[*id].1),
+            AxisLabels::Given(id) => self.given[*id].1.as_ref(),
             AxisLabels::Quantiles(_) => None,
+        }
+    }
+
+    /// The source that the labels of `axis` come from, unless it is the job's own.
+    pub fn source_of<'b>(&'b self, axis: &'b Axis) -> Option<&'b String> {
+        match &axis.labels {
+            AxisLabels::OtherSource(source) => Some(source),
+            AxisLabels::Taken(id) => {
+                let Taken { from, named_by, .. } = &self.takes[*id];
+                self.source_of(named_by.as_ref().unwrap_or(&from[0].0))
+            }
+            AxisLabels::Periods(id) => self.period_sources.get(id),
+            _ => None,
         }
     }
 

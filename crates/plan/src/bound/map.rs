@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, rc::Rc};
 
-use gridshift_grid::InvalidRequest;
+use gridshift_grid::{InvalidRequest, Labels};
 use gridshift_reduce::Expr;
 
 use super::{
@@ -27,7 +27,8 @@ pub(super) fn bind(
         return Err(invalid_operator(id, "`drop` must have a list for each input"));
     }
     map.name.iter().try_for_each(|name| check_name(id, name))?;
-    let mut array = combine(graph, id, inputs, &map.drop, std::slice::from_ref(&map.expr))?;
+    let mut array =
+        combine(graph, id, inputs, (&map.drop, &map.by_position), std::slice::from_ref(&map.expr))?;
     if let Derivation::Map { attributes, .. } = &mut graph.derivations[array.derivation] {
         *attributes = serde_json::json!(map.attributes).to_string();
     }
@@ -36,12 +37,12 @@ pub(super) fn bind(
 }
 
 /// The array of `exprs`, whose inputs are the one array of each of `inputs`, without the dimensions
-/// in `drop`.
+/// in `drop`. Their labels may differ along those in `by_position`.
 pub(super) fn combine(
     graph: &mut Graph,
     id: OperatorId,
     inputs: &[&[Array]],
-    drop: &[Vec<String>],
+    (drop, by_position): (&[Vec<String>], &[String]),
     exprs: &[Expr],
 ) -> Result<Array, InvalidRequest> {
     let arrays: Option<Vec<_>> =
@@ -52,7 +53,7 @@ pub(super) fn combine(
     for (number, array) in arrays.iter().enumerate() {
         let dropped = drop.get(number).into_iter().flatten().cloned().collect();
         let operand = Operand { node: array.node, dropped };
-        broadcast(graph, &mut axes, &operand).map_err(|problem| {
+        broadcast(graph, &mut axes, &operand, by_position).map_err(|problem| {
             InvalidRequest::variable(
                 &array.name(),
                 problem,
@@ -87,15 +88,27 @@ pub(super) fn combine(
 }
 
 /// Adds the axes of `operand` that `axes` lacks. Fails if it disagrees about one of the others.
-fn broadcast(graph: &Graph, axes: &mut Vec<Axis>, operand: &Operand) -> Result<(), String> {
+fn broadcast(
+    graph: &Graph,
+    axes: &mut Vec<Axis>,
+    operand: &Operand,
+    by_position: &[String],
+) -> Result<(), String> {
     let node = &graph.nodes[operand.node];
     if let Some(dim) = operand.dropped.iter().find(|dim| node.axis(dim).map(Axis::len) != Some(1)) {
         return Err(format!("has no dimension `{dim}` of length 1 to drop"));
     }
     for axis in node.axes.iter().filter(|axis| !operand.dropped.contains(&axis.dim)) {
-        match axes.iter().find(|known| known.dim == axis.dim) {
+        match axes.iter_mut().find(|known| known.dim == axis.dim) {
             None => axes.push(axis.clone()),
-            Some(known) if have_same_labels(graph, known, axis) => {}
+            Some(known) if by_position.contains(&axis.dim) && known.len() == axis.len() => {}
+            Some(known) if have_same_labels(graph, known, axis) => {
+                // Only the job's own source gives a result more than the labels, such as their bounds.
+                let rank = |axis| (graph.labels(axis).is_some(), graph.source_of(axis).is_none());
+                if rank(axis) > rank(known) {
+                    known.clone_from(axis);
+                }
+            }
             Some(known) => {
                 let (dim, ours, theirs) =
                     (&axis.dim, describe(graph, axis), describe(graph, known));
@@ -108,9 +121,9 @@ fn broadcast(graph: &Graph, axes: &mut Vec<Axis>, operand: &Operand) -> Result<(
     Ok(())
 }
 
-fn have_same_labels(graph: &Graph, a: &Axis, b: &Axis) -> bool {
+fn have_same_labels<'a>(graph: &'a Graph, a: &'a Axis, b: &'a Axis) -> bool {
     let range = |axis: &Axis| axis.range.start as usize..axis.range.end as usize;
-    match (&a.labels, &b.labels, graph.times(a), graph.times(b)) {
+    match (&a.labels, &b.labels, graph.labels(a), graph.labels(b)) {
         _ if a == b => true,
         (AxisLabels::Quantiles(ours), AxisLabels::Quantiles(theirs), ..) => {
             ours[range(a)] == theirs[range(b)]
@@ -119,7 +132,22 @@ fn have_same_labels(graph: &Graph, a: &Axis, b: &Axis) -> bool {
             graph.key_labels[ours].0.window(&a.range) == graph.key_labels[theirs].0.window(&b.range)
         }
         (.., Some(ours), Some(theirs)) => ours.are_same(&a.range, theirs, &b.range),
-        _ => false,
+        (AxisLabels::Quantiles(levels), _, _, Some(theirs)) => {
+            Labels::of_floats(levels).are_same(&a.range, theirs, &b.range)
+        }
+        (_, AxisLabels::Quantiles(_), Some(_), _) => have_same_labels(graph, b, a),
+        // Without labels, only the indices of one source show that two axes differ.
+        (AxisLabels::Taken(_), AxisLabels::Taken(_), ..) if a.len() == b.len() => {
+            let picked = |axis: &'a Axis| {
+                let all = graph.picked_from(axis, Some(axis.range.clone().into()), &|_| false);
+                all.into_iter().map(|(from, indices)| (&from.dim, &from.labels, indices))
+            };
+            let ours: Vec<_> = picked(a).collect();
+            picked(b).all(|(dim, labels, indices)| {
+                ours.iter().all(|own| (own.0, own.1) != (dim, labels) || own.2 == indices)
+            })
+        }
+        _ => a.len() == b.len() && graph.source_of(a) != graph.source_of(b),
     }
 }
 

@@ -11,9 +11,11 @@ pub(crate) mod function;
 pub(crate) mod graph;
 pub(crate) mod keys;
 mod map;
+pub(crate) mod result_view;
 pub(crate) mod scan;
 mod select;
 mod series;
+pub(crate) mod take;
 pub(crate) mod write;
 
 use std::rc::Rc;
@@ -24,9 +26,13 @@ use self::{
     graph::{Array, Graph, check_array_count},
     write::BoundResult,
 };
-use crate::logical::{
-    LogicalPlan, invalid_operator,
-    operator::{Operator, Rechunk},
+use crate::{
+    logical::{
+        LogicalPlan, invalid_operator,
+        literal::Literal,
+        operator::{Operator, Rechunk, Scan},
+    },
+    options::AbsentChunks,
 };
 
 /// Binds `plan` to `dataset`, or says what to change about it.
@@ -41,6 +47,12 @@ pub(crate) fn bind<'a>(
         let arrays = match operator {
             Operator::Scan(scan) => scan::bind(&mut graph, plan, id, scan)?,
             Operator::Select(select) => select::bind(&mut graph, select, inputs[0])?,
+            Operator::Literal(literal) => {
+                let variables = vec![Literal::VARIABLE.into()];
+                let (absent_chunks, source) = (AbsentChunks::Error, Some(literal.source()));
+                scan::bind(&mut graph, plan, id, &Scan { variables, absent_chunks, source })?
+            }
+            Operator::Take(take) => take::bind(&mut graph, id, take, &inputs)?,
             Operator::Rechunk(rechunk) => bind_rechunk(&graph, rechunk, inputs[0])?,
             Operator::Map(map) => vec![map::bind(&mut graph, id, map, &inputs)?],
             Operator::Aggregate(aggregate) => aggregate::bind(&mut graph, id, aggregate, &inputs)?,

@@ -7,7 +7,8 @@ use gridshift_grid::{Dataset, InvalidRequest, Variable, list};
 
 use super::graph::{Array, Axis, AxisLabels, Derivation, Graph, NodeKind, repeated};
 use crate::logical::{
-    LogicalPlan,
+    LogicalPlan, invalid_operator,
+    literal::qualified_name,
     operator::{Operator, OperatorId, Scan},
 };
 
@@ -22,30 +23,37 @@ pub(super) fn bind(
     id: OperatorId,
     scan: &Scan,
 ) -> Result<Vec<Array>, InvalidRequest> {
-    let dataset = graph.dataset;
+    let (dataset, source) = (graph.dataset, scan.source.as_deref());
     if let Some(name) = repeated(scan.variables.iter().map(String::as_str)) {
         let option = Flag::Var.with(name);
         return Err(InvalidRequest::option(option, "it is given twice", "give it once"));
     }
     let find = |name: &String| {
-        let found = dataset.variables.get_key_value(name);
-        found.ok_or_else(|| InvalidRequest::unknown("variable", name, dataset.variables.keys()))
+        let qualified = qualified_name(source, name);
+        let found = dataset.variables.get_key_value(&qualified).filter(|_| !name.contains('/'));
+        found.ok_or_else(|| {
+            InvalidRequest::unknown("variable", &qualified, dataset.variables.keys())
+        })
     };
     let chosen = match &scan.variables[..] {
+        [] if source.is_some() => {
+            return Err(invalid_operator(id, "a scan of another source must name its variables"));
+        }
         [] => suitable_variables(dataset, plan, id)?,
         names => names.iter().map(find).collect::<Result<_, _>>()?,
     };
     let bind_variable = |(name, variable): (&String, &Variable)| {
-        check_variable(dataset, name, variable)?;
+        check_variable(dataset, source, name, variable)?;
         let axes = variable.dims.iter().zip(&variable.shape);
         let axes = axes.map(|(dim, &len)| Axis {
             dim: dim.clone(),
             range: 0..len,
-            labels: AxisLabels::Source,
+            labels: scan.source.clone().map_or(AxisLabels::Source, AxisLabels::OtherSource),
         });
         let kind = NodeKind::Scan { variable: name.clone(), absent_chunks: scan.absent_chunks };
         let node = graph.add(kind, axes.collect(), variable.encoding.clone())?;
-        Ok(Array::new(name, node, graph.derive(Derivation::Variable(name.clone()))))
+        let own_name = name.rsplit('/').next().unwrap_or(name);
+        Ok(Array::new(own_name, node, graph.derive(Derivation::Variable(name.clone()))))
     };
     chosen.into_iter().map(bind_variable).collect()
 }
@@ -64,6 +72,10 @@ fn suitable_variables<'a>(
             Operator::Select(select) => {
                 named.push(&select.dim);
                 reached.insert(reader);
+            }
+            Operator::Take(take) => {
+                named.extend(take.positions.keys());
+                reached.extend(take.positions.contains_key(&take.dim).then_some(reader));
             }
             Operator::Rechunk(rechunk) => {
                 named.extend(rechunk.chunks.keys());
@@ -87,8 +99,11 @@ fn suitable_variables<'a>(
             && named.iter().all(|dim| dims.contains(dim))
             && (!needs_time || dims.iter().any(|dim| dataset.times(dim).is_some() || dim == "time"))
     };
-    let suitable: Vec<_> =
-        dataset.variables.iter().filter(|(_, variable)| is_suitable(variable)).collect();
+    let suitable: Vec<_> = dataset
+        .variables
+        .iter()
+        .filter(|(name, variable)| !name.contains('/') && is_suitable(variable))
+        .collect();
     if suitable.is_empty() {
         let shapes = dataset
             .variables
@@ -105,6 +120,7 @@ fn suitable_variables<'a>(
 /// checks.
 fn check_variable(
     dataset: &Dataset,
+    source: Option<&str>,
     name: &str,
     variable: &Variable,
 ) -> Result<(), InvalidRequest> {
@@ -131,7 +147,9 @@ fn check_variable(
         if !(*len..=MAX_TOTAL_BYTES).contains(&stored) {
             return broken(format!("has chunks that do not fit the {len} elements of `{dim}`"));
         }
-        if let Some(labels) = dataset.labels.get(dim).filter(|labels| labels.count() != *len) {
+        if let Some(labels) =
+            dataset.labels.get(&qualified_name(source, dim)).filter(|labels| labels.count() != *len)
+        {
             return broken(format!(
                 "has {len} elements along `{dim}`, but {} labels",
                 labels.count()

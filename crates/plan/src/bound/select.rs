@@ -1,11 +1,19 @@
 //! Binding a `Select`: finds its indices, and pushes it down to the scans.
 
-use std::{collections::BTreeMap, ops::Range, rc::Rc};
+use std::{collections::BTreeMap, ops::Range, rc::Rc, slice};
 
-use gridshift_grid::{InvalidRequest, Labels, select};
+use gridshift_grid::{
+    InvalidRequest, Labels,
+    index::{length, total},
+    select,
+};
 
-use super::graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind};
-use crate::logical::operator::{Select, Selection};
+use super::{
+    aggregate::check_count,
+    graph::{AggregateNode, Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind},
+    take::Picks,
+};
+use crate::logical::operator::{Select, Selection, Selector};
 
 /// The selected part of each array of `input`. One that lacks the dimension is left as it is.
 pub(super) fn bind(
@@ -18,7 +26,21 @@ pub(super) fn bind(
     let mut arrays = input.to_vec();
     for array in &mut arrays {
         let Some(axis) = pushdown.graph.nodes[array.node].axis(&operator.dim) else { continue };
-        let positions = positions(pushdown.graph, axis, operator)?;
+        let labels = pushdown.graph.labels(axis);
+        if let Some(pieces) = pieces(operator, labels)? {
+            let each = pieces.iter().map(|piece| positions(pushdown.graph, axis, piece));
+            let ranges = each.collect::<Result<Vec<_>, _>>()?;
+            check_count(&axis.dim, "selected elements", total(ranges.iter().map(length)))?;
+            let picks = Picks::along(&operator.dim, ranges.into_iter().flatten().collect());
+            *array = picks.of_arrays(pushdown.graph, slice::from_ref(array))?.remove(0);
+            continue;
+        }
+        let selection = operator.selection();
+        let positions = positions(pushdown.graph, axis, &selection)?;
+        if let (Selection::ByLabel(sel), Some(labels)) = (&selection, labels) {
+            let warning = select::longitude_warning(sel, labels);
+            pushdown.graph.warnings.extend(warning);
+        }
         array.node = pushdown.narrow(array.node, &positions)?;
         if let Some((count, _)) = &mut array.count {
             *count = pushdown.narrow(*count, &positions)?;
@@ -27,19 +49,34 @@ pub(super) fn bind(
     Ok(arrays)
 }
 
-/// The elements of `axis` that `operator` keeps, counted from the axis's first.
-fn positions(graph: &Graph, axis: &Axis, operator: &Select) -> Result<Range<u64>, InvalidRequest> {
+/// The selections that `operator` lists, unless it is only one.
+fn pieces(
+    operator: &Select,
+    labels: Option<&Labels>,
+) -> Result<Option<Vec<Selection>>, InvalidRequest> {
+    let Selector::List(list) = &operator.by else { return Ok(None) };
+    if matches!(labels, Some(Labels::Text(texts)) if texts.contains(list)) {
+        return Ok(None);
+    }
+    let parse = |piece| format!("{}={piece}", operator.dim).parse().map(Selection::ByLabel);
+    list.split(',').map(parse).collect::<Result<_, _>>().map(Some)
+}
+
+/// The elements of `axis` that `selection` keeps, counted from the axis's first.
+fn positions(
+    graph: &Graph,
+    axis: &Axis,
+    selection: &Selection,
+) -> Result<Range<u64>, InvalidRequest> {
     let quantiles = match &axis.labels {
-        AxisLabels::Quantiles(levels) => {
-            Some(Labels::Floats { values: levels.clone(), single_precision: false })
-        }
+        AxisLabels::Quantiles(levels) => Some(Labels::of_floats(levels)),
         _ => None,
     };
-    let indices = match operator.selection() {
+    let indices = match selection {
         Selection::ByLabel(sel) => {
-            select::by_label(&sel, quantiles.as_ref().or(graph.labels(axis)), axis.range.clone())?
+            select::by_label(sel, quantiles.as_ref().or(graph.labels(axis)), axis.range.clone())?
         }
-        Selection::ByIndex(isel) => select::by_index(&isel, &axis.range)?,
+        Selection::ByIndex(isel) => select::by_index(isel, &axis.range)?,
     };
     Ok(indices.start - axis.range.start..indices.end - axis.range.start)
 }

@@ -37,7 +37,8 @@ pub(super) fn bind(
         }
         // A map that only decodes, since tile operations know no packing. Like any map, it is
         // refused for dates and durations.
-        let decoded = map::combine(graph, id, &[slice::from_ref(array)], &[], &[Expr::input(0)])?;
+        let decoded =
+            map::combine(graph, id, &[slice::from_ref(array)], (&[], &[]), &[Expr::input(0)])?;
         let node = graph.add_node(Node {
             kind: NodeKind::Series { input: decoded.node, axis, function: *function },
             axes,

@@ -12,8 +12,9 @@ use std::{
 use gridshift_grid::{InvalidRequest, PeriodLabels};
 use serde::{Deserialize, Serialize};
 
-use super::graph::{
-    Array, AxisLabels, Graph, NodeId, QUANTILE, TileLengths, check_array_count, repeated,
+use super::{
+    graph::{Array, AxisLabels, Graph, NodeId, QUANTILE, TileLengths, check_array_count, repeated},
+    result_view::{self, DimView, GroupView},
 };
 use crate::{
     GivenLabels,
@@ -75,6 +76,7 @@ pub(crate) struct Written {
 pub(crate) struct BoundResult {
     pub arrays: Vec<Written>,
     pub groups: BTreeMap<String, GroupLabels>,
+    pub views: BTreeMap<String, GroupView>,
 }
 
 /// An array on its way into a group, with the index of its entry in [`Write::outputs`].
@@ -117,7 +119,7 @@ pub(super) fn bind(
             *group = if is_shared { array.name() } else { array.variable.clone() };
         }
     }
-    let groups = labels_by_group(graph, placed.iter()).map_err(|(group, dim)| {
+    let (groups, views) = labels_by_group(graph, placed.iter()).map_err(|(group, dim)| {
         let advice = "give each output a name or a group of its own";
         invalid_operator(id, format!("the arrays in `{group}` differ along `{dim}`; {advice}"))
     })?;
@@ -132,7 +134,7 @@ pub(super) fn bind(
             advice,
         ));
     }
-    Ok(BoundResult { arrays, groups })
+    Ok(BoundResult { arrays, groups, views })
 }
 
 /// Refuses a name that could not be a node of a Zarr hierarchy.
@@ -164,17 +166,37 @@ fn distinct_by_variable(
     distinct
 }
 
+/// The labels of each group, and the views of those that need one.
+type LabelsByGroup = (BTreeMap<String, GroupLabels>, BTreeMap<String, GroupView>);
+
 /// The labels in each group. Fails with a group, and a dimension about which its arrays disagree.
 fn labels_by_group<'a>(
     graph: &Graph,
     placed: impl Iterator<Item = &'a Placed>,
-) -> Result<BTreeMap<String, GroupLabels>, (String, String)> {
-    let mut groups = BTreeMap::<_, GroupLabels>::new();
+) -> Result<LabelsByGroup, (String, String)> {
+    let (mut groups, mut views) = LabelsByGroup::default();
+    let mut lengths = BTreeMap::new();
     for Placed { group, array, .. } in placed {
-        let of_axes = graph.nodes[array.node].axes.iter().map(|axis| {
+        let mut axes = Vec::new();
+        for axis in &graph.nodes[array.node].axes {
+            if *lengths.entry((group, &axis.dim)).or_insert(axis.len()) != axis.len() {
+                return Err((group.clone(), axis.dim.clone()));
+            }
+            for (whole, view) in result_view::unpack(graph, axis) {
+                let known = views.entry(group.clone()).or_default().entry(whole.dim.clone());
+                if *known.or_insert_with(|| view.clone()) != view {
+                    return Err((group.clone(), whole.dim));
+                }
+                axes.push(whole);
+            }
+        }
+        let of_axes = axes.iter().map(|axis| {
             let (start, end) = (axis.range.start as usize, axis.range.end as usize);
             let labels = match &axis.labels {
-                AxisLabels::Source => ResultLabels::Source(axis.range.clone()),
+                AxisLabels::Source | AxisLabels::OtherSource(_) => {
+                    ResultLabels::Source(axis.range.clone())
+                }
+                AxisLabels::Taken(_) => unreachable!("the axes are unpacked"),
                 AxisLabels::Periods(id) => {
                     ResultLabels::Periods(graph.periods[*id].stored.window(&axis.range))
                 }
@@ -199,7 +221,11 @@ fn labels_by_group<'a>(
             }
         }
     }
-    Ok(groups)
+    views.retain(|_, dims| {
+        dims.retain(|_, view| *view != DimView::default());
+        !dims.is_empty()
+    });
+    Ok((groups, views))
 }
 
 /// The arrays of `placed`, and then the counts of those that are reductions. The reductions of a

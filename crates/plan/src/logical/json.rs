@@ -60,6 +60,22 @@ impl LogicalPlan {
         format!("{{\"version\":{version},\"operators\":[\n  {operators}\n]}}\n")
     }
 
+    /// The plan as compact JSON, with only the start of each long literal and take.
+    pub(crate) fn abridged(&self) -> String {
+        const MAX_OPERATOR_BYTES: usize = 1024;
+        let text = |operator: &Operator| {
+            let json = serde_json::to_string(operator).expect("operators are plain data");
+            match operator {
+                Operator::Literal(_) | Operator::Take(_) if json.len() > MAX_OPERATOR_BYTES => {
+                    format!("{}...}}", &json[..json.floor_char_boundary(MAX_OPERATOR_BYTES / 8)])
+                }
+                _ => json,
+            }
+        };
+        let operators: Vec<_> = self.operators.iter().map(text).collect();
+        format!("{{\"version\":{},\"operators\":[{}]}}", Self::VERSION, operators.join(","))
+    }
+
     fn document(&self) -> PlanDocument<&[Operator]> {
         PlanDocument { version: Self::VERSION, operators: &self.operators }
     }

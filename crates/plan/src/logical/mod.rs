@@ -4,7 +4,10 @@
 
 mod json;
 mod json_scalar;
+pub(crate) mod literal;
 pub mod operator;
+
+use std::collections::BTreeSet;
 
 use gridshift_grid::InvalidRequest;
 
@@ -15,8 +18,8 @@ use crate::options::ChunkSize;
 
 /// What a request computes: a directed acyclic graph of operators, which ends in one `Write`.
 ///
-/// Clients submit it, and job records keep it. It names no location: the source and DEST are given
-/// beside it, like the parameters of a prepared statement, so one plan runs on any archive.
+/// Clients submit it, and job records keep it. The job's source and DEST are given beside it,
+/// like the parameters of a prepared statement, so one plan runs on any archive.
 ///
 /// The operators are in topological order: each reads only from earlier ones. Every way to make a
 /// plan checks that, so a value of this type is always a well-formed graph within the limits.
@@ -43,8 +46,9 @@ impl LogicalPlan {
     /// when a saved plan would change its meaning. New operators and optional fields do not need
     /// that.
     pub const VERSION: u32 = 2;
-    /// The longest JSON text that is parsed. It has room for some 50,000 variable names.
-    pub const MAX_JSON_BYTES: usize = 1 << 20;
+    /// The longest JSON text that is parsed. It has room for a literal of a global field at a quarter
+    /// of a degree.
+    pub const MAX_JSON_BYTES: usize = 6 << 20;
     /// The most operators in a plan. Planning recurses once for each.
     pub const MAX_OPERATORS: usize = 256;
 
@@ -104,17 +108,42 @@ impl LogicalPlan {
         plan
     }
 
-    /// The variables that the plan scans. `None` if it leaves the choice to the source.
+    /// The variables that the plan scans in the job's own source. `None` if it leaves the choice to
+    /// the source.
     pub fn variables(&self) -> Option<Vec<&str>> {
+        self.variables_in(None)
+    }
+
+    /// Like [`Self::variables`], for any `source`.
+    pub fn variables_in(&self, source: Option<&str>) -> Option<Vec<&str>> {
         let mut names = Vec::new();
-        for operator in &self.operators {
-            match operator {
-                Operator::Scan(Scan { variables, .. }) if variables.is_empty() => return None,
-                Operator::Scan(scan) => names.extend(scan.variables.iter().map(String::as_str)),
-                _ => {}
+        for scan in self.scans().filter(|scan| scan.source.as_deref() == source) {
+            if scan.variables.is_empty() {
+                return None;
             }
+            names.extend(scan.variables.iter().map(String::as_str));
         }
         Some(names)
+    }
+
+    fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.operators.iter().filter_map(|operator| match operator {
+            Operator::Scan(scan) => Some(scan),
+            _ => None,
+        })
+    }
+
+    /// The sources that the plan names, beside the job's own.
+    pub fn other_sources(&self) -> BTreeSet<&str> {
+        self.scans().filter_map(|scan| scan.source.as_deref()).collect()
+    }
+
+    /// Each mention of another source, so that it can be replaced by the place that it leads to.
+    pub fn other_sources_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        self.operators.iter_mut().filter_map(|operator| match operator {
+            Operator::Scan(scan) => scan.source.as_mut(),
+            _ => None,
+        })
     }
 
     /// The dimensions whose labels planning needs, so that undecodable dates on them are an error.
@@ -126,6 +155,8 @@ impl LogicalPlan {
                 Operator::Select(Select { by: Selector::Indices(..), .. })
                 | Operator::Aggregate(Aggregate { grouping: None, .. })
                 | Operator::Scan(_)
+                | Operator::Literal(_)
+                | Operator::Take(_)
                 | Operator::Map(_)
                 | Operator::Series(_)
                 | Operator::Function(Function { grouping: None, .. })

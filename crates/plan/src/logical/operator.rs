@@ -7,7 +7,10 @@ use gridshift_grid::{InvalidRequest, Isel, LabelQuery, Sel};
 use gridshift_reduce::{Expr, FunctionCode, MinCount, ParameterValue, Reduction, SeriesFunction};
 use serde::{Deserialize, Serialize};
 
-use super::json_scalar::{scalar, scalar_map};
+use super::{
+    json_scalar::{scalar, scalar_map},
+    literal::Literal,
+};
 use crate::{
     KeyLabels,
     options::{AbsentChunks, ChunkSize, Codec, Grouping, Layout},
@@ -22,8 +25,12 @@ pub type OperatorId = usize;
 pub enum Operator {
     /// Reads variables of the source.
     Scan(Scan),
+    /// An array that is written out in the plan.
+    Literal(Literal),
     /// Keeps a contiguous range of one dimension.
     Select(Select),
+    /// Keeps the elements at some positions.
+    Take(Take),
     /// Sets the shape of the tiles.
     Rechunk(Rechunk),
     /// Computes an array from others, element by element.
@@ -44,14 +51,15 @@ impl Operator {
     /// The operators whose output this one reads.
     pub fn inputs(&self) -> Vec<OperatorId> {
         match self {
-            Self::Scan(_) => Vec::new(),
+            Self::Scan(_) | Self::Literal(_) => Vec::new(),
             Self::Select(Select { input, .. })
             | Self::Rechunk(Rechunk { input, .. })
             | Self::Pick(Pick { input, .. })
             | Self::Series(Series { input, .. }) => {
                 vec![*input]
             }
-            Self::Map(Map { inputs, .. })
+            Self::Take(Take { inputs, .. })
+            | Self::Map(Map { inputs, .. })
             | Self::Function(Function { inputs, .. })
             | Self::Aggregate(Aggregate { inputs, .. }) => inputs.clone(),
             Self::Write(write) => write.outputs.iter().map(|output| output.input).collect(),
@@ -69,9 +77,25 @@ pub struct Scan {
     /// What a missing input chunk means.
     #[serde(default, with = "scalar")]
     pub absent_chunks: AbsentChunks,
+    /// The absolute path or the URL of the source, if it is another than the job's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
 }
 
-/// Keeps a contiguous range of one dimension, as xarray's `sel` or `isel` does.
+/// Keeps the elements at some positions, in any order and with repeats, as xarray's `isel` does with
+/// arrays. With several dimensions it keeps points: one element for each place in their lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Take {
+    /// What to select from. A second input is one array, whose labels along `dim` name the points.
+    pub inputs: Vec<OperatorId>,
+    /// The dimension that the kept elements lie along: one of those in `positions`, or a new one.
+    pub dim: String,
+    /// For each dimension, its positions as runs. A run is a start, a step and a count.
+    pub positions: BTreeMap<String, Vec<[i64; 3]>>,
+}
+
+/// Keeps a range of one dimension, or a list of ranges, as xarray's `sel` or `isel` does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Select {
@@ -95,6 +119,7 @@ impl Select {
         let wanted = match self.by.clone() {
             Selector::Indices(start, stop) => return Selection::ByIndex(Isel { dim, start, stop }),
             Selector::Label(label) => LabelQuery::Label(label),
+            Selector::List(list) => LabelQuery::List(list),
             Selector::Between(first, last) => LabelQuery::Between(first, last),
             Selector::Nearest(label) => LabelQuery::Nearest(label),
         };
@@ -113,6 +138,8 @@ pub enum Selector {
     Between(Option<String>, Option<String>),
     /// The label that is closest to this number or time.
     Nearest(String),
+    /// Labels and ranges as the command line spells them, such as `350..,..10`, one after the other.
+    List(String),
     /// A start and a stop index, as in a Python slice.
     Indices(Option<i64>, Option<i64>),
 }
@@ -143,6 +170,10 @@ pub struct Map {
     /// For each operand, dimensions of length 1 that it loses before it is broadcast.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drop: Vec<Vec<String>>,
+    /// Dimensions along which the operands need only be equally long. The result has the labels of
+    /// the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub by_position: Vec<String>,
     /// Attributes of the result, such as its `units`, which cannot be inferred.
     #[serde(default, skip_serializing_if = "serde_json::Map::is_empty")]
     pub attributes: serde_json::Map<String, serde_json::Value>,

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     bound::{
         graph::{Axis, AxisLabels, AxisRole, Graph, NodeId, NodeKind},
-        write::Written,
+        write::{BoundResult, Written},
     },
     logical::operator::Write,
     lower::{LoweredInput, LoweredStage, Target, mean_seconds},
@@ -54,13 +54,15 @@ impl<'a> StageBuilder<'a> {
     pub fn new(
         graph: &'a Graph,
         write: &'a Write,
-        written: &'a [Written],
+        result: &'a BoundResult,
         lowered: &[LoweredStage],
     ) -> Self {
+        let written = &result.arrays[..];
         let mut writers = lowered
             .iter()
             .filter(|stage| stage.targets.iter().any(|target| target.written.is_some()));
         let may_split = writers.all(|stage| !stage.is_reduced.contains(&true))
+            && result.views.is_empty()
             && written
                 .iter()
                 .all(|array| array.array.group.is_empty() && array.chunks == written[0].chunks);
@@ -157,6 +159,9 @@ impl<'a> StageBuilder<'a> {
                     self.stages[stage].files_of(output),
                 )
             };
+        let view = self.graph.view(operand.node, *stored, &grid);
+        let rank = self.graph.nodes[operand.node].axes.len();
+        let grid = view.as_ref().map_or(grid, |view| (0..rank).map(|at| view.chunks(at)).collect());
         let input_axis = |(own, chunks): (&Axis, &AxisChunks)| {
             let along = axes
                 .iter()
@@ -170,7 +175,7 @@ impl<'a> StageBuilder<'a> {
         if own.is_empty() {
             own.push(InputAxis::new(None, 0, &AxisChunks::regular(1, 1), 0..1));
         }
-        (PipelineInput { origin, encoding: encoding.clone(), absent_chunks, axes: own }, grid)
+        (PipelineInput { origin, encoding: encoding.clone(), absent_chunks, axes: own, view }, grid)
     }
 
     /// What is asked of each axis of `lowered`.

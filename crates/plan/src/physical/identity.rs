@@ -60,7 +60,7 @@ fn lineages(derivations: &[Derivation]) -> Vec<u128> {
 /// written out. If there are none, the plan itself.
 pub(super) fn history(logical: &LogicalPlan, stages: &[Stage]) -> String {
     let Some(flags) = RequestFlags::spelling(logical) else {
-        return format!("--plan {}", logical.without_pickles());
+        return format!("--plan {}", logical.without_pickles().abridged());
     };
     let dims_where = |matches: fn(AxisRole) -> bool| {
         let axes = stages.iter().flat_map(|stage| stage.dims.iter().zip(&stage.roles));

@@ -39,7 +39,7 @@ pub use self::{
     stage::Stage,
 };
 use crate::{
-    bound::{self, graph::Derivation, write::GroupLabels},
+    bound::{self, graph::Derivation, result_view::GroupView, write::GroupLabels},
     logical::LogicalPlan,
     lower::lower,
     pipeline::{Origin, Pipeline, PipelineInput, Reader},
@@ -59,8 +59,10 @@ pub struct PhysicalPlan {
     /// For each stage, the earlier ones whose inputs it [rechecks](Self::rechecked_by).
     rechecked: Vec<BTreeSet<usize>>,
     groups: BTreeMap<String, GroupLabels>,
+    views: BTreeMap<String, GroupView>,
     derivations: Vec<Derivation>,
     history: String,
+    warnings: BTreeSet<String>,
     /// The cached value of [`Self::bytes_read`], which every progress report needs and which takes
     /// a step for each slice.
     bytes_read: u64,
@@ -71,7 +73,7 @@ impl PhysicalPlan {
     pub fn new(dataset: &Dataset, logical: &LogicalPlan) -> Result<Self, InvalidRequest> {
         let (graph, result) = bound::bind(dataset, logical)?;
         let lowered = lower(&graph, &result.arrays)?;
-        let mut builder = StageBuilder::new(&graph, logical.write(), &result.arrays, &lowered);
+        let mut builder = StageBuilder::new(&graph, logical.write(), &result, &lowered);
         let (mut waiting, mut firsts) = (VecDeque::from(lowered), vec![0]);
         while let Some(stage) = waiting.pop_front() {
             waiting.extend(builder.add(&stage)?);
@@ -95,7 +97,9 @@ impl PhysicalPlan {
             stages,
             firsts,
             groups: result.groups,
+            views: result.views,
             derivations: graph.derivations,
+            warnings: graph.warnings,
         })
     }
 
@@ -114,6 +118,11 @@ impl PhysicalPlan {
         &self.groups
     }
 
+    /// The view of a named Zarr `group`, if its labels have gaps or lie in another source.
+    pub fn view_of(&self, group: &str) -> Option<&GroupView> {
+        self.views.get(group)
+    }
+
     /// Where the attributes of the result's arrays come from.
     pub fn derivations(&self) -> &[Derivation] {
         &self.derivations
@@ -122,6 +131,11 @@ impl PhysicalPlan {
     /// The options of `gridshift run` that ask for this result.
     pub fn history(&self) -> &str {
         &self.history
+    }
+
+    /// What the user should be told about the request.
+    pub fn warnings(&self) -> &BTreeSet<String> {
+        &self.warnings
     }
 
     /// The variables of the source that it reads.
@@ -133,7 +147,7 @@ impl PhysicalPlan {
     /// the same sub-shuffles. It is made of the pipelines and tiles that run, so no operator can be
     /// left out of it, and no spelling of a request is in it.
     pub fn identity(&self) -> impl Serialize {
-        (identity::of_stages(&self.stages, &self.derivations), &self.groups)
+        (identity::of_stages(&self.stages, &self.derivations), &self.groups, &self.views)
     }
 
     /// The number of sub-shuffles, at least 1.
@@ -201,7 +215,7 @@ impl PhysicalPlan {
     ) -> Option<Range<u64>> {
         let Origin::Stage { stage, output } = input.origin else { return None };
         let read = self.stage_of(sub_shuffle).pipeline.source_region(&sub_shuffle.input_region());
-        let numbers = self.stages[stage].writers_of(output, &input.region(&read));
+        let numbers = self.stages[stage].writers_of(output, &input.stored_region(&read));
         Some(self.firsts[stage] + numbers.start..self.firsts[stage] + numbers.end)
     }
 

@@ -151,10 +151,10 @@ impl Stage {
 
     /// How many chunks of `input` are read, and how many elements they store.
     pub(super) fn read_of(&self, input: &PipelineInput) -> (u64, u64) {
-        if matches!(self.pipeline.reader, Reader::Stored(_)) {
+        if self.pipeline.stored_input().is_some() {
             return (self.volume(AxisPlan::inputs_read), self.volume(AxisPlan::length_read));
         }
-        let along = |own: &InputAxis| {
+        let along = |(number, own): (usize, &InputAxis)| {
             let Some(at) = own.along else { return (1, own.longest_chunk()) };
             let (axis, fold) = (&self.axes[at], self.pipeline.fold().filter(|_| at == 0));
             let read: Vec<_> = match (&self.pipeline.reader, fold) {
@@ -168,7 +168,7 @@ impl Stage {
             };
             let chunks = read.iter().map(|indices| own.chunks_in(own.shifted(indices)));
             chunks.fold((0, 0), |(count, len), chunks| {
-                (count + length(&chunks), total([len, length(&own.stored(&chunks))]))
+                (count + length(&chunks), total([len, input.stored_length(number, &chunks)]))
             })
         };
         // Each sub-shuffle reads a broadcast input anew.
@@ -176,7 +176,7 @@ impl Stage {
         let repeats =
             product((0..self.axes.len()).filter(is_broadcast).map(|at| self.axes[at].slices()));
         let (counts, lengths): (Vec<_>, Vec<_>) =
-            input.axes.iter().map(along).chain([(repeats, repeats)]).unzip();
+            input.axes.iter().enumerate().map(along).chain([(repeats, repeats)]).unzip();
         (product(counts), product(lengths))
     }
 

@@ -41,11 +41,12 @@ macro_rules! register {
 
 register! {
     quantile: QUANTILE, MEDIAN;
-    sum: MEAN, SUM;
+    sum: MEAN, SUM, RATIO_OF_SUMS;
     count: COUNT;
     min_max: MIN, MAX;
-    variance: VAR, STD, COV, CORR;
+    variance: VAR, STD, COV, CORR, SLOPE, INTERCEPT;
     idxmax: IDXMAX, IDXMIN;
+    runs: LONGEST_RUN, COUNT_RUNS, COUNT_IN_RUNS;
 }
 
 /// The example of `docs/extending.md`, for tests. It is not registered, so no request can use it.

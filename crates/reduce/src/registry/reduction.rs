@@ -35,6 +35,8 @@ pub struct Reduction {
     values: Vec<ParameterValue>,
     /// The reduced axis and its labels, once the planner has bound a reduction that gives one.
     labels: Option<(usize, NumericLabels)>,
+    /// The most elements in a group, once the planner has bound a reduction that measures runs.
+    longest_group: u64,
 }
 
 impl Reduction {
@@ -76,7 +78,12 @@ impl Reduction {
             let value = text.and_then(|text| parameter.parse(text));
             value.ok_or_else(|| parameter.refusal(name, text))
         });
-        Ok(Reduction { spec, values: values.collect::<Result<_, _>>()?, labels: None })
+        Ok(Reduction {
+            spec,
+            values: values.collect::<Result<_, _>>()?,
+            labels: None,
+            longest_group: 0,
+        })
     }
 
     /// The reduction that `text` spells, for tests and benchmarks. Panics if there is none.
@@ -99,7 +106,7 @@ impl Reduction {
     pub fn with(&self, parameter: &str, value: impl fmt::Display) -> Result<Self, InvalidRequest> {
         let present = self.parameters().map(|(name, value)| (name, value.to_string()));
         let changed = Self::of_spec(self.spec, present.chain([(parameter, value.to_string())]))?;
-        Ok(Reduction { labels: self.labels.clone(), ..changed })
+        Ok(Reduction { values: changed.values, ..self.clone() })
     }
 
     /// Its declaration.
@@ -185,6 +192,16 @@ impl Reduction {
         Reduction { labels: Some((axis, labels)), ..self }
     }
 
+    /// Binds a reduction that measures runs to groups of at most `len` consecutive elements.
+    #[must_use]
+    pub fn with_longest_group(self, len: u64) -> Self {
+        Reduction { longest_group: len, ..self }
+    }
+
+    pub(crate) fn longest_group(&self) -> u64 {
+        self.longest_group
+    }
+
     /// The labels that it is bound to.
     pub fn labels(&self) -> Option<&NumericLabels> {
         self.labels.as_ref().map(|(_, labels)| labels)
@@ -202,6 +219,7 @@ impl Reduction {
 impl PartialEq for Reduction {
     fn eq(&self, other: &Self) -> bool {
         (self.name(), &self.values, &self.labels) == (other.name(), &other.values, &other.labels)
+            && self.longest_group == other.longest_group
     }
 }
 
@@ -242,16 +260,16 @@ impl FromStr for Reduction {
     }
 }
 
-/// It is stored as its text and its labels, so a new reduction changes no message's shape.
+/// It is stored as its text and what it is bound to, so a new reduction changes no message's shape.
 impl Serialize for Reduction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_string(), &self.labels).serialize(serializer)
+        (self.to_string(), &self.labels, self.longest_group).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Reduction {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (text, labels): (String, _) = Deserialize::deserialize(deserializer)?;
+        let (text, labels, longest_group): (String, _, _) = Deserialize::deserialize(deserializer)?;
         let parsed = match text.split_once(':') {
             Some((name, level)) if name == NEIGHBOURS.name => {
                 Self::of_spec(&NEIGHBOURS, [("q", level)])
@@ -260,6 +278,7 @@ impl<'de> Deserialize<'de> for Reduction {
         };
         Ok(Reduction {
             labels,
+            longest_group,
             ..parsed.map_err(InvalidRequest::without_flag).map_err(D::Error::custom)?
         })
     }
@@ -300,7 +319,7 @@ mod tests {
             let error = text.parse::<Reduction>().unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");
         }
-        let bytes = postcard::to_stdvec(&("quantile:1.5", None::<u8>)).unwrap();
+        let bytes = postcard::to_stdvec(&("quantile:1.5", None::<u8>, 0)).unwrap();
         assert!(postcard::from_bytes::<Reduction>(&bytes).is_err());
     }
 }

@@ -4,12 +4,12 @@ use std::{collections::BTreeSet, sync::OnceLock};
 
 use gridshift_formats::{Catalog, IntermediateArray, Result, ResultEncoder, SourceArray};
 use gridshift_local_cache::{ArrayKey, ChunkKey};
-use gridshift_plan::{LogicalPlan, Origin, PhysicalPlan, PipelineInput, Reader, Stage, SubShuffle};
+use gridshift_plan::{LogicalPlan, Origin, PhysicalPlan, PipelineInput, Stage, SubShuffle};
 use gridshift_shuffle::Task;
 use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
 
 /// Covers the encoded plan in a job's record. A job with another version is planned again.
-pub const PLAN_FORMAT: u32 = 18;
+pub const PLAN_FORMAT: u32 = 19;
 
 /// The coordinator's memory for any open job (journal 025).
 const JOB_BYTES: u64 = 12 << 10;
@@ -57,14 +57,13 @@ impl JobPlan {
         stores: &dyn StoreProvider,
     ) -> Result<Self> {
         let arrays_of = |stage: &Stage| {
-            let array = |input: &PipelineInput| match &input.origin {
-                Origin::Source { variable } => Some(
-                    catalog
-                        .array(variable)
-                        .within(&input.region(&stage.pipeline.source_region(&stage.selection))),
-                ),
-                Origin::Stage { .. } => None,
-            };
+            let array =
+                |input: &PipelineInput| match &input.origin {
+                    Origin::Source { variable } => Some(catalog.array(variable).within(
+                        &input.stored_region(&stage.pipeline.source_region(&stage.selection)),
+                    )),
+                    Origin::Stage { .. } => None,
+                };
             stage.pipeline.inputs().iter().map(array).collect()
         };
         let arrays = plan.stages().iter().map(arrays_of).collect();
@@ -117,7 +116,11 @@ impl JobPlan {
 
     pub(crate) fn task(&self, sub_shuffle: SubShuffle) -> Task {
         let rechecked = self.physical.rechecked_by(&sub_shuffle).into_iter();
-        let upstream = rechecked.map(|index| self.task_alone(self.physical.sub_shuffle(index)));
+        let upstream = rechecked.map(|index| {
+            let mut task = self.task_alone(self.physical.sub_shuffle(index));
+            task.arrays.iter_mut().for_each(SourceArray::drop_values);
+            task
+        });
         Task { upstream: upstream.collect(), ..self.task_alone(sub_shuffle) }
     }
 
@@ -125,7 +128,9 @@ impl JobPlan {
         let (pipeline, region) = (self.physical.pipeline_of(&sub_shuffle), sub_shuffle.region());
         let inputs = pipeline.inputs().iter().zip(&self.arrays[sub_shuffle.stage]);
         let arrays = inputs.map(|(input, array)| match array {
-            Some(array) => array.clone().within(&input.region(&pipeline.source_region(&region))),
+            Some(array) => {
+                array.clone().within(&input.stored_region(&pipeline.source_region(&region)))
+            }
             None => self.intermediate(&sub_shuffle, input),
         });
         let (arrays, encoder) =
@@ -157,8 +162,8 @@ impl JobPlan {
     /// The local cache's keys of the first and the last input of sub-shuffle `index`, if it has any.
     pub(crate) fn first_and_last_chunk(&self, index: u64) -> Option<[ChunkKey; 2]> {
         let sub_shuffle = self.physical.sub_shuffle(index);
-        let (Reader::Stored(_), [Some(array)]) = (
-            &self.physical.stage_of(&sub_shuffle).pipeline.reader,
+        let (Some(_), [Some(array)]) = (
+            self.physical.stage_of(&sub_shuffle).pipeline.stored_input(),
             &self.arrays[sub_shuffle.stage][..],
         ) else {
             return None;

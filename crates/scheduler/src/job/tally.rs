@@ -74,7 +74,7 @@ impl CommitTally {
 
     /// Warns of the periods in which far fewer values are valid than in the others.
     pub fn warnings(&self, plan: &PhysicalPlan) -> Vec<String> {
-        let mut warnings = Vec::new();
+        let mut warnings: Vec<_> = plan.warnings().iter().cloned().collect();
         for (index, variable) in plan.stages().iter().enumerate() {
             let periods =
                 self.periods.iter().filter(|((of, _), counts)| *of == index && counts.planned > 0);

@@ -116,7 +116,7 @@ impl SubmissionPipeline {
         &self,
         caller: Caller,
         id: JobId,
-        submission: Submission,
+        mut submission: Submission,
     ) -> Result<JobId, Error> {
         let received_at = Instant::now();
         if submission.fill && (caller != Caller::Operator || !submission.sink) {
@@ -137,6 +137,10 @@ impl SubmissionPipeline {
                 self.context.scope.host().stores(),
             )
             .await?;
+        for other in submission.request.other_sources_mut() {
+            let stores = self.context.scope.host().stores();
+            *other = policy.permit_read(&caller, &other.parse()?, stores).await?.to_string();
+        }
         if is_known? {
             return Ok(id);
         }

@@ -6,8 +6,11 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use gridshift_grid::{InvalidRequest, Region};
-use gridshift_plan::KeyLabels;
+use gridshift_grid::{
+    InvalidRequest, Region,
+    index::{product, unravel},
+};
+use gridshift_plan::{GroupView, KeyLabels};
 use serde_json::{Value, json};
 use zarrs::{
     array::{
@@ -36,6 +39,41 @@ pub(crate) struct EncodedCoordinate {
     /// The key of the coordinate's chunk in the coordinate's folder.
     pub key: String,
     pub chunk: Bytes,
+    /// The dimensions, the shape, the values and the attributes that were encoded.
+    given: Arc<(Vec<String>, Vec<u64>, CoordinateValues, Attributes)>,
+}
+
+impl EncodedCoordinate {
+    /// The part of the coordinate that a group with this `view` has. Its dimensions that were taken
+    /// along the same one become that one.
+    pub fn taken(self, view: &GroupView) -> Result<Self, ArrayError> {
+        let (dims, shape, values, attributes) = &*self.given;
+        let taken: Vec<_> = dims.iter().map(|dim| view.get(dim)?.taken.as_ref()).collect();
+        if taken.iter().all(Option::is_none) {
+            return Ok(self);
+        }
+        let (mut new_dims, mut new_shape, mut along) =
+            (Vec::<String>::new(), Vec::new(), Vec::new());
+        for ((dim, len), taken) in dims.iter().zip(shape).zip(&taken) {
+            let (dim, len) = taken.map_or((dim, *len), |(dim, positions)| (dim, positions.len()));
+            let known = new_dims.iter().position(|known| known == dim);
+            along.push(known.unwrap_or(new_dims.len()));
+            if known.is_none() {
+                new_dims.push(dim.clone());
+                new_shape.push(len);
+            }
+        }
+        let stored = |number| -> Vec<u64> {
+            let point = unravel(number, new_shape.iter().copied());
+            let each = along.iter().zip(&taken);
+            each.map(|(&at, taken)| taken.map_or(point[at], |(_, all)| all.get(point[at])))
+                .collect()
+        };
+        let indices: Vec<_> = (0..product(new_shape.iter().copied())).map(stored).collect();
+        let bytes = values.bytes.extract_array_subset(&indices, shape, &values.data_type)?;
+        let values = CoordinateValues { bytes: bytes.into_owned(), ..values.clone() };
+        encode(&new_dims, &new_shape, values, attributes.clone())
+    }
 }
 
 /// The selected part of one of the source's coordinates. It is read once for all groups.
@@ -129,9 +167,11 @@ fn ranges_of(coordinate: &Coordinate, extent: &DimRanges) -> Vec<Range<u64>> {
 fn encode(
     dims: &[String],
     shape: &[u64],
-    CoordinateValues { data_type, fill_value, bytes }: CoordinateValues,
+    values: CoordinateValues,
     attributes: Attributes,
 ) -> Result<EncodedCoordinate, ArrayError> {
+    let given = Arc::new((dims.to_vec(), shape.to_vec(), values.clone(), attributes.clone()));
+    let CoordinateValues { data_type, fill_value, bytes } = values;
     let array = ArrayBuilder::new(shape, shape, data_type, fill_value)
         .bytes_to_bytes_codecs(vec![Arc::new(ZstdCodec::new(1, false))])
         .chunk_key_encoding_default_separator(zarrs::metadata::ChunkKeySeparator::Dot)
@@ -149,6 +189,7 @@ fn encode(
         metadata,
         key: array.chunk_key(&origin).to_string(),
         chunk: chunk.into_owned().into(),
+        given,
     })
 }
 

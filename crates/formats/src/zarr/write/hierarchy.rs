@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use gridshift_grid::InvalidRequest;
+use gridshift_plan::GroupView;
 use gridshift_storage::{BOOKKEEPING, key_in};
 use serde_json::{Value, json};
 
-use super::{coordinates::EncodedCoordinate, document::DOCUMENT_NAME};
+use super::{
+    coordinates::{EncodedCoordinate, failed},
+    document::DOCUMENT_NAME,
+};
 use crate::{Attributes, cf::attributes::prune_references, json::to_text};
 
 /// Groups, arrays and the chunks of coordinates. The root is the group named "".
@@ -17,6 +21,8 @@ pub(crate) struct Hierarchy {
     /// Each array's metadata, by group and then by name.
     arrays: BTreeMap<String, BTreeMap<String, Value>>,
     chunks: Vec<(String, Bytes)>,
+    /// What is kept of each coordinate that is added from now on.
+    pub view: GroupView,
 }
 
 impl Hierarchy {
@@ -70,9 +76,10 @@ impl Hierarchy {
         group: &str,
         name: &str,
         coordinate: EncodedCoordinate,
-    ) -> Result<(), InvalidRequest> {
+    ) -> crate::Result<()> {
+        let coordinate = coordinate.taken(&self.view).map_err(failed(name))?;
         self.chunks.push((format!("{}/{}", key_in(group, name), coordinate.key), coordinate.chunk));
-        self.add_array(group, name, coordinate.metadata)
+        Ok(self.add_array(group, name, coordinate.metadata)?)
     }
 
     /// Every object with its key. Each comes after all that it describes, so the root comes last.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use bytes::Bytes;
 use gridshift_plan::{
-    GivenLabels, GroupLabels, Origin, PhysicalPlan, PipelineInput, QUANTILE, Reader, ResultLabels,
+    GivenLabels, GroupLabels, GroupView, Origin, PhysicalPlan, PipelineInput, QUANTILE, Reader,
+    ResultLabels, qualified_name,
 };
 
 use super::{
@@ -36,7 +37,8 @@ pub(super) async fn objects(
     hierarchy.add_group("", inherited.clone());
     for (name, arrays) in groups(plan) {
         let named = arrays[0].output.result.as_ref().map_or("", |result| &result.group);
-        let labels = &plan.groups()[named];
+        let (labels, view) = (&plan.groups()[named], plan.view_of(named));
+        hierarchy.view = view.cloned().unwrap_or_default();
         let arrays = arrays.into_iter().map(|array| {
             let result = array.output.result.as_ref().expect("only results are in groups");
             (derived.of_result(result, array.field), array)
@@ -45,12 +47,14 @@ pub(super) async fn objects(
             catalog,
             name: &name,
             labels,
+            view,
             arrays: arrays.collect(),
             auxiliary: &auxiliary,
             read_dims: &read_dims,
         };
         let (selection, extent) = (group.selection(), group.extent());
-        for name in group.carried_coordinates().into_keys() {
+        let carried = group.carried_coordinates();
+        for &name in carried.keys() {
             // The groups of all periods take their parts from one read.
             let selected = match selected.entry((named, name)) {
                 Entry::Occupied(known) => known.into_mut(),
@@ -60,7 +64,7 @@ pub(super) async fn objects(
             };
             hierarchy.add_coordinate(
                 group.name,
-                name,
+                name.rsplit('/').next().unwrap_or(name),
                 selected.within(&extent).map_err(failed(name))?,
             )?;
         }
@@ -75,6 +79,7 @@ pub(super) async fn objects(
         // data.
         let (bounds, mut attributes) = (group.add_periods(&mut hierarchy)?, inherited.clone());
         attributes::add_coordinates(&mut attributes, bounds.iter().map(String::as_str));
+        attributes::add_coordinates(&mut attributes, group.dims_of_points());
         hierarchy.add_group(group.name, attributes);
     }
     if !split.is_empty() {
@@ -111,6 +116,7 @@ struct ResultGroup<'a, 'b> {
     catalog: &'a dyn Catalog,
     name: &'b str,
     labels: &'a GroupLabels,
+    view: Option<&'a GroupView>,
     /// The group's arrays, each with its attributes.
     arrays: Vec<(Attributes, ZarrOutput<'a>)>,
     auxiliary: &'a BTreeSet<&'a str>,
@@ -126,6 +132,18 @@ impl<'a> ResultGroup<'a, '_> {
             _ => None,
         });
         of_source.collect()
+    }
+
+    /// The source of the coordinates along `dim`, unless it is the job's own.
+    fn source_of(&self, dim: &str) -> Option<&'a str> {
+        self.view?.get(dim)?.source.as_deref()
+    }
+
+    /// The dimensions whose coordinates now lie along a dimension of points.
+    fn dims_of_points(&self) -> impl Iterator<Item = &'a str> {
+        self.view.into_iter().flatten().filter_map(|(dim, view)| {
+            view.taken.as_ref().filter(|(along, _)| along != dim).map(|_| dim.as_str())
+        })
     }
 
     /// The part of the selection that lies in this group, which is less if the group is a period.
@@ -145,11 +163,12 @@ impl<'a> ResultGroup<'a, '_> {
         let kept = self.selection();
         let all =
             self.catalog.coordinates().iter().map(|(name, coordinate)| (name.as_str(), coordinate));
-        let unreduced = all.filter(|(_, coordinate)| {
-            coordinate
-                .dims
-                .iter()
-                .all(|dim| kept.contains_key(dim.as_str()) || !self.read_dims.contains(dim))
+        let (of_others, own): (Vec<_>, Vec<_>) = all.partition(|(name, _)| name.contains('/'));
+        let unreduced = own.into_iter().filter(|(_, coordinate)| {
+            coordinate.dims.iter().all(|dim| {
+                self.source_of(dim).is_none()
+                    && (kept.contains_key(dim.as_str()) || !self.read_dims.contains(dim))
+            })
         });
         let (mut carried, others): (BTreeMap<_, _>, BTreeMap<_, _>) =
             unreduced.partition(|(name, coordinate)| {
@@ -164,6 +183,10 @@ impl<'a> ResultGroup<'a, '_> {
         carried.retain(|name, _| {
             !matches!(self.labels.get(*name), Some(ResultLabels::Keys(_) | ResultLabels::Given(..)))
         });
+        // Of another source, only the labels are carried over.
+        carried.extend(of_others.into_iter().filter(|(name, _)| {
+            kept.keys().any(|dim| qualified_name(self.source_of(dim), dim) == *name)
+        }));
         if self.quantiles().is_some() {
             // The source may itself be a result, with a quantile of its own.
             carried.remove(QUANTILE);
@@ -177,7 +200,9 @@ impl<'a> ResultGroup<'a, '_> {
         for (dim, labels) in self.labels {
             match labels {
                 ResultLabels::Periods(own) => {
-                    let source = &self.catalog.coordinates()[dim].attributes;
+                    let source = &self.catalog.coordinates()
+                        [&qualified_name(self.source_of(dim), dim)]
+                        .attributes;
                     bounds.push(periods::add(hierarchy, self.name, dim, source, own)?);
                 }
                 ResultLabels::Keys(own) => {

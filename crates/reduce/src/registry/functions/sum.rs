@@ -1,4 +1,4 @@
-//! `sum` and `mean`: the exact sum, rounded once.
+//! `sum`, `mean` and `ratio_of_sums`: the exact sum, rounded once.
 
 use std::ops::Range;
 
@@ -26,6 +26,42 @@ pub(crate) static MEAN: ReductionSpec = ReductionSpec {
     algorithm: Algorithm::PartialAggregate(|args| Box::new(Sum::new(args, true))),
     ..SUM
 };
+
+pub(crate) static RATIO_OF_SUMS: ReductionSpec = ReductionSpec {
+    name: "ratio_of_sums",
+    help: "The sum of one variable divided by that of another, or NaN if that is 0: a weighted mean.",
+    inputs: 2,
+    cell_method: "mean (comment: weighted)",
+    algorithm: Algorithm::PartialAggregate(|args| {
+        Box::new(RatioOfSums([(); 2].map(|()| Superaccumulators::new(args.range, args.cells))))
+    }),
+    ..SUM
+};
+
+struct RatioOfSums([Superaccumulators; 2]);
+
+impl Accumulator for RatioOfSums {
+    fn cell_bytes(&self) -> CellBytes {
+        self.0[0].cell_bytes() + self.0[1].cell_bytes()
+    }
+
+    fn update(&mut self, inputs: &[Values]) {
+        self.0.iter_mut().zip(inputs).for_each(|(sums, values)| sums.add(values));
+    }
+
+    fn encode(&self, cells: Range<usize>, page: &mut Vec<u8>) {
+        self.0.iter().for_each(|sums| sums.encode(cells.clone(), page));
+    }
+
+    fn merge(&mut self, cells: Range<usize>, page: &mut &[u8]) -> Result<(), Error> {
+        self.0.iter_mut().try_for_each(|sums| sums.merge(cells.clone(), page))
+    }
+
+    fn finish(&self, cell: usize, _count: u64) -> Scalar {
+        let [above, below] = self.0.each_ref().map(|sums| sums.total_divided_by(cell, 1));
+        if below == 0.0 { Scalar::NONE } else { Scalar::Float(above / below) }
+    }
+}
 
 struct Sum {
     sums: Superaccumulators,

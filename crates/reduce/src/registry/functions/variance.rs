@@ -1,4 +1,4 @@
-//! `var`, `std`, `cov` and `corr`, from exact sums: (n Σxy - Σx Σy) / n², where a variance has y = x.
+//! `var`, `std`, `cov`, `corr` and linear fits, from exact sums: (n Σxy - Σx Σy) / n², where a variance has y = x.
 //!
 //! In floats that formula cancels ruinously. In integers it is exact.
 
@@ -56,11 +56,30 @@ pub(crate) static CORR: ReductionSpec = ReductionSpec {
     ..COV
 };
 
+pub(crate) static SLOPE: ReductionSpec = ReductionSpec {
+    name: "slope",
+    help: "The slope of the least-squares line of one variable against another.",
+    result: ResultType::Float,
+    cell_method: "point (comment: slope of a linear fit)",
+    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Slope))),
+    ..CORR
+};
+
+pub(crate) static INTERCEPT: ReductionSpec = ReductionSpec {
+    name: "intercept",
+    help: "The value at 0 of the least-squares line of one variable against another.",
+    cell_method: "point (comment: intercept of a linear fit)",
+    algorithm: Algorithm::PartialAggregate(|args| Box::new(Covariance::new(args, Statistic::Intercept))),
+    ..SLOPE
+};
+
 #[derive(Clone, Copy, PartialEq)]
 enum Statistic {
     Covariance,
     Deviation,
     Correlation,
+    Slope,
+    Intercept,
 }
 
 struct Covariance {
@@ -79,6 +98,7 @@ impl Covariance {
         let sums = (0..inputs).map(|_| Superaccumulators::new(range, cells)).collect();
         let (pairs, ddof) = match statistic {
             Statistic::Correlation => (&[[0, 1], [0, 0], [1, 1]][..], 0),
+            Statistic::Slope | Statistic::Intercept => (&[[0, 1], [1, 1]][..], 0),
             _ => (&[[0, inputs - 1]][..], reduction.get("ddof")),
         };
         let products = pairs.iter().map(|&pair| (pair, Superaccumulators::new(range.times(range), cells)));
@@ -133,6 +153,11 @@ impl Accumulator for Covariance {
             Statistic::Deviation => from_population(population(0), count, self.ddof, true),
             Statistic::Correlation => {
                 (population(0) / population(1).sqrt() / population(2).sqrt()).clamp(-1.0, 1.0)
+            }
+            Statistic::Slope => population(0) / population(1),
+            Statistic::Intercept => {
+                let mean = |input: usize| self.sums[input].total_divided_by(cell, count);
+                mean(0) - population(0) / population(1) * mean(1)
             }
         })
     }

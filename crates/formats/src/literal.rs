@@ -1,0 +1,218 @@
+//! An array that is written out in a plan, as a source with one variable in one chunk (journal 136).
+
+use std::{collections::BTreeMap, io::Read, sync::Arc};
+
+use async_trait::async_trait;
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use gridshift_grid::{
+    AxisChunks, Dtype, Encoding, Input, InvalidRequest, Region, Variable, index::product,
+};
+use gridshift_plan::{AbsentChunks, Literal, LiteralValues};
+use gridshift_storage::{Location, StoreProvider, Version};
+use serde::{Deserialize, Serialize};
+use zarrs::array::{ArraySubset, Element, data_type};
+
+use crate::{
+    ArrayDescriptor, Attributes, Catalog, CatalogQuery, Coordinate, CoordinateValues, ReadBuffers,
+    ReadMemory, Result, Source, SourceArray, SourceError, SourceSchema,
+    cf::{decode, labels},
+};
+
+/// The most elements in a literal: those of a box, so that a map can read it whole.
+const MAX_ELEMENTS: u64 = 1 << 21;
+/// An upper bound on the state of zlib's decompressor, with its buffer.
+const INFLATER_BYTES: u64 = 128 << 10;
+
+/// The [`Catalog`] of one [`Literal`].
+pub(crate) struct LiteralCatalog {
+    schema: SourceSchema,
+    coordinates: BTreeMap<String, CoordinateValues>,
+    array: LiteralArray,
+}
+
+/// The [`ArrayDescriptor`] of a literal, which holds the values. They can never change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LiteralArray {
+    /// The source of the job whose plan has the literal.
+    pub(crate) location: Location,
+    /// The SHA-256 of the type, the shape and the values. Users share the result cache, so its keys
+    /// must not rest on a hash that one of them could forge.
+    digest: [u8; 32],
+    width: usize,
+    /// The byte-shuffled and compressed values.
+    pub(crate) data: Bytes,
+}
+
+/// The numbers of a literal or of one of its coordinates, checked.
+struct Numbers {
+    compressed: Vec<u8>,
+    elements: Vec<u8>,
+    encoding: Encoding,
+    attributes: Attributes,
+}
+
+fn invalid(problem: impl std::fmt::Display) -> InvalidRequest {
+    InvalidRequest::Plan(format!("a literal {problem}"))
+}
+
+impl Numbers {
+    fn parse(values: &LiteralValues, count: u64) -> Result<Self, InvalidRequest> {
+        let LiteralValues::Numbers { dtype, data, attributes } = values else {
+            return Err(invalid("must hold numbers"));
+        };
+        let (dtype, mut attributes): (Dtype, _) = (dtype.parse()?, attributes.clone());
+        let compressed = BASE64_STANDARD.decode(data).map_err(|_| invalid("is not in base64"))?;
+        let mut elements = vec![0; count as usize * dtype.bytes()];
+        unpack(&compressed, dtype.bytes(), &mut elements, &mut vec![0; count as usize])
+            .map_err(|error| invalid(format!("does not have {count} values: {error}")))?;
+        let encoding = decode::encoding(dtype, Encoding::plain(dtype).fill, false, &mut attributes)
+            .map_err(|problem| invalid(format!("cannot be decoded: {problem}")))?;
+        Ok(Self { compressed, elements, encoding, attributes })
+    }
+}
+
+/// Fills `elements` of this `width` from `compressed`. `plane` has room for one byte of each.
+fn unpack(
+    compressed: &[u8],
+    width: usize,
+    elements: &mut [u8],
+    plane: &mut [u8],
+) -> std::io::Result<()> {
+    let mut stream = flate2::bufread::ZlibDecoder::new(compressed);
+    for byte in 0..width {
+        stream.read_exact(plane)?;
+        elements[byte..].iter_mut().step_by(width).zip(&*plane).for_each(|(to, from)| *to = *from);
+    }
+    match stream.read(&mut [0])? {
+        0 => Ok(()),
+        _ => Err(std::io::Error::other("there are more")),
+    }
+}
+
+impl LiteralCatalog {
+    /// Checks `literal`, which is in the plan of a job that reads `location`.
+    pub fn new(literal: &Literal, location: &Location) -> Result<Self> {
+        let Literal { dims, shape, values, .. } = literal;
+        let count = product(shape.iter().copied());
+        if dims.len() != shape.len() || !(1..=MAX_ELEMENTS).contains(&count) {
+            let advice = "store a larger array, and read it as a source";
+            return Err(invalid(format!("must have 1 to {MAX_ELEMENTS} elements; {advice}")).into());
+        }
+        let Numbers { compressed, encoding, attributes, .. } = Numbers::parse(values, count)?;
+        let described = format!("{:?}", (encoding.dtype, shape));
+        let hash = digest(&SHA256, &[described.as_bytes(), &compressed].concat());
+        let array = LiteralArray {
+            location: location.clone(),
+            digest: hash.as_ref().try_into().expect("it has 256 bits"),
+            width: encoding.dtype.bytes(),
+            data: compressed.into(),
+        };
+        let mut catalog =
+            Self { schema: SourceSchema::default(), coordinates: BTreeMap::new(), array };
+        let chunks = shape.iter().map(|&len| AxisChunks::regular(len, len)).collect();
+        let variable = Variable { dims: dims.clone(), shape: shape.clone(), chunks, encoding };
+        catalog.schema.add_variable(Literal::VARIABLE, variable, attributes);
+        for (dim, values) in &literal.coordinates {
+            let axis = dims.iter().position(|own| own == dim && !dim.contains('/'));
+            let axis = axis.ok_or_else(|| invalid(format!("has no dimension `{dim}` to label")))?;
+            catalog.add_coordinate(dim, shape[axis], values)?;
+        }
+        Ok(catalog)
+    }
+
+    fn add_coordinate(&mut self, dim: &str, len: u64, given: &LiteralValues) -> Result<()> {
+        let (dims, shape, attributes) = (vec![dim.into()], vec![len], Attributes::new());
+        let mut coordinate = Coordinate { dims, shape, attributes, encoding: None };
+        let values = if let LiteralValues::Text(texts) = given {
+            let data_type = data_type::string();
+            let bytes = String::into_array_bytes(&data_type, texts.clone()).map_err(invalid)?;
+            CoordinateValues { data_type, fill_value: "".into(), bytes }
+        } else {
+            let Numbers { elements, encoding, attributes, .. } = Numbers::parse(given, len)?;
+            let values = CoordinateValues::numbers(encoding.dtype, elements);
+            (coordinate.attributes, coordinate.encoding) = (attributes, Some(encoding));
+            values
+        };
+        // Labels that cannot be decoded must not pass for none, which match any others.
+        let query = CatalogQuery { needs_all_dates: true, ..CatalogQuery::default() };
+        let labels = labels::decode(&coordinate, values.clone(), &self.array.location, &query)?;
+        self.schema.dataset.labels.extend(labels.map(|labels| (dim.into(), labels)));
+        self.coordinates.insert(dim.into(), values);
+        self.schema.add_coordinate(dim, coordinate, &query)
+    }
+}
+
+#[async_trait]
+impl Catalog for LiteralCatalog {
+    fn schema(&self) -> &SourceSchema {
+        &self.schema
+    }
+
+    async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
+        let (all, shape) = (&self.coordinates[name], &self.schema.coordinates[name].shape);
+        let wanted = ArraySubset::new_with_ranges(&region.0);
+        let bytes =
+            all.bytes.extract_array_subset(&wanted, shape, &all.data_type).map_err(invalid)?;
+        Ok(CoordinateValues { bytes: bytes.into_owned(), ..all.clone() })
+    }
+
+    fn array(&self, _name: &str) -> SourceArray {
+        SourceArray::Literal(Box::new(self.array.clone()))
+    }
+
+    fn storage_hash(&self, _name: &str) -> u128 {
+        u128::from_le_bytes(*self.array.digest.first_chunk().expect("it has 256 bits"))
+    }
+}
+
+#[async_trait]
+impl ArrayDescriptor for LiteralArray {
+    fn location(&self) -> &Location {
+        &self.location
+    }
+
+    fn identity(&self) -> String {
+        format!("literal {}", BASE64_STANDARD.encode(self.digest))
+    }
+
+    fn open(&self, _: &dyn StoreProvider, _: AbsentChunks) -> Result<Arc<dyn Source>> {
+        Ok(Arc::new(self.clone()))
+    }
+
+    async fn is_untouched(&self, _: &dyn StoreProvider) -> Result<bool> {
+        Ok(true)
+    }
+
+    async fn check_unchanged(&self, _: &dyn StoreProvider) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Source for LiteralArray {
+    fn read_memory(&self, inputs: usize, chunk_bytes: u64) -> ReadMemory {
+        let heap_bytes = INFLATER_BYTES + (inputs * size_of::<Version>()) as u64;
+        ReadMemory { fetch: None, scratch_bytes: chunk_bytes / self.width as u64, heap_bytes }
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        for (input, into) in inputs.iter().zip(buffers.into.chunks_mut(buffers.stride)) {
+            let count = input.region.elements() as usize;
+            let (elements, plane) =
+                (&mut into[..count * self.width], &mut buffers.scratch[..count]);
+            unpack(&self.data, self.width, elements, plane)
+                .map_err(|error| SourceError::corrupt(self.name(input), error))?;
+        }
+        Ok(vec![Version::of(&self.digest); inputs.len()])
+    }
+
+    async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+        Ok(vec![Version::of(&self.digest); inputs.len()])
+    }
+
+    fn name(&self, _: &Input) -> String {
+        "a literal".into()
+    }
+}

@@ -1,0 +1,167 @@
+//! Reading a selection with gaps: each chunk of a [`View`] is gathered from one stored chunk.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use gridshift_grid::{IndexRun, Input, Region, index::length};
+use gridshift_plan::{PipelineInput, View};
+use gridshift_reduce::{Stride, copy_strided};
+use gridshift_storage::{FetchLimits, Version};
+
+use crate::{FetchMemory, FetchedChunk, ReadBuffers, ReadMemory, Result, Source};
+
+/// An upper bound on the coordinates of one stored chunk.
+const CHUNK_ENTRY_BYTES: u64 = 256;
+
+/// The chunks of a [`View`] of another source. Each has the version of its stored chunk.
+pub struct ViewSource {
+    stored: Arc<dyn Source>,
+    view: View,
+    /// The size of one element.
+    width: usize,
+    /// The decoded size of the largest stored chunk.
+    chunk_bytes: u64,
+}
+
+impl ViewSource {
+    /// The source of the chunks of `input`, whose stored array is read by `stored`.
+    pub fn wrap(stored: Arc<dyn Source>, input: &PipelineInput) -> Arc<dyn Source> {
+        let Some(view) = input.view.clone() else { return stored };
+        let width = input.encoding.dtype.bytes();
+        let chunk_bytes = (view.largest_chunk_elements() * width as u64).next_multiple_of(64);
+        Arc::new(Self { stored, view, width, chunk_bytes })
+    }
+
+    fn stored_chunks(&self, inputs: &[Input]) -> Vec<Input> {
+        inputs.iter().map(|input| self.view.stored_chunk(input)).collect()
+    }
+
+    /// `memory` of the stored source for so many `inputs`. A chunk of the view has no room for the
+    /// stored bytes, so they are never fetched in place.
+    fn with_buffer(&self, memory: FetchMemory, inputs: usize) -> FetchMemory {
+        FetchMemory {
+            stored_stride_bytes: memory.stored_stride_bytes.or(Some(self.chunk_bytes)),
+            heap_bytes: memory.heap_bytes + inputs as u64 * CHUNK_ENTRY_BYTES,
+            ..memory
+        }
+    }
+
+    /// Copies the elements of `wanted`, from the view's axis `strides.len()` on, out of the stored
+    /// `chunk`. `from` and `to` start where the earlier axes put them.
+    fn gather(
+        &self,
+        (chunk, from): (&Region, &[u8]),
+        (wanted, to): (&Region, &mut [u8]),
+        strides: &mut Vec<Stride>,
+    ) {
+        let axis = strides.len();
+        let Some(positions) = wanted.0.get(axis) else {
+            return copy_strided(from, to, self.width, strides);
+        };
+        let stride_of =
+            |region: &Region, at: usize| region.0[at + 1..].iter().map(length).product();
+        let (mut position, to_stride): (_, u64) = (positions.start, stride_of(wanted, axis));
+        while position < positions.end {
+            // The longest stretch in which every stored index rises evenly.
+            let (mut start, mut step, mut end) = (0, 0, positions.end);
+            for (at, stored) in self.view.0.iter().enumerate().filter(|(_, own)| own.along == axis)
+            {
+                let all = IndexRun { position: 0, first: 0, step: 1, len: end };
+                let run = stored.indices.as_ref().map_or(&all, |indices| indices.run_at(position));
+                let stride: u64 = stride_of(chunk, at);
+                start += (run.get(position) - chunk.0[at].start) * stride;
+                (step, end) = (step + run.step * stride, end.min(run.end()));
+            }
+            let (len, skipped) = (end - position, (position - positions.start) * to_stride);
+            strides.push(Stride { len: len as usize, from: step as usize, to: to_stride as usize });
+            let (from, to) =
+                (&from[start as usize * self.width..], &mut to[skipped as usize * self.width..]);
+            self.gather((chunk, from), (wanted, to), strides);
+            strides.pop();
+            position = end;
+        }
+    }
+}
+
+#[async_trait]
+impl Source for ViewSource {
+    fn read_memory(&self, inputs: usize, _: u64) -> ReadMemory {
+        let one = self.stored.read_memory(1, self.chunk_bytes);
+        ReadMemory {
+            fetch: one.fetch.and_then(|_| self.fetch_memory(inputs, 0)),
+            scratch_bytes: self.chunk_bytes + one.scratch_bytes,
+            heap_bytes: one.heap_bytes + CHUNK_ENTRY_BYTES + (inputs * size_of::<Version>()) as u64,
+        }
+    }
+
+    fn fetch_memory(&self, inputs: usize, _: u64) -> Option<FetchMemory> {
+        Some(self.with_buffer(self.stored.fetch_memory(inputs, self.chunk_bytes)?, inputs))
+    }
+
+    async fn fetch(
+        &self,
+        inputs: &[Input],
+        into: &mut [u8],
+        stride: usize,
+        limits: FetchLimits,
+    ) -> Result<Vec<FetchedChunk>> {
+        self.stored.fetch(&self.stored_chunks(inputs), into, stride, limits).await
+    }
+
+    fn request_window(&self) -> u32 {
+        self.stored.request_window()
+    }
+
+    fn read(&self, inputs: &[Input], buffers: ReadBuffers) -> Result<Vec<Version>> {
+        let ReadBuffers { into, stride, fetched, stored, stored_stride, scratch, .. } = buffers;
+        let (decoded, scratch) = scratch.split_at_mut(self.chunk_bytes as usize);
+        let is_in_place = (self.stored.fetch_memory(1, self.chunk_bytes))
+            .is_some_and(|memory| memory.stored_stride_bytes.is_none());
+        let mut versions = Vec::with_capacity(inputs.len());
+        for (at, input) in inputs.iter().enumerate() {
+            let (chunk, wanted) = (self.view.stored_chunk(input), self.view.hull(&input.region));
+            let fetched = fetched.get(at..=at).unwrap_or_default();
+            let bytes = match fetched {
+                [] => &mut [][..],
+                _ => &mut stored[at * stored_stride..][..stored_stride],
+            };
+            let (elements, bytes) = match fetched {
+                [_] if is_in_place => (bytes, &mut [][..]),
+                _ => (&mut *decoded, bytes),
+            };
+            let buffers = ReadBuffers {
+                stride: elements.len(),
+                into: elements,
+                wanted: Some(&wanted),
+                fetched,
+                stored_stride: bytes.len(),
+                stored: bytes,
+                scratch,
+            };
+            versions.extend(self.stored.read(std::slice::from_ref(&chunk), buffers)?);
+            let to = &mut into[at * stride..];
+            self.gather((&chunk.region, elements), (&input.region, to), &mut Vec::new());
+        }
+        Ok(versions)
+    }
+
+    fn stored_size(&self, input: &Input) -> Option<(u64, u64)> {
+        Some((1, self.view.stored_chunk(input).region.elements() * self.width as u64))
+    }
+
+    async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
+        self.stored.versions(&self.stored_chunks(inputs)).await
+    }
+
+    fn content_version(&self, input: &Input) -> Result<Version> {
+        self.stored.content_version(&self.view.stored_chunk(input))
+    }
+
+    fn lists_versions(&self) -> bool {
+        self.stored.lists_versions()
+    }
+
+    fn name(&self, input: &Input) -> String {
+        self.stored.name(&self.view.stored_chunk(input))
+    }
+}

@@ -1,0 +1,292 @@
+//! Binding a `Take`: a selection with gaps, which is pushed down like any other (journal 135).
+//!
+//! The result has a dense axis, whose [`Taken`] entry says where each element came from. A stage that
+//! reads such a node gets a [`View`] of the stored array.
+
+use std::collections::BTreeMap;
+
+use gridshift_grid::{AxisChunks, IndexMap, InvalidRequest, Labels};
+
+use super::{
+    aggregate::MAX_TILES_PER_AXIS,
+    graph::{Array, Axis, AxisLabels, Graph, Node, NodeId, NodeKind, key},
+};
+use crate::{
+    logical::{
+        invalid_operator,
+        operator::{OperatorId, Take},
+    },
+    view::{View, ViewedAxis},
+};
+
+/// The most positions that all takes of a plan list together. Planning goes through each.
+const MAX_POSITIONS: u64 = 16 * MAX_TILES_PER_AXIS;
+
+/// An axis whose elements were picked from others.
+pub(crate) struct Taken {
+    /// Each axis that was picked from, with an index among its labels for each element.
+    pub from: Vec<(Axis, IndexMap)>,
+    /// For a new dimension of points, the axis that labels it, if any does.
+    pub named_by: Option<Axis>,
+    pub labels: Option<Labels>,
+}
+
+/// What a take asks of each node that it passes.
+pub(super) struct Picks {
+    /// The dimension that the picked elements lie along.
+    pub dim: String,
+    /// For each dimension that is picked from, positions that count from the axis's first.
+    pub positions: BTreeMap<String, IndexMap>,
+    pub named_by: Option<Axis>,
+}
+
+/// The taken part of each array of the first of `inputs`. The second, if any, labels the points.
+pub(super) fn bind(
+    graph: &mut Graph,
+    id: OperatorId,
+    operator: &Take,
+    inputs: &[&[Array]],
+) -> Result<Vec<Array>, InvalidRequest> {
+    let Take { inputs: _, dim, positions } = operator;
+    let refuse = |problem: &str| Err(invalid_operator(id, problem));
+    let (input, named_by) = match inputs {
+        [input] => (input, None),
+        [input, [labels]] => (input, graph.nodes[labels.node].axis(dim).cloned()),
+        _ => return refuse("it needs one input, and may have one array that labels the points"),
+    };
+    let mut picks = Picks { dim: dim.clone(), positions: BTreeMap::new(), named_by };
+    for (from, runs) in positions {
+        graph.check_dim(input, from)?;
+        let Some(listed) = list_positions(runs) else {
+            return refuse(&format!("it must take 1 to {MAX_TILES_PER_AXIS} positions from 0 on"));
+        };
+        picks.positions.insert(from.clone(), listed);
+    }
+    let mut lengths = picks.positions.values().map(IndexMap::len);
+    let Some(len) = lengths.next() else { return refuse("it names no positions") };
+    if lengths.chain(picks.named_by.iter().map(Axis::len)).any(|other| other != len) {
+        return refuse("its lists of positions and labels differ in length");
+    }
+    if !positions.contains_key(dim) && graph.check_dim(input, dim).is_ok() {
+        return refuse(&format!("its input has a dimension `{dim}` already"));
+    }
+    picks.of_arrays(graph, input)
+}
+
+/// The positions of `runs`, each of which is a start, a step and a count.
+fn list_positions(runs: &[[i64; 3]]) -> Option<IndexMap> {
+    let mut positions = Vec::new();
+    for &[start, step, count] in runs {
+        for at in 0..count {
+            positions.push(u64::try_from(at.checked_mul(step)?.checked_add(start)?).ok()?);
+            if positions.len() as u64 > MAX_TILES_PER_AXIS {
+                return None;
+            }
+        }
+    }
+    (!positions.is_empty()).then(|| positions.into_iter().collect())
+}
+
+impl Picks {
+    /// The picks of these `positions` along one dimension.
+    pub fn along(dim: &str, positions: IndexMap) -> Self {
+        Self { dim: dim.into(), positions: [(dim.into(), positions)].into(), named_by: None }
+    }
+
+    /// The picked part of each of `arrays`, and of its count.
+    pub fn of_arrays(
+        &self,
+        graph: &mut Graph,
+        arrays: &[Array],
+    ) -> Result<Vec<Array>, InvalidRequest> {
+        let (mut arrays, mut done) = (arrays.to_vec(), BTreeMap::new());
+        for array in &mut arrays {
+            for node in
+                [&mut array.node].into_iter().chain(array.count.as_mut().map(|own| &mut own.0))
+            {
+                *node = self.push_down(graph, *node, &mut done)?;
+            }
+            let mut chunks = (*array.chunks).clone();
+            let axes = &graph.nodes[array.node].axes;
+            chunks.retain(|dim, _| axes.iter().any(|axis| axis.dim == *dim));
+            // A tile length that was asked for before now counts the picked elements.
+            if let (Some((_, counted)), Some(axis)) =
+                (chunks.get_mut(&self.dim), graph.nodes[array.node].axis(&self.dim))
+            {
+                *counted = axis.labels.clone();
+            }
+            array.chunks = chunks.into();
+        }
+        Ok(arrays)
+    }
+
+    /// The node that has only the picked elements of the node `id`. `done` has what each node has
+    /// become, so that one which many paths lead to is rewritten once.
+    fn push_down(
+        &self,
+        graph: &mut Graph,
+        id: NodeId,
+        done: &mut BTreeMap<NodeId, NodeId>,
+    ) -> Result<NodeId, InvalidRequest> {
+        if let Some(&picked) = done.get(&id) {
+            return Ok(picked);
+        }
+        let before = graph.nodes[id].clone();
+        let is_picked = |dim: &String| self.positions.contains_key(dim);
+        let Some(axes) = self.of_axes(graph, &before.axes)? else { return Ok(id) };
+        let place = |axes: &[Axis], dim: &String| axes.iter().position(|axis| axis.dim == *dim);
+        let mut kind = before.kind;
+        match &mut kind {
+            NodeKind::Scan { .. } | NodeKind::Slice { pushed_down: None, .. } => {}
+            NodeKind::Slice { pushed_down: Some(pushed_down), .. } => {
+                *pushed_down = self.push_down(graph, *pushed_down, done)?;
+            }
+            NodeKind::Map { operands, .. } => {
+                for operand in operands {
+                    operand.node = if operand.dropped.iter().any(is_picked) {
+                        self.without(|dim| operand.dropped.contains(dim)).push_down(
+                            graph,
+                            operand.node,
+                            &mut BTreeMap::new(),
+                        )?
+                    } else {
+                        self.push_down(graph, operand.node, done)?
+                    };
+                }
+            }
+            NodeKind::Series { input, axis, .. } if !is_picked(&before.axes[*axis].dim) => {
+                *axis = place(&axes, &before.axes[*axis].dim).expect("the axis is not picked");
+                *input = self.push_down(graph, *input, done)?;
+            }
+            NodeKind::Series { .. } | NodeKind::Function { .. } => {
+                kind = NodeKind::Slice { whole: id, pushed_down: None }
+            }
+            NodeKind::Aggregate(aggregate) => {
+                let old = graph.nodes[aggregate.input].axes.clone();
+                let is_kept = |axis: &Axis| {
+                    place(&old, &axis.dim).is_some_and(|at| aggregate.roles[at].is_kept())
+                };
+                // The input may have reduced dimensions with the names that this take uses.
+                let is_passed =
+                    before.axes.iter().all(|axis| !is_picked(&axis.dim) || is_kept(axis))
+                        && old.iter().all(|axis| {
+                            is_kept(axis) || axis.dim != self.dim && !is_picked(&axis.dim)
+                        });
+                let mut pushed_down = None;
+                if is_passed {
+                    aggregate.input = self.push_down(graph, aggregate.input, done)?;
+                    aggregate.move_to_axes(&old, &graph.nodes[aggregate.input].axes);
+                    let (axes, encoding) = (axes.clone(), before.encoding.clone());
+                    let chunks = before.chunks.clone();
+                    pushed_down = Some(graph.add_node(Node { kind, axes, encoding, chunks })?);
+                }
+                kind = NodeKind::Slice { whole: id, pushed_down };
+            }
+        }
+        let picked = graph.add_node(Node { kind, axes, ..before })?;
+        done.insert(id, picked);
+        Ok(picked)
+    }
+
+    fn without(&self, is_left_out: impl Fn(&String) -> bool) -> Self {
+        let mut positions = self.positions.clone();
+        positions.retain(|dim, _| !is_left_out(dim));
+        Self { dim: self.dim.clone(), positions, named_by: self.named_by.clone() }
+    }
+
+    /// What `axes` become: the picked ones give way to one, in the place of the first. `None` if none
+    /// is picked.
+    fn of_axes(
+        &self,
+        graph: &mut Graph,
+        axes: &[Axis],
+    ) -> Result<Option<Vec<Axis>>, InvalidRequest> {
+        let (mut from, mut kept, mut place) = (Vec::new(), Vec::new(), None);
+        for axis in axes {
+            let Some(positions) = self.positions.get(&axis.dim) else {
+                kept.push(axis.clone());
+                continue;
+            };
+            let end = crate::view::hull(positions, 0..positions.len()).end;
+            if end > axis.len() {
+                let (dim, len) = (&axis.dim, axis.len());
+                let problem =
+                    format!("`{dim}` has {len} elements, and position {} is taken", end - 1);
+                return Err(InvalidRequest::Plan(problem));
+            }
+            place.get_or_insert(kept.len());
+            from.push((axis, positions));
+        }
+        let Some(place) = place else { return Ok(None) };
+        let key = key(&(&self.dim, &from, &self.named_by));
+        if !graph.take_ids.contains_key(&key) {
+            let taken = self.taken(graph, &from)?;
+            graph.take_ids.insert(key.clone(), graph.takes.len());
+            graph.takes.push(taken);
+        }
+        let labels = AxisLabels::Taken(graph.take_ids[&key]);
+        kept.insert(place, Axis { dim: self.dim.clone(), range: 0..from[0].1.len(), labels });
+        Ok(Some(kept))
+    }
+
+    fn taken(&self, graph: &Graph, from: &[(&Axis, &IndexMap)]) -> Result<Taken, InvalidRequest> {
+        let listed = graph.takes.iter().flat_map(|taken| &taken.from).map(|(_, all)| all.len());
+        if listed.sum::<u64>() > MAX_POSITIONS {
+            return Err(InvalidRequest::Plan(format!("it takes over {MAX_POSITIONS} positions")));
+        }
+        let indices = |(axis, positions): &(&Axis, &IndexMap)| {
+            ((*axis).clone(), positions.iter().map(|at| axis.range.start + at).collect())
+        };
+        let from: Vec<(Axis, IndexMap)> = from.iter().map(indices).collect();
+        let labels = match (&self.named_by, from.iter().find(|(axis, _)| axis.dim == self.dim)) {
+            (Some(axis), _) => graph.labels(axis).map(|all| all.take(axis.range.clone())),
+            (None, Some((axis, indices))) => graph.labels(axis).map(|all| all.take(indices.iter())),
+            (None, None) => None,
+        };
+        Ok(Taken { from, named_by: self.named_by.clone(), labels })
+    }
+}
+
+impl Graph<'_> {
+    /// The axes that `axis` was picked from, through all takes, up to those for which `is_last` holds.
+    /// Each has its indices for `indices` of `axis`, where `None` stands for all as they are.
+    pub fn picked_from<'b>(
+        &'b self,
+        axis: &'b Axis,
+        indices: Option<IndexMap>,
+        is_last: &impl Fn(&Axis) -> bool,
+    ) -> Vec<(&'b Axis, Option<IndexMap>)> {
+        let (AxisLabels::Taken(id), false) = (&axis.labels, is_last(axis)) else {
+            return vec![(axis, indices)];
+        };
+        let further = |(from, own): &'b (Axis, IndexMap)| {
+            let composed = indices.as_ref().map(|all| all.iter().map(|at| own.get(at)).collect());
+            self.picked_from(from, composed.or_else(|| Some(own.clone())), is_last)
+        };
+        self.takes[*id].from.iter().flat_map(further).collect()
+    }
+
+    /// How `node` lies in the array `stored`, whose `chunks` are given. `None` if it has no gaps.
+    pub fn view(&self, node: NodeId, stored: NodeId, chunks: &[AxisChunks]) -> Option<View> {
+        let Node { kind, axes: stored_axes, .. } = &self.nodes[stored];
+        let dims: Vec<_> = match kind {
+            NodeKind::Scan { variable, .. } => {
+                self.dataset.variables[variable].dims.iter().collect()
+            }
+            _ => stored_axes.iter().map(|axis| &axis.dim).collect(),
+        };
+        let is_stored = |axis: &Axis| {
+            !matches!(kind, NodeKind::Scan { .. })
+                && stored_axes.iter().any(|own| own.dim == axis.dim && own.labels == axis.labels)
+        };
+        let mut viewed = BTreeMap::new();
+        for (along, axis) in self.nodes[node].axes.iter().enumerate() {
+            for (from, indices) in self.picked_from(axis, None, &is_stored) {
+                let at = dims.iter().position(|dim| **dim == from.dim)?;
+                viewed.insert(at, ViewedAxis { along, indices, chunks: chunks[at].clone() });
+            }
+        }
+        let has_gaps = viewed.values().any(|axis| axis.indices.is_some());
+        has_gaps.then(|| View(viewed.into_values().collect()))
+    }
+}

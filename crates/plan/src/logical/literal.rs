@@ -1,0 +1,57 @@
+//! An array that is written out in a plan, such as the weights of a mean (journal 136).
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// An array with its values and its labels. The catalog offers it as a source of its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Literal {
+    /// The name of each axis.
+    pub dims: Vec<String>,
+    /// The length of each axis.
+    pub shape: Vec<u64>,
+    /// The elements, in C order. They are numbers.
+    pub values: LiteralValues,
+    /// The labels of the dimensions that have any.
+    #[serde(default)]
+    pub coordinates: BTreeMap<String, LiteralValues>,
+}
+
+/// The elements of a [`Literal`], or of one of its coordinates.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum LiteralValues {
+    /// Numbers of any type.
+    Numbers {
+        /// The type, as NumPy names it.
+        dtype: String,
+        /// The little-endian numbers: byte-shuffled, compressed with zlib, and then in base64.
+        data: String,
+        /// CF attributes, such as the `units` and the `calendar` of dates.
+        #[serde(default)]
+        attributes: serde_json::Map<String, serde_json::Value>,
+    },
+    /// Strings.
+    Text(Vec<String>),
+}
+
+impl Literal {
+    /// The name of the one variable of a literal's source.
+    pub const VARIABLE: &str = "values";
+
+    /// The name of the literal's source. It is a hash of the literal, so it stands for the values
+    /// wherever a plan is hashed.
+    pub fn source(&self) -> String {
+        let json = serde_json::to_vec(self).expect("a literal is plain data");
+        format!("literal-{:032x}", xxh3_128(&json))
+    }
+}
+
+/// What a plan's catalog calls the variable, dimension or coordinate `name` of another `source` than
+/// the job's own. No name in the job's own source has a slash.
+pub fn qualified_name(source: Option<&str>, name: &str) -> String {
+    source.map_or_else(|| name.into(), |source| format!("{source}/{name}"))
+}

@@ -1,0 +1,123 @@
+"""xarray's selections, which Datasets and DataArrays share."""
+
+from __future__ import annotations
+
+from abc import abstractmethod
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from typing import Any, Self
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.computation import Computation
+from gridshift.api.elementwise import Elementwise
+from gridshift.api.indexers import Nearest, has_gaps, index_selector, label_selector
+from gridshift.api.logical_plan import Node
+from gridshift.api.take import Take, takes
+from gridshift.api.variable import Variable
+from gridshift.errors import RequestRefused
+
+
+class Selections(Computation, Elementwise):
+    """Selections by label and by position. Only the chunks that hold their elements are read."""
+
+    def sel(
+        self,
+        indexers: Mapping[str, Any] | None = None,
+        method: str | None = None,
+        tolerance: Any = None,
+        drop: bool = False,
+        **by_name: Any,
+    ) -> Self:
+        """Selects by label: one label, a slice, a list, a boolean mask, or points.
+
+        A slice includes both ends, and runs as the coordinate does: `lat=slice(70, 50)` if
+        latitudes descend. `xarray.DataArray`s along a common dimension select points.
+        """
+        chosen = {**(indexers or {}), **by_name}
+        is_plain = method in (None, "nearest") and tolerance is None
+        by_xarray = {
+            shown: at
+            for shown, at in chosen.items()
+            if not is_plain or has_gaps(at) or (method and isinstance(at, slice))
+        }
+        for shown in [shown for shown in chosen if shown not in by_xarray]:
+            at = Nearest(chosen[shown]) if method else chosen[shown]
+            for variable in self._variables.values():
+                variable.check_labels(self._stored(shown), at)
+            self = self._select(self._stored(shown), label_selector(at), at, drop)
+        if by_xarray:
+            return self._take_as(lambda it: it.sel(by_xarray, method, tolerance), drop)
+        return self
+
+    def isel(
+        self, indexers: Mapping[str, Any] | None = None, drop: bool = False, **by_name: Any
+    ) -> Self:
+        """Selects by position, as `sel` does by label. Negative positions count from the end."""
+        chosen = {**(indexers or {}), **by_name}
+        by_xarray = {shown: at for shown, at in chosen.items() if has_gaps(at)}
+        for shown, at in chosen.items():
+            if shown not in by_xarray:
+                self = self._select(self._stored(shown), index_selector(shown, at), at, drop)
+        return self._take_as(lambda it: it.isel(by_xarray), drop) if by_xarray else self
+
+    def sortby(self, variables: Any, ascending: bool = True) -> Self:
+        """Sorts dimensions by their coordinates, or by xarray arrays that lie along them."""
+        return self._take_as(lambda it: it.sortby(variables, ascending=ascending))
+
+    def assign_coords(self, coords: Mapping[str, Any] | None = None, **by_name: Any) -> Self:
+        """Gives dimensions new labels, as in `assign_coords(lon=(x.lon + 180) % 360 - 180)`."""
+        for dim, given in {**(coords or {}), **by_name}.items():
+            labels = given(self) if callable(given) else given
+            if dim not in self.sizes or np.shape(labels) != (self.sizes[dim],):
+                raise RequestRefused(
+                    f"cannot assign {dim!r}: only a label for each element of a dimension can be\n"
+                    "  Assign other coordinates to the result."
+                )
+            labelled = xr.DataArray(labels, dims=dim, attrs=getattr(labels, "attrs", None))
+            self = self._take(Take(dim, {dim: np.arange(labelled.size)}, labelled))
+        return self
+
+    def _take_as(self, select: Callable[[Any], Any], drop: bool = False) -> Self:
+        """The elements that `select` would keep of an xarray object with the same coordinates."""
+        for take in takes(self._template(), select):
+            self = self._take(take) if isinstance(take, Take) else self.isel(dict([take]), drop)
+        return self
+
+    def _take(self, take: Take) -> Self:
+        positions = {self._stored(shown): own for shown, own in take.positions.items()}
+        dim = self._stored(take.dim) if take.dim in take.positions else take.dim
+        taken = self._each(replace(take, dim=dim, positions=positions).of, lambda joint: joint)
+        taken._joint = None
+        return taken
+
+    def _where_dropping(self, cond: Any, other: Any) -> Self:
+        if not isinstance(cond, xr.DataArray):
+            raise RequestRefused(
+                "where can drop labels only by a condition that is an xarray.DataArray\n"
+                "  Compute the condition first, or leave out drop."
+            )
+        masked = self.where(cond, other)
+        kept = {str(dim): cond.any(set(cond.dims) - {dim}).values for dim in cond.dims}
+        return masked.isel(kept)
+
+    def _select(self, dim: str, selector: Mapping[str, Any], at: Any, drop: bool) -> Self:
+        return self._each(
+            lambda own: own.select(dim, selector, at, drop) if self._applies(dim, own) else own,
+            lambda joint: joint.then("select", dim=dim, by=selector),
+        )
+
+    @abstractmethod
+    def _stored(self, shown: str) -> str:
+        """The engine's name for the dimension that xarray calls `shown`."""
+
+    @abstractmethod
+    def _applies(self, dim: str, variable: Variable) -> bool:
+        """Whether to pass a call about `dim` on to `variable`."""
+
+    @abstractmethod
+    def _each(
+        self, change: Callable[[Variable], Variable], jointly: Callable[[Node], Node]
+    ) -> Self:
+        """The same object with each variable changed, and the chain that yields all of them."""

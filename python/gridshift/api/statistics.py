@@ -1,0 +1,142 @@
+"""Statistics that are made of maps and reductions: weighted means, differences and linear fits."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from typing import Any, Generic, NoReturn, TypeVar
+
+import numpy as np
+import xarray as xr
+
+from gridshift.api.expressions import broadcast, call
+from gridshift.api.operands import in_one_source, literal
+from gridshift.api.reductions import Dims, missing_attribute
+from gridshift.api.variable import Aggregate, Variable, as_operand
+from gridshift.errors import RequestRefused
+
+LazyT = TypeVar("LazyT")
+
+
+def reduce_pair(a: Variable, b: Variable, how: Aggregate) -> Variable:
+    """A reduction of two variables. It skips an element that is missing in either."""
+    # The product has the dimensions, the labels and the name of the pair.
+    product, pair = call("multiply", [a, b]), in_one_source([a, b])
+    inputs = [
+        as_operand(own.node).then("map", expr=[{"input": 0}], drop=[dims]) if dims else own.node
+        for own, dims in zip(pair, broadcast([a, b])[1], strict=True)
+    ]
+    reduced = product.aggregate(how, in_dataset=False)
+    return replace(reduced, node=how.node(*map(as_operand, inputs)), name=a.name)
+
+
+def with_quantity(variable: Variable, attrs: Mapping[str, Any]) -> Variable:
+    """`variable` with the units and names in `attrs`, which the result of an expression lacks."""
+    kept = {key: attrs[key] for key in ("units", "long_name", "standard_name") if key in attrs}
+    node = as_operand(variable.node).then("map", expr=[{"input": 0}], attributes=kept or None)
+    return replace(variable, node=node)
+
+
+def _reduce(variable: Variable, name: str, how: Aggregate) -> Variable:
+    return variable.aggregate(replace(how, functions=[{"name": name}]), in_dataset=False)
+
+
+def weighted_sum(x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """The sum of `x * weights` over the dimensions of `how`."""
+    if first := _unweighted(x, weights, how):
+        x, how = _reduce(x, "sum", first), _after(how, first)
+    return _reduce(call("multiply", [x, call("float64", [weights])]), "sum", how)
+
+
+def weighted_mean(x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """The weighted sum, divided by the sum of the weights of the valid values."""
+    weights = call("float64", [weights])
+    if first := _unweighted(x, weights, how):
+        total, how = call("multiply", [_reduce(x, "sum", first), weights]), _after(how, first)
+        weights = call("multiply", [_reduce(x, "count", first), weights])
+    else:
+        total = call("multiply", [x, weights])
+    return reduce_pair(total, weights, replace(how, functions=[{"name": "ratio_of_sums"}]))
+
+
+def sum_of_weights(x: Variable, weights: Variable, how: Aggregate) -> Variable:
+    """The sum of the weights of the valid values, or NaN if that is 0."""
+    total = weighted_sum(call("invert", [call("isnan", [x])]), weights, how)
+    return call("mask", [total, call("not_equal", [total, 0])])
+
+
+def _unweighted(x: Variable, weights: Variable, how: Aggregate) -> Aggregate | None:
+    """The reduction of the dimensions along which the weights are equal, such as longitude.
+
+    It comes first, since it sums the stored values, and needs no product for each (journal 137).
+    """
+    over = tuple(dim for dim in how.over if dim in x.form.dims and dim not in weights.form.dims)
+    return replace(how, over=over) if 0 < len(over) < len(how.over) else None
+
+
+def _after(how: Aggregate, first: Aggregate) -> Aggregate:
+    return replace(how, over=tuple(dim for dim in how.over if dim not in first.over))
+
+
+Statistic = Callable[[Variable, Variable, Aggregate], Variable]
+
+
+@dataclass(frozen=True)
+class Weighted(Generic[LazyT]):
+    """An array with a weight for each element, which a reduction applies."""
+
+    _reduce: Callable[[Statistic, Dims, bool | None, bool], LazyT]
+    """Takes the statistic, the dimensions, `skipna`, and whether the attributes are kept."""
+
+    def mean(
+        self, dim: Dims = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
+    ) -> LazyT:
+        """The weighted mean of the valid values. It is NaN if their weights add up to 0."""
+        return self._reduce(weighted_mean, dim, skipna, keep_attrs is not False)
+
+    def sum(
+        self, dim: Dims = None, *, skipna: bool | None = None, keep_attrs: bool | None = None
+    ) -> LazyT:
+        """The sum of each valid value times its weight."""
+        return self._reduce(weighted_sum, dim, skipna, keep_attrs is not False)
+
+    def sum_of_weights(self, dim: Dims = None) -> LazyT:
+        """The sum of the weights of the valid values, or NaN if that is 0."""
+        return self._reduce(sum_of_weights, dim, None, False)
+
+    def __getattr__(self, name: str) -> NoReturn:
+        one = xr.DataArray([1.0])
+        raise missing_attribute(self, name, type(one.weighted(one)))
+
+
+def difference(x: Variable, dim: str, label: str) -> Variable:
+    """Each element minus the one before it, with the labels of the "upper" or the "lower" one."""
+    upper, lower = (
+        x.select(dim, {"indices": [span.start, span.stop]}, span, False)
+        for span in (slice(1, None), slice(None, -1))
+    )
+    order = [0, 1] if label == "upper" else [1, 0]
+    result = call("subtract", [upper, lower], order)
+    node = replace(result.node, fields={**result.node.fields, "by_position": [dim]})
+    return replace(result, node=node)
+
+
+def linear_fit(y: Variable, labels: xr.DataArray, dim: str, skipna: bool | None) -> Variable:
+    """The slope and the intercept of `y` against the `labels` of `dim`, along a new `degree`."""
+    values: Any = labels.values
+    if values.dtype.kind == "M":  # As in xarray, dates are nanoseconds since 1970.
+        values = values.astype("datetime64[ns]").astype("int64")
+    elif hasattr(values[0], "calendar"):
+        epoch = values[0].replace(year=1970, month=1, day=1, hour=0, minute=0, second=0)
+        values = [(date - epoch.replace(microsecond=0)).total_seconds() * 1e9 for date in values]
+    elif values.dtype.kind not in "iuf":
+        raise RequestRefused(f"polyfit needs numbers or dates along {labels.name}")
+    x = literal(xr.DataArray(np.asarray(values, "float64"), dims=dim))
+    x = replace(x, form=y.form.without({*y.form.dims, *y.form.scalars} - {dim}))
+    min_count = "all" if skipna is False else None
+    slope, intercept = (
+        reduce_pair(y, x, Aggregate([{"name": name}], (dim,), min_count=min_count))
+        for name in ("slope", "intercept")
+    )
+    is_slope = literal(xr.DataArray([True, False], {"degree": [1, 0]}))
+    return call("where", [is_slope, slope, intercept])

@@ -1,0 +1,304 @@
+"""Selections with gaps, operands from elsewhere and weights: the same code runs on xarray."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import gridshift
+from gridshift import RequestRefused
+from support.data.winds import assert_like_xarray
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+LON = np.arange(0.0, 360, 30)
+STATIONS = {
+    "lat": xr.DataArray([59, -31, 12, 59, -58], {"station": list("ABCDE")}),
+    "lon": xr.DataArray([18, 151, 290, 333, 1], dims="station"),
+}
+
+
+def write(path, start, steps, seed, calendar="standard", lon=LON):
+    random, dims = np.random.default_rng(seed), ("time", "lat", "lon")
+    time = xr.date_range(start, periods=steps, freq="12h", calendar=calendar)
+    shape = (steps, 5, len(lon))
+
+    def quarters():
+        return np.where(random.random(shape) < 0.1, np.nan, random.integers(-40, 40, shape) / 4)
+
+    packed = {"dtype": "i2", "scale_factor": 0.25, "_FillValue": -99, "chunks": (50, 2, 5)}
+    variables = {
+        "t": (dims, quarters(), {"units": "K"}, {"chunks": (1, *shape[1:])}),
+        "p": (dims, quarters(), {"units": "mm"}, packed),
+        "area": (dims[1:], random.integers(0, 9, shape[1:]) / 8, {}, {"chunks": (3, 4)}),
+    }
+    labels = {"time": time, "lat": np.linspace(60, -60, 5, dtype="f4"), "lon": lon}
+    labels["cell"] = (dims[1:], np.arange(5 * len(lon)).reshape(5, -1))
+    labels["band"] = ("lat", ["north", "warm", "equator", "dry", "south"])
+    dataset = xr.Dataset(variables, labels)
+    dataset.time.encoding["calendar"] = calendar
+    dataset.to_zarr(path, zarr_format=2, write_empty_chunks=True)
+    return path
+
+
+@pytest.fixture(scope="module")
+def paths(tmp_path_factory):
+    home = tmp_path_factory.mktemp("space")
+    return {
+        "ds": write(home / "ds", "2019-01-01", 900, 1),
+        "other": write(home / "other", "2018-12-01", 500, 2),
+        "model": write(home / "model", "2019-01-01", 200, 3, "noleap"),
+        "shifted": write(home / "shifted", "2019-01-01", 10, 4, lon=LON - 180),
+    }
+
+
+@pytest.fixture(scope="module")
+def libraries(paths):
+    """The names that code sees in xarray, and in Gridshift."""
+    loaded = {name: xr.open_zarr(path, chunks=None).load() for name, path in paths.items()}
+    shared = {"np": np, "xr": xr, "stations": STATIONS, "held": loaded["other"]}
+    shared["cos"] = np.cos(np.deg2rad(loaded["ds"].lat.astype("f8"))).drop_vars("band")
+    lazy = {name: gridshift.source(path) for name, path in paths.items()}
+    return shared | loaded | {"lib": xr}, shared | lazy | {"lib": gridshift}
+
+
+@pytest.fixture
+def compare(libraries, cluster, tmp_path):
+    def compare(code, **tolerance):
+        theirs, ours = (eval(code, dict(names)) for names in libraries)
+        result = ours.to_zarr(tmp_path / "out", cluster=cluster.location).load()
+        if isinstance(theirs, xr.DataArray):
+            assert ours.name == theirs.name
+        assert_like_xarray(result, theirs, **tolerance)
+        return result, theirs
+
+    return compare
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t.sel(time=ds.time.dt.season == 'JJA')",
+        "ds.p.sel(time=ds.time.dt.hour == 12).resample(time='MS').mean()",
+        "ds.p.sel(time=ds.time.dt.season == 'DJF').resample(time='MS').max()",
+        "ds.isel(time=slice(3, None, 7), lat=slice(None, None, -1), lon=[11, 0, 0, 4, 3])",
+        "ds.t.sel(lon=[300, 330, 0, 30], lat=[30]).quantile([0.1, 0.9], 'time')",
+        "ds.p.sel(lon=(ds.lon > 290) | (ds.lon < 40)).chunk(time=99, lon=3).isel(lon=[3, 0])",
+        "ds.sel(stations, method='nearest')",
+        "ds.p.sel(stations, method='nearest').sel(station=['D', 'B']).resample(time='YS').sum()",
+        "(ds.t * ds.area + cos).mean('time').sel(stations, method='nearest')",
+        "ds.t.quantile([0.2, 0.5, 0.7], 'time').isel(quantile=[2, 0], lon=[5, 1])",
+        "ds.p.isel(time=xr.DataArray([800, 2], dims='n'), lon=xr.DataArray([1, 9], dims='n'))",
+        "ds.t.resample(time='MS').mean().isel(time=[13, 1, 2]).isel(time=slice(1, None))",
+        "ds.t.resample(time='D').max().isel(time=slice(None, None, 2)).resample(time='YS').mean()",
+        "ds.t.isel(time=slice(0, 90, 3)).cumsum('time').isel(time=[9, 4, 20], lat=[4, 0])",
+        "ds.t.isel(time=slice(0, 90, 3), lon=[4, 2]).idxmax('lon').rename('at')",
+        "ds.t.idxmax('time').rename('at').sel(stations, method='nearest').isel(station=[1, 2])",
+        "ds.t.sel(time='2019').sel(time=ds.time.sel(time='2019').dt.month == 2).isel(time=3)",
+        "ds.t.sel(time=slice('2019-02', '2019-03', 5))",
+        "ds.t.sel(lat=[58, -1], method='nearest', tolerance=3)",
+        "ds.t.where(ds.time.dt.month.isin([1, 7]), drop=True).mean('time')",
+        "ds.t.sortby('lat').sel(lat=slice(-30, 30))",
+        "model.t.sel(time=model.time.dt.day == 1)",
+    ],
+)
+def test_selections_with_gaps(compare, code):
+    compare(code)
+
+
+def test_longitudes_can_be_relabelled_and_sorted(libraries, cluster):
+    code = "ds.p.assign_coords(lon=(ds.lon + 180) % 360 - 180).sortby('lon').sel(lon=slice(-70, 9))"
+    theirs, ours = (eval(code, dict(names)) for names in libraries)
+    xr.testing.assert_equal(ours.compute(cluster=cluster.location), theirs.drop_vars("cell"))
+
+
+def test_a_selection_keeps_the_packing_and_reads_only_its_chunks(paths, cluster, tmp_path):
+    ds = gridshift.source(paths["ds"])
+    summer_noons = ds.t.sel(time=(ds.time.dt.season == "JJA") & (ds.time.dt.hour == 12))
+    # 900 steps by 5 by 12, in chunks of 50 by 2 by 5: two corners of the grid at three times.
+    corners = ds.p.isel(time=[0, 1, 899], lat=[0, 1], lon=[10, 11, 0])
+    for name, lazy, chunks, chunk_bytes in [("t", summer_noons, 92, 480), ("p", corners, 4, 1000)]:
+        job = lazy.submit(tmp_path / name, cluster=cluster.location)
+        result, status = job.result(), job.status()
+        assert status.input_chunks == lazy.plan().input_chunks == chunks
+        assert status.bytes_read == lazy.plan().bytes_read == chunks * chunk_bytes
+    assert result.p.encoding["dtype"] == "int16"
+
+
+def test_the_command_line_joins_ranges(paths, cluster, tmp_path):
+    flags = ["--var", "t", "--sel", "lon=300..,..30", "--sel", "lat=60,-30", "--reduce", "max"]
+    cluster.run(paths["ds"], tmp_path / "out", *flags)
+    box = xr.open_zarr(paths["ds"]).t.sel(lon=[300, 330, 0, 30], lat=[60, -30])
+    assert_like_xarray(xr.open_zarr(tmp_path / "out")[["t"]].load(), box.max("time").load())
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(
+    ("source", "west", "east", "warns"),
+    [("ds", -40, 40, True), ("ds", -10, 360, False), ("shifted", 90, 250, True)],
+)
+def test_longitudes_of_another_convention_warn(paths, cluster, source, west, east, warns):
+    box = gridshift.source(paths[source]).area.sel(lon=slice(west, east))
+    if warns:
+        with pytest.warns(UserWarning, match="a part of that box is left out"):
+            box.compute(cluster=cluster.location)
+    else:
+        box.compute(cluster=cluster.location)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t * ds.lat + ds.time.dt.dayofyear",
+        "np.maximum(held.area, ds.p).sel(time='2019-03', lon=[90, 0]).mean('time')",
+        "ds[['t', 'p']] - held[['t', 'p']].mean('time')",
+        "ds.t.where(held.area > 0.5).max(['lat', 'lon'])",
+        "(ds.t > xr.DataArray([0, 5], {'level': ['low', 'high']})).resample(time='YS').sum()",
+        "ds.t * xr.DataArray(np.arange(12, dtype='u1'), dims='lon')",
+        "model.t - model.t.time.dt.month",
+        "ds.t.sel(time='2019-02') - other.p.sel(time='2019-02')",
+        "ds.t.isel(time=slice(0, 400)) * held.p.isel(time=slice(62, 462))",
+        "(ds.t > other.t.quantile(0.9, 'time')).resample(time='MS').sum()",
+        "(ds.area * model.t).resample(time='MS').mean()",
+        "lib.corr(ds.t.sel(time='2019-02'), other.t.sel(time='2019-02'), 'time')",
+        "lib.merge([ds.t.mean('time'), other.p.max('time')])",
+    ],
+)
+def test_operands(compare, code):
+    compare(code)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t * shifted.area",
+        "ds.t * held.area.isel(lon=slice(1, None))",
+        "ds.t * held.area.isel(lat=slice(None, None, -1))",
+        "ds.t * held.area.assign_coords(lat=held.lat + 0.001)",
+        "ds.t * xr.DataArray(np.arange(11), dims='lon')",
+        "ds.t.isel(time=slice(0, 500)) - other.t",
+        "ds.t.isel(time=slice(0, 9)) - model.t.isel(time=slice(0, 9))",
+        "ds.t.isel(lon=[1, 2, 4]) - ds.p.isel(lon=[1, 2, 5])",
+        "ds.t.isel(lon=xr.DataArray([1, 4])) - ds.p.isel(lon=xr.DataArray([1, 5]))",
+    ],
+)
+def test_operands_with_other_labels_are_refused(libraries, code):
+    with pytest.raises(RequestRefused, match="does not match the other operands"):
+        eval(code, dict(libraries[1])).plan()
+
+
+@pytest.mark.parametrize(
+    ("code", "advice"),
+    [
+        ("ds.t.sel(lon=[0, 31])", "not all values found"),
+        ("ds.t.isel(lat=[0, 5])", "out of bounds"),
+        ("ds.t.sel(time=ds.time.dt.year == 1)", "selects nothing"),
+        ("ds.t.isel(lat=xr.DataArray([[0, 1]], dims=['a', 'b']))", "Flatten"),
+        ("cos * ds.t", "to the right"),
+        ("ds.t * np.ones(12)", "xarray object"),
+        ("ds.t * ds.time", "must hold numbers"),
+        ("ds.t * xr.DataArray(np.zeros(3 << 20), dims='n')", "gridshift.source"),
+        ("ds.t.weighted(held.t.isel(time=0))", "fillna"),
+        ("ds.t.weighted(cos).std()", "not supported"),
+        ("ds.t.polyfit('time', 2)", "only deg=1"),
+    ],
+)
+def test_what_is_not_supported_is_refused_when_it_is_written(libraries, code, advice):
+    with pytest.raises(RequestRefused, match=advice):
+        eval(code, dict(libraries[1]))
+
+
+def test_the_values_of_an_operand_identify_the_request(paths, cluster, tmp_path):
+    """Neither the result cache nor DEST may take other weights or positions for the same."""
+    t, expected = gridshift.source(paths["ds"]).t, xr.open_zarr(paths["ds"]).t.load()
+    for number, (factors, columns) in enumerate([(1, [0, 2]), (2, [0, 2]), (2, [0, 3])]):
+        weights = xr.DataArray(np.full(5, factors), dims="lat")
+        lazy = (t.isel(lon=columns) * weights).resample(time="YS").max()
+        result = lazy.to_zarr(tmp_path / f"out{number}", cluster=cluster.location)
+        assert_like_xarray(result, (expected.isel(lon=columns) * weights).resample(time="YS").max())
+        if number:
+            with pytest.raises(RequestRefused, match=r"another request|different request"):
+                lazy.to_zarr(tmp_path / f"out{number - 1}", cluster=cluster.location)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t.weighted(cos).mean(['lat', 'lon'])",
+        "ds.p.weighted(cos).sum(['lon', 'lat']).resample(time='YS').mean()",
+        "ds.p.weighted(cos).mean()",
+        "ds.t.weighted(cos).mean(['lat', 'lon'], skipna=False)",
+        "ds.t.weighted(cos).mean('lon')",
+        "ds[['t', 'p']].weighted(ds.area).mean(['lat', 'lon'])",
+        "ds.p.weighted(held.area > 0.9).mean('lon')",
+        "ds.p.weighted(other.area).sum('lat', skipna=False)",
+        "ds.p.weighted(held.area).sum_of_weights('lat')",
+        "ds.t.weighted(ds.time.dt.days_in_month).mean('time')",
+    ],
+)
+def test_weighted(compare, code):
+    result, theirs = compare(code)
+    if isinstance(theirs, xr.DataArray) and "of_weights" not in code:
+        assert result[theirs.name].attrs["units"] in ("K", "mm")
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t.diff('time')",
+        "ds.diff('time', label='lower')",
+        "ds.p.diff('lon', 2).resample(time='YS').mean()",
+        "(ds.p * 2).diff('time').isel(time=[5, 1])",
+        "ds.p.resample(time='MS').sum().diff('time').sel(time='2019')",
+        "ds.t.groupby('time.year').mean().diff('year')",
+    ],
+)
+def test_diff(compare, code):
+    compare(code)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "ds.t.polyfit('time', 1)",
+        "ds[['t', 'p']].resample(time='MS').mean().polyfit('time', 1)",
+        "model.p.polyfit('time', 1)",
+        "ds.p.mean('time').polyfit('lon', deg=1)",
+        "ds.t.groupby('time.year').mean().polyfit('year', 1)",
+    ],
+)
+def test_polyfit(libraries, cluster, code):
+    theirs, ours = (eval(code, dict(names)) for names in libraries)
+    result = ours.compute(cluster=cluster.location).reset_coords(drop=True)
+    # xarray's least squares lose digits to times that are 1e18 nanoseconds from their origin.
+    xr.testing.assert_allclose(
+        result, theirs, rtol=1e-6, atol=1e-25 if "'time', 1" in code else 1e-9
+    )
+
+
+def runs_of(series):
+    edges = np.flatnonzero(np.diff(np.concatenate([[0], np.abs(series) > 0, [0]])))
+    return edges[1::2] - edges[::2]
+
+
+@pytest.mark.parametrize("frequency", ["MS", "YS", None])
+@pytest.mark.parametrize("daily", [False, True])
+def test_run_lengths(libraries, cluster, frequency, daily):
+    theirs, ours = (names["ds"].p.isel(time=slice(5, None)) for names in libraries)
+    if daily:
+        theirs, ours = (x.resample(time="D").max() > -3 for x in (theirs, ours))
+    else:  # Whole groups are runs at the first latitude, and elsewhere zeros and NaNs end them.
+        theirs, ours = (x.where(x.lat < 60, 1) for x in (theirs, ours))
+    statistics = {
+        "longest_run": lambda runs: runs.max(initial=0),
+        "count_runs:min_length=3": lambda runs: (runs >= 3).sum(),
+        "count_in_runs:min_length=6": lambda runs: runs[runs >= 6].sum(),
+    }
+    if frequency:
+        theirs, ours = theirs.resample(time=frequency), ours.resample(time=frequency)
+    result = ours.agg(statistics, "time").compute(cluster=cluster.location)
+    for call, of_runs in statistics.items():
+
+        def measure(values, axis, of_runs=of_runs):
+            return np.apply_along_axis(lambda one: of_runs(runs_of(one)), np.ravel(axis)[0], values)
+
+        expected = theirs.reduce(measure, "time")
+        xr.testing.assert_equal(result[f"p_{call.partition(':')[0]}"], expected)
