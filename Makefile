@@ -91,6 +91,7 @@ FUZZ_CFLAGS := -fsanitize=address,fuzzer-no-link
 # For libFuzzer. Its leak checks and its look-ups of function names are slow.
 FUZZ_FLAGS ?= -detect_leaks=0 -print_funcs=0 -print_final_stats=1
 FUZZ_TARGETS := $(addprefix formats/zarr::read::chunks::fuzz::,blosc chunks shard_indexes codec_chains) \
+	formats/codec::grib::fuzz::fields formats/virtual_zarr::fuzz::tables \
 	formats/references::fuzz::chunk_indexes formats/zarr::read::fuzz::metadata formats/zarr::write::fuzz::records \
 	$(addprefix shuffle/wire::fuzz::,frames acknowledgements spill control_messages) \
 	$(addprefix reduce/exchange::fuzz::,compressed_blocks blocks) \

@@ -47,4 +47,4 @@ draws for the quantile bounds.
 
 **No index is cached,** so each job reads every header again. Planning two years out of 16,000 small daily files in memory took 1.9 to 2.1 s of CPU
 and 147 MB. A node's subprocess starts at 16 MiB and doubles, so it repeats much of that. On S3 a file costs four or more requests, 16 files at a time.
-A cache of headers, or ordering files by name and bisecting, is the next step for such archives.
+A cache of headers, or ordering files by name and bisecting, is the next step for such archives. [Journal 123](123-the-index-cache.md) has added the cache.

@@ -103,6 +103,10 @@ Entries up to 051 use words that have since been replaced: see the
 - [103](103-inherited-bounds.md) Proving a quantile from another owner's blocks
 - [104](104-chunk-references.md) Chunks as references into NetCDF files, with no table of them
 - [105](105-joining-files.md) Joining files that differ in packing, chunks and times
+- [120](120-tables-of-references.md) A table of references for each job, in CLUSTER
+- [121](121-icechunk-and-parquet.md) Reading Icechunk and Parquet with their format crates alone
+- [122](122-grib.md) GRIB: our own unpacking, and where cfgrib is not followed
+- [123](123-the-index-cache.md) Caching the index of a file set
 - [125](125-credentials-and-redirects.md) Credentials for each store, and which hosts a node may call
 - [126](126-xarray-objects-as-sources.md) Proving that an xarray object holds the values of its files
 - [107](107-test-time.md) The time of the whole test suite

@@ -58,6 +58,13 @@ def pytest_collection_modifyitems(items):
         items.insert(worker * count // workers, item)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def index_cache(tmp_path_factory) -> Path:
+    """Keeps the indexes of the tests' file sets out of the account's own cache."""
+    os.environ["XDG_CACHE_HOME"] = str(tmp_path_factory.mktemp("cache"))
+    return Path(os.environ["XDG_CACHE_HOME"], "gridshift/index")
+
+
 @pytest.fixture
 def new_cluster(tmp_path):
     """`new_cluster(nodes, *node_options, location=, env=)` starts a cluster for this test."""

@@ -11,7 +11,7 @@ Location: TypeAlias = str | os.PathLike[str]
 
 def absolute(location: Location) -> str:
     """`location` in a form that still means the same after a change of directory."""
-    text = os.fspath(location)
+    text = re.sub(r"^reference(://::|://|::)", "", os.fspath(location))
     return text if "://" in text else os.path.abspath(os.path.expanduser(text))
 
 

@@ -1,9 +1,7 @@
 """NetCDF files that are damaged, change or are not the user's to read, and nodes that die."""
 
-import contextlib
 import itertools
 import os
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import netCDF4
@@ -12,57 +10,54 @@ import pytest
 import xarray as xr
 
 from support import Cluster, Opens, chunk_hashes, gridshift, wait_until
+from support.data import formats
 from support.data.archives import weather
+from support.data.formats import JUNE_2020
 from support.data.netcdf import DEFLATE, P90, check, monthly, open_files, packed, write_file
 from support.data.oracle import Request, open_zarr
-from support.faults import Held
 from support.multi_user import MultiUserCluster
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 CACHES = ("--cache=1GiB", "--local-cache=64MiB")
-JUNE_2020 = 17
 
 
-@contextlib.contextmanager
 def held_after_planning(cluster, paths, dest, request=P90):
     """Submits a job that cannot read June 2020 until the block has ended."""
-    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
-        # The planner opens the files in order, so it is done with June when it waits for the last.
-        with Held(paths[-1]) as last:
-            submitted = pool.submit(cluster.submit, paths[0].parent, dest, *request)
-            last.wait_for_reader()
-            june = stack.enter_context(Held(paths[JUNE_2020]))
-        job = submitted.result()
-        june.wait_for_reader()
-        yield job
+    return formats.held_after_planning(cluster, paths[0].parent, paths[JUNE_2020], dest, request)
 
 
-def wait_for_2019(cluster, job):
-    wait_until(lambda: cluster.status(job)["sub_shuffles_committed"], "2019 to commit")
-
-
-def test_a_killed_node_changes_nothing(tmp_path, new_cluster):
-    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(3)
+def test_a_file_that_is_touched_while_the_cluster_is_down_means_the_same(tmp_path, new_cluster):
+    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2)
     with held_after_planning(cluster, paths, tmp_path / "out") as job:
-        wait_for_2019(cluster, job)
-        cluster.nodes[0].kill()
+        cluster.kill()
+    os.utime(paths[-1])
+    cluster.add(2)
     cluster.wait(job)
     check(P90, open_files(paths), tmp_path / "out")
 
 
-def test_a_job_resumes_on_new_nodes_and_reads_only_its_remaining_files(tmp_path, new_cluster):
-    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2)
-    with held_after_planning(cluster, paths, tmp_path / "out") as job:
-        wait_for_2019(cluster, job)
-        cluster.kill()
-    os.utime(paths[-1])  # A file that is touched still means the same.
-    with Opens(tmp_path / "in") as opens:
-        cluster.add(2)
-        cluster.wait(job)
-    assert set(opens.paths) == set(paths[12:])
+def test_the_index_is_made_once_and_follows_the_files(tmp_path, cluster, index_cache):
+    paths = monthly(tmp_path / "in", is_packed=True)
+
+    def opened() -> set:
+        with Opens(tmp_path / "in") as opens:
+            gridshift("plan", tmp_path / "in", *P90)
+        return set(opens.paths)
+
+    assert opened() == set(paths)
+    wait_until(lambda: not opened(), "the index to be cached")
+    times = paths[5].stat()
+    with netCDF4.Dataset(paths[5], "a") as file:
+        repack(file)
+    os.utime(paths[5], ns=(times.st_atime_ns, times.st_mtime_ns))
+    assert opened() == {paths[5]}
+    cluster.run(tmp_path / "in", tmp_path / "out", *P90)
     check(P90, open_files(paths), tmp_path / "out")
-    assert cluster.run(tmp_path / "in", tmp_path / "out", *P90)["sub_shuffles_reused"] == 2
+
+    for shard in index_cache.iterdir():
+        shard.write_bytes(shard.read_bytes().replace(b"scale_factor", b"scale_fector"))
+    assert opened() == set(paths)
 
 
 def test_a_slice_reads_the_data_of_only_its_files(tmp_path, cluster):
@@ -206,19 +201,6 @@ def test_a_user_reads_no_file_outside_the_grants(tmp_path, new_cluster):
     # A granted name that is itself a glob must not grant what it matches.
     gridshift("allow", site.folder, f"--read={tmp_path}/v*")
     assert "the cluster's own folder" in refusal(tmp_path / "v*/2019-03.nc")
-
-
-def test_precomputed_statistics_serve_files_that_are_packed_differently(tmp_path, new_cluster):
-    paths, cluster = monthly(tmp_path / "in", is_packed=True), new_cluster(2, *CACHES)
-    gridshift("precompute", cluster.location, tmp_path / "in/*.nc", "--var=t2m", "--by=year")
-    first, second = (
-        replace(P90, isel={"lat": (1, 3)}),
-        replace(P90, reduce=("median",), isel={"lat": (2, 4)}),
-    )
-    for name, request in (("first", first), ("second", second)):
-        outcome = cluster.run(tmp_path / "in/*.nc", tmp_path / name, *request)
-        check(request, open_files(paths), tmp_path / name)
-    assert outcome["input_chunks"] == 0
 
 
 def test_budgets_hold_while_unlike_files_are_unpacked(tmp_path, budgeted):

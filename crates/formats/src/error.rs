@@ -82,10 +82,10 @@ impl gridshift_storage::Retryable for Error {
 /// A fault in a source's contents. A failure to reach the source is an [`Error::Storage`].
 #[derive(Debug, thiserror::Error)]
 pub enum SourceError {
-    /// There is neither Zarr metadata nor a NetCDF file at the location.
+    /// There is no source of any format at the location.
     #[error(
-        "{0} is not a Zarr group or array, and names no NetCDF file\n  \
-         Name the folder that holds zarr.json, .zgroup or .zarray, or .nc files, or a glob of those."
+        "{0} is not a Zarr group or array, and no source of another format\n  \
+         Name a Zarr store, an Icechunk repository, Kerchunk's references, or NetCDF or GRIB files."
     )]
     UnknownFormat(Location),
 
@@ -158,6 +158,20 @@ pub enum SourceError {
     )]
     Redefined(Location),
 
+    /// The target of a reference, which is no longer in the version that the job was planned with.
+    #[error(
+        "{0} has changed since the job was accepted\n  \
+         Run the same command again, once the source is at rest."
+    )]
+    Rewritten(Location),
+
+    /// A part of a job's table of references in CLUSTER.
+    #[error(
+        "the job's table of references {0} is missing or damaged\n  \
+         Run the same command again, which makes a new one."
+    )]
+    DamagedTable(Location),
+
     /// A file that an earlier stage of the job committed, and that is no longer as it was.
     #[error(
         "the intermediate result {file} has been changed since it was committed: {problem}\n  \
@@ -229,9 +243,13 @@ impl From<&SourceError> for Failure {
             SourceError::UnknownFormat(location)
             | SourceError::Unlisted(location)
             | SourceError::FileSet { location, .. } => plain(UnsupportedSource).about(location),
-            SourceError::File { file, .. } => plain(CorruptInput).about(file),
+            SourceError::File { file, .. } | SourceError::DamagedTable(file) => {
+                plain(CorruptInput).about(file)
+            }
             SourceError::Corrupt { chunk, .. } => plain(CorruptInput).about(chunk),
-            SourceError::Redefined(array) => plain(SourceChanged).about(array),
+            SourceError::Redefined(array) | SourceError::Rewritten(array) => {
+                plain(SourceChanged).about(array)
+            }
             SourceError::Intermediate { file, .. } => plain(FailureKind::DamagedResult).about(file),
             SourceError::Malformed { object, problem } => {
                 let text = format!(

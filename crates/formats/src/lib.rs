@@ -5,7 +5,8 @@
 //!   SOURCE ──► Catalog ► ArrayDescriptor ► Source ─ (shuffle) ─ TileEncoder ◄ ResultSink ──► DEST
 //!                 ▲                                                  ▲
 //!                 └─────────────── registry.rs chooses ──────────────┘
-//!                     zarr/, netcdf/, synthetic/, which share cf/, codec/ and references/
+//!      zarr/, synthetic/, netcdf/ (on references/), and grib/, kerchunk/, icechunk.rs (on virtual_zarr/),
+//!      which share cf/, codec/ and files/
 //! ```
 //!
 //! Other crates use only the traits, and name no format. `docs/extending.md` shows how to add one.
@@ -19,10 +20,15 @@
 mod cf;
 mod codec;
 mod error;
+mod files;
 #[cfg(test)]
 mod fuzz;
+mod grib;
+mod icechunk;
 mod json;
+mod kerchunk;
 mod literal;
+mod lru;
 mod mapped;
 mod netcdf;
 mod references;
@@ -31,6 +37,7 @@ mod sink;
 mod source;
 mod synthetic;
 mod view;
+mod virtual_zarr;
 mod zarr;
 
 pub use codec::stream::{ChunkCompressor, CompressorProgress};

@@ -8,23 +8,29 @@ use std::ops::Deref;
 use gridshift_grid::Region;
 use gridshift_plan::{PhysicalPlan, SubShuffle};
 use gridshift_reduce::OutputArray;
-use gridshift_storage::{Location, MetadataFormat, StoreProvider};
+use gridshift_storage::{Location, MetadataFormat, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ArrayDescriptor, Catalog, CatalogQuery, Error, Result, ResultSink, SourceError, Synthetic,
     TileEncoder, ZarrSink,
+    files::{self, FileFormat, FileList},
+    grib, icechunk, kerchunk,
     literal::{LiteralArray, LiteralCatalog},
-    netcdf::{self, NetCdfArray, NetCdfCatalog},
+    netcdf::{NetCdfArray, NetCdfCatalog},
     sink::cache_encoder::CacheEncoder,
     source::JoinedCatalog,
     synthetic::{SyntheticArray, SyntheticCatalog},
+    virtual_zarr::{VirtualArray, VirtualCatalog, VirtualStore},
     zarr::{IntermediateArray, ZarrArray, ZarrCatalog, ZarrDocuments, ZarrEncoder},
 };
 
 /// The key with which a node tests whether it may read a source or a result. Most have an object
 /// there, which matters: without the right to list, S3 answers "access denied" for a missing one.
 pub const ACCESS_PROBE_KEY: &str = "zarr.json";
+
+/// How many folders above a source a repository is looked for in.
+const MAX_GROUP_DEPTH: usize = 4;
 
 /// Reads the metadata of the source at `location`, and the labels that `query` asks for.
 ///
@@ -60,16 +66,76 @@ async fn open_one(
     if let Some(spec) = Synthetic::at(location)? {
         return Ok(Box::new(SyntheticCatalog::new(location, spec, query)?));
     }
-    let files = match netcdf::named_files(stores, location).await? {
-        Some(files) => files,
+    if let Some(store) = kerchunk::json::open_group(stores, location, &query.access).await? {
+        return Ok(Box::new(Box::pin(VirtualCatalog::open(stores, location, store, query)).await?));
+    }
+    let found = match files::named_files(stores, location).await? {
+        Some(files) => Found::Files(files),
         None => match ZarrCatalog::open(stores, location, query).await {
             Err(unknown @ Error::Source(SourceError::UnknownFormat(_))) => {
-                netcdf::files_in_folder(stores, location).await?.ok_or(unknown)?
+                Box::pin(find_other(stores, location, query)).await?.ok_or(unknown)?
             }
             catalog => return Ok(Box::new(catalog?)),
         },
     };
-    Ok(Box::new(NetCdfCatalog::open(stores, files, query).await?))
+    let store = match found {
+        Found::Store(store) => store,
+        Found::Files(files) => {
+            let objects = files.source.reader(stores)?;
+            match files.format(&objects).await? {
+                FileFormat::NetCdf => {
+                    return Ok(Box::new(NetCdfCatalog::open(stores, files, query).await?));
+                }
+                FileFormat::Grib => grib::open(stores, files, query).await?,
+                FileFormat::Json => kerchunk::json::open(&objects, &files.keys[0], "").await?,
+            }
+        }
+    };
+    Ok(Box::new(Box::pin(VirtualCatalog::open(stores, location, store, query)).await?))
+}
+
+/// A source that is not a Zarr store.
+enum Found {
+    Files(FileList),
+    Store(VirtualStore),
+}
+
+/// The source at `location`, where there is no Zarr store. It may be a group of a repository or of
+/// references, whose own address is then the start of `location`.
+async fn find_other(
+    stores: &dyn StoreProvider,
+    location: &Location,
+    query: &CatalogQuery,
+) -> Result<Option<Found>> {
+    if let Some(store) = virtual_store(&stores.reader(location)?, "").await? {
+        return Ok(Some(Found::Store(store)));
+    }
+    if let Some(file) = files::one_file(stores, location).await? {
+        return Ok(Some(Found::Files(file)));
+    }
+    if let Some(files) = files::files_in_folder(stores, location).await? {
+        return Ok(Some(Found::Files(files)));
+    }
+    let (parent, whole) = (|it: &Location| Some(it.split_name()?.0), location.to_string());
+    for folder in std::iter::successors(parent(location), parent).take(MAX_GROUP_DEPTH) {
+        let Ok(folder) = query.access.permit(&folder) else { break };
+        let group = whole.strip_prefix(&folder.to_string()).unwrap_or_default().trim_matches('/');
+        match virtual_store(&stores.reader(&folder)?, group).await {
+            Ok(Some(store)) => return Ok(Some(Found::Store(store))),
+            // A folder further up need not be readable.
+            Ok(None) | Err(Error::Storage(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}
+
+/// The `group` of the Icechunk repository or of the Parquet references that `objects` holds, if any.
+async fn virtual_store(objects: &ObjectReader, group: &str) -> Result<Option<VirtualStore>> {
+    match icechunk::open(objects, group).await? {
+        None => kerchunk::parquet::open(objects, group).await,
+        store => Ok(store),
+    }
 }
 
 /// The [`ArrayDescriptor`] of one variable in any format, as it is sent to nodes.
@@ -85,6 +151,8 @@ pub enum SourceArray {
     NetCdf(Box<NetCdfArray>),
     /// An array that is written out in the plan.
     Literal(Box<LiteralArray>),
+    /// An array in an Icechunk repository, in Kerchunk's references or in GRIB files.
+    Virtual(Box<VirtualArray>),
 }
 
 impl SourceArray {
@@ -97,6 +165,7 @@ impl SourceArray {
             Self::Intermediate(array) => array.restrict(region),
             Self::NetCdf(array) => array.restrict(region),
             Self::Literal(_) => {}
+            Self::Virtual(array) => array.restrict(region),
         }
         self
     }
@@ -108,6 +177,25 @@ impl SourceArray {
         }
     }
 
+    /// Whether readers need a table of references, which [`Self::write_table`] makes.
+    pub fn needs_table(&self) -> bool {
+        matches!(self, Self::Virtual(_))
+    }
+
+    /// Writes the references of the array's chunks into `folder`, if it [needs that](Self::needs_table).
+    /// Call it once, in the process that opened the catalog, and after [`Self::within`].
+    pub async fn write_table(
+        &mut self,
+        stores: &dyn StoreProvider,
+        folder: &Location,
+    ) -> Result<()> {
+        if let Self::Virtual(array) = self {
+            array.write_table(stores, folder).await
+        } else {
+            Ok(())
+        }
+    }
+
     /// The same array, for a reader that may follow symbolic links. See [`Location::confined`].
     #[must_use]
     pub fn unconfined(mut self) -> Self {
@@ -116,6 +204,7 @@ impl SourceArray {
             Self::Synthetic(array) => &mut array.0,
             Self::NetCdf(array) => &mut array.source.location,
             Self::Literal(array) => &mut array.location,
+            Self::Virtual(array) => &mut array.zarr.location,
             Self::Intermediate(_) => return self,
         };
         *location = location.clone().unconfined();
@@ -133,6 +222,7 @@ impl Deref for SourceArray {
             Self::Intermediate(array) => &**array,
             Self::NetCdf(array) => &**array,
             Self::Literal(array) => &**array,
+            Self::Virtual(array) => &**array,
         }
     }
 }

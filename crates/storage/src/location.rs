@@ -159,6 +159,9 @@ impl FromStr for Location {
         if text.starts_with(SYNTH) {
             return Ok(Self::new(text.to_owned()));
         }
+        // fsspec's prefixes for Kerchunk's references, which are recognised by what they hold.
+        let prefixes = ["reference://::", "reference://", "reference::"];
+        let text = prefixes.iter().find_map(|prefix| text.strip_prefix(prefix)).unwrap_or(text);
         let path = text.strip_prefix("file://").unwrap_or(text);
         if path.contains("://") {
             let refuse = |problem| bad(&without_secrets(text), problem);

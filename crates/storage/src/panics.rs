@@ -126,7 +126,7 @@ fn with_boundary<T>(is_inside: bool, work: impl FnOnce() -> T) -> T {
 }
 
 /// Runs `work` on tokio's blocking threads, as part of the caller's boundary if it has one.
-pub(crate) async fn spawn_blocking<T: Send + 'static>(
+pub async fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, tokio::task::JoinError> {
     let is_caught = is_inside_boundary();

@@ -25,7 +25,7 @@ from typing import (
 import numpy as np
 import xarray as xr
 
-from gridshift import engine
+from gridshift import engine, icechunk_stores
 from gridshift.api import expressions, statistics, user_functions
 from gridshift.api.computation import Computation
 from gridshift.api.from_xarray import from_xarray
@@ -65,18 +65,19 @@ def source(
     storage_options: StorageOptions = None,
     temp_store: Location | None = None,
 ) -> Dataset | DataArray:
-    """Describes a Zarr archive or NetCDF files, from their metadata alone.
+    """Describes an archive of Zarr, Icechunk, NetCDF, GRIB or Kerchunk, from its metadata alone.
 
     Parameters
     ----------
     location
         A path, a URL of `s3://`, `gs://`, `az://` or `https://`, which may be signed, or
-        `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF files
-        are named as one file, a folder, a glob or a list, and are joined along time.
+        `synth://?years=1980..2024&grid=300x600&seed=7`. NetCDF and GRIB files
+        are named as one file, a folder, a glob or a list, and are joined along time. An Icechunk
+        repository may also be given as a store, a session or a `Repository`.
         An xarray object is read from its files if it was only opened and sliced. Otherwise its
         values are copied to a temporary store, which lasts as long as this process.
     group
-        The path of a group inside a Zarr archive.
+        The path of a group inside the archive.
     absent_chunks
         Whether a missing input chunk fails the job, or is read as the fill value.
     storage_options
@@ -87,9 +88,11 @@ def source(
     """
     if isinstance(location, xr.Dataset | xr.DataArray):
         return from_xarray(location, partial(source, absent_chunks=absent_chunks), temp_store)  # type: ignore[no-any-return]
+    if icechunk_stores.is_icechunk(location):
+        location = icechunk_stores.address(location)
     location = as_one(location, lambda file: register(file, storage_options))
     address = absolute(f"{location}/{group.strip('/')}" if group else location)
-    described = engine.call("describe", address)
+    described = engine.call("describe", address, "--no-dates")
     for warning in described["warnings"]:
         warnings.warn(escape(warning), stacklevel=2)
     for name, reason in described["left_out"].items():

@@ -17,7 +17,7 @@ from typing import Any
 import xarray as xr
 from zarr.storage import FsspecStore, LocalStore
 
-from gridshift import stores
+from gridshift import icechunk_stores, stores
 from gridshift.api.provenance import Leaf, NotFromFiles, Piece, pieces
 from gridshift.engine.units import size
 from gridshift.errors import GridshiftError, RequestRefused
@@ -143,6 +143,8 @@ def _open_again(handle: _Handle) -> _Place:
     options: dict[str, Any] = {"group": group}
     if isinstance(store, LocalStore):
         location = store.root
+    elif icechunk_stores.is_icechunk(store):
+        location = store
     elif isinstance(store, FsspecStore):
         location = store.fs.unstrip_protocol(store.path).replace("s3a://", "s3://")
         given = store.fs.storage_options.items()

@@ -1,16 +1,16 @@
 //! `gridshift plan`, `describe` and `verify`: the commands that only read. Only `plan --cluster` needs a node.
 
-use std::{num::NonZeroUsize, path::PathBuf};
+use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf};
 
 use anyhow::Result;
 use clap::Args;
 use gridshift_cluster::{Estimate, NodeOptions, StatisticsUse, estimate};
-use gridshift_formats::{CatalogQuery, open_catalog};
-use gridshift_grid::{Labels, Variable};
+use gridshift_formats::{Attributes, Catalog, CatalogQuery, open_catalog};
+use gridshift_grid::{AxisChunks, Labels, Variable, index::product};
 use gridshift_plan::LogicalPlan;
 use gridshift_storage::{Destination, Location, OsStores};
 use serde::Serialize;
-use serde_json::{Map, json};
+use serde_json::{Map, Value, json};
 
 use crate::{
     options::{ClientArgs, NodeArgs, RequestArgs},
@@ -22,7 +22,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct PlanCommand {
-    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or a synth:// URL
+    /// Zarr, Icechunk, Kerchunk, NetCDF or GRIB (a file, a folder or a quoted glob), or a synth:// URL
     source: Location,
     /// Plan for this many nodes. With this or a node option, spill and passes are worked out for
     /// those budgets, and budgets in which no plan fits are refused
@@ -116,29 +116,32 @@ fn costs(plan: &Estimate, statistics: Option<StatisticsUse>) -> String {
 
 #[derive(Args)]
 pub struct DescribeCommand {
-    /// A Zarr store, NetCDF files (a file, a folder or a quoted glob), or a synth:// URL
+    /// Zarr, Icechunk, Kerchunk, NetCDF or GRIB (a file, a folder or a quoted glob), or a synth:// URL
     source: Location,
-    /// Also read the coordinates, and show the first and the last date of each that holds dates
+    /// Read no coordinates, and so show no dates
     #[arg(long)]
+    no_dates: bool,
+    /// Show dates, which is the default
+    #[arg(long, hide = true, conflicts_with = "no_dates")]
     dates: bool,
 }
 
 impl DescribeCommand {
     pub async fn execute(self, output: Output) -> Result<ExitState> {
-        let query = if self.dates { CatalogQuery::default() } else { CatalogQuery::schema_only() };
-        let catalog = open_catalog(&OsStores, &self.source, &query).await?;
+        let catalog = open_catalog(&OsStores, &self.source, &CatalogQuery::schema_only()).await?;
         let (mut variables, mut rows) = (Map::new(), Vec::new());
-        for (name, Variable { dims, shape, encoding, .. }) in &catalog.dataset().variables {
-            let dtype = encoding.dtype.to_string();
-            variables.insert(name.clone(), json!({ "dims": dims, "shape": shape, "dtype": dtype }));
-            let axes: Vec<_> = dims.iter().zip(shape).map(|(d, n)| format!("{d}: {n}")).collect();
-            rows.push([name.clone(), dtype, format!("({})", axes.join(", "))]);
+        for (name, variable) in &catalog.dataset().variables {
+            let (described, row) = describe(name, variable, catalog.variable_attributes(name));
+            variables.insert(name.clone(), described);
+            rows.push(row);
         }
         let mut dates = Map::new();
-        for (dim, labels) in &catalog.dataset().labels {
+        let labels = if self.no_dates { BTreeMap::new() } else { self.labels(&*catalog).await? };
+        let mut ranges = Vec::new();
+        for (dim, labels) in &labels {
             if let (Labels::Times(times), 1..) = (labels, labels.count()) {
                 let (first, last) = (times.label(0), times.label(times.count() - 1));
-                rows.push([dim.clone(), "dates".into(), format!("{first} to {last}")]);
+                ranges.push(format!("{dim}: {first} to {last}"));
                 let resolution_ns = times.resolution_nanos();
                 let range = json!({ "first": first, "last": last, "resolution_ns": resolution_ns });
                 dates.insert(dim.clone(), range);
@@ -150,13 +153,48 @@ impl DescribeCommand {
         let warnings: Vec<_> = catalog.dataset().variables.keys().flat_map(of_variable).collect();
         let notes = reasons.chain(warnings.iter().map(|warning| format!("warning: {warning}")));
         let lines: Vec<_> =
-            [self.source.to_string(), table(rows)].into_iter().chain(notes).collect();
+            [self.source.to_string(), table(rows)].into_iter().chain(ranges).chain(notes).collect();
         output.answer(
             &json!({ "variables": variables, "dates": dates, "left_out": left_out, "warnings": warnings }),
             lines.join("\n"),
         );
         Ok(ExitState::Done)
     }
+
+    /// The labels of the variables in `outline`. If those disagree, only the first one's are read.
+    async fn labels(&self, outline: &dyn Catalog) -> Result<BTreeMap<String, Labels>> {
+        let names: Vec<_> = outline.dataset().variables.keys().map(String::as_str).collect();
+        let open = async |names| {
+            open_catalog(&OsStores, &self.source, &CatalogQuery::of_variables(names)).await
+        };
+        let catalog = match open(&names).await {
+            Err(error) if error.is_refusal() && names.len() > 1 => open(&names[..1]).await,
+            catalog => catalog,
+        };
+        Ok(catalog?.dataset().labels.clone())
+    }
+}
+
+/// What `describe` says of a variable, as JSON and as a row. Its size is that of its decoded values.
+fn describe(name: &str, variable: &Variable, attributes: &Attributes) -> (Value, [String; 6]) {
+    let Variable { dims, shape, chunks, encoding } = variable;
+    let (dtype, units) =
+        (encoding.dtype.to_string(), attributes.get("units").and_then(Value::as_str));
+    let chunks: Vec<_> = chunks.iter().map(AxisChunks::longest).collect();
+    let bytes = product(shape.iter().copied()).saturating_mul(encoding.decoded.bytes() as u64);
+    let axes: Vec<_> = dims.iter().zip(shape).map(|(dim, len)| format!("{dim}: {len}")).collect();
+    let row = [
+        name.into(),
+        dtype.clone(),
+        format!("({})", axes.join(", ")),
+        units.unwrap_or_default().into(),
+        format!("chunks {chunks:?}"),
+        size(bytes).to_string(),
+    ];
+    let described = json!({
+        "dims": dims, "shape": shape, "dtype": dtype, "units": units, "chunks": chunks, "bytes": bytes,
+    });
+    (described, row)
 }
 
 #[derive(Args)]

@@ -11,6 +11,7 @@ pub(crate) mod compress;
 mod decompress;
 mod deflate;
 mod filter;
+mod grib;
 mod pcodec;
 mod pipeline;
 pub(crate) mod shuffle;
@@ -26,6 +27,7 @@ use self::{
     checksum::LeadingChecksum,
     decompress::{Bzip2, Deflate, Lz4, Lzma, Zstd},
     filter::ElementFilter,
+    grib::Grib,
     pcodec::Pcodec,
     shuffle::ByteShuffle,
     text_and_bits::{Base64, PackBits},
@@ -33,6 +35,7 @@ use self::{
 pub(crate) use self::{
     checksum::crc32c,
     decompress::Decompressors,
+    grib::Octets,
     pipeline::{CodecPipeline, StoredChunk},
 };
 
@@ -52,6 +55,7 @@ pub(crate) fn find(name: &str, settings: &Value) -> Result<CodecStep, String> {
         "lz4" => CodecStep::of(Lz4),
         "lzma" if settings["format"] != Lzma::RAW_FORMAT => CodecStep::of(Lzma),
         "pcodec" => CodecStep::of(Pcodec),
+        "grib" => CodecStep::of(Grib::new(settings).ok_or_else(|| unsupported(name))?),
         "blosc" => CodecStep::of(Blosc::new(settings)),
         "shuffle" => CodecStep::of(ByteShuffle::new(settings)?),
         "base64" => CodecStep::of(Base64),

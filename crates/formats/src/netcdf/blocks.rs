@@ -11,7 +11,7 @@ use gridshift_storage::{ByteSpan, Error as StorageError, ObjectReader, Version, 
 use hdf5_reader::storage::{DynStorage, Storage, StorageBuffer};
 use parking_lot::Mutex;
 
-use crate::{Result, SourceError};
+use crate::{Result, SourceError, files::stat};
 
 /// The size of a request to an object store. It holds all the metadata of most files.
 const REMOTE_BLOCK_BYTES: u64 = 128 << 10;
@@ -37,13 +37,7 @@ pub(super) async fn parse<T>(
     parser: impl Fn(DynStorage) -> Result<T, String>,
 ) -> Result<(Version, T)> {
     let fault = |problem: &str| SourceError::file(objects.address(key), problem);
-    // An object store refuses any range of an empty object. A span this long is opened by a HEAD.
-    let whole = objects
-        .get(key, ByteSpan::WholeUpTo(u64::MAX))
-        .await?
-        .ok_or_else(|| fault("it is missing"))?;
-    let (version, file_bytes) = (whole.version, whole.object_bytes);
-    drop(whole);
+    let (version, file_bytes) = stat(objects, key).await?;
     let file = Arc::new(FileBlocks {
         objects: objects.clone(),
         key: key.into(),

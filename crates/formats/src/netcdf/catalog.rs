@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
 use gridshift_grid::Region;
 use gridshift_storage::{Location, StoreProvider};
 use xxhash_rust::xxh3::xxh3_128;
@@ -11,17 +10,15 @@ use zarrs::array::ArraySubset;
 
 use super::{
     NetCdfArray,
-    file::{CoordinatePool, FileCoordinate, NetCdfFile, Unreadable},
+    file::{FileCoordinate, NetCdfFile, Unreadable},
+    index::NetCdfIndexer,
     join::{Joined, Part},
-    listing::{FileList, FileSource},
 };
 use crate::{
     Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
     cf::labels,
+    files::{FileList, FileSource, index_files},
 };
-
-/// How many files' headers are read from an object store at once.
-const CONCURRENT_FILES: usize = 16;
 
 /// The [`Catalog`] of one or more NetCDF files.
 pub(crate) struct NetCdfCatalog {
@@ -45,17 +42,11 @@ impl NetCdfCatalog {
         list: FileList,
         query: &CatalogQuery,
     ) -> Result<Self> {
-        let (objects, pool) = (&list.source.reader(stores)?, &CoordinatePool::default());
-        let read = |key: String| async move { NetCdfFile::read(objects, &key, pool).await };
-        let mut reads = stream::iter(list.keys).map(read).buffered(CONCURRENT_FILES);
-        let (mut files, mut attributes) = (Vec::new(), None);
-        while let Some(mut file) = reads.try_next().await? {
-            // As in xarray, the dataset has the attributes of its first file.
-            attributes.get_or_insert(std::mem::take(&mut file.attributes));
-            files.push(file);
-        }
-        let schema =
-            SourceSchema { attributes: attributes.unwrap_or_default(), ..SourceSchema::default() };
+        let objects = list.source.reader(stores)?;
+        let mut files =
+            index_files(&objects, &list.keys, NetCdfIndexer::new(&list.keys[0])).await?;
+        let attributes = std::mem::take(&mut files[0].attributes);
+        let schema = SourceSchema { attributes, ..SourceSchema::default() };
         let mut catalog = Self { schema, variables: BTreeMap::new(), coordinates: BTreeMap::new() };
         let mut holders = BTreeMap::<&str, Vec<&NetCdfFile>>::new();
         for file in &files {

@@ -9,12 +9,10 @@ use gridshift_storage::{Location, ObjectReader, StoreProvider};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{
-    file::{CoordinatePool, NetCdfFile},
-    listing::FileSource,
-};
+use super::index::NetCdfIndexer;
 use crate::{
     ArrayDescriptor, Error, Result, Source, SourceError,
+    files::{FileSource, Indexer},
     references::{ReferenceReader, ReferencedArray, Segment},
     source::ChunkSource,
 };
@@ -77,11 +75,12 @@ impl ArrayDescriptor for NetCdfArray {
     async fn check_unchanged(&self, stores: &dyn StoreProvider) -> Result<()> {
         let objects = self.source.reader(stores)?;
         for Segment { key, digest, .. } in self.touched(&objects).await? {
-            let now = match NetCdfFile::read(&objects, key, &CoordinatePool::default()).await {
-                Ok(file) => file
-                    .variables
-                    .get(&self.variable)
-                    .and_then(|found| Some(file.digest(found.as_ref().ok()?))),
+            let now = match NetCdfIndexer::index(&objects, key).await {
+                Ok(index) => {
+                    NetCdfIndexer::default().load(&objects, key, &index).and_then(|file| {
+                        Some(file.digest(file.variables.get(&self.variable)?.as_ref().ok()?))
+                    })
+                }
                 // A file that cannot be read may mean anything, so it counts as changed.
                 Err(Error::Source(_) | Error::Storage(gridshift_storage::Error::Changing(_))) => {
                     None

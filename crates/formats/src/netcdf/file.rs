@@ -1,46 +1,36 @@
 //! All that planning needs of one file: its variables, and the values of its coordinates.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridshift_grid::{Dtype, Encoding, Labels, Times, index::product};
-use gridshift_storage::{Error as StorageError, Location, ObjectReader, Version, with_retries};
-use netcdf_reader::{NcType, NcVariable};
-use parking_lot::Mutex;
-use serde::Serialize;
+use gridshift_storage::{Location, Version};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 use zarrs::array::{ArrayBytes, data_type};
 
-use super::{
-    attributes, blocks,
-    header::{self, Contents, element_type},
-};
 use crate::{
-    Attributes, CatalogQuery, Coordinate, CoordinateValues, Error, Result, SourceError,
+    Attributes, CatalogQuery, Coordinate, CoordinateValues, Error, SourceError,
     cf::{
         decode::{self, DECODING_ATTRIBUTES},
         labels,
     },
-    references::{self, StoredArray},
+    references::StoredArray,
 };
-
-/// A coordinate is read whole, so a larger one is not read.
-const MAX_COORDINATE_ELEMENTS: u64 = 1 << 27;
 
 /// The root group of one version of one file. What cannot be read has the reason in its place.
 pub(super) struct NetCdfFile {
     pub key: String,
     pub address: Location,
     pub version: Version,
+    /// The global attributes, if the dataset takes them from this file.
     pub attributes: Attributes,
-    pub variables: BTreeMap<String, Result<FileVariable, Unreadable>>,
+    pub variables: BTreeMap<String, Result<Box<FileVariable>, Unreadable>>,
     pub coordinates: BTreeMap<String, Result<Arc<FileCoordinate>, String>>,
 }
 
 /// Why a data variable cannot be read.
+#[derive(Serialize, Deserialize)]
 pub(super) enum Unreadable {
     /// The variable does not hold numbers, so a request for all variables does not mean it.
     NotNumbers,
@@ -52,7 +42,7 @@ pub(super) struct FileVariable {
     pub dims: Vec<String>,
     pub stored: StoredArray,
     pub encoding: Encoding,
-    pub attributes: Attributes,
+    pub attributes: Arc<Attributes>,
 }
 
 /// A coordinate with all its values.
@@ -67,106 +57,14 @@ pub(super) struct FileCoordinate {
 }
 
 /// The values of a coordinate, in C order.
-#[derive(Clone, PartialEq, Serialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Values {
     /// Numbers, in native byte order.
     Numbers(Dtype, Vec<u8>),
     Strings(Vec<String>),
 }
 
-/// Keeps one copy of a coordinate that many files have, such as a large curvilinear grid.
-#[derive(Default)]
-pub(super) struct CoordinatePool(Mutex<BTreeMap<(String, u128), Arc<FileCoordinate>>>);
-
 impl NetCdfFile {
-    /// Reads the file `key`, and starts again if it changes meanwhile.
-    pub async fn read(objects: &ObjectReader, key: &str, pool: &CoordinatePool) -> Result<Self> {
-        with_retries(|| Self::read_once(objects, key, pool)).await
-    }
-
-    async fn read_once(objects: &ObjectReader, key: &str, pool: &CoordinatePool) -> Result<Self> {
-        let (version, header) = blocks::parse(objects, key, header::parse).await?;
-        let mut file = Self {
-            key: key.into(),
-            address: objects.address(key),
-            version,
-            attributes: attributes::to_json(&header.attributes),
-            variables: BTreeMap::new(),
-            coordinates: BTreeMap::new(),
-        };
-        let mut all: Vec<_> = header
-            .variables
-            .iter()
-            .map(|(variable, _)| attributes::to_json(&variable.attributes))
-            .collect();
-        let referenced: BTreeSet<String> = all
-            .iter()
-            .chain([&file.attributes])
-            .flat_map(decode::coordinate_names)
-            .map(String::from)
-            .collect();
-        inherit_date_units(&header, &mut all);
-        for ((variable, contents), attributes) in header.variables.into_iter().zip(all) {
-            let name = variable.name.clone();
-            let is_text_of_dimension = variable.dtype == NcType::Char
-                && variable.ndim() == 2
-                && variable.dimensions[0].name == name;
-            if referenced.contains(&name)
-                || variable.is_coordinate_variable()
-                || is_text_of_dimension
-            {
-                let coordinate =
-                    file.read_coordinate(objects, &variable, contents, attributes).await?;
-                let pooled = coordinate.map(|coordinate| {
-                    let mut known = pool.0.lock();
-                    Arc::clone(
-                        known
-                            .entry((name.clone(), coordinate.digest))
-                            .or_insert_with(|| coordinate.into()),
-                    )
-                });
-                file.coordinates.insert(name, pooled);
-            } else {
-                file.variables.insert(name, FileVariable::new(&variable, contents, attributes));
-            }
-        }
-        if objects.version(key).await? != version {
-            return Err(StorageError::Changing(file.address).into());
-        }
-        Ok(file)
-    }
-
-    async fn read_coordinate(
-        &self,
-        objects: &ObjectReader,
-        variable: &NcVariable,
-        contents: Result<Contents, String>,
-        attributes: Attributes,
-    ) -> Result<Result<FileCoordinate, String>> {
-        let (mut dims, mut shape) = (dims_of(variable), variable.shape());
-        let (count, dtype) =
-            (product(shape.iter().copied()), element_type(variable).unwrap_or(Dtype::U8));
-        let mut values = match contents {
-            _ if count > MAX_COORDINATE_ELEMENTS => {
-                return Ok(Err("it is too large for a coordinate".into()));
-            }
-            Ok(Contents::Stored(stored)) => Values::Numbers(
-                dtype,
-                references::read_whole(objects, &self.key, &variable.name, &stored).await?,
-            ),
-            Ok(Contents::Inline(bytes)) => Values::Numbers(dtype, bytes),
-            Ok(Contents::Strings(strings)) => Values::Strings(strings),
-            Err(problem) => return Ok(Err(problem)),
-        };
-        if let (NcType::Char, Values::Numbers(_, bytes)) = (&variable.dtype, &values) {
-            // The last dimension of an array of characters runs along each string.
-            let (_, width) = (dims.pop(), shape.pop().unwrap_or(1).max(1));
-            let text = |bytes| String::from_utf8_lossy(bytes).trim_end_matches('\0').to_owned();
-            values = Values::Strings(bytes.chunks(width as usize).map(text).collect());
-        }
-        Ok(FileCoordinate::new(dims, shape, values, attributes, &self.address))
-    }
-
     /// The error of a request that needs the array `name`, which has this `problem` here.
     pub fn unsupported(&self, name: &str, problem: &str) -> Error {
         SourceError::unsupported(self.address.clone(), format!("as to {name}, {problem}"))
@@ -184,29 +82,8 @@ impl NetCdfFile {
     }
 }
 
-/// Gives bounds the units and the calendar of the dates that they bound (CF conventions, section 7.1).
-fn inherit_date_units(header: &header::Header, all: &mut [Attributes]) {
-    for parent in 0..all.len() {
-        let name = all[parent].get("bounds").or(all[parent].get("climatology"));
-        let bounds = header
-            .variables
-            .iter()
-            .position(|(variable, _)| name.is_some_and(|name| *name == variable.name));
-        let Some(bounds) = bounds.filter(|_| has_date_units(&all[parent])) else { continue };
-        for key in ["units", "calendar"] {
-            if let Some(value) = all[parent].get(key).cloned() {
-                all[bounds].entry(key).or_insert(value);
-            }
-        }
-    }
-}
-
-fn has_date_units(attributes: &Attributes) -> bool {
+pub(super) fn has_date_units(attributes: &Attributes) -> bool {
     attributes.get("units").and_then(Value::as_str).is_some_and(|units| units.contains(" since "))
-}
-
-fn dims_of(variable: &NcVariable) -> Vec<String> {
-    variable.dimensions.iter().map(|dim| dim.name.clone()).collect()
 }
 
 /// The attributes that say what stored numbers stand for, as text.
@@ -216,24 +93,6 @@ pub(super) fn decoding(attributes: &Attributes) -> String {
 
 fn hash(value: &impl Serialize) -> u128 {
     xxh3_128(&postcard::to_stdvec(value).expect("it is plain data"))
-}
-
-impl FileVariable {
-    fn new(
-        variable: &NcVariable,
-        contents: Result<Contents, String>,
-        mut attributes: Attributes,
-    ) -> Result<Self, Unreadable> {
-        if variable.dtype == NcType::Char || element_type(variable).is_none() {
-            return Err(Unreadable::NotNumbers);
-        }
-        let Contents::Stored(stored) = contents.map_err(Unreadable::Unsupported)? else {
-            return Err(Unreadable::Unsupported("it has HDF5's compact layout".into()));
-        };
-        let encoding = attributes::encoding(variable, stored.dtype, stored.fill, &mut attributes);
-        let encoding = encoding.map_err(Unreadable::Unsupported)?;
-        Ok(Self { dims: dims_of(variable), stored, encoding, attributes })
-    }
 }
 
 impl FileCoordinate {

@@ -54,7 +54,7 @@ pub(super) fn parse(file: DynStorage) -> Result<Header, String> {
         [b'C', b'D', b'F', 5, ..] => classic(file, NcFormat::Cdf5),
         HDF5_SIGNATURE => hdf5(file),
         [b'G', b'R', b'I', b'B', ..] => {
-            Err("it is a GRIB file, and those are not supported".into())
+            Err("it is a GRIB file, among NetCDF files or named like one".into())
         }
         _ => Err("it does not start as a NetCDF file does".into()),
     }

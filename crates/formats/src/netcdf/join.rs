@@ -135,7 +135,7 @@ impl<'a> Joined<'a> {
     pub fn describe(&self) -> Result<(Variable, Attributes, ReferencedArray)> {
         let Part { file, variable: first, .. } = self.parts[0];
         let (unpacked, axis) = (self.unpacked_type()?, self.time_axis.unwrap_or(0));
-        let (mut encoding, mut attributes) = (first.encoding.clone(), first.attributes.clone());
+        let (mut encoding, mut attributes) = (first.encoding.clone(), (*first.attributes).clone());
         if let Some(dtype) = unpacked {
             encoding = Encoding { date_range: encoding.date_range, ..Encoding::plain(dtype) };
             attributes.retain(|key, _| !PACKING_ATTRIBUTES.contains(&key.as_str()));

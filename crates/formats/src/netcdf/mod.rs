@@ -1,9 +1,9 @@
 //! NetCDF files of versions 3 and 4, alone or joined along time (journal 104 and 105).
 //!
 //! ```text
-//!   file, folder, glob ─► listing ─► header ─► file ─► join, coordinates ─► catalog ─► descriptor
-//!                         keys       library   one file's  one variable in             sent to nodes
-//!                                              contents    all its files
+//!   files ─► header ─► index ─► file ─► join, coordinates ─► catalog ─► descriptor
+//!            library   cached   one file's  one variable in             sent to nodes
+//!                               contents    all its files
 //! ```
 //!
 //! All of this but the descriptor runs in the planner's subprocess. Nodes read the data through
@@ -16,11 +16,8 @@ mod coordinates;
 mod descriptor;
 mod file;
 mod header;
+mod index;
 mod join;
-mod listing;
 
+pub(crate) use self::catalog::NetCdfCatalog;
 pub use self::descriptor::NetCdfArray;
-pub(crate) use self::{
-    catalog::NetCdfCatalog,
-    listing::{files_in_folder, named_files},
-};

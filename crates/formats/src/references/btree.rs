@@ -5,14 +5,10 @@
 //! This is the only part of HDF5 that a node parses. A lookup holds one node of the tree at a time,
 //! and each step goes down a level, so no file can make it take more memory or loop.
 
-use std::{collections::VecDeque, sync::Arc};
-
 use gridshift_storage::{ByteSpan, Error as StorageError, ObjectReader, Version};
-use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 use super::stored::{ChunkReference, MAX_AXES};
-use crate::{Result, SourceError};
+use crate::{Result, SourceError, lru::SingleFlightLru};
 
 /// The signature, and the type of a node that indexes chunks.
 pub(super) const SIGNATURE: &[u8; 5] = b"TREE\x01";
@@ -28,10 +24,14 @@ const CACHED_NODES: usize = 64;
 const BOOKKEEPING_BYTES: u64 = 512;
 
 /// The B-trees of one variable in all its files, with the nodes that were read last.
-#[derive(Default)]
 pub(super) struct BTreeCache {
-    /// Oldest first. Concurrent lookups wait for one read of a node (single flight).
-    nodes: Mutex<VecDeque<(NodeId, Arc<OnceCell<Node>>)>>,
+    nodes: SingleFlightLru<NodeId, Node>,
+}
+
+impl Default for BTreeCache {
+    fn default() -> Self {
+        Self { nodes: SingleFlightLru::new(CACHED_NODES) }
+    }
 }
 
 /// The number of a file, and an offset in it.
@@ -76,7 +76,7 @@ impl BTreeCache {
     ) -> Result<(Version, Option<ChunkReference>)> {
         let (mut offset, mut parent) = (root, None::<(Version, u8)>);
         loop {
-            let cell = self.cell((file.number, offset));
+            let cell = self.nodes.cell((file.number, offset));
             let node = cell.get_or_try_init(|| Node::read(file, offset, first.len())).await?;
             let has_changed = parent.is_some_and(|(version, _)| version != node.version);
             // A recent file's bytes may change while its version stays the same.
@@ -106,19 +106,7 @@ impl BTreeCache {
 
     /// Drops the cached nodes of the file with this `number`.
     pub fn forget(&self, number: usize) {
-        self.nodes.lock().retain(|((file, _), _)| *file != number);
-    }
-
-    /// The cache's place for the node `id`, which becomes the most recently used.
-    fn cell(&self, id: NodeId) -> Arc<OnceCell<Node>> {
-        let mut nodes = self.nodes.lock();
-        let known = nodes.iter().rposition(|(other, _)| *other == id);
-        let cell = known.and_then(|at| nodes.remove(at)).map(|(_, cell)| cell).unwrap_or_default();
-        if nodes.len() == CACHED_NODES {
-            nodes.pop_front();
-        }
-        nodes.push_back((id, Arc::clone(&cell)));
-        cell
+        self.nodes.forget(|(file, _)| *file == number);
     }
 }
 

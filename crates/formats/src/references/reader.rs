@@ -18,7 +18,7 @@ use super::{
 use crate::{
     FetchedChunk, Result, SourceError,
     codec::{Decompressors, StoredChunk},
-    source::{ChunkReader, DecodeMemory, FetchedBytes},
+    source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions},
 };
 
 /// A stored chunk's length and its skipped filters, as two little-endian `u32`. A length of 0
@@ -131,22 +131,17 @@ impl ChunkReader for ReferenceReader {
         BTreeCache::lookup_bytes(self.array.steps.len())
     }
 
-    fn object_key(&self, input: &Input) -> String {
-        self.array.segments[self.array.locate(&input.region).0].key.clone()
-    }
-
-    fn has_shared_objects(&self) -> bool {
-        true
-    }
-
     fn name(&self, input: &Input) -> String {
         let (number, region) = self.array.locate(&input.region);
         let first: Vec<_> = region.0.iter().map(|range| range.start).collect();
         format!("{} ({} from {first:?})", self.array.segments[number].key, self.variable)
     }
 
-    fn listed_version(&self, input: &Input, object: Version) -> Version {
-        self.array.segments[self.array.locate(&input.region).0].input_version(object)
+    async fn versions(&self, objects: &ObjectReader, inputs: &[Input]) -> Result<Vec<Version>> {
+        let segment = |input: &Input| &self.array.segments[self.array.locate(&input.region).0];
+        let keys: Vec<_> = inputs.iter().map(|input| &segment(input).key).collect();
+        let listed = inputs.iter().zip(shared_versions(objects, &keys).await?);
+        Ok(listed.map(|(input, version)| segment(input).input_version(version)).collect())
     }
 
     async fn fetch(

@@ -21,7 +21,8 @@ use crate::{
 ///   hold large indexes, and use any library. What it returns from [`array`](Self::array) is saved
 ///   with the job and sent with every task, so that must stay small.
 /// - Reach stores only through the [`StoreProvider`](gridshift_storage::StoreProvider) that the
-///   catalog was opened with, and only under its location. The access policy has checked no other.
+///   catalog was opened with, and only under its location. Any other must pass the query's
+///   [`access`](crate::CatalogQuery::access) first.
 /// - Report a faulty array only if the [`CatalogQuery`](crate::CatalogQuery) needs it. Otherwise put
 ///   it in [`SourceSchema::left_out`].
 ///

@@ -50,19 +50,20 @@ pub(crate) trait ChunkReader: Send + Sync {
     /// The most that one call of [`fetch`](Self::fetch) allocates.
     fn fetch_heap_bytes(&self) -> u64;
 
-    /// The key of the object that holds `input`.
-    fn object_key(&self, input: &Input) -> String;
-
-    /// Whether several chunks can lie in one object.
-    fn has_shared_objects(&self) -> bool;
-
     /// What error messages call `input`. It starts with the key of its object.
     fn name(&self, input: &Input) -> String;
 
-    /// The version of `input`, given the version that a listing shows for its object.
-    fn listed_version(&self, _input: &Input, object: Version) -> Version {
-        object
+    /// The full address of `input`, for messages.
+    fn address(&self, objects: &ObjectReader, input: &Input) -> String {
+        objects.address(&self.name(input)).to_string()
     }
+
+    /// The version that each of `inputs` has now, as listings show it.
+    fn versions(
+        &self,
+        objects: &ObjectReader,
+        inputs: &[Input],
+    ) -> impl Future<Output = Result<Vec<Version>>> + Send;
 
     /// Puts the stored bytes of `input` at the start of `into`.
     fn fetch(
@@ -91,6 +92,18 @@ pub(crate) trait ChunkReader: Send + Sync {
 
     /// Shrinks `chunk` towards `wanted`, as far as it can still be fetched by itself.
     fn narrow_chunk(&self, _chunk: &mut Region, _wanted: &Region) {}
+}
+
+/// The version of the object of each of `keys`, of which many may be equal.
+pub(crate) async fn shared_versions(
+    objects: &ObjectReader,
+    keys: &[impl AsRef<str>],
+) -> Result<Vec<Version>> {
+    let mut by_key: BTreeMap<_, _> =
+        keys.iter().map(|key| (key.as_ref(), Version::ABSENT)).collect();
+    let versions = objects.versions(by_key.keys().map(|&key| key.into()).collect()).await?;
+    by_key.values_mut().zip(versions).for_each(|(known, version)| *known = version);
+    Ok(keys.iter().map(|key| by_key[key.as_ref()]).collect())
 }
 
 /// The memory in which a [`ChunkReader`] decodes one chunk.
@@ -130,7 +143,7 @@ impl<R: ChunkReader> ChunkSource<R> {
 
     /// The full address of `input`, for messages.
     fn address(&self, input: &Input) -> String {
-        self.objects.address(&self.name(input)).to_string()
+        self.resolver.address(&self.objects, input)
     }
 
     /// Completes "internal error while ..." after a panic.
@@ -283,16 +296,7 @@ impl<R: ChunkReader> Source for ChunkSource<R> {
     }
 
     async fn versions(&self, inputs: &[Input]) -> Result<Vec<Version>> {
-        let keys: Vec<String> =
-            inputs.iter().map(|input| self.resolver.object_key(input)).collect();
-        if !self.resolver.has_shared_objects() {
-            return Ok(self.objects.versions(keys).await?);
-        }
-        let mut by_key: BTreeMap<_, _> = keys.iter().map(|key| (key, Version::ABSENT)).collect();
-        let versions = self.objects.versions(by_key.keys().copied().cloned().collect()).await?;
-        by_key.values_mut().zip(versions).for_each(|(known, version)| *known = version);
-        let version = |(input, key)| self.resolver.listed_version(input, by_key[key]);
-        Ok(inputs.iter().zip(&keys).map(version).collect())
+        self.resolver.versions(&self.objects, inputs).await
     }
 
     fn content_version(&self, input: &Input) -> Result<Version> {

@@ -36,7 +36,7 @@ pub use self::{
     schema::{Attributes, SourceSchema},
 };
 pub(crate) use self::{
-    chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes},
+    chunk_source::{ChunkReader, ChunkSource, DecodeMemory, FetchedBytes, shared_versions},
     joined_catalog::JoinedCatalog,
     resolver::ChunkResolver,
 };

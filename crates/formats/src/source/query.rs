@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridshift_plan::{Literal, LogicalPlan, operator::Operator};
+use gridshift_storage::ReadAccess;
 
 /// Tells a catalog which labels to read, and which faults in the source are errors. A faulty array
 /// that is not needed is only left out. The default needs every variable, and no dates.
@@ -19,6 +20,8 @@ pub struct CatalogQuery {
     pub other_sources: BTreeMap<String, BTreeSet<String>>,
     /// The arrays that are written out in the request.
     pub literals: Vec<Literal>,
+    /// What the source may refer to, beside its own objects.
+    pub access: ReadAccess,
 }
 
 impl CatalogQuery {
@@ -65,6 +68,7 @@ impl From<&LogicalPlan> for CatalogQuery {
             variables: plan.variables().filter(|names| !names.is_empty()).map(owned),
             needs_all_dates: date_dims.is_none(),
             date_dims: date_dims.map(owned).unwrap_or_default(),
+            access: ReadAccess::Anywhere,
         }
     }
 }

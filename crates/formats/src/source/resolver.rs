@@ -6,7 +6,7 @@ use std::ops::Range;
 use gridshift_grid::{Input, Region};
 use gridshift_storage::{ObjectBody, ObjectReader, Version};
 
-use super::chunk_source::{ChunkReader, DecodeMemory, FetchedBytes};
+use super::chunk_source::{ChunkReader, DecodeMemory, FetchedBytes, shared_versions};
 use crate::{
     FetchedChunk, Result, SourceError,
     codec::{CodecPipeline, Decompressors, StoredChunk},
@@ -71,12 +71,13 @@ impl<R: ChunkResolver> ChunkReader for R {
         self.lookup_bytes()
     }
 
-    fn object_key(&self, input: &Input) -> String {
-        self.key(input)
-    }
-
-    fn has_shared_objects(&self) -> bool {
-        self.shares_objects()
+    async fn versions(&self, objects: &ObjectReader, inputs: &[Input]) -> Result<Vec<Version>> {
+        let keys: Vec<_> = inputs.iter().map(|input| self.key(input)).collect();
+        if self.shares_objects() {
+            shared_versions(objects, &keys).await
+        } else {
+            Ok(objects.versions(keys).await?)
+        }
     }
 
     fn name(&self, input: &Input) -> String {

@@ -13,4 +13,7 @@ pub use self::{
     read::ZarrArray,
     write::{ZarrSink, encoder::ZarrEncoder},
 };
-pub(crate) use self::{read::ZarrCatalog, write::document::ZarrDocuments};
+pub(crate) use self::{
+    read::{ZarrCatalog, ZarrChunks},
+    write::document::ZarrDocuments,
+};

@@ -38,7 +38,8 @@ const MAX_CONFINED_CPU_S: u64 = 5;
 ///
 /// # Notes for implementers
 ///
-/// - The call may be killed at any point and run again with more memory, so it must not write.
+/// - The call may be killed at any point and run again with more memory, so whatever it writes must
+///   be safe to write again.
 /// - Return errors inside the response. A panic is reported as a crash.
 /// - The program's subprocess entry point must decode the request, and pass it to
 ///   [`subprocess::respond`].

@@ -9,7 +9,7 @@ use gridshift_shuffle::Task;
 use gridshift_storage::{Claim, Location, StoreId, StoreProvider};
 
 /// Covers the encoded plan in a job's record. A job with another version is planned again.
-pub const PLAN_FORMAT: u32 = 19;
+pub const PLAN_FORMAT: u32 = 20;
 
 /// The coordinator's memory for any open job (journal 025).
 const JOB_BYTES: u64 = 12 << 10;
@@ -88,6 +88,24 @@ impl JobPlan {
         }
         let store = in_source().next().and_then(|array| stores.store_id(array.location()));
         Ok(Self { physical: plan, memory_bytes, store, arrays, claimed: OnceLock::new() })
+    }
+
+    /// Writes the tables of references that the plan's readers need into `folder`. Only the process
+    /// that [bound](Self::bind) the plan can do this.
+    pub async fn with_tables(
+        mut self,
+        stores: &dyn StoreProvider,
+        folder: &Location,
+    ) -> Result<Self> {
+        for (number, array) in self.arrays.iter_mut().flatten().flatten().enumerate() {
+            array.write_table(stores, &folder.join(&number.to_string())).await?;
+        }
+        Self::open(self.physical, self.arrays, stores)
+    }
+
+    /// Whether [`Self::with_tables`] writes anything.
+    pub fn has_tables(&self) -> bool {
+        self.arrays.iter().flatten().flatten().any(SourceArray::needs_table)
     }
 
     /// Tells the plan where its job commits, which is where later stages find earlier ones' outputs.

@@ -175,6 +175,17 @@ impl ObjectReader {
         objects
     }
 
+    /// The same reader, with the limits that `other` was [given](Self::limited).
+    #[must_use]
+    pub fn limited_as(&self, other: &Self) -> Self {
+        match &other.backend {
+            ReadBackend::Store(RemoteReader { limits: Some(limits), max_ranges, .. }) => {
+                self.limited(limits.clone(), *max_ranges)
+            }
+            _ => self.clone(),
+        }
+    }
+
     /// The same reader, for which files count as recent `since` then. An object store replaces an
     /// object and its `ETag` together, so no object is ever recent.
     #[must_use]

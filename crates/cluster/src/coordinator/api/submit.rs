@@ -15,7 +15,7 @@ use futures::TryFutureExt;
 use gridshift_events::Event;
 use gridshift_failure::FailureKind;
 use gridshift_scheduler::{Job, JobRecord, RetryBudget, Subscribers};
-use gridshift_storage::{Destination, Location, panics};
+use gridshift_storage::{Destination, Location, ReadAccess, panics};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -29,7 +29,7 @@ use crate::{
     coordinator::jobs::records::save_job,
     coordinator::{
         context::CoordinatorContext,
-        jobs::{JobDirectory, PlannedJob, Planner, records::decode_plan},
+        jobs::{JobDirectory, PlannedJob, Planner, records::decode_plan, reference_tables},
     },
     protocol::ClientResponse,
 };
@@ -41,6 +41,7 @@ const CONCURRENT_SUBMISSIONS: usize = 8;
 struct AuthorizedSubmission {
     id: JobId,
     caller: Caller,
+    access: ReadAccess,
     /// The submission, with the locations that the policy has resolved.
     submission: Submission,
     received_at: Instant,
@@ -48,6 +49,13 @@ struct AuthorizedSubmission {
     real_dest: Location,
     /// All users who may write somewhere, and so share the limits on open jobs.
     users: BTreeSet<String>,
+}
+
+/// What a submission that is not refused turns out to be.
+enum Prepared {
+    Joined(JobId),
+    /// A job that is yet to be recorded.
+    New(Box<Job>),
 }
 
 /// Accepts or refuses submissions, a few at a time.
@@ -153,8 +161,9 @@ impl SubmissionPipeline {
         let _permit = permits.acquire().await;
         let submission = Submission { source, dest, ..submission };
         let users = policy.writable().keys().cloned().collect();
+        let access = policy.read_access(&caller, self.context.scope.host().stores()).await?;
         let authorized =
-            AuthorizedSubmission { id, caller, submission, received_at, real_dest, users };
+            AuthorizedSubmission { id, caller, access, submission, received_at, real_dest, users };
         // Boxed, so that a waiting submission does not hold this future's many kilobytes.
         let accepting = Box::pin(self.accept(authorized));
         let job = panics::as_error(accepting, || "accepting the job".into()).await;
@@ -180,13 +189,25 @@ impl SubmissionPipeline {
         Ok(Policy::empty(&store.location))
     }
 
-    /// Plans the submission. Then joins an identical job that is running, or records a new one.
+    /// Joins an identical job that is running, or records a new one.
     async fn accept(&self, authorized: AuthorizedSubmission) -> Result<JobId, Error> {
-        let AuthorizedSubmission { id, caller, submission, received_at, real_dest, users } =
+        let id = authorized.id;
+        let joined = match self.prepare(authorized).await {
+            Ok(Prepared::New(job)) => return self.record(*job).await.map(|()| id),
+            Ok(Prepared::Joined(job)) => Ok(job),
+            Err(error) => Err(error),
+        };
+        reference_tables::discard(&self.context, id).await;
+        joined
+    }
+
+    /// Plans the submission. Then joins an identical job, or claims DEST for a new one.
+    async fn prepare(&self, authorized: AuthorizedSubmission) -> Result<Prepared, Error> {
+        let AuthorizedSubmission { id, caller, access, submission, received_at, real_dest, users } =
             authorized;
         let context = &self.context;
         let PlannedJob { plan, metadata, request_hash: hash } =
-            self.planner.plan(context.scope.host(), &caller, &submission).await?;
+            self.planner.plan(context, id, (&caller, access), &submission).await?;
         let (plan, request_hash) = (
             Arc::new(decode_plan(&plan, self.context.scope.host().stores())?),
             format!("{hash:032x}"),
@@ -203,7 +224,7 @@ impl SubmissionPipeline {
         if !submission.sink
             && let Some(job) = self.join(&dest, &real_dest, &request_hash, id, &user).await?
         {
-            return Ok(job);
+            return Ok(Prepared::Joined(job));
         }
         let limits = OpenJobLimits { quota: self.planner.quota(), caller: &caller, users: &users };
         self.reserve(&limits, id, &user, plan.memory_bytes)?;
@@ -228,7 +249,7 @@ impl SubmissionPipeline {
             retries: RetryBudget::default(),
             running_in_term: self.would_start_at_once().then_some(term),
         };
-        self.record(Job::new(received_at, Duration::ZERO, record, plan)).await.map(|()| id)
+        Ok(Prepared::New(Box::new(Job::new(received_at, Duration::ZERO, record, plan))))
     }
 
     /// Saves a new `job`, and gives it to the scheduler.

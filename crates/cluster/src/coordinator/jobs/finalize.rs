@@ -15,7 +15,7 @@ use gridshift_storage::{Claim, Costs, Location, RecordBudget, panics};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{JobDirectory, records};
+use super::{JobDirectory, records, reference_tables};
 use crate::{JobId, JobState, JobStatus, coordinator::context::CoordinatorContext};
 
 /// Is given the output of each job that ends, just before clients learn of the end.
@@ -60,6 +60,9 @@ impl Finalizer {
         let _no_save = job.save_lock().lock_owned().await;
         self.record_ending(status).await;
         self.context.scheduler.update(|scheduler, _| scheduler.on_finalized(id));
+        if job.plan().has_tables() {
+            reference_tables::remove_ended(&self.context.store, id).await;
+        }
     }
 
     /// Removes what only the stages of `job` read. Its result is complete, and a failure here does

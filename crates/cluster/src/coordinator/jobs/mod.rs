@@ -13,6 +13,7 @@ mod planner;
 mod quota;
 pub(crate) mod records;
 mod recovery;
+pub(crate) mod reference_tables;
 
 pub use self::estimate::{Estimate, estimate};
 pub(crate) use self::{

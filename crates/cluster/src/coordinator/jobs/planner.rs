@@ -12,15 +12,17 @@
 use bytes::Bytes;
 use gridshift_events::Event;
 use gridshift_failure::{Failure, FailureKind};
-use gridshift_formats::{open_catalog, request_hash, result_metadata};
+use gridshift_formats::{CatalogQuery, open_catalog, request_hash, result_metadata};
 use gridshift_plan::LogicalPlan;
-use gridshift_runtime::{Host, Rpc, Sandbox, SandboxCall, SandboxError};
+use gridshift_runtime::{Rpc, Sandbox, SandboxCall, SandboxError};
 use gridshift_scheduler::JobPlan;
-use gridshift_storage::{Location, ResultMetadata, StoreProvider};
+use gridshift_storage::{Location, ReadAccess, ResultMetadata, StoreProvider};
 use serde::{Deserialize, Serialize};
 
-use super::{Quota, estimate_on};
-use crate::{Caller, Error, NodeOptions, Submission};
+use super::{Quota, estimate_on, reference_tables};
+use crate::{
+    Caller, Error, JobId, NodeOptions, Submission, coordinator::context::CoordinatorContext,
+};
 
 /// How often the planner waits for memory before a job is turned away. A fault may use up one wait,
 /// and must cost a user only time.
@@ -32,6 +34,10 @@ pub(crate) struct PlanRequest {
     pub source: Location,
     pub request: LogicalPlan,
     pub quota: Quota,
+    /// What the source may refer to.
+    pub access: ReadAccess,
+    /// The folder for the job's tables of references. A call that is run again writes them again.
+    pub tables: Location,
 }
 
 /// What planning returns: all that the coordinator needs to know of the source.
@@ -74,7 +80,9 @@ impl SandboxCall for PlanRequest {
     }
 
     fn may_be_out_of_memory(answer: &Self::Response) -> bool {
-        matches!(answer, Err(PlanError::Failed(Failure { kind: FailureKind::CorruptInput, .. })))
+        // A decompressor calls its input corrupt, and a compressor fails on a coordinate.
+        let kinds = [FailureKind::CorruptInput, FailureKind::Unrepresentable];
+        matches!(answer, Err(PlanError::Failed(failure)) if kinds.contains(&failure.kind))
     }
 }
 
@@ -97,13 +105,16 @@ impl Planner {
     /// Plans `submission`, or refuses it if its plan would exceed the quota of `caller`.
     pub async fn plan(
         &self,
-        host: &dyn Host,
-        caller: &Caller,
+        context: &CoordinatorContext,
+        job: JobId,
+        (caller, access): (&Caller, ReadAccess),
         submission: &Submission,
     ) -> Result<PlannedJob, Error> {
         let Submission { source, request, .. } = submission;
         let quota = self.quota.share_of(caller);
-        let call = PlanRequest { source: source.clone(), request: request.clone(), quota };
+        let (host, tables) = (context.scope.host(), reference_tables::folder(context, job));
+        let call =
+            PlanRequest { source: source.clone(), request: request.clone(), quota, access, tables };
         let mut outcome = self.sandbox.run(host, &call).await;
         for _ in 1..PLANNER_MEMORY_WAITS {
             if matches!(outcome, Err(SandboxError::NoFreeMemory)) {
@@ -140,8 +151,9 @@ impl Planner {
 impl PlanRequest {
     /// Runs in the subprocess.
     async fn plan(&self, stores: &dyn StoreProvider) -> Result<PlannedJob, Error> {
-        let Self { source, request, quota } = self;
-        let catalog = open_catalog(stores, source, &request.into()).await?;
+        let Self { source, request, quota, access, tables } = self;
+        let query = CatalogQuery { access: access.clone(), ..request.into() };
+        let catalog = open_catalog(stores, source, &query).await?;
         let plan = JobPlan::new(&*catalog, request, stores)?;
         quota.check(plan.memory_bytes)?;
         if source.is_confined() {
@@ -160,6 +172,7 @@ impl PlanRequest {
             quota.check(metadata.limits.max_manifest_bytes())?;
         }
         let request_hash = request_hash(&*catalog, &plan.physical, source);
+        let plan = plan.with_tables(stores, tables).await?;
         Ok(PlannedJob { plan: plan.encode().into(), metadata, request_hash })
     }
 }

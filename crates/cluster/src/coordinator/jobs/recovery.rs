@@ -10,6 +10,7 @@ use futures::{StreamExt, future, stream};
 use gridshift_events::{Event, RetryCause};
 use gridshift_failure::{Failure, FailureKind};
 use gridshift_scheduler::{COORDINATORS_LOST, EndReason, Job, JobPlan, JobRecord};
+use gridshift_storage::ReadAccess;
 use gridshift_storage::panics;
 use tokio::time::{Instant, timeout};
 
@@ -18,7 +19,7 @@ use super::{
     records::{self, StableFields, StoredJob},
 };
 use crate::{
-    Caller, Error, JobId, JobStatus,
+    Caller, Error, JobId, JobStatus, Policy,
     auth::OPERATOR,
     coordinator::{context::CoordinatorContext, jobs::records::decode_plan},
     election::Lease,
@@ -189,8 +190,13 @@ impl JobRecovery {
             let JobRecord { id, user, submission, claim, .. } = record;
             let is_user = submission.dest.is_confined();
             let caller = if is_user { Caller::User(user.clone()) } else { Caller::Operator };
+            let (store, mut access) = (&self.context.store, ReadAccess::Anywhere);
+            if is_user {
+                let policy = Policy::load(&*store.objects, &store.location).await?;
+                access = policy.read_access(&caller, self.context.scope.host().stores()).await?;
+            }
             let PlannedJob { plan, metadata, request_hash } =
-                self.planner.plan(self.context.scope.host(), &caller, submission).await?;
+                self.planner.plan(&self.context, *id, (&caller, access), submission).await?;
             let dest = self.context.destination(&submission.dest)?;
             let format = gridshift_formats::metadata_format();
             // Claiming again checks DEST's coordinates against the source's, and changes nothing.

@@ -10,7 +10,10 @@ use std::{
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use gridshift_grid::{Labels, Region, Variable};
+use gridshift_grid::{
+    Labels, Region, Variable,
+    index::{product, unravel},
+};
 use gridshift_storage::{Location, ObjectReader, StoreProvider, with_retries};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -79,7 +82,7 @@ impl ZarrCatalog {
     }
 
     /// Like [`Self::open`], given the source's store and a reader of the same objects.
-    pub(super) async fn read(
+    pub(crate) async fn read(
         store: Arc<dyn ObjectStore>,
         objects: ObjectReader,
         query: &CatalogQuery,
@@ -117,6 +120,22 @@ impl ZarrCatalog {
         }
         catalog.read_all_labels(&dims, query).await?;
         Ok(catalog)
+    }
+
+    /// The descriptor of the variable `name`, without the fingerprints of its coordinates.
+    pub fn variable(&self, name: &str) -> &ZarrArray {
+        &self.variables[name]
+    }
+
+    /// The index and the key of each stored chunk of the coordinate `name`, in C order.
+    pub fn coordinate_chunks(&self, name: &str) -> impl Iterator<Item = (Vec<u64>, String)> + Send {
+        let array = &self.coordinates[name].array;
+        let grid = || array.chunk_grid_shape().iter().copied();
+        (0..product(grid())).map(move |number| {
+            let index = unravel(number, grid());
+            let key = array.chunk_key(&index).as_str().to_owned();
+            (index, key)
+        })
     }
 
     fn add(&mut self, name: String, member: GroupMember, query: &CatalogQuery) -> Result<()> {

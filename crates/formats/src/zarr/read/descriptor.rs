@@ -21,7 +21,7 @@ use crate::{ArrayDescriptor, Attributes, Result, Source, SourceError, source::Ch
 pub struct ZarrArray {
     pub(crate) location: Location,
     /// The array's folder under `location`. It is empty if the store is a lone array.
-    folder: String,
+    pub(crate) folder: String,
     /// The array's Zarr metadata as JSON, without attributes.
     metadata: String,
     /// The [`storage_hash`] of `metadata`.
@@ -49,6 +49,12 @@ impl ZarrArray {
         objects: ObjectReader,
         absent: AbsentChunks,
     ) -> Result<ChunkSource<ZarrChunks>> {
+        let (chunks, fill) = self.chunks()?;
+        Ok(ChunkSource::new(objects, chunks, (absent == AbsentChunks::Fill).then_some(fill)))
+    }
+
+    /// How the array's chunks are stored, and its fill value.
+    pub(crate) fn chunks(&self) -> Result<(ZarrChunks, Vec<u8>)> {
         let address = self.location.join(&self.folder);
         let metadata = serde_json::from_str(&self.metadata)
             .map_err(|error| SourceError::malformed(&address, error))?;
@@ -60,8 +66,7 @@ impl ZarrArray {
             layout: ChunkLayout::of(&array)
                 .map_err(|problem| SourceError::unsupported(address, problem))?,
         };
-        let fill = (absent == AbsentChunks::Fill).then(|| array.fill_value().as_ne_bytes().into());
-        Ok(ChunkSource::new(objects, chunks, fill))
+        Ok((chunks, array.fill_value().as_ne_bytes().into()))
     }
 }
 

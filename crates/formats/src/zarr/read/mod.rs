@@ -15,5 +15,5 @@ mod fingerprint;
 mod fuzz;
 mod metadata;
 
-pub(crate) use self::catalog::ZarrCatalog;
 pub use self::descriptor::ZarrArray;
+pub(crate) use self::{catalog::ZarrCatalog, chunks::ZarrChunks};

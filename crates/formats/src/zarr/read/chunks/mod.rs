@@ -7,16 +7,16 @@ mod shards;
 #[cfg(test)]
 mod tests;
 
-use gridshift_grid::{Input, Region};
+use gridshift_grid::{AxisChunks, Input, Region};
 use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version, key_in};
 use zarrs::array::ChunkKeyEncoding;
 
-pub(super) use self::layout::{ChunkLayout, numeric_type};
+pub(crate) use self::layout::{ChunkLayout, numeric_type};
 use self::shards::Shards;
 use crate::{Result, SourceError, codec::CodecPipeline, source::ChunkResolver};
 
 /// The [`ChunkResolver`] of a Zarr array. A chunk is a whole object, or a range of a shard.
-pub(super) struct ZarrChunks {
+pub(crate) struct ZarrChunks {
     /// The array's folder in the store.
     pub folder: String,
     pub keys: ChunkKeyEncoding,
@@ -24,6 +24,22 @@ pub(super) struct ZarrChunks {
 }
 
 impl ZarrChunks {
+    /// Where the stored chunks, which may be shards, end on each axis.
+    pub fn stored_grid(&self) -> &[AxisChunks] {
+        self.layout.shards.as_ref().map_or(&self.layout.chunks, |shards| &shards.cuts)
+    }
+
+    /// The index of the stored chunk that holds `input`.
+    pub fn stored_index(&self, input: &Input) -> Vec<u64> {
+        let in_shard = self.layout.shards.as_ref().map(|shards| shards.locate(input).shard);
+        in_shard.unwrap_or_else(|| input.index.clone())
+    }
+
+    /// The key of the stored chunk with this `index`.
+    pub fn stored_key(&self, index: &[u64]) -> String {
+        key_in(&self.folder, self.keys.encode(index).as_str())
+    }
+
     async fn open_unsharded<'a>(
         &self,
         objects: &'a ObjectReader,
@@ -54,11 +70,7 @@ impl ChunkResolver for ZarrChunks {
     }
 
     fn key(&self, input: &Input) -> String {
-        let key = match &self.layout.shards {
-            Some(shards) => self.keys.encode(&shards.locate(input).shard),
-            None => self.keys.encode(&input.index),
-        };
-        key_in(&self.folder, key.as_str())
+        self.stored_key(&self.stored_index(input))
     }
 
     fn shares_objects(&self) -> bool {
@@ -72,7 +84,7 @@ impl ChunkResolver for ZarrChunks {
         input: &Input,
     ) -> Result<(Version, Option<ObjectBody<'a>>)> {
         if let Some(shards) = &self.layout.shards {
-            return shards.get(objects, key, input).await;
+            return shards.get(objects, (key, None), input).await;
         }
         let body = self.open_unsharded(objects, key, input).await?;
         Ok((body.as_ref().map_or(Version::ABSENT, |body| body.version), body))

@@ -4,9 +4,9 @@
 //! The format is in
 //! <https://zarr-specs.readthedocs.io/en/latest/v3/codecs/sharding-indexed/index.html>.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use gridshift_grid::{AxisChunks, Input};
+use gridshift_grid::{AxisChunks, Input, index::length};
 use gridshift_storage::{ByteSpan, ObjectBody, ObjectReader, Version};
 use parking_lot::Mutex;
 
@@ -27,7 +27,7 @@ const NOT_STORED: [u64; 2] = [u64::MAX; 2];
 
 /// The shards of one array, and the indexes last read.
 pub(crate) struct Shards {
-    cuts: Vec<AxisChunks>,
+    pub cuts: Vec<AxisChunks>,
     inner_shape: Vec<u64>,
     index_decoder: CodecPipeline,
     index_at_start: bool,
@@ -48,7 +48,8 @@ pub(crate) struct InnerChunkLocation {
 struct ShardIndex {
     key: String,
     version: Version,
-    shard_bytes: u64,
+    /// The range of its object that the shard is.
+    shard: Range<u64>,
     entries: Vec<[u64; 2]>,
 }
 
@@ -107,15 +108,19 @@ impl Shards {
             .clamp(1, MAX_CACHED_INDEXES)
     }
 
-    /// The version of the shard `key`, and in it the stored bytes of `input`, if it has them.
+    /// The version of the shard `key`, and in it the stored bytes of `input`, if it has them. The shard
+    /// of a virtual array may be only a `range` of its object.
     pub(crate) async fn get<'a>(
         &self,
         objects: &'a ObjectReader,
-        key: &'a str,
+        (key, range): (&'a str, Option<&Range<u64>>),
         input: &Input,
     ) -> Result<(Version, Option<ObjectBody<'a>>)> {
         let place = self.locate(input);
-        let cached = self.cache.lock().iter().rev().find(|index| index.key == key).cloned();
+        let is_wanted = |index: &&Arc<ShardIndex>| {
+            index.key == key && range.is_none_or(|range| *range == index.shard)
+        };
+        let cached = self.cache.lock().iter().rev().find(is_wanted).cloned();
         // Any failure with a cached index may mean that it is stale, so the index is then read
         // again.
         if let Some(index) = cached
@@ -123,7 +128,7 @@ impl Shards {
         {
             return Ok((index.version, body));
         }
-        let Some(index) = self.load(objects, key, &place).await? else {
+        let Some(index) = self.load(objects, (key, range), &place).await? else {
             return Ok((Version::ABSENT, None));
         };
         self.remember(&index);
@@ -133,13 +138,18 @@ impl Shards {
     async fn load(
         &self,
         objects: &ObjectReader,
-        key: &str,
+        (key, range): (&str, Option<&Range<u64>>),
         place: &InnerChunkLocation,
     ) -> Result<Option<Arc<ShardIndex>>> {
         let entries: u64 = place.grid.iter().product();
         let len = self.index_decoder.exact_stored_bytes(entries * ENTRY_BYTES);
         let len = len.expect("an index has a fixed size");
-        let span = if self.index_at_start { ByteSpan::Range(0..len) } else { ByteSpan::Last(len) };
+        let span = match (range, self.index_at_start) {
+            (None, true) => ByteSpan::Range(0..len),
+            (None, false) => ByteSpan::Last(len),
+            (Some(it), true) => ByteSpan::Range(it.start..it.end.min(it.start.saturating_add(len))),
+            (Some(it), false) => ByteSpan::Range(it.start.max(it.end.saturating_sub(len))..it.end),
+        };
         let Some(body) = objects.get(key, span).await? else { return Ok(None) };
         let corrupt = |problem: String| {
             SourceError::corrupt(
@@ -149,18 +159,18 @@ impl Shards {
         };
         self.index_decoder.check_stored_len(body.len, entries * ENTRY_BYTES).map_err(corrupt)?;
 
-        let (version, shard_bytes) = (body.version, body.object_bytes);
+        let (version, shard) = (body.version, range.cloned().unwrap_or(0..body.object_bytes));
         let mut entries = vec![NOT_STORED; entries as usize];
         let shape = [place.grid.as_slice(), &[2]].concat();
         let stored = body.read().await?;
         let into = bytemuck::cast_slice_mut(&mut entries);
         self.index_decoder.decode_all(stored, &shape, into).map_err(corrupt)?;
-        Ok(Some(Arc::new(ShardIndex { key: key.to_owned(), version, shard_bytes, entries })))
+        Ok(Some(Arc::new(ShardIndex { key: key.to_owned(), version, shard, entries })))
     }
 
     fn remember(&self, index: &Arc<ShardIndex>) {
         let mut cache = self.cache.lock();
-        cache.retain(|other| other.key != index.key);
+        cache.retain(|other| (&other.key, other.shard.start) != (&index.key, index.shard.start));
         if cache.len() as u64 == self.cache_capacity() {
             cache.pop_front();
         }
@@ -179,8 +189,9 @@ impl ShardIndex {
         let [offset, len] = self.entries[entry];
         let (version, body) = if [offset, len] == NOT_STORED {
             (objects.version(key).await?, None)
-        } else if len > 0 && offset.checked_add(len).is_some_and(|end| end <= self.shard_bytes) {
-            let body = objects.get(key, ByteSpan::Range(offset..offset + len)).await?;
+        } else if len > 0 && offset.checked_add(len).is_some_and(|end| end <= length(&self.shard)) {
+            let start = self.shard.start + offset;
+            let body = objects.get(key, ByteSpan::Range(start..start + len)).await?;
             (body.as_ref().map_or(Version::ABSENT, |body| body.version), body)
         } else {
             return Err(SourceError::corrupt(objects.address(key), "its index points outside it"));

@@ -5,17 +5,31 @@
 use std::path::Path;
 
 use glob::{MatchOptions, Pattern};
-use gridshift_storage::{EntryKind, Location, ObjectReader, StoreProvider, Version, key_in};
+use gridshift_storage::{
+    ByteSpan, EntryKind, Location, ObjectReader, StoreProvider, Version, key_in, with_retries,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, SourceError};
+use crate::{Error, Result, SourceError, kerchunk};
 
-/// The files of a folder that are read, and the objects that are taken for NetCDF files.
-const EXTENSIONS: [&str; 5] = ["nc", "nc4", "nc3", "cdf", "netcdf"];
+/// The files of a folder that are read, and the objects that are taken for files of a set.
+const EXTENSIONS: [(FileFormat, &[&str]); 2] = [
+    (FileFormat::NetCdf, &["nc", "nc4", "nc3", "cdf", "netcdf"]),
+    (FileFormat::Grib, &["grib", "grib1", "grib2", "grb", "grb1", "grb2"]),
+];
 /// A glob whose braces expand to more patterns is refused.
 const MAX_ALTERNATIVES: usize = 100_000;
 
-/// A source of NetCDF files, as the user named it.
+/// What the files of a source hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileFormat {
+    NetCdf,
+    Grib,
+    /// One file of Kerchunk's references.
+    Json,
+}
+
+/// A source of files, as the user named it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileSource {
     pub location: Location,
@@ -47,6 +61,29 @@ impl FileSource {
     }
 }
 
+impl FileList {
+    /// The format of the first file, by its extension or else by its first bytes.
+    pub async fn format(&self, objects: &ObjectReader) -> Result<FileFormat> {
+        let key = &self.keys[0];
+        if let Some(format) = format_by_extension(key) {
+            return Ok(format);
+        }
+        let read = || async {
+            let len = super::stat(objects, key).await?.1.min(64);
+            let body =
+                if len > 0 { objects.get(key, ByteSpan::Range(0..len)).await? } else { None };
+            Ok::<_, Error>(if let Some(body) = body { body.read().await? } else { Vec::new() })
+        };
+        Ok(match with_retries(read).await? {
+            start if start.starts_with(b"GRIB") => FileFormat::Grib,
+            start if self.keys.len() == 1 && kerchunk::json::has_signature(&start) => {
+                FileFormat::Json
+            }
+            _ => FileFormat::NetCdf,
+        })
+    }
+}
+
 /// The files, if `location` is that of one file, or is a glob that matches some.
 pub(crate) async fn named_files(
     stores: &dyn StoreProvider,
@@ -59,18 +96,30 @@ pub(crate) async fn named_files(
         let keys = matches(&stores.reader(&folder)?, location, glob).await?;
         return Ok((!keys.is_empty()).then(|| FileList { source: source(Naming::Glob), keys }));
     }
-    let Some((folder, name)) = location.split_name() else { return Ok(None) };
-    let is_file = match path {
-        Some(path) => path.is_file(),
-        None => {
-            has_extension(name)
-                && stores.reader(&folder)?.versions(vec![name.into()]).await? != [Version::ABSENT]
-        }
-    };
-    Ok(is_file.then(|| FileList { source: source(Naming::File), keys: vec![name.into()] }))
+    // Any other object is looked for only once it has turned out not to be a Zarr store.
+    let is_named_as_file = location.split_name().and_then(|(_, name)| format_by_extension(name));
+    if path.is_some() || is_named_as_file.is_some() {
+        one_file(stores, location).await
+    } else {
+        Ok(None)
+    }
 }
 
-/// The NetCDF files directly in the folder `location`, if it has any.
+/// The file or the object at `location`, if there is one.
+pub(crate) async fn one_file(
+    stores: &dyn StoreProvider,
+    location: &Location,
+) -> Result<Option<FileList>> {
+    let Some((folder, name)) = location.split_name() else { return Ok(None) };
+    let is_file = match location.as_path() {
+        Some(path) => path.is_file(),
+        None => stores.reader(&folder)?.versions(vec![name.into()]).await? != [Version::ABSENT],
+    };
+    let source = FileSource { location: location.clone(), naming: Naming::File };
+    Ok(is_file.then(|| FileList { source, keys: vec![name.into()] }))
+}
+
+/// The NetCDF or GRIB files directly in the folder `location`, if it has any.
 pub(crate) async fn files_in_folder(
     stores: &dyn StoreProvider,
     location: &Location,
@@ -79,14 +128,21 @@ pub(crate) async fn files_in_folder(
         return Ok(None);
     }
     let mut keys = stores.reader(location)?.list("", EntryKind::File).await?;
-    keys.retain(|name| has_extension(name) && !name.starts_with('.'));
+    keys.retain(|name| format_by_extension(name).is_some() && !name.starts_with('.'));
+    if let Some(other) =
+        keys.iter().find(|it| format_by_extension(it) != format_by_extension(&keys[0]))
+    {
+        let problem = format!("{location} has files of two formats, {} and {other}", keys[0]);
+        return Err(SourceError::file_set(location, problem));
+    }
     let source = FileSource { location: location.clone(), naming: Naming::Folder };
     Ok((!keys.is_empty()).then_some(FileList { source, keys }))
 }
 
-fn has_extension(name: &str) -> bool {
-    let extension = Path::new(name).extension().unwrap_or_default();
-    EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
+fn format_by_extension(name: &str) -> Option<FileFormat> {
+    let extension = Path::new(name).extension()?;
+    let is_known = |known: &&str| extension.eq_ignore_ascii_case(known);
+    EXTENSIONS.iter().find(|(_, known)| known.iter().any(is_known)).map(|(format, _)| *format)
 }
 
 /// The keys that match `glob`. If any do, each alternative in braces must match some, so that a

@@ -1,0 +1,122 @@
+//! Indexing a set of files: in parallel, and only those that have changed since the last time
+//! (journal 123).
+//!
+//! ```text
+//!   keys ─► versions ─► 64 shards, by the hash of the key ─► for each file: cached? ── yes ──► load
+//!           one listing  each one file of the cache                           └─ no ─► read ──┘
+//! ```
+
+use std::{num::NonZero, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_storage::{ObjectReader, RecentSince, Version, panics};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::index_cache::CachedShard;
+use crate::{Result, SourceError};
+
+/// A shard is saved as soon as it is done, so a subprocess that is killed loses little work.
+const SHARDS: usize = 64;
+/// The most threads that read files' headers. A subprocess allows fewer.
+const MAX_THREADS: usize = 16;
+/// A file that changed less long ago is not cached: it could change again within its timestamp.
+const SETTLE_TIME: Duration = Duration::from_secs(2);
+
+/// Reads the headers of one format.
+pub(crate) trait Indexer: Clone + Send + Sync + 'static {
+    /// Names the format and the version of its index. Change it with what [`Self::index`] returns.
+    const FORMAT: &str;
+    /// What planning needs of one file.
+    type File: Send + 'static;
+
+    /// Reads the headers of the file `key`.
+    fn index(objects: &ObjectReader, key: &str) -> impl Future<Output = Result<FileIndex>> + Send;
+
+    /// The file `key` with this `index`. `None` if that is not what [`Self::index`] returns.
+    fn load(&self, objects: &ObjectReader, key: &str, index: &FileIndex) -> Option<Self::File>;
+}
+
+/// What the headers of one version of a file say, in parts that other files may have too.
+#[derive(Clone)]
+pub(crate) struct FileIndex {
+    pub version: Version,
+    pub parts: Vec<Part>,
+}
+
+/// An encoded value, such as a grid. The cache keeps equal ones once.
+#[derive(Clone)]
+pub(crate) struct Part {
+    pub hash: u128,
+    pub(super) bytes: Bytes,
+}
+
+impl Part {
+    pub fn of(value: &impl Serialize) -> Self {
+        let bytes = postcard::to_stdvec(value).expect("an index is plain data");
+        Self { hash: xxh3_128(&bytes), bytes: bytes.into() }
+    }
+
+    pub fn decode<'a, T: Deserialize<'a>>(&'a self) -> Option<T> {
+        postcard::from_bytes(&self.bytes).ok()
+    }
+}
+
+/// A file's place among the keys, its key, and the version that it has now.
+type Listed = (usize, String, Version);
+
+/// What `indexer` makes of each of the files `keys`.
+pub(crate) async fn index_files<I: Indexer>(
+    objects: &ObjectReader,
+    keys: &[String],
+    indexer: I,
+) -> Result<Vec<I::File>> {
+    let settled = objects.clone().with_recent_files(RecentSince::ago(SETTLE_TIME));
+    let mut shards = vec![Vec::new(); SHARDS];
+    for (at, (key, version)) in keys.iter().zip(settled.versions(keys.to_vec()).await?).enumerate()
+    {
+        shards[xxh3_64(key.as_bytes()) as usize % SHARDS].push((at, key.clone(), version));
+    }
+    let index = |(number, files): (usize, Vec<Listed>)| {
+        let shard = index_shard(objects.clone(), number, files, indexer.clone());
+        async move {
+            if objects.are_remote() {
+                return shard.await;
+            }
+            let joined = panics::spawn_blocking(|| futures::executor::block_on(shard)).await;
+            joined.map_err(|error| SourceError::file(objects.address(""), error))?
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+    let at_once = if objects.are_remote() { SHARDS } else { threads };
+    let shards = shards.into_iter().enumerate().filter(|(_, files)| !files.is_empty());
+    let mut files = stream::iter(shards).map(index).buffered(at_once).try_concat().await?;
+    files.sort_unstable_by_key(|(at, _)| *at);
+    Ok(files.into_iter().map(|(_, file)| file).collect())
+}
+
+async fn index_shard<I: Indexer>(
+    objects: ObjectReader,
+    number: usize,
+    listed: Vec<Listed>,
+    indexer: I,
+) -> Result<Vec<(usize, I::File)>> {
+    let mut shard = CachedShard::load(I::FORMAT, &objects.address(""), number);
+    let mut files = Vec::with_capacity(listed.len());
+    for (at, key, version) in listed {
+        let cached = shard.get(&key).filter(|index| index.version == version);
+        let mut file = cached.and_then(|index| indexer.load(&objects, &key, index));
+        if file.is_none() {
+            let index = I::index(&objects, &key).await.inspect_err(|_| shard.save())?;
+            file = indexer.load(&objects, &key, &index);
+            // The version of a file that has not settled differs by its mark.
+            if index.version == version {
+                shard.insert(key, index);
+            }
+        }
+        files.push((at, file.expect("an indexer loads its own index")));
+    }
+    shard.save();
+    Ok(files)
+}

@@ -1,0 +1,32 @@
+//! Sets of files, of any format: which files a source names, and the cached index of each.
+
+mod index;
+mod index_cache;
+mod listing;
+
+use gridshift_storage::{ByteSpan, ObjectReader, Version, with_retries};
+
+pub(crate) use self::{
+    index::{FileIndex, Indexer, Part, index_files},
+    listing::{FileFormat, FileList, FileSource, files_in_folder, named_files, one_file},
+};
+use crate::{Result, SourceError};
+
+/// The version and the size of the file `key`, which must exist.
+pub(crate) async fn stat(objects: &ObjectReader, key: &str) -> Result<(Version, u64)> {
+    // An object store refuses any range of an empty object. A span this long is opened by a HEAD.
+    let whole = objects.get(key, ByteSpan::WholeUpTo(u64::MAX)).await?;
+    let whole = whole.ok_or_else(|| SourceError::file(objects.address(key), "it is missing"))?;
+    Ok((whole.version, whole.object_bytes))
+}
+
+/// The bytes of the file `key`, if it exists. Only the planner's subprocess may call this.
+pub(crate) async fn read_whole(objects: &ObjectReader, key: &str) -> Result<Option<Vec<u8>>> {
+    with_retries(|| async {
+        match objects.get(key, ByteSpan::Whole).await? {
+            Some(body) => Ok(Some(body.read().await?)),
+            None => Ok(None),
+        }
+    })
+    .await
+}

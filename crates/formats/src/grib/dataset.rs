@@ -1,0 +1,238 @@
+//! The variables of a set of GRIB files as a virtual Zarr store, with a chunk for each field.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridshift_grid::index::ravel;
+use gridshift_storage::StoreProvider;
+use serde_json::{Value, json};
+
+use super::{
+    scan::GribIndexer,
+    variable::{self, Cell, Identity, Variable},
+};
+use crate::{
+    CatalogQuery, Result,
+    files::{FileList, index_files},
+    virtual_zarr::{ChunkName, Reference, References, Target, VirtualStore},
+};
+
+const DATE_UNITS: &str = "seconds since 1970-01-01T00:00:00";
+
+/// A coordinate with all its values.
+#[derive(Clone, PartialEq)]
+struct Coordinate {
+    /// The name and the length of each axis.
+    axes: Vec<(String, u64)>,
+    values: Vec<f64>,
+}
+
+#[derive(Default)]
+struct GribReferences {
+    files: Vec<Arc<Target>>,
+    /// The lengths of each variable's axes before its grid, and its fields.
+    variables: BTreeMap<String, (Vec<u64>, Vec<Cell>)>,
+    /// The one chunk of each coordinate.
+    coordinates: BTreeMap<String, Bytes>,
+}
+
+/// Indexes the files in `list`. The store has the coordinates of the variables that `query` needs.
+pub(crate) async fn open(
+    stores: &dyn StoreProvider,
+    list: FileList,
+    query: &CatalogQuery,
+) -> Result<VirtualStore> {
+    let (objects, mut references) = (list.source.reader(stores)?, GribReferences::default());
+    let (indexed, mut files) = (index_files(&objects, &list.keys, GribIndexer).await?, Vec::new());
+    for (key, (version, contents)) in list.keys.into_iter().zip(indexed) {
+        files.push((objects.address(&key), contents));
+        references.files.push(Arc::new(Target::Own { key, version: Some(version) }));
+    }
+    let group = json!({ "zarr_format": 3, "node_type": "group", "attributes": { "Conventions": "CF-1.7" } });
+    let mut documents = vec![("zarr.json".to_owned(), group)];
+    let (mut left_out, mut warnings, mut shared) =
+        (BTreeMap::new(), BTreeMap::new(), Shared::new());
+    for (name, (identity, members)) in variable::group(&files) {
+        let described = Variable::new(&name, &identity, &files, &members).and_then(|variable| {
+            let own = coordinates_of(&identity, &variable)?;
+            if query.includes(&name) {
+                share(&mut shared, &name, &own)?;
+            }
+            Ok((variable, own))
+        });
+        match described {
+            Ok((variable, own)) => {
+                let (shape, document) = variable_document(&identity, &variable, &own);
+                documents.push((format!("{name}/zarr.json"), document));
+                warnings.insert(name.clone(), variable.warnings);
+                references.variables.insert(name, (shape, variable.cells));
+            }
+            Err(problem) => _ = left_out.insert(name, problem),
+        }
+    }
+    for (name, coordinate) in shared.into_iter().filter_map(|(name, it)| Some((name, it.1?))) {
+        let (document, chunk) = coordinate_document(&name, &coordinate);
+        documents.push((format!("{name}/zarr.json"), document));
+        references.coordinates.insert(name, chunk);
+    }
+    let documents = documents.into_iter().map(|(key, it)| (key, it.to_string().into()));
+    let locations = (objects.address(""), &list.source.location);
+    Ok(VirtualStore {
+        left_out,
+        warnings,
+        ..VirtualStore::of_group(locations, "", documents, references)
+    })
+}
+
+/// The coordinates of `variable`. Those of its dimensions come in the order of its axes.
+fn coordinates_of(
+    identity: &Identity,
+    variable: &Variable,
+) -> Result<Vec<(String, Coordinate)>, String> {
+    let along = |name: &str, values: &[f64], is_squeezed: bool| {
+        let axis = (!is_squeezed || values.len() > 1).then(|| (name.into(), values.len() as u64));
+        (name.to_owned(), Coordinate { axes: axis.into_iter().collect(), values: values.to_vec() })
+    };
+    let [numbers, times, steps, levels] = &variable.axes;
+    let (time, step) = (along("time", times, true), along("step", steps, true));
+    let valid_time = Coordinate {
+        axes: [&time.1.axes[..], &step.1.axes].concat(),
+        values: times
+            .iter()
+            .flat_map(|time| steps.iter().map(move |step| time + step * 3600.0))
+            .collect(),
+    };
+    let number = (!numbers.is_empty()).then(|| along("number", numbers, true));
+    let others = [
+        time,
+        step,
+        along(&identity.level_type, levels, true),
+        along("latitude", &variable.grid.latitudes()?, false),
+        along("longitude", &variable.grid.longitudes(), false),
+        ("valid_time".into(), valid_time),
+    ];
+    Ok(number.into_iter().chain(others).collect())
+}
+
+/// The dataset's coordinates, each with the variable that gave it. One that labels no dimension is
+/// `None` once variables disagree about it, as the heights of `t2m` and `u10` do.
+type Shared = BTreeMap<String, (String, Option<Coordinate>)>;
+
+/// Adds the coordinates of `variable`. Fails if it labels a dimension otherwise than another does.
+fn share(shared: &mut Shared, variable: &str, own: &[(String, Coordinate)]) -> Result<(), String> {
+    let is_index = |name: &str, it: &Coordinate| matches!(&it.axes[..], [(dim, _)] if dim == name);
+    for (name, ours) in own.iter().filter(|(name, ours)| is_index(name, ours)) {
+        if let Some((other, Some(theirs))) = shared.get(name)
+            && is_index(name, theirs)
+            && theirs != ours
+        {
+            return Err(format!("its coordinate {name} differs from that of {other}"));
+        }
+    }
+    for (name, ours) in own {
+        let new = || (variable.to_owned(), Some(ours.clone()));
+        let known = shared.entry(name.clone()).or_insert_with(new);
+        if is_index(name, ours) {
+            *known = new();
+        } else {
+            known.1.take_if(|theirs| theirs != ours && !is_index(name, theirs));
+        }
+    }
+    Ok(())
+}
+
+/// The lengths of the axes before the grid, and the variable's Zarr metadata.
+fn variable_document(
+    Identity { parameter, level_type, step_type }: &Identity,
+    variable: &Variable,
+    coordinates: &[(String, Coordinate)],
+) -> (Vec<u64>, Value) {
+    let indexes = coordinates.iter().filter(|(name, _)| name != "valid_time");
+    let axes: Vec<_> = indexes.flat_map(|(_, coordinate)| coordinate.axes.clone()).collect();
+    let leading: Vec<_> = axes[..axes.len() - 2].iter().map(|axis| axis.1).collect();
+    let names: Vec<_> = coordinates.iter().map(|(name, _)| name.as_str()).collect();
+    let attributes = [
+        ("long_name", parameter.long_name),
+        ("standard_name", parameter.standard_name),
+        ("units", parameter.units),
+        ("GRIB_typeOfLevel", level_type),
+        ("GRIB_stepType", step_type),
+        ("GRIB_gridType", variable.grid.name()),
+        ("coordinates", &names.join(" ")),
+    ];
+    let chunk = [&vec![1; leading.len()][..], &variable.grid.shape].concat();
+    let mut document = array_document("float32", &axes, &chunk, &attributes);
+    let grib = json!({ "name": "grib", "configuration": { "dtype": "float32" } });
+    document["codecs"] = json!([document["codecs"][0], grib]);
+    (leading, document)
+}
+
+/// The Zarr metadata of the coordinate `name`, and its one chunk.
+fn coordinate_document(name: &str, Coordinate { axes, values }: &Coordinate) -> (Value, Bytes) {
+    let (units, standard_name) = match name {
+        "number" => ("1", "realization"),
+        "time" => (DATE_UNITS, "forecast_reference_time"),
+        "valid_time" => (DATE_UNITS, "time"),
+        "step" => ("hours", "forecast_period"),
+        "latitude" => ("degrees_north", "latitude"),
+        "longitude" => ("degrees_east", "longitude"),
+        "isobaricInhPa" => ("hPa", "air_pressure"),
+        "isobaricInPa" => ("Pa", "air_pressure"),
+        "heightAboveGround" => ("m", "height"),
+        _ => ("", ""),
+    };
+    let attributes = [
+        ("units", units),
+        ("standard_name", standard_name),
+        ("calendar", if units == DATE_UNITS { "proleptic_gregorian" } else { "" }),
+        // xarray decodes a duration only if it is told to.
+        ("dtype", if name == "step" { "timedelta64[ns]" } else { "" }),
+    ];
+    let is_whole = name == "number" || units == DATE_UNITS;
+    let bytes = |&value: &f64| {
+        if is_whole { (value.round() as i64).to_le_bytes() } else { value.to_le_bytes() }
+    };
+    let shape: Vec<_> = axes.iter().map(|axis| axis.1).collect();
+    let document =
+        array_document(if is_whole { "int64" } else { "float64" }, axes, &shape, &attributes);
+    (document, values.iter().flat_map(bytes).collect())
+}
+
+/// The metadata of an uncompressed array. Those `attributes` that are empty are left out.
+fn array_document(
+    data_type: &str,
+    axes: &[(String, u64)],
+    chunk: &[u64],
+    attributes: &[(&str, &str)],
+) -> Value {
+    let (dims, shape): (Vec<_>, Vec<_>) = axes.iter().cloned().unzip();
+    let attributes: BTreeMap<_, _> =
+        attributes.iter().copied().filter(|it| !it.1.is_empty()).collect();
+    json!({
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": shape,
+        "data_type": data_type,
+        "chunk_grid": { "name": "regular", "configuration": { "chunk_shape": chunk } },
+        "chunk_key_encoding": { "name": "default" },
+        "fill_value": if data_type == "int64" { json!(0) } else { json!("NaN") },
+        "codecs": [{ "name": "bytes", "configuration": { "endian": "little" } }],
+        "dimension_names": dims,
+        "attributes": attributes,
+    })
+}
+
+#[async_trait]
+impl References for GribReferences {
+    async fn find(&self, chunk: ChunkName<'_>) -> Result<Option<Reference>> {
+        let Some((shape, cells)) = self.variables.get(chunk.array) else {
+            return Ok(self.coordinates.get(chunk.array).cloned().map(Reference::Inline));
+        };
+        let number = ravel(chunk.index.iter().copied().zip(shape.iter().copied()));
+        let cell = cells.binary_search_by_key(&number, |cell| cell.number.into()).ok();
+        Ok(cell.map(|at| &cells[at]).map(|Cell { file, bytes, .. }| {
+            Reference::Object(Arc::clone(&self.files[*file as usize]), Some(bytes.clone()))
+        }))
+    }
+}

@@ -1,0 +1,20 @@
+//! GRIB files of editions 1 and 2, on regular grids, with the names and coordinates that
+//! [cfgrib](https://github.com/ecmwf/cfgrib) gives them (journal 122).
+//!
+//! ```text
+//!   files ─► scan ─► product, grid ─► index ─► variable ─► dataset ─► VirtualStore
+//!            each     what a message   cached   messages    Zarr metadata
+//!            message  says of itself            on axes     and coordinates
+//! ```
+//!
+//! All of this runs in the planner's subprocess, and reads only headers. Nodes unpack the values
+//! with the codec in `codec/grib`.
+
+mod dataset;
+mod grid;
+mod parameters;
+mod product;
+mod scan;
+mod variable;
+
+pub(crate) use self::dataset::open;

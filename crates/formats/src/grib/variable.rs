@@ -1,0 +1,169 @@
+//! Sorting the fields of a set of files into variables, each on the axes that cfgrib gives it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use gridshift_grid::index::{product, ravel};
+use gridshift_storage::Location;
+
+use super::{
+    grid::Grid,
+    parameters::{self, Parameter},
+    scan::{Contents, Field, Kind},
+};
+
+/// A variable whose axes have more combinations is refused. Its fields cannot belong together.
+const MAX_CELLS: u64 = 1 << 32;
+
+/// One file's address and fields.
+pub(super) type File = (Location, Contents);
+
+/// What tells one variable from another.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Identity {
+    pub parameter: Parameter,
+    pub level_type: String,
+    pub step_type: String,
+}
+
+/// The fields of one variable.
+pub(super) struct Variable {
+    pub grid: Grid,
+    /// The labels of the members, times, steps and levels. There may be no members.
+    pub axes: [Vec<f64>; 4],
+    /// The variable's fields, in the order of their cells.
+    pub cells: Vec<Cell>,
+    pub warnings: Vec<String>,
+}
+
+/// Where the field with one combination of labels lies.
+pub(super) struct Cell {
+    /// The number of the combination, in C order.
+    pub number: u32,
+    pub file: u32,
+    pub bytes: Range<u64>,
+}
+
+/// The fields of a variable, each as the number of its file and its number there.
+type Members = Vec<(u32, u32)>;
+
+/// The variables in `files`, by their names. Where cfgrib would need a filter to tell two apart,
+/// their names end in their types of level, and if need be of step.
+pub(super) fn group(files: &[File]) -> BTreeMap<String, (Identity, Members)> {
+    let (mut numbers, mut members) = (BTreeMap::new(), Vec::<Members>::new());
+    for (file, (_, Contents { kinds, fields })) in (0..).zip(files) {
+        let number = |Kind { product, .. }: &Kind| {
+            let (level_type, step_type) = (product.level_type.clone(), product.step_type.clone());
+            let identity = Identity { parameter: parameters::of(product), level_type, step_type };
+            let next = numbers.len();
+            *numbers.entry(identity).or_insert(next)
+        };
+        let variables: Vec<_> = kinds.iter().map(number).collect();
+        members.resize(numbers.len(), Vec::new());
+        for (at, field) in (0..).zip(fields) {
+            members[variables[field.kind as usize]].push((file, at));
+        }
+    }
+    let names =
+        |(Identity { parameter: Parameter { name, .. }, level_type, step_type }, number)| {
+            let level = format!("{name}_{level_type}");
+            let step = format!("{level}_{step_type}");
+            [name, level, step.clone(), format!("{step}_{number}")]
+        };
+    let mut uses = BTreeMap::<String, u32>::new();
+    numbers
+        .clone()
+        .into_iter()
+        .flat_map(names)
+        .for_each(|name| *uses.entry(name).or_default() += 1);
+    let variables = numbers.into_iter().filter_map(|(identity, number)| {
+        let name = names((identity.clone(), number)).into_iter().find(|name| uses[name] == 1)?;
+        Some((name, (identity, std::mem::take(&mut members[number]))))
+    });
+    variables.collect()
+}
+
+impl Variable {
+    /// The variable `name`, whose `members` lie in `files`. The error says why it cannot be read.
+    pub fn new(
+        name: &str,
+        identity: &Identity,
+        files: &[File],
+        members: &Members,
+    ) -> Result<Self, String> {
+        let parts = |&(file, at): &(u32, u32)| {
+            let (address, Contents { kinds, fields }) = &files[file as usize];
+            let field = &fields[at as usize];
+            (address, &kinds[field.kind as usize], field)
+        };
+        let (first_file, first, _) = parts(&members[0]);
+        let mut sets = <[BTreeSet<Ordered>; 4]>::default();
+        for (file, kind, field) in members.iter().map(parts) {
+            kind.grid.as_ref().map_err(|problem| format!("in {file}, {problem}"))?;
+            if kind.grid != first.grid
+                || kind.product.number.is_some() != first.product.number.is_some()
+            {
+                let what = if kind.grid == first.grid { "ensembles" } else { "grids" };
+                return Err(format!("its {what} differ in {first_file} and {file}"));
+            }
+            sets.iter_mut()
+                .zip(labels(kind, field))
+                .for_each(|(set, it)| set.extend(it.map(ordered)));
+        }
+        let mut axes = sets
+            .map(|set| set.into_iter().map(|(_, bits)| f64::from_bits(bits)).collect::<Vec<_>>());
+        if product(axes.iter().map(|axis| axis.len().max(1) as u64)) >= MAX_CELLS {
+            return Err("its times, steps, levels and members have too many combinations".into());
+        }
+        let descends = identity.level_type.starts_with("isobaricIn");
+        let number = |member: &(u32, u32)| {
+            let (_, kind, field) = parts(member);
+            let places =
+                (0..).zip(&axes).zip(labels(kind, field)).filter_map(|((nth, axis), label)| {
+                    let (at, len) =
+                        (axis.partition_point(|&it| Some(it) < label) as u64, axis.len() as u64);
+                    label.map(|_| (if nth == 3 && descends { len - 1 - at } else { at }, len))
+                });
+            (ravel(places) as u32, *member)
+        };
+        let mut numbered: Vec<_> = members.iter().map(number).collect();
+        numbered.sort_unstable();
+        let (mut cells, mut repeated) = (Vec::with_capacity(numbered.len()), BTreeSet::new());
+        for same in numbered.chunk_by(|a, b| a.0 == b.0) {
+            let (number, first) = same[0];
+            let (file, _, field) = parts(&first);
+            for (other_file, _, other) in same[1..].iter().map(|(_, member)| parts(member)) {
+                if other.header_hash != field.header_hash {
+                    return Err(format!(
+                        "{file} and {other_file} have different products for one time, step and level"
+                    ));
+                }
+                repeated.insert((other_file, file));
+            }
+            cells.push(Cell { number, file: first.0, bytes: field.bytes.clone() });
+        }
+        let warning =
+            |(later, kept)| format!("{later} repeats fields of {name}; those of {kept} are kept");
+        let warnings = repeated.into_iter().take(5).map(warning).collect();
+        if descends {
+            axes[3].reverse();
+        }
+        Ok(Self { grid: first.grid.clone()?, axes, cells, warnings })
+    }
+}
+
+/// A field's member, time in seconds, step in hours, and level.
+fn labels(kind: &Kind, &Field { timing: (time, step), .. }: &Field) -> [Option<f64>; 4] {
+    let number = kind.product.number.map(f64::from);
+    [number, Some(time as f64), Some(step as f64 / 3600.0), Some(kind.product.level + 0.0)]
+}
+
+/// A key that sorts as a float does, and the float's bits.
+type Ordered = (i64, u64);
+
+fn ordered(label: f64) -> Ordered {
+    let magnitude = label.abs().to_bits() as i64;
+    (if label < 0.0 { -magnitude } else { magnitude }, label.to_bits())
+}

@@ -1,0 +1,236 @@
+//! One snapshot of an [Icechunk repository](https://icechunk.io/en/stable/spec/), of format 1 or 2.
+//!
+//! Icechunk's own crate `icechunk-format` parses the files. They are fetched through our stores, so
+//! that the access policy and the credentials are those of any other source (journal 121).
+
+use std::{collections::BTreeMap, fmt::Display, sync::Arc};
+
+use async_trait::async_trait;
+use gridshift_storage::{ObjectReader, key_in, panics};
+use icechunk_format::{
+    ChunkIndices, IcechunkFormatErrorKind, NodeId, SnapshotId,
+    format_constants::{
+        CompressionAlgorithmBin, ICECHUNK_FILE_HEADER_LEN, SpecVersionBin, parse_file_header,
+    },
+    manifest::{self, ChunkPayload, Manifest, ManifestRef, VirtualChunkRef},
+    repo_info::RepoInfo,
+    serializers::{deserialize_manifest, deserialize_repo_info, deserialize_snapshot},
+    snapshot::NodeData,
+};
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use crate::{
+    Result, SourceError,
+    files::read_whole,
+    lru::SingleFlightLru,
+    virtual_zarr::{Checksum, ChunkName, Reference, References, Target, VirtualStore},
+};
+
+const MAIN_BRANCH: &str = "main";
+const REPOSITORY_KEY: &str = "repo";
+/// How many manifests are kept. C order alternates between those that are split along later axes.
+const CACHED_MANIFESTS: usize = 16;
+
+/// The part of a repository's configuration that says where `vcc://NAME/` leads.
+#[derive(Default, Deserialize)]
+struct Configuration {
+    virtual_chunk_containers: Option<BTreeMap<String, Container>>,
+}
+
+#[derive(Deserialize)]
+struct Container {
+    name: Option<String>,
+    url_prefix: String,
+}
+
+struct Snapshot {
+    objects: ObjectReader,
+    group: String,
+    /// The id and the manifests of each array, by its path.
+    arrays: BTreeMap<String, (NodeId, Vec<ManifestRef>)>,
+    containers: Vec<Container>,
+    manifests: SingleFlightLru<String, Manifest>,
+    /// The array, and the index on the first axis, of the chunk that was asked for last.
+    last_row: Mutex<(String, Option<u32>)>,
+}
+
+/// The group at `path` in the repository that `objects` holds, if it holds one. The path may begin
+/// with `@NAME`: a branch, a tag or the id of a snapshot. Otherwise the main branch is meant.
+pub(crate) async fn open(objects: &ObjectReader, path: &str) -> Result<Option<VirtualStore>> {
+    let (name, group) = match path.strip_prefix('@') {
+        Some(path) => path.split_once('/').unwrap_or((path, "")),
+        None => (MAIN_BRANCH, path),
+    };
+    let (named, configuration) =
+        match read_file(objects, REPOSITORY_KEY, deserialize_repo_info).await? {
+            Some(repository) => in_repository(objects, &repository, name)?,
+            None if read_ref(objects, "branch", MAIN_BRANCH).await?.is_none() => return Ok(None),
+            None => match read_ref(objects, "branch", name).await? {
+                None => (read_ref(objects, "tag", name).await?, Configuration::default()),
+                branch => (branch, Configuration::default()),
+            },
+        };
+    let unknown = || {
+        let problem = format!("it has no branch, tag or snapshot {name}");
+        SourceError::unsupported(objects.address(""), problem)
+    };
+    let id = named.clone().or_else(|| SnapshotId::try_from(name).ok()).ok_or_else(unknown)?;
+    let key = format!("snapshots/{id}");
+    let parse = |version, bytes| deserialize_snapshot(version, bytes)?.iter().collect();
+    let nodes: Option<Vec<_>> = read_file(objects, &key, parse).await?;
+    let missing = || if named.is_some() { missing(objects, &key) } else { unknown() };
+    let (mut documents, mut arrays) = (Vec::new(), BTreeMap::new());
+    for node in nodes.ok_or_else(missing)? {
+        let path = node.path.to_string().trim_matches('/').to_owned();
+        documents.push((key_in(&path, "zarr.json"), node.user_data));
+        if let NodeData::Array { manifests, .. } = node.node_data {
+            arrays.insert(path, (node.id, manifests));
+        }
+    }
+    let containers = configuration.virtual_chunk_containers.unwrap_or_default();
+    let snapshot = Snapshot {
+        objects: objects.clone(),
+        group: group.into(),
+        arrays,
+        containers: containers.into_values().collect(),
+        manifests: SingleFlightLru::new(CACHED_MANIFESTS),
+        last_row: Mutex::default(),
+    };
+    let folder = objects.address("");
+    Ok(Some(VirtualStore::of_group((folder.clone(), &folder), group, documents, snapshot)))
+}
+
+/// The snapshot of the branch or the tag `name` in a repository of format 2, and its configuration.
+fn in_repository(
+    objects: &ObjectReader,
+    repository: &RepoInfo,
+    name: &str,
+) -> Result<(Option<SnapshotId>, Configuration)> {
+    let look_up = || {
+        let id = repository.resolve_branch(name).or_else(|_| repository.resolve_tag(name)).ok();
+        (id, repository.config().ok().flatten().unwrap_or_default())
+    };
+    panics::catch(look_up).map_err(|panic| damaged(objects, REPOSITORY_KEY, panic))
+}
+
+/// The snapshot of a branch or a tag in a repository of format 1.
+async fn read_ref(objects: &ObjectReader, kind: &str, name: &str) -> Result<Option<SnapshotId>> {
+    let key = format!("refs/{kind}.{name}/ref.json");
+    let Some(text) = read_whole(objects, &key).await? else { return Ok(None) };
+    let fields = serde_json::from_slice::<serde_json::Value>(&text).unwrap_or_default();
+    let id = SnapshotId::try_from(fields["snapshot"].as_str().unwrap_or_default());
+    let id = id.map_err(|error| damaged(objects, &key, error))?;
+    let is_deleted =
+        kind == "tag" && read_whole(objects, &format!("{key}.deleted")).await?.is_some();
+    Ok((!is_deleted).then_some(id))
+}
+
+/// What `parse` makes of the metadata file `key`, if that exists.
+async fn read_file<T>(
+    objects: &ObjectReader,
+    key: &str,
+    parse: impl FnOnce(SpecVersionBin, Vec<u8>) -> icechunk_format::IcechunkResult<T>,
+) -> Result<Option<T>> {
+    let Some(bytes) = read_whole(objects, key).await? else { return Ok(None) };
+    let parsed = panics::catch(|| {
+        let header = parse_file_header(&bytes).map_err(|error| error.kind.to_string())?;
+        let body = match (header.compression, &bytes[ICECHUNK_FILE_HEADER_LEN..]) {
+            (CompressionAlgorithmBin::None, body) => body.to_vec(),
+            (_, body) => zstd::decode_all(body).map_err(|error| error.to_string())?,
+        };
+        parse(header.spec_version, body).map_err(|error| error.kind.to_string())
+    });
+    let parsed = parsed.unwrap_or_else(|panic| Err(panic.to_string()));
+    parsed.map(Some).map_err(|error| damaged(objects, key, error))
+}
+
+fn damaged(objects: &ObjectReader, key: &str, error: impl Display) -> crate::Error {
+    let problem = format!("it is truncated, corrupt or not a file of Icechunk 1 or 2 ({error})");
+    SourceError::file(objects.address(key), problem)
+}
+
+fn missing(objects: &ObjectReader, key: &str) -> crate::Error {
+    SourceError::file(objects.address(key), "it is missing")
+}
+
+#[async_trait]
+impl References for Snapshot {
+    async fn find(&self, chunk: ChunkName<'_>) -> Result<Option<Reference>> {
+        let array = self.arrays.get(&key_in(&self.group, chunk.array));
+        let index: Option<Vec<_>> = chunk.index.iter().map(|&at| at.try_into().ok()).collect();
+        let Some(((node, manifests), index)) = array.zip(index.map(ChunkIndices)) else {
+            return Ok(None);
+        };
+        self.drop_passed_manifests(chunk.array, manifests, index.0.first().copied());
+        for ManifestRef { object_id, .. } in
+            manifests.iter().filter(|it| it.extents.contains(&index.0))
+        {
+            let (key, objects) = (format!("manifests/{object_id}"), &self.objects);
+            let read = || async {
+                let manifest = read_file(objects, &key, deserialize_manifest).await?;
+                manifest.ok_or_else(|| missing(objects, &key))
+            };
+            let cell = self.manifests.cell(key.clone());
+            let manifest = cell.get_or_try_init(read).await?;
+            let found = panics::catch(|| manifest.get_chunk_payload(node, &index));
+            match found.map_err(|panic| damaged(objects, &key, panic))?.map_err(|error| error.kind)
+            {
+                Ok(payload) => {
+                    return self
+                        .reference(payload)
+                        .map(Some)
+                        .map_err(|it| damaged(objects, &key, it));
+                }
+                Err(IcechunkFormatErrorKind::ChunkCoordinatesNotFound { .. }) => {}
+                Err(error) => return Err(damaged(objects, &key, error)),
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Snapshot {
+    /// Frees the manifests that C order has left behind, now that `row` of `array` is asked for.
+    fn drop_passed_manifests(&self, array: &str, manifests: &[ManifestRef], row: Option<u32>) {
+        let mut last_row = self.last_row.lock();
+        if (last_row.0.as_str(), last_row.1) != (array, row) {
+            *last_row = (array.to_owned(), row);
+            let current = manifests.iter().filter(|it| it.extents.contains(row.as_slice()));
+            let keys: Vec<_> = current.map(|it| format!("manifests/{}", it.object_id)).collect();
+            self.manifests.forget(|key| !keys.contains(key));
+        }
+    }
+
+    fn reference(&self, payload: ChunkPayload) -> Result<Reference, String> {
+        let (target, offset, length) = match payload {
+            ChunkPayload::Inline(bytes) => return Ok(Reference::Inline(bytes)),
+            ChunkPayload::Ref(manifest::ChunkRef { id, offset, length }) => {
+                (Target::Own { key: format!("chunks/{id}"), version: None }, offset, length)
+            }
+            ChunkPayload::Virtual(VirtualChunkRef { location, offset, length, checksum }) => {
+                let checksum = checksum.map(|checksum| match checksum {
+                    manifest::Checksum::ETag(tag) => Checksum::ETag(tag.0),
+                    manifest::Checksum::LastModified(time) => Checksum::ModifiedBy(time.0.into()),
+                });
+                (Target::Url { url: self.address_of(&location)?, checksum }, offset, length)
+            }
+            _ => return Err("it has a kind of chunk that is not supported".into()),
+        };
+        Ok(Reference::Object(Arc::new(target), Some(offset..offset.saturating_add(length))))
+    }
+
+    /// The address of a virtual chunk's object, without percent-encoding.
+    fn address_of(&self, location: &manifest::VirtualChunkLocation) -> Result<String, String> {
+        let url = match location.parse_vcc() {
+            Some((name, path)) => {
+                let container = self.containers.iter().find(|it| it.name.as_deref() == Some(name));
+                let container = container.ok_or(format!("no container is named {name}"))?;
+                format!("{}/{path}", container.url_prefix.trim_end_matches('/'))
+            }
+            None => location.url().to_owned(),
+        };
+        let decoded = percent_encoding::percent_decode_str(&url).decode_utf8();
+        decoded.map(String::from).map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,127 @@
+//! The schema and coordinates of a [`VirtualStore`]. Its documents and the chunks of its coordinates
+//! are copied into a store in memory, which is then opened as any other Zarr store.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridshift_grid::Region;
+use gridshift_storage::{ObjectReader, StoreProvider};
+use object_store::{ObjectStoreExt, memory::InMemory, path::Path as Key};
+
+use super::{ChunkName, VirtualArray, VirtualStore, targets::Targets};
+use crate::{
+    Catalog, CatalogQuery, CoordinateValues, Result, SourceArray, SourceError, SourceSchema,
+    zarr::ZarrCatalog,
+};
+
+/// How many chunks of a coordinate are requested at once.
+const CONCURRENT_COORDINATE_CHUNKS: usize = 32;
+/// A coordinate with more chunks is refused: 119 years of hours.
+const MAX_COORDINATE_CHUNKS: u64 = 1 << 20;
+
+/// The [`Catalog`] of a [`VirtualStore`].
+pub(crate) struct VirtualCatalog {
+    zarr: ZarrCatalog,
+    schema: SourceSchema,
+    /// The source as the user named it.
+    location: gridshift_storage::Location,
+    targets: Arc<Targets>,
+}
+
+impl VirtualCatalog {
+    /// Reads the coordinates that `query` may need of `store`, which the user named `location`.
+    pub async fn open(
+        stores: &dyn StoreProvider,
+        location: &gridshift_storage::Location,
+        mut store: VirtualStore,
+        query: &CatalogQuery,
+    ) -> Result<Self> {
+        if let Some((name, problem)) = store.left_out.iter().find(|(name, _)| query.includes(name))
+        {
+            return Err(SourceError::unsupported(store.address.join(name), problem));
+        }
+        let memory = Arc::new(InMemory::new());
+        for (key, text) in std::mem::take(&mut store.documents) {
+            put(&memory, &key, text).await;
+        }
+        let objects = ObjectReader::in_store(&store.address, memory.clone());
+        let targets = Arc::new(Targets { store, access: query.access.clone() });
+        let outline =
+            ZarrCatalog::read(memory.clone(), objects.clone(), &CatalogQuery::schema_only())
+                .await?;
+        let schema = outline.schema();
+        let dims: BTreeSet<_> = schema.queried_dims(query).into_iter().map(|dim| dim.0).collect();
+        for (name, coordinate) in &schema.coordinates {
+            let is_used = coordinate.dims.iter().any(|dim| dims.contains(dim))
+                || coordinate.dims.is_empty() && query.variables != Some(BTreeSet::new());
+            if is_used {
+                copy_coordinate(stores, &targets, &outline, name, &memory).await?;
+            }
+        }
+        let zarr = ZarrCatalog::read(memory, objects, query).await?;
+        let mut schema = zarr.schema().clone();
+        schema.left_out.extend(targets.store.left_out.clone());
+        Ok(Self { zarr, schema, location: location.clone(), targets })
+    }
+}
+
+async fn copy_coordinate(
+    stores: &dyn StoreProvider,
+    targets: &Targets,
+    outline: &ZarrCatalog,
+    array: &str,
+    memory: &InMemory,
+) -> Result<()> {
+    let (mut keys, mut references) = (Vec::new(), Vec::new());
+    for (index, key) in outline.coordinate_chunks(array) {
+        if keys.len() as u64 == MAX_COORDINATE_CHUNKS {
+            let address = targets.store.address.join(array);
+            return Err(SourceError::unsupported(
+                address,
+                "it has too many chunks for a coordinate",
+            ));
+        }
+        let chunk = ChunkName { array, index: &index, key: &key };
+        references.push(targets.store.references.find(chunk).await?);
+        keys.push(key);
+    }
+    let pinned = &targets.pin(stores, &references).await?;
+    let copy = |(key, reference): (String, _)| async move {
+        if let Some(reference) = reference {
+            put(memory, &key, targets.read(stores, pinned, reference).await?).await;
+        }
+        Ok(())
+    };
+    let chunks = stream::iter(keys.into_iter().zip(references));
+    chunks.map(copy).buffered(CONCURRENT_COORDINATE_CHUNKS).try_collect().await
+}
+
+/// Stores an object, unless its key is one that no Zarr store could have.
+async fn put(memory: &InMemory, key: &str, bytes: bytes::Bytes) {
+    if let Ok(key) = Key::parse(key) {
+        memory.put(&key, bytes.into()).await.expect("a store in memory takes every object");
+    }
+}
+
+#[async_trait]
+impl Catalog for VirtualCatalog {
+    fn schema(&self) -> &SourceSchema {
+        &self.schema
+    }
+
+    async fn read_coordinate(&self, name: &str, region: &Region) -> Result<CoordinateValues> {
+        self.zarr.read_coordinate(name, region).await
+    }
+
+    fn array(&self, name: &str) -> SourceArray {
+        let shape = &self.schema.dataset.variables[name].shape;
+        let array =
+            VirtualArray::new(&self.location, self.zarr.variable(name), shape, &self.targets);
+        SourceArray::Virtual(Box::new(array))
+    }
+
+    fn storage_hash(&self, name: &str) -> u128 {
+        self.zarr.storage_hash(name)
+    }
+}

@@ -1,0 +1,112 @@
+//! One array of a virtual Zarr store, as it is described to the nodes that read it.
+
+use std::{fmt, sync::Arc};
+
+use async_trait::async_trait;
+use gridshift_grid::Region;
+use gridshift_plan::AbsentChunks;
+use gridshift_storage::{Location, StoreProvider};
+use serde::{Deserialize, Serialize};
+
+use super::{reader::TableReader, table::Table, targets::Targets, writer::write_table};
+use crate::{ArrayDescriptor, Result, Source, source::ChunkSource, zarr::ZarrArray};
+
+/// The [`ArrayDescriptor`] of an array in Kerchunk references, an Icechunk repository or GRIB files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VirtualArray {
+    location: Location,
+    /// The folder of the source's own objects.
+    folder: Location,
+    pub(crate) zarr: ZarrArray,
+    /// The elements that are read.
+    region: Region,
+    /// The references of those elements' chunks. A plan that is only estimated has none.
+    table: Option<Table>,
+    warnings: Vec<String>,
+    #[serde(skip)]
+    origin: Origin,
+}
+
+/// The store that an array came from. Only the process that opened the catalog has it.
+#[derive(Clone, Default)]
+struct Origin(Option<Arc<Targets>>);
+
+impl fmt::Debug for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Origin")
+    }
+}
+
+impl PartialEq for Origin {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl VirtualArray {
+    pub(super) fn new(
+        location: &Location,
+        zarr: &ZarrArray,
+        shape: &[u64],
+        targets: &Arc<Targets>,
+    ) -> Self {
+        Self {
+            location: location.clone(),
+            folder: targets.store.folder.clone(),
+            zarr: zarr.clone(),
+            region: Region(shape.iter().map(|&len| 0..len).collect()),
+            table: None,
+            warnings: targets.store.warnings.get(&zarr.folder).cloned().unwrap_or_default(),
+            origin: Origin(Some(Arc::clone(targets))),
+        }
+    }
+
+    /// Writes the references that readers will need into `folder`, which must outlive the job.
+    pub(crate) async fn write_table(
+        &mut self,
+        stores: &dyn StoreProvider,
+        folder: &Location,
+    ) -> Result<()> {
+        let targets = self.origin.0.take().expect("the array comes from this process's catalog");
+        let (chunks, _) = self.zarr.chunks()?;
+        self.table = Some(write_table(stores, &targets, &chunks, &self.region, folder).await?);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl ArrayDescriptor for VirtualArray {
+    fn location(&self) -> &Location {
+        &self.location
+    }
+
+    /// Where a chunk lies is not part of the identity, because it is part of the chunk's version.
+    fn identity(&self) -> String {
+        format!("virtual {}", self.zarr.identity())
+    }
+
+    fn open(&self, stores: &dyn StoreProvider, absent: AbsentChunks) -> Result<Arc<dyn Source>> {
+        let (chunks, fill) = self.zarr.chunks()?;
+        let (address, table) = (&self.zarr.location, self.table.clone());
+        let reader = TableReader::new(stores, (&self.folder, address), chunks, table)?;
+        let fill = (absent == AbsentChunks::Fill).then_some(fill);
+        Ok(Arc::new(ChunkSource::new(reader.slowest_store().clone(), reader, fill)))
+    }
+
+    fn restrict(&mut self, region: &Region) {
+        self.region = region.clone();
+    }
+
+    fn warnings(&self) -> &[String] {
+        &self.warnings
+    }
+
+    /// The plan is a snapshot: it holds the metadata, and its table pins the version of every target.
+    async fn is_untouched(&self, _: &dyn StoreProvider) -> Result<bool> {
+        Ok(true)
+    }
+
+    async fn check_unchanged(&self, _: &dyn StoreProvider) -> Result<()> {
+        Ok(())
+    }
+}

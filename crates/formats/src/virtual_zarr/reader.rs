@@ -1,0 +1,279 @@
+//! Fetching the chunks that a [`Table`] points to. Zarr's codecs and shards apply to them.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use gridshift_grid::Input;
+use gridshift_storage::{
+    ByteSpan, Location, ObjectBody, ObjectReader, StoreProvider, Version, with_retries,
+};
+
+use super::{
+    table::{self, PageTarget, Table},
+    targets::check_version,
+    writer::key_under,
+};
+use crate::{
+    Error, FetchedChunk, Result, SourceError,
+    codec::Decompressors,
+    lru::SingleFlightLru,
+    source::{ChunkReader, ChunkResolver, DecodeMemory, FetchedBytes},
+    zarr::ZarrChunks,
+};
+
+/// How many pages a reader keeps: a year of hourly chunks has 35.
+const MAX_CACHED_PAGES: u64 = 64;
+/// The memory in which a reader keeps pages. It always keeps one.
+const PAGE_CACHE_BYTES: u64 = 1 << 20;
+/// An upper bound on what a cached page, or a row that is in use, takes beside the page.
+const BOOKKEEPING_BYTES: u64 = 8 << 10;
+
+/// The [`ChunkReader`] of a virtual array.
+pub(super) struct TableReader {
+    chunks: ZarrChunks,
+    /// The group that holds the array, for messages.
+    address: Location,
+    table: Option<Table>,
+    /// The readers of the source's own folder, of the table's folder, and of each of its roots.
+    stores: Vec<ObjectReader>,
+    page_bytes: u64,
+    cached_pages: u64,
+    pages: SingleFlightLru<usize, Vec<u8>>,
+}
+
+const OWN: usize = 0;
+const TABLE: usize = 1;
+
+/// Where the stored bytes of one chunk or shard lie.
+struct Place {
+    /// An index into [`TableReader::stores`].
+    store: usize,
+    key: String,
+    range: Option<Range<u64>>,
+    /// The version that the object must have, unless it is never rewritten.
+    pinned: Option<Version>,
+    /// A hash of the reference.
+    identity: Version,
+}
+
+impl Place {
+    /// The version of a chunk here, if its object or its bytes have the version `stored`.
+    fn chunk_version(&self, stored: Version) -> Version {
+        if self.pinned.is_none() {
+            return self.identity;
+        }
+        let version = Version::of([self.identity.0, stored.0].map(u64::to_le_bytes).as_flattened());
+        if stored.is_recent() { version.recent() } else { version }
+    }
+}
+
+impl TableReader {
+    /// A reader of `chunks`, which belong to the group at `address` and the source in `folder`.
+    pub fn new(
+        provider: &dyn StoreProvider,
+        (folder, address): (&Location, &Location),
+        chunks: ZarrChunks,
+        table: Option<Table>,
+    ) -> Result<Self> {
+        let others = table.iter().flat_map(|table| [&table.folder].into_iter().chain(&table.roots));
+        let stores = [folder].into_iter().chain(others).map(|folder| provider.reader(folder));
+        let stores = stores.collect::<Result<_, _>>()?;
+        let longest = table.iter().flat_map(|table| &table.page_bytes).max();
+        let page_bytes = longest.map_or(1, |&bytes| bytes.into());
+        let cached_pages = (PAGE_CACHE_BYTES / page_bytes).clamp(1, MAX_CACHED_PAGES);
+        let (address, pages) = (address.clone(), SingleFlightLru::new(cached_pages as usize));
+        Ok(Self { chunks, address, table, stores, page_bytes, cached_pages, pages })
+    }
+
+    /// The store that decides whether chunks are fetched ahead: a remote one, if targets lie in any.
+    pub fn slowest_store(&self) -> &ObjectReader {
+        let roots = self.stores.get(TABLE + 1..).unwrap_or_default();
+        roots.iter().max_by_key(|root| root.are_remote()).unwrap_or(&self.stores[OWN])
+    }
+
+    /// The table, and the numbers of the page and the row of `input`.
+    fn locate(&self, input: &Input) -> Option<(&Table, usize, usize)> {
+        let table = self.table.as_ref()?;
+        let (page, row) = table.locate(&self.chunks.stored_index(input))?;
+        Some((table, page, row))
+    }
+
+    /// Where `input` lies, unless it is absent.
+    async fn find(&self, input: &Input) -> Result<Option<Place>> {
+        let (table, number, row) =
+            self.locate(input).expect("a job has the references of all its input chunks");
+        let cell = self.pages.cell(number);
+        let page = cell.get_or_try_init(|| self.read_page(table, number)).await?;
+        Self::place_in(table, (page, number), row).ok_or_else(|| damaged(table, number))
+    }
+
+    async fn read_page(&self, table: &Table, number: usize) -> Result<Vec<u8>> {
+        let (key, range) = table.place_of(number);
+        let body = self.stores[TABLE].get(&key, ByteSpan::Range(range)).await?;
+        let page = body.ok_or_else(|| damaged(table, number))?.read().await?;
+        if table::is_intact(&page, number) { Ok(page) } else { Err(damaged(table, number)) }
+    }
+
+    /// What a `row` of a page says, or `None` if the page is malformed.
+    #[expect(clippy::option_option, reason = "the inner one tells an absent chunk")]
+    fn place_in(
+        table: &Table,
+        (page, number): (&[u8], usize),
+        row: usize,
+    ) -> Option<Option<Place>> {
+        let Some((target, mut range)) = table::find(page, row)? else { return Some(None) };
+        let hash = |name: &str| Some(Version::of(&postcard::to_stdvec(&(name, &range)).ok()?));
+        let (store, key, pinned, identity) = match target {
+            PageTarget::Own { key, version } => (OWN, key.to_owned(), version, hash(key)?),
+            PageTarget::Foreign { address, version } => {
+                let under = |(store, root): (_, &Location)| {
+                    Some((store, key_under(&root.to_string(), address)?))
+                };
+                let (store, key) = (TABLE + 1..).zip(&table.roots).find_map(under)?;
+                (store, key.to_owned(), Some(version), hash(address)?)
+            }
+            PageTarget::Inline { version } => {
+                let (Range { start, end }, shift) = (range?, table.inline_start(number));
+                range = Some(start.checked_add(shift)?..end.checked_add(shift)?);
+                (TABLE, table.place_of(number).0, None, version)
+            }
+        };
+        Some(Some(Place { store, key, range, pinned, identity }))
+    }
+
+    /// Reads the stored bytes of `input` into `into`, or without that only learns their version.
+    /// Requests have the limits of `limited`.
+    async fn read_stored(
+        &self,
+        limited: &ObjectReader,
+        input: &Input,
+        into: Option<&mut [u8]>,
+    ) -> Result<FetchedChunk> {
+        let Some(place) = self.find(input).await? else {
+            return Ok(FetchedChunk { version: Version::ABSENT, len: None });
+        };
+        let objects = &self.stores[place.store].limited_as(limited);
+        let (version, body) = self.open(objects, &place, input).await?;
+        check_version(objects, &place.key, Some(version), place.pinned)?;
+        let Some(body) = body else {
+            return Ok(FetchedChunk { version: place.chunk_version(version), len: None });
+        };
+        let (len, chunk_bytes) = (body.len, input.region.elements() * self.element_bytes() as u64);
+        let corrupt = |problem| SourceError::corrupt(self.address(limited, input), problem);
+        self.chunks.codecs().check_stored_len(len, chunk_bytes).map_err(corrupt)?;
+        let version = match into {
+            Some(into) => body.read_into(&mut into[..len as usize]).await?,
+            None => body.content_version().await?,
+        };
+        Ok(FetchedChunk { version: place.chunk_version(version), len: Some(len as usize) })
+    }
+
+    async fn open<'a>(
+        &self,
+        objects: &'a ObjectReader,
+        Place { key, range, pinned, .. }: &'a Place,
+        input: &Input,
+    ) -> Result<(Version, Option<ObjectBody<'a>>)> {
+        if let Some(shards) = &self.chunks.layout.shards {
+            return shards.get(objects, (key, range.as_ref()), input).await;
+        }
+        let whole = ByteSpan::WholeUpTo(self.max_range_bytes());
+        let body = objects.get(key, range.clone().map_or(whole, ByteSpan::Range)).await?;
+        let version = body.as_ref().map_or(Version::ABSENT, |body| body.version);
+        check_version(objects, key, Some(version), *pinned)?;
+        if body.as_ref().zip(range.as_ref()).is_some_and(|(body, it)| it.end > body.object_bytes) {
+            return Err(SourceError::file(objects.address(key), "it is truncated"));
+        }
+        Ok((version, body))
+    }
+}
+
+fn damaged(table: &Table, page: usize) -> Error {
+    SourceError::DamagedTable(table.folder.join(&table.place_of(page).0)).into()
+}
+
+impl ChunkReader for TableReader {
+    fn element_bytes(&self) -> usize {
+        self.chunks.element_bytes()
+    }
+
+    fn is_in_place(&self) -> bool {
+        self.chunks.is_in_place()
+    }
+
+    fn max_range_bytes(&self) -> u64 {
+        self.chunks.max_range_bytes()
+    }
+
+    fn decode_memory(&self, chunk_bytes: u64) -> DecodeMemory {
+        let mut memory = self.chunks.decode_memory(chunk_bytes);
+        memory.heap_bytes += self.cached_pages * (self.page_bytes + 256) + BOOKKEEPING_BYTES;
+        memory
+    }
+
+    fn fetch_heap_bytes(&self) -> u64 {
+        self.chunks.fetch_heap_bytes() + 2 * self.page_bytes + BOOKKEEPING_BYTES
+    }
+
+    fn name(&self, input: &Input) -> String {
+        self.chunks.name(input)
+    }
+
+    /// Names the target too, while the page that leads there is cached.
+    fn address(&self, _: &ObjectReader, input: &Input) -> String {
+        let place = self.locate(input).and_then(|(table, number, row)| {
+            Self::place_in(table, (self.pages.cell(number).get()?, number), row)?
+        });
+        let chunk = self.address.join(&self.name(input));
+        match place.filter(|place| place.store != TABLE) {
+            Some(Place { store, key, range, .. }) => {
+                let (file, start) =
+                    (self.stores[store].address(&key), range.map_or(0, |it| it.start));
+                format!("{chunk} (from byte {start} of {file})")
+            }
+            None => chunk.to_string(),
+        }
+    }
+
+    async fn versions(&self, _: &ObjectReader, inputs: &[Input]) -> Result<Vec<Version>> {
+        let (mut places, mut listed) = (Vec::new(), vec![BTreeMap::new(); self.stores.len()]);
+        for input in inputs {
+            let place = with_retries(|| self.find(input)).await?;
+            if let Some(Place { store, key, pinned: Some(_), .. }) = &place {
+                listed[*store].insert(key.clone(), Version::ABSENT);
+            }
+            places.push(place);
+        }
+        for (objects, listed) in self.stores.iter().zip(&mut listed).filter(|it| !it.1.is_empty()) {
+            let now = objects.versions(listed.keys().cloned().collect()).await?;
+            listed.values_mut().zip(now).for_each(|(known, now)| *known = now);
+        }
+        let version = |place: Place| {
+            place.chunk_version(*listed[place.store].get(&place.key).unwrap_or(&Version::ABSENT))
+        };
+        Ok(places.into_iter().map(|place| place.map_or(Version::ABSENT, version)).collect())
+    }
+
+    async fn fetch(
+        &self,
+        objects: &ObjectReader,
+        input: &Input,
+        into: &mut [u8],
+    ) -> Result<FetchedChunk> {
+        self.read_stored(objects, input, Some(into)).await
+    }
+
+    async fn content_version(&self, objects: &ObjectReader, input: &Input) -> Result<Version> {
+        Ok(self.read_stored(objects, input, None).await?.version)
+    }
+
+    fn decode(
+        &self,
+        input: &Input,
+        chunk: FetchedBytes,
+        into: &mut [u8],
+        scratch: &mut [u8],
+        decompressors: &mut Decompressors,
+    ) -> Result<(), String> {
+        self.chunks.decode(input, chunk, into, scratch, decompressors)
+    }
+}

@@ -1,0 +1,298 @@
+"""GRIB files have the values of ecCodes and the names and coordinates of cfgrib, or are refused."""
+
+import itertools
+import tempfile
+from pathlib import Path
+
+import eccodes
+import iris_sample_data
+import numpy as np
+import pytest
+import virtualizarr
+import xarray as xr
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import gridshift as python_api
+from support import gridshift
+from support.data.archives import weather
+from support.data.grib import T2M, dated, message, open_grib, write_grib
+from support.data.oracle import open_zarr
+
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.recent]
+
+PARAMETERS = Path(__file__).parents[2] / "crates/formats/src/grib/parameters.txt"
+PACKINGS = ["grid_simple", "grid_ccsds", "grid_complex", "grid_complex_spatial_differencing"]
+FIELD = weather(1)["t2m"].values[0]
+WHOLE = np.nan_to_num(FIELD, nan=250)
+
+
+def assert_as_cfgrib(cluster, path: Path, *options, name=None, **reading):
+    """Copies each variable of `path`, and compares it and its coordinates with cfgrib's."""
+    for own, expected in open_grib(path, **reading).data_vars.items():
+        dest = Path(tempfile.mkdtemp(dir=path.parent), "out")
+        cluster.run(path, dest, f"--var={name or own}", "--chunks=latitude=all", *options)
+        found = open_zarr(dest)[name or own]
+        xr.testing.assert_equal(found, expected)
+        assert (found.dtype, found.attrs["units"]) == (expected.dtype, expected.attrs["units"])
+
+
+def write(path: Path, messages) -> Path:
+    path.write_bytes(b"".join(messages))
+    return path
+
+
+@st.composite
+def fields(draw, shape, edition: int) -> dict:
+    """Arguments of `message`."""
+    random = np.random.default_rng(draw(st.integers(0, 99)))
+    values = random.standard_normal(shape) * draw(st.sampled_from([1, 1, 1e-6, 4e4, 0]))
+    values = values.cumsum(1) + draw(st.sampled_from([0, -3.7, 287]))
+    if draw(st.booleans()):
+        values[:, : shape[1] // 2] = values[0, 0]
+    values[random.random(shape) < draw(st.sampled_from([0, 0, 0.1, 0.9]))] = np.nan
+    values[0, 0] = 1
+    packing = draw(st.sampled_from(PACKINGS if edition == 2 else PACKINGS[:1]))
+    options = {"bits": draw(st.integers(1, 24)), "decimalScaleFactor": draw(st.integers(-1, 3))}
+    return {"values": values * draw(st.sampled_from([1, 1, 1, 0])), "packing": packing, **options}
+
+
+@settings(max_examples=25)
+@given(st.data())
+def test_random_packings(cluster, draws):
+    edition, shape = (
+        draws.draw(st.sampled_from([1, 2, 2])),
+        (draws.draw(st.sampled_from([5, 41])), 37),
+    )
+    times = xr.date_range("1999-12-31", periods=12, freq="5h").values
+    each = [
+        message(edition=edition, **draws.draw(fields(shape, edition)), **dated(at)) for at in times
+    ]
+    with tempfile.TemporaryDirectory() as home:
+        assert_as_cfgrib(cluster, write(Path(home, "in.grib"), draws.draw(st.permutations(each))))
+
+
+def edited(stored: bytes, values=None, **keys) -> bytes:
+    handle = eccodes.codes_new_from_message(stored)
+    for key, value in keys.items():
+        eccodes.codes_set(handle, key, value)
+    if values is not None:
+        eccodes.codes_set_values(handle, values.astype("f8").ravel())
+    return eccodes.codes_get_message(handle)
+
+
+@pytest.mark.parametrize("order", [0, 1, 2])
+def test_complex_packing_with_missing_values_in_its_groups(tmp_path, cluster, order):
+    values = weather(1, (41, 60))["t2m"].values[0]
+    values[5:9], values[0, 0] = np.nan, np.nan
+    packed = message(np.nan_to_num(values, nan=280), packing=PACKINGS[3 if order else 2])
+    keys = {"orderOfSpatialDifferencing": order} if order else {}
+    packed = edited(packed, np.nan_to_num(values, nan=9999), **keys)
+    handle = eccodes.codes_new_from_message(packed)
+    assert eccodes.codes_get(handle, "missingValueManagementUsed") == 1
+    assert np.isnan(open_grib(write(tmp_path / "in.grib2", [packed]))["t"]).sum() > 240
+    assert_as_cfgrib(cluster, tmp_path / "in.grib2")
+
+
+def sections(stored: bytes) -> dict[int, bytes]:
+    found, at = {}, 16
+    while at < len(stored) - 4:
+        section = stored[at:][: int.from_bytes(stored[at : at + 4])]
+        found[section[4]], at = section, at + len(section)
+    return found
+
+
+def test_fields_that_share_a_message_and_its_bitmap(tmp_path, cluster):
+    u, v, t = (message(FIELD + n, paramId=id) for n, id in enumerate([131, 132, 130]))
+    v, t = sections(v), sections(t)
+    body = u[16:-4] + v[4] + v[5] + b"\0\0\0\6\6\xfe" + v[7] + t[3] + t[4] + t[5] + t[6] + t[7]
+    joined = u[:8] + (len(body) + 20).to_bytes(8) + body + b"7777"
+    path = write(tmp_path / "gfs.t00z.pgrb2.f000", [joined, b"\0" * 11])
+    assert set(open_grib(path)) == {"u", "v", "t"}
+    assert_as_cfgrib(cluster, path)
+
+
+def test_a_message_of_edition_1_over_8_mib(tmp_path, cluster):
+    field = weather(1, (2001, 1440))["t2m"].values[0]
+    large = [message(np.nan_to_num(field + n), 1, bits=24, dataTime=100 * n) for n in (0, 1)]
+    assert len(large[0]) > 1 << 23
+    assert_as_cfgrib(cluster, write(tmp_path / "in.grb", large))
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_members_steps_and_levels_with_a_gap(tmp_path, cluster, edition):
+    ensemble = {"productDefinitionTemplateNumber": 1} if edition == 2 else {}
+    cells = itertools.product([3, 0], [20200301, 20200229], [0, 6, 300], [500, 850, 1000])
+    each = [
+        message(FIELD + n, edition, **ensemble, number=member, dataDate=day, step=step, level=level)
+        for n, (member, day, step, level) in enumerate(cells)
+    ]
+    path = write(tmp_path / "in.grib", each[:7] + each[8:])
+    assert len(open_grib(path).dims) == 6
+    assert "is missing" in cluster.run(path, tmp_path / "out", "--reduce=max", status=1)["error"]
+    assert_as_cfgrib(cluster, path, "--absent-chunks=fill")
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_accumulations_end_at_their_step(tmp_path, cluster, edition):
+    keys = {"typeOfLevel": "surface", "level": 0, "stepType": "accum", "paramId": 169}
+    each = [
+        message(FIELD + end, edition, **keys, stepRange=f"{end - 1}-{end}") for end in (1, 2, 12)
+    ]
+    assert_as_cfgrib(cluster, write(tmp_path / "in.grib", each))
+
+
+def degrees(**angles) -> dict:
+    names = {
+        "top": "latitudeOfFirstGridPoint",
+        "bottom": "latitudeOfLastGridPoint",
+        "left": "longitudeOfFirstGridPoint",
+        "right": "longitudeOfLastGridPoint",
+        "down": "jDirectionIncrement",
+        "across": "iDirectionIncrement",
+    }
+    return {f"{names[name]}InDegrees": angle for name, angle in angles.items()}
+
+
+GRIDS = {
+    "tenths": degrees(top=50.3, bottom=49.5, left=3.1, right=4.4, down=0.1, across=0.1),
+    "northwards": degrees(top=-80, bottom=80) | {"jScansPositively": 1},
+    "across the meridian": degrees(left=-6.0, right=7.0, across=1),
+}
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+@pytest.mark.parametrize("grid", GRIDS)
+def test_grids(tmp_path, cluster, edition, grid):
+    assert_as_cfgrib(cluster, write(tmp_path / "in.grib", [message(FIELD, edition, **GRIDS[grid])]))
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_a_grid_that_runs_west_is_not_mirrored_as_in_cfgrib(tmp_path, cluster, edition):
+    stored = message(WHOLE, edition, **degrees(left=13, right=0, across=1), iScansNegatively=1)
+    cluster.run(write(tmp_path / "in.grib", [stored]), tmp_path / "out", "--chunks=latitude=all")
+    handle, (found,) = eccodes.codes_new_from_message(stored), open_zarr(tmp_path / "out").values()
+    for key, ours in [("longitudes", found["longitude"].broadcast_like(found)), ("values", found)]:
+        assert list(np.ravel(ours)) == list(eccodes.codes_get_array(handle, key).astype("f4"))
+
+
+@pytest.mark.parametrize("edition", [1, 2])
+def test_a_regular_gaussian_grid(tmp_path, cluster, edition):
+    field = weather(1, (64, 128))["t2m"].values[0]
+    path = write(tmp_path / "in.grib", [message(field, edition, sample="regular_gg_pl")])
+    cluster.run(path, tmp_path / "out", "--chunks=latitude=all")
+    xr.testing.assert_allclose(open_zarr(tmp_path / "out"), open_grib(path), rtol=1e-13, atol=0)
+
+
+def test_real_files(tmp_path, cluster):
+    era5 = Path(xr.__file__).parent / "tests/data/example.grib"
+    assert_as_cfgrib(cluster, write(tmp_path / "in.grib", [era5.read_bytes()]))
+
+    # This file's step is rounded to 0.667 degrees, and cfgrib adds up that error.
+    soil = Path(virtualizarr.__file__).parent / "tests/data/ecmwf_soil_8vars_tiny.grib1"
+    cluster.run(soil, tmp_path / "out", "--var=swvl4", "--chunks=latitude=all")
+    found, expected = open_zarr(tmp_path / "out"), open_grib(soil, filter_by_keys={"paramId": 42})
+    np.testing.assert_allclose(found["latitude"], [1, 1 / 3, -1 / 3, -1])
+    xr.testing.assert_equal(found.drop_vars("latitude"), expected.drop_vars("latitude"))
+
+
+def test_every_parameter_has_the_name_and_the_units_of_eccodes(tmp_path):
+    for row in PARAMETERS.read_text().splitlines():
+        if row.startswith("#"):
+            continue
+        name, units, *_, keys = (field.strip() for field in row.split("|"))
+        for key, centre in itertools.product(keys.split(), (98, 7)):
+            path = write(tmp_path / "in.grib", [with_parameter(key, centre)])
+            handle = eccodes.codes_new_from_message(path.read_bytes())
+            assert [eccodes.codes_get(handle, it) for it in ("cfVarName", "units")] == [name, units]
+        described = gridshift("describe", path)["variables"]
+        assert {name: it["units"] for name, it in described.items()} == {name: units}
+
+
+def with_parameter(key: str, centre: int) -> bytes:
+    numbers, level, step = (key if "/" in key else f"{key}/surface/instant").split("/")
+    numbers, (level, _, value) = numbers.split("."), level.partition("=")
+    if numbers[0].startswith("centre"):
+        centre = int(numbers.pop(0).removeprefix("centre"))
+    keys = {
+        "centre": centre,
+        "typeOfLevel": level.replace("aloft", "hybrid"),
+        "level": int(value or 0),
+    }
+    keys |= {"stepType": step, "stepRange": "0-7"} if step != "instant" else {}
+    if len(numbers) == 2:
+        keys |= {"table2Version": int(numbers[0].replace("wmo", "2"))}
+        return message(
+            WHOLE, 1, deleteLocalDefinition=1, **keys, indicatorOfParameter=int(numbers[1])
+        )
+    names = ("discipline", "parameterCategory", "parameterNumber")
+    return message(
+        WHOLE, tablesVersion=30, **keys, **dict(zip(names, map(int, numbers), strict=True))
+    )
+
+
+def test_variables_that_cfgrib_needs_filters_for_from_python(tmp_path, cluster):
+    wind = {"typeOfLevel": "heightAboveGround", "level": 10, "paramId": 165}
+    kinds = [T2M[2], wind, {"level": 500}, {"level": 850}, {"typeOfLevel": "hybrid", "level": 3}]
+    kinds += [{"parameterCategory": 17, "parameterNumber": 190}]
+    each = [
+        message(FIELD + n + hour, **keys, dataTime=hour)
+        for n, keys in enumerate(kinds)
+        for hour in (0, 600)
+    ]
+    path = write(tmp_path / "in.grib", each)
+    source = python_api.source(path)
+    assert set(source) == {"t2m", "u10", "t_isobaricInhPa", "t_hybrid", "param_0_17_190"}
+    assert_as_cfgrib(cluster, path, name="t_hybrid", filter_by_keys={"typeOfLevel": "hybrid"})
+
+    t2m, u10 = (open_grib(path, filter_by_keys={"paramId": id}) for id in (167, 165))
+    found = (source["t2m"] + source["u10"]).max("time").compute(cluster=cluster.location)
+    np.testing.assert_allclose(found, (t2m["t2m"] + u10["u10"]).max("time"), rtol=1e-7)
+
+
+def sample(name: str) -> bytes:
+    return eccodes.codes_get_message(eccodes.codes_grib_new_from_samples(name))
+
+
+REFUSED = {
+    "reduced_gg": lambda: sample("reduced_gg_pl_32_grib1"),
+    "grid, reduced_gg": lambda: sample("reduced_gg_pl_32_grib2"),
+    "spherical harmonics": lambda: sample("sh_pl_grib1"),
+    "rotated_ll": lambda: sample("rotated_ll_pl_grib2"),
+    "grid_ieee": lambda: message(WHOLE, packing="grid_ieee"),
+    "grid_jpeg": lambda: message(WHOLE, packing="grid_jpeg"),
+    "grid_second_order": lambda: message(np.tile(WHOLE, (1, 9)), 1, packing="grid_second_order"),
+    "by columns": lambda: message(WHOLE, jPointsAreConsecutive=1),
+    "alternating rows": lambda: message(WHOLE, alternativeRowScanning=1),
+    "template 4.5": lambda: message(WHOLE, productDefinitionTemplateNumber=5),
+    "grids differ": lambda: message(WHOLE) + message(WHOLE[:5], dataDate=20200101),
+    "different products": lambda: message(WHOLE) + message(WHOLE, generatingProcessIdentifier=7),
+}
+
+
+@pytest.mark.parametrize("problem", REFUSED)
+def test_all_else_is_refused_by_name(tmp_path, cluster, problem):
+    path = write(tmp_path / "in.grib", [REFUSED[problem]()])
+    ((name, reason),) = gridshift("describe", path)["left_out"].items()
+    for options in ([f"--var={name}"], []):
+        error = cluster.run(path, tmp_path / "out", *options, "--chunks=latitude=1", status=2)[
+            "error"
+        ]
+        assert all(problem in text and "in.grib" in text for text in (reason, error))
+
+
+def test_a_real_file_on_a_projection_is_refused():
+    path = Path(iris_sample_data.path, "polar_stereo.grib2")
+    with pytest.raises(python_api.GridshiftError, match=r"no variables|polar_stereo"):
+        python_api.source(path)
+
+
+def test_repeated_fields_and_files_on_s3(tmp_path, s3, new_cluster):
+    data, bucket = weather(40)["t2m"], s3.bucket()
+    first = write_grib(data[:25], tmp_path / "in/a.grib", 1)
+    second = write_grib(data[20:] + 1, tmp_path / "in/b.grib", 1)
+    s3.upload(tmp_path / "in", f"{bucket}/in")
+    outcome = new_cluster(2, env=s3.env).run(f"{bucket}/in", tmp_path / "out", "--chunks=time=all")
+    assert "in/b.grib repeats fields of t2m" in str(outcome["warnings"])
+    expected = np.concatenate([open_grib(first)["t2m"], open_grib(second)["t2m"][5:]])
+    np.testing.assert_array_equal(open_zarr(tmp_path / "out")["t2m"], expected)
