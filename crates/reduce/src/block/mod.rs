@@ -78,6 +78,11 @@ impl Preamble {
         block.get(..PREAMBLE_BYTES).map(pod_read_unaligned)
     }
 
+    /// The length of each bitmap, if the block is a filtered one.
+    pub fn bitmap_bytes(&self) -> usize {
+        filter_section_bytes(self.coverage.elements as usize).1
+    }
+
     /// The padded lengths of the block's sections. One that overflows becomes `usize::MAX`, which
     /// no block can hold.
     pub fn padded_lens(&self) -> [usize; 5] {
@@ -155,6 +160,21 @@ pub(crate) fn append(rest: &mut &mut [u8], bytes: &[u8]) -> Option<usize> {
 pub(crate) fn filter_section_bytes(elements: usize) -> (usize, usize) {
     let steps = elements.div_ceil(RANK_STEP);
     (steps * 8, elements.div_ceil(64) * 8 + 8)
+}
+
+/// Writes a rank directory: for every [`RANK_STEP`] bits of `bitmap`, the number of set bits before
+/// them.
+#[inline(always)]
+pub(crate) fn write_rank_directory(bitmap: &[u8], rank_directory: &mut [u8]) {
+    let mut before = 0u64;
+    for (rank, step) in
+        rank_directory.as_chunks_mut().0.iter_mut().zip(bitmap.chunks(RANK_STEP / 8))
+    {
+        *rank = before.to_ne_bytes();
+        for word in unaligned::<u64>(step) {
+            before += u64::from(word.count_ones());
+        }
+    }
 }
 
 /// A parsed block whose sections are known to lie inside it. Their contents are checked as they are

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::bounds::Bounds;
 use crate::{
     BlockInputs, WrittenBlock,
-    block::{BlockKind, RANK_STEP, RUN, filter_section_bytes, writer},
+    block::{BlockKind, RUN, filter_section_bytes, write_rank_directory, writer},
     layout::{
         cells::{Cells, Direction},
         inputs::{ElementRun, TileInputs},
@@ -245,20 +245,5 @@ impl<'a> BitmapWriter<'a> {
     #[inline(always)]
     fn close(self) {
         *self.end = self.pending as u8;
-    }
-}
-
-/// Writes a rank directory: for every [`RANK_STEP`] bits of `bitmap`, the number of set bits before
-/// them.
-#[inline(always)]
-fn write_rank_directory(bitmap: &[u8], rank_directory: &mut [u8]) {
-    let mut before = 0u64;
-    for (rank, step) in
-        rank_directory.as_chunks_mut().0.iter_mut().zip(bitmap.chunks(RANK_STEP / 8))
-    {
-        *rank = before.to_ne_bytes();
-        for word in unaligned::<u64>(step) {
-            before += u64::from(word.count_ones());
-        }
     }
 }

@@ -6,10 +6,24 @@
 //!
 //! Neighbouring values mostly share their high bits, and never their low ones. So nothing is
 //! searched for: each miniblock just leaves out the bits that it does not need. It is lossless for
-//! any input (journal 028).
+//! any input (journal 028). A filtered block has [a form of its own](filtered).
 
 #![allow(clippy::mut_mut, reason = "the output slice itself advances")]
 
+/// Chooses the instance of the generic `$function` for words as wide as `$dtype`.
+macro_rules! with_word {
+    ($dtype:expr, $function:ident) => {
+        match $dtype.bytes() {
+            1 => $function::<u8>,
+            2 => $function::<u16>,
+            4 => $function::<u32>,
+            _ => $function::<u64>,
+        }
+    };
+}
+
+mod bitmaps;
+mod filtered;
 mod miniblock;
 mod word;
 
@@ -30,22 +44,10 @@ const BIT_PACKED: u64 = 1 << 8;
 /// Bit-packing is used only if it saves one byte in this many.
 const MIN_SAVING_DIVISOR: usize = 16;
 /// Packing is abandoned if this much of a section's start saves too little. Sections of single
-/// bytes are exempt: they are mostly bitmaps, which say nothing about the values after them.
+/// bytes are exempt: they say nothing about the values after them.
 const TRIAL_BYTES: usize = 16 << 10;
 /// A section shorter than this is copied as it is.
 const MIN_SECTION_BYTES: usize = 128;
-
-/// Chooses the instance of the generic `$function` for words as wide as `$dtype`.
-macro_rules! with_word {
-    ($dtype:expr, $function:ident) => {
-        match $dtype.bytes() {
-            1 => $function::<u8>,
-            2 => $function::<u16>,
-            4 => $function::<u32>,
-            _ => $function::<u64>,
-        }
-    };
-}
 
 /// The codec of the built-in exchanges, for blocks whose elements have this decoder's type.
 #[derive(Clone, Debug)]
@@ -68,8 +70,10 @@ impl BlockCodec for BitPacking {
 
 /// The length of `block` once it is decoded, if it is bit-packed.
 fn decompressed_len(block: &[u8]) -> Option<usize> {
-    let preamble = Preamble::of(block).filter(|preamble| preamble.kind & BIT_PACKED != 0)?;
-    Some(preamble.padded_lens().into_iter().fold(PREAMBLE_BYTES, usize::saturating_add))
+    filtered::decompressed_len(block).or_else(|| {
+        let preamble = Preamble::of(block).filter(|preamble| preamble.kind & BIT_PACKED != 0)?;
+        Some(preamble.padded_lens().into_iter().fold(PREAMBLE_BYTES, usize::saturating_add))
+    })
 }
 
 /// Bit-packs `block` into `out`, and returns the new length. `None` if that saves too little, or if
@@ -82,13 +86,23 @@ fn encode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize>
     }
     let max_bytes = out.len().min(block.len() - block.len() / MIN_SAVING_DIVISOR) / 8 * 8;
     let mut rest = &mut out[..max_bytes];
-    append(&mut rest, bytes_of(&Preamble { kind: preamble.kind | BIT_PACKED, ..preamble }))?;
-    for (len, dtype) in sections(decoder, &preamble) {
-        let section = body.split_off(..len)?;
-        match dtype {
-            Some(dtype) => with_word!(dtype, write)(decoder.isa, dtype, section, &mut rest),
-            None => append(&mut rest, section).map(drop),
-        }?;
+    if preamble.kind == BlockKind::Filtered as u64 {
+        filtered::encode(decoder, &preamble, block, &mut rest)?;
+    } else {
+        append(&mut rest, bytes_of(&Preamble { kind: preamble.kind | BIT_PACKED, ..preamble }))?;
+        for (len, dtype) in sections(decoder, &preamble) {
+            let section = body.split_off(..len)?;
+            match dtype {
+                Some(dtype) => with_word!(dtype, write)(
+                    decoder.isa,
+                    dtype,
+                    section,
+                    dtype.bytes() > 1,
+                    &mut rest,
+                ),
+                None => append(&mut rest, section).map(drop),
+            }?;
+        }
     }
     let padding = rest.len() % 8;
     rest[..padding].fill(0);
@@ -97,6 +111,9 @@ fn encode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize>
 
 /// Undoes [`encode`], and returns the length. `None` if `block` is malformed.
 fn decode(decoder: &ValueDecoder, block: &[u8], out: &mut [u8]) -> Option<usize> {
+    if let Some(len) = filtered::decompressed_len(block) {
+        return filtered::decode(decoder, block, out.get_mut(..len)?).map(|()| len);
+    }
     let (len, preamble) = (decompressed_len(block)?, Preamble::of(block)?);
     let preamble = Preamble { kind: preamble.kind & !BIT_PACKED, ..preamble };
     let (mut body, mut rest) = (&block[PREAMBLE_BYTES..], out.get_mut(..len)?);
@@ -136,7 +153,7 @@ fn sections(
     let dtypes = if preamble.kind == BlockKind::Partial as u64 {
         [Dtype::U8, Dtype::U32, keys, Dtype::U8, Dtype::U8]
     } else {
-        [Dtype::U8, Dtype::U8, Dtype::U64, Dtype::U8, decoder.dtype]
+        [Dtype::U8, Dtype::U8, Dtype::U8, Dtype::U8, decoder.dtype]
     };
     let sections = preamble.padded_lens().into_iter().zip(dtypes);
     sections.map(|(len, dtype)| (len, (len >= MIN_SECTION_BYTES).then_some(dtype)))
@@ -170,10 +187,12 @@ impl<W: Word> KeyMapping<W> {
     }
 }
 
+/// Packs `section`. If it `may_give_up`, it does so when the first [`TRIAL_BYTES`] save too little.
 fn write<W: Word>(
     isa: InstructionSet,
     dtype: Dtype,
     section: &[u8],
+    may_give_up: bool,
     out: &mut &mut [u8],
 ) -> Option<()> {
     vectorised!(isa, |_simd| {
@@ -182,7 +201,7 @@ fn write<W: Word>(
         for (index, elements) in section.chunks(size_of_val(&keys)).enumerate() {
             let saves_too_little =
                 capacity - out.len() > TRIAL_BYTES - TRIAL_BYTES / MIN_SAVING_DIVISOR;
-            if saves_too_little && index * size_of_val(&keys) == TRIAL_BYTES && size_of::<W>() > 1 {
+            if saves_too_little && index * size_of_val(&keys) == TRIAL_BYTES && may_give_up {
                 return None;
             }
             prefetch(out, WRITE_AHEAD_BYTES, elements.len() / 4 * 3);
