@@ -117,18 +117,6 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn extract_bits(self, word: u64, mask: u64) -> u64 {
-        // SAFETY: `self` proves the features, and the intrinsic touches no memory.
-        unsafe { _pext_u64(word, mask) }
-    }
-
-    #[inline(always)]
-    fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
-        // SAFETY: `self` proves the features, and the intrinsic touches no memory.
-        unsafe { _pdep_u64(bits, mask) }
-    }
-
-    #[inline(always)]
     fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         if size_of::<K>() != 4 {
             return Portable.transpose(rows);

@@ -73,18 +73,6 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn extract_bits(self, word: u64, mask: u64) -> u64 {
-        // SAFETY: `self` proves the features, and the intrinsic touches no memory.
-        unsafe { _pext_u64(word, mask) }
-    }
-
-    #[inline(always)]
-    fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
-        // SAFETY: `self` proves the features, and the intrinsic touches no memory.
-        unsafe { _pdep_u64(bits, mask) }
-    }
-
-    #[inline(always)]
     fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         /// Interleaving row i with row i + 8, four times over, is a transposition.
         #[inline(always)]

@@ -1,5 +1,5 @@
-//! SIMD with run-time dispatch: compare to a mask, compress and transpose, on 16 lanes, and
-//! moving bits within a word. Compilers do not find these by themselves.
+//! SIMD with run-time dispatch: compare to a mask, compress and transpose, on 16 lanes. Compilers do
+//! not find these three by themselves.
 //!
 //! All other vector code in this crate is plain loops inside [`vectorised!`].
 
@@ -47,29 +47,11 @@ pub(crate) trait Simd: Copy {
         }
     }
 
-    /// The bits of `word` that `mask` selects, moved together at the low end (`pext`).
-    #[inline(always)]
-    fn extract_bits(self, word: u64, mask: u64) -> u64 {
-        set_bits(mask).enumerate().fold(0, |bits, (rank, place)| bits | (word >> place & 1) << rank)
-    }
-
-    /// The low `bits`, spread over the places that `mask` selects (`pdep`).
-    #[inline(always)]
-    fn deposit_bits(self, bits: u64, mask: u64) -> u64 {
-        set_bits(mask).enumerate().fold(0, |word, (rank, place)| word | (bits >> rank & 1) << place)
-    }
-
     /// Transposes a square of 16 by 16 keys.
     #[inline(always)]
     fn transpose<K: SortKey>(self, rows: &Lanes<Lanes<K>>) -> Lanes<Lanes<K>> {
         std::array::from_fn(|column| std::array::from_fn(|row| rows[row][column]))
     }
-}
-
-/// The places of the set bits of `word`, ascending.
-#[inline(always)]
-fn set_bits(word: u64) -> impl Iterator<Item = u32> {
-    (0..u64::BITS).filter(move |place| word >> place & 1 == 1)
 }
 
 /// No special instructions: it runs on every processor.

@@ -39,7 +39,7 @@ pub(super) fn encode(
     }
     let (both, elements) = block[directory_len..].split_at(bitmaps_len);
     let (kept, above) = both.split_at_checked(preamble.bitmap_bytes())?;
-    vectorised!(decoder.isa, |simd| bitmaps::write(simd, kept, above, out))?;
+    vectorised!(decoder.isa, |_simd| bitmaps::write(kept, above, out))?;
     let elements = &elements[..preamble.section_bytes[4] as usize];
     with_word!(decoder.dtype, write)(decoder.isa, decoder.dtype, elements, false, out)
 }
@@ -54,8 +54,8 @@ pub(super) fn decode(decoder: &ValueDecoder, block: &[u8], mut out: &mut [u8]) -
     read_varints(&mut bytes, pieces?)?;
     let ((kept, above), directory) =
         (both?.split_at_mut_checked(preamble.bitmap_bytes())?, directory?);
-    vectorised!(decoder.isa, |simd| {
-        bitmaps::read(simd, &mut bytes, kept, above)?;
+    vectorised!(decoder.isa, |_simd| {
+        bitmaps::read(&mut bytes, kept, above)?;
         write_rank_directory(kept, directory);
         Some(())
     })?;
